@@ -24,10 +24,13 @@ const (
 type EnrollRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The studio's new public key, as a DER-encoded SubjectPublicKeyInfo.
-	PublicKey     []byte   `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Sharing       *Sharing `protobuf:"bytes,2,opt,name=sharing,proto3" json:"sharing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PublicKey []byte   `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Sharing   *Sharing `protobuf:"bytes,2,opt,name=sharing,proto3" json:"sharing,omitempty"`
+	// The studio keeps its mixes from another authority. Only a restore replaces an authority, so a cluster that was never
+	// restored refuses the request, and keeps the invitation.
+	RequiresRestoredCluster bool `protobuf:"varint,3,opt,name=requires_restored_cluster,json=requiresRestoredCluster,proto3" json:"requires_restored_cluster,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *EnrollRequest) Reset() {
@@ -72,6 +75,13 @@ func (x *EnrollRequest) GetSharing() *Sharing {
 		return x.Sharing
 	}
 	return nil
+}
+
+func (x *EnrollRequest) GetRequiresRestoredCluster() bool {
+	if x != nil {
+		return x.RequiresRestoredCluster
+	}
+	return false
 }
 
 type RenewCertificateRequest struct {
@@ -186,11 +196,12 @@ var File_api_v1_identity_proto protoreflect.FileDescriptor
 
 const file_api_v1_identity_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/identity.proto\x12\fsketchmix.v1\x1a\x13api/v1/studio.proto\"_\n" +
+	"\x15api/v1/identity.proto\x12\fsketchmix.v1\x1a\x13api/v1/studio.proto\"\x9b\x01\n" +
 	"\rEnrollRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12/\n" +
-	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"\x19\n" +
+	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12:\n" +
+	"\x19requires_restored_cluster\x18\x03 \x01(\bR\x17requiresRestoredCluster\"\x19\n" +
 	"\x17RenewCertificateRequest\"\xac\x01\n" +
 	"\x13CertificateResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x03(\fR\x05chain\x12%\n" +

@@ -82,6 +82,12 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	if err := checkJoinRequest(request, len(arguments)); err != nil {
 		return err
 	}
+	if request.AcceptsNewAuthority {
+		token, _ := pki.ParseToken(request.Token) // checkJoinRequest has validated it.
+		if request.StoredConsortiumID, err = store.ReadConsortiumID(store.GetDirectory(request.Home), token.Studio); err != nil {
+			return err
+		}
+	}
 	if request.Dial, err = getDialer(command); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -19,6 +21,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
 func TestJoinNamesOnlyTheStudiosThatAreNeitherMembersNorInvited(t *testing.T) {
@@ -55,6 +59,37 @@ func TestJoinWithANewTokenKeepsTheNeedForApproval(t *testing.T) {
 	joinStudio("--require-approval")
 	require.Contains(t, joinStudio(), "after approval")
 	require.NotContains(t, joinStudio("--require-approval=false"), "after approval")
+}
+
+func TestNewAuthorityIsRefusedByAConsortiumThatWasNeverRestored(t *testing.T) {
+	studio := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
+	owner, keyless := testHome{t, studio.Home}, testHome{t, t.TempDir()}
+	records, err := store.Open(vfs.Default, store.GetDirectory(keyless.path), store.FormatOwner(studio.Credentials), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.NoError(t, records.Close())
+	unrelated := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}
+	join := []string{"studio", "join", unrelated.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all", "--new-authority"}
+
+	owner.requireFailure("has never replaced its authority", join...)
+	keyless.requireFailure("has never replaced its authority", join...)
+	kept, err := pki.OpenCredentials(owner.path)
+	require.NoError(t, err)
+	require.Equal(t, studio.Credentials.GetAuthorityID(), kept.GetAuthorityID())
+	testHome{t, t.TempDir()}.requireSuccess(join...)
+}
+
+func TestJoinInANewHomeEndsTheNeedForApprovalAtTheCoordinator(t *testing.T) {
+	administrator, owner := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}, testHome{t: t}
+	for _, flag := range []string{"--require-approval", "--require-approval=false"} {
+		owner.path = t.TempDir()
+		owner.requireSuccess("studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "all", flag)
+	}
+	owner.startAgent("--data", t.TempDir())
+	coordinatortest.WaitUntil(t, "the coordinator has confirmed the consent", func() bool {
+		_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(owner.path), consent.PendingSharingFile))
+		return os.IsNotExist(err)
+	})
+	require.False(t, pki.ReadSharing(owner.path).GetRequiresApproval())
 }
 
 func TestNewAuthorityInvalidatesEveryKeyAndKeepsTheStudiosMixes(t *testing.T) {

@@ -55,7 +55,17 @@ func TestJoinAfterARestoreEndsTheLostMachinesTokens(t *testing.T) {
 }
 
 func TestJoinWithANewAuthorityKeepsAStateDirectoryThatHasLostItsIdentity(t *testing.T) {
-	administrator, owner := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}, testHome{t, t.TempDir()}
+	cluster, backupPath := coordinatortest.StartCluster(t, 1), filepath.Join(t.TempDir(), "backup")
+	administrator, owner := testHome{t, cluster.GetHome(admin.AdminHomeName)}, testHome{t, t.TempDir()}
+	administrator.requireSuccess("cluster", "backup", backupPath)
+	cluster.StopNode("node-1")
+	require.NoError(t, os.RemoveAll(administrator.path))
+	_, err := admin.RestoreWithNewAuthority(t.TempDir(), admin.RestoreRequest{
+		BackupPath: backupPath, OutputDirectory: cluster.Directory, Nodes: []pki.Node{cluster.ReserveNode("restored")},
+	})
+	require.NoError(t, err)
+	cluster.StartNode("restored")
+	administrator.requireSuccess("cluster", "status", "--wait", "2m")
 	records, err := store.Open(vfs.Default, store.GetDirectory(owner.path), "studio-a in consortium first", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	require.NoError(t, records.Close())

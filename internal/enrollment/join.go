@@ -32,6 +32,8 @@ type JoinRequest struct {
 	DataDirectory string
 	// AcceptsNewAuthority lets the token have another authority than the home, whose state it keeps.
 	AcceptsNewAuthority bool
+	// StoredConsortiumID is the consortium of the state that AcceptsNewAuthority keeps, or empty if the home has none.
+	StoredConsortiumID string
 	// Dial is nil for a direct connection.
 	Dial client.DialFunc
 	// ReportUnknownStudio, if set, is called for each studio in Sharing that was never invited or was removed.
@@ -52,7 +54,7 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	credentials, response, err := enrollKey(ctx, request, token)
+	credentials, response, err := enrollKey(ctx, request, token, cmp.Or(request.StoredConsortiumID, profile.ConsortiumID))
 	if err != nil {
 		return nil, err
 	}
@@ -119,9 +121,9 @@ func prepareProfile(request JoinRequest, token *pki.Token) (profile pki.Profile,
 	return profile, publicKey, err
 }
 
-// enrollKey returns credentials without a home.
+// enrollKey returns credentials without a home. consortiumID is that of the home's state, or empty.
 func enrollKey(
-	ctx context.Context, request JoinRequest, token *pki.Token,
+	ctx context.Context, request JoinRequest, token *pki.Token, consortiumID string,
 ) (*pki.Credentials, *apiv1.CertificateResponse, error) {
 	key, err := token.PrepareKey(request.Home)
 	if err != nil {
@@ -138,6 +140,7 @@ func enrollKey(
 	pool := nodepool.New(config, request.Dial, func() []string { return token.Addresses })
 	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.Enroll, &apiv1.EnrollRequest{
 		PublicKey: publicKey, Sharing: request.Sharing,
+		RequiresRestoredCluster: request.AcceptsNewAuthority && consortiumID != "" && consortiumID != token.GetAuthorityID(),
 	})
 	if err != nil {
 		return nil, nil, err

@@ -108,8 +108,10 @@ func (c *Credentials) IssueStudio(studio string, publicKey []byte, lifetime time
 
 // GetAuthorityID returns a short identifier of the consortium's authority.
 func (c *Credentials) GetAuthorityID() string {
-	return hex.EncodeToString(hashAuthority(c.authority)[:8])
+	return formatAuthorityID(hashAuthority(c.authority))
 }
+
+func formatAuthorityID(authorityHash []byte) string { return hex.EncodeToString(authorityHash[:8]) }
 
 // GenerateKey returns a new private key. P-256 is the key type that every TLS and gRPC library supports.
 func GenerateKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }

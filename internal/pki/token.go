@@ -108,6 +108,9 @@ func (t *Token) HasAuthority(credentials *Credentials) bool {
 	return bytes.Equal(hashAuthority(credentials.authority), t.authorityHash)
 }
 
+// GetAuthorityID returns the Credentials.GetAuthorityID of the token's authority.
+func (t *Token) GetAuthorityID() string { return formatAuthorityID(t.authorityHash) }
+
 // PrepareKey returns the private key that the studio enrolls with this token. The key is stored in home before it
 // is returned, so that an interrupted enrollment can be repeated; every other token gets a new key.
 func (t *Token) PrepareKey(home string) (crypto.Signer, error) {

@@ -35,6 +35,18 @@ func (m *Machine) GetRoster(store kv.Reader) (*apiv1.Roster, error) {
 	return roster, cmp.Or(err, restoreErr)
 }
 
+// CheckRestored refuses a studio's state from another authority, unless a restore has created this cluster.
+func (m *Machine) CheckRestored(store kv.Reader) error {
+	// Release 1dd2685 recorded no restore, and continued the mix numbers at its Unix time in milliseconds.
+	const minClockMixNumber = 1e12
+	lastRestore, err := readRecord[statepb.StartEpoch](store, newKey(lastRestorePrefix))
+	if err != nil || lastRestore.GetRestoreCount() > 0 || m.globals.LastMixNumber >= minClockMixNumber {
+		return err
+	}
+	return apiv1.NewInvalidRequest("the token's consortium has never replaced its authority, so this home's mixes are of " +
+		"another consortium: join with another --home")
+}
+
 func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 	// The restored cluster counts its Raft terms from the start.
 	firstTick := &statepb.Tick{UnixMs: epoch.UnixMs}
