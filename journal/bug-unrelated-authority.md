@@ -13,4 +13,4 @@ unrelated-authority, a lead of an independent tester (a model).
 - **Rejected.** Requiring a studio that the cluster already knows, or a common mix, would refuse a legitimate restore from a backup that
   predates the studio's first join or first mix.
 - **Test.** `TestNewAuthorityIsRefusedByAConsortiumThatWasNeverRestored`, and the expected failure
-  `TestKnownBugNewAuthorityAdoptsTheStoreOfAnUnrelatedConsortium`.
+  `TestKnownBugNewAuthorityAcceptsAnUnrelatedRestoredConsortium`.

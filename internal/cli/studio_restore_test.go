@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -54,9 +56,10 @@ func TestJoinAfterARestoreEndsTheLostMachinesTokens(t *testing.T) {
 	restored.requireSuccess("studio", "account", "list", "--token", newToken)
 }
 
-func TestJoinWithANewAuthorityKeepsAStateDirectoryThatHasLostItsIdentity(t *testing.T) {
+// startClusterWithNewAuthority returns the administrator's home of a restored cluster without studios.
+func startClusterWithNewAuthority(t *testing.T) testHome {
 	cluster, backupPath := coordinatortest.StartCluster(t, 1), filepath.Join(t.TempDir(), "backup")
-	administrator, owner := testHome{t, cluster.GetHome(admin.AdminHomeName)}, testHome{t, t.TempDir()}
+	administrator := testHome{t, cluster.GetHome(admin.AdminHomeName)}
 	administrator.requireSuccess("cluster", "backup", backupPath)
 	cluster.StopNode("node-1")
 	require.NoError(t, os.RemoveAll(administrator.path))
@@ -66,6 +69,21 @@ func TestJoinWithANewAuthorityKeepsAStateDirectoryThatHasLostItsIdentity(t *test
 	require.NoError(t, err)
 	cluster.StartNode("restored")
 	administrator.requireSuccess("cluster", "status", "--wait", "2m")
+	return administrator
+}
+
+func TestKnownBugNewAuthorityAcceptsAnUnrelatedRestoredConsortium(t *testing.T) {
+	owner := testHome{t, coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home}
+	token := startClusterWithNewAuthority(t).requireSuccess("admin", "invite", "studio-a")
+	var violation error
+	if _, err := owner.executeCommand(t.Context(), "studio", "join", token, "--share-with", "all", "--new-authority"); err == nil {
+		violation = errors.New("the home has joined an unrelated consortium")
+	}
+	knownbug.ExpectFailure(t, "unrelated-authority", violation)
+}
+
+func TestJoinWithANewAuthorityKeepsAStateDirectoryThatHasLostItsIdentity(t *testing.T) {
+	administrator, owner := startClusterWithNewAuthority(t), testHome{t, t.TempDir()}
 	records, err := store.Open(vfs.Default, store.GetDirectory(owner.path), "studio-a in consortium first", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	require.NoError(t, records.Close())
