@@ -64,6 +64,11 @@ func checkJoinRequest(request enrollment.JoinRequest, argumentCount int) error {
 			return fmt.Errorf("stop the agent before you pass --new-authority: it trusts the old authority until it restarts: %w", err)
 		}
 	}
+	if backup.HasRestoredTokens(request.Home) {
+		if err := store.CheckUnlocked(store.GetDirectory(request.Home)); err != nil {
+			return fmt.Errorf("stop the agent before you join: this home was restored, and the join ends the old machine's tokens: %w", err)
+		}
+	}
 	if request.DataDirectory != "" {
 		if err := dataset.CheckLayout(request.DataDirectory); err != nil {
 			return fmt.Errorf("--data: %w", err)
@@ -99,9 +104,7 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	if previous, err := pki.OpenCredentials(request.Home); err == nil && !isApprovalStated {
 		request.Sharing.RequiresApproval = previous.GetProfile().Sharing.GetRequiresApproval()
 	}
-	if err := endRestoredTokens(command, request.Home); err != nil {
-		return err
-	}
+	request.PrepareHome = func() error { return endRestoredTokens(command, request.Home) }
 	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
 	defer cancel()
 	credentials, err := enrollment.Join(ctx, request)

@@ -97,7 +97,7 @@ func printRepairs(command *cobra.Command, result backup.RestoreResult) {
 	}
 }
 
-// endRestoredTokens precedes a join, so that no token of a lost machine is ever valid together with the studio's new key.
+// endRestoredTokens precedes the storing of a join's key, so that no token of a lost machine is ever valid together with the studio's new key.
 func endRestoredTokens(command *cobra.Command, home string) error {
 	if !backup.HasRestoredTokens(home) {
 		return nil

@@ -41,6 +41,10 @@ func TestJoinAfterARestoreEndsTheLostMachinesTokens(t *testing.T) {
 		invitation := administrator.requireSuccess("admin", "invite", "studio-a", "--replace")
 		restored.requireSuccess("studio", "join", invitation, "--share-with", "all")
 	}
+	replacedToken := administrator.requireSuccess("admin", "invite", "studio-a", "--replace")
+	administrator.requireSuccess("admin", "invite", "studio-a", "--replace")
+	restored.requireFailure("was used, replaced or revoked", "studio", "join", replacedToken, "--share-with", "all")
+	require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(restored.path), "workers.json"))
 	joinStudio()
 	for _, name := range []string{"workers.json", "lan.pem"} {
 		require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(lost.path), name))

@@ -34,6 +34,8 @@ type JoinRequest struct {
 	AcceptsNewAuthority bool
 	// StoredConsortiumID is the consortium of the state that AcceptsNewAuthority keeps, or empty if the home has none.
 	StoredConsortiumID string
+	// PrepareHome, if set, runs after the enrollment and before the credentials are stored. Its error prevents that.
+	PrepareHome func() error
 	// Dial is nil for a direct connection.
 	Dial client.DialFunc
 	// ReportUnknownStudio, if set, is called for each studio in Sharing that was never invited or was removed.
@@ -55,6 +57,9 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 		return nil, err
 	}
 	credentials, response, err := enrollKey(ctx, request, token, cmp.Or(request.StoredConsortiumID, profile.ConsortiumID))
+	if err == nil && request.PrepareHome != nil {
+		err = request.PrepareHome()
+	}
 	if err != nil {
 		return nil, err
 	}

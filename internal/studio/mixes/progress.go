@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -26,6 +27,11 @@ func (r *Runner) GetSessionStatus() SessionStatus {
 		IsConnected: r.isConnected, HasSynchronized: r.hasSynchronized, LiveMixCount: len(r.liveMixes),
 		Problem: cmp.Or(r.sessionProblem, r.conflictProblem, r.config.Consent.GetComparisonProblem()),
 	}
+}
+
+// IsFenced reports whether the coordinator has refused the session because another agent acts as the studio.
+func (r *Runner) IsFenced() bool {
+	return r.GetSessionStatus().Problem == apiv1.NewFencedRefusal(r.studio).GetMessage()
 }
 
 // FindDataProblem returns why a style that a live mix needs cannot train, or "". With several, the result is still stable.
