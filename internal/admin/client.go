@@ -180,9 +180,8 @@ type adminMethod[Request, Response any] = nodepool.UnaryMethod[apiv1connect.Admi
 func callAdmin[Request, Response any](
 	ctx context.Context, c *Client, method adminMethod[Request, Response], request *Request,
 ) (*Response, error) {
-	if expiry := c.credentials.GetExpiry(); time.Now().After(expiry) {
-		return nil, fmt.Errorf("the administrator's certificate expired on %s: run `sketchmix cluster renew`",
-			expiry.Format(time.DateOnly))
+	if err := c.checkOwnExpiry(); err != nil {
+		return nil, err
 	}
 	return nodepool.CallUnary(ctx, c.pool, apiv1connect.NewAdminServiceClient, method, request)
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
-// GetNodeStatus asks the named node for its own status. It makes one attempt, and needs no leader.
+// GetNodeStatus asks the named node for its own status. It makes one attempt, needs no leader, and accepts an expired certificate.
 func (c *Client) GetNodeStatus(ctx context.Context, name string) (*apiv1.NodeStatus, error) {
 	nodes := c.credentials.GetProfile().Nodes
 	index := findNode(nodes, name)
@@ -26,7 +26,7 @@ func (c *Client) GetNodeStatus(ctx context.Context, name string) (*apiv1.NodeSta
 		return nil, fmt.Errorf("node %q is unknown: the members are %v", name, listNames(nodes))
 	}
 	var status *apiv1.NodeStatus
-	err := c.callNode(nodes[index], c.credentials.GetNodeClientTLS(name),
+	err := c.callNode(nodes[index], c.credentials.GetExpiredNodeClientTLS(name),
 		func(service apiv1connect.AdminServiceClient) (err error) {
 			status, err = getNodeStatus(ctx, service)
 			return err

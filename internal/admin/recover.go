@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -105,6 +105,9 @@ func (p *RecoveryPlan) addUnknownNodes(nodes []pki.Node) {
 func (c *Client) findLeaderlessSurvivors(ctx context.Context) ([]survivor, error) {
 	for startTime := time.Now(); ; {
 		survivors := c.findSurvivors(ctx)
+		if err := c.checkCertificates(survivors); err != nil {
+			return nil, err
+		}
 		if !slices.ContainsFunc(survivors, func(node survivor) bool { return node.status.GetReplica().GetLeader() != "" }) {
 			return survivors, nil
 		}
@@ -119,6 +122,15 @@ func (c *Client) findLeaderlessSurvivors(ctx context.Context) ([]survivor, error
 				"and repeat the command: %w", err)
 		}
 	}
+}
+
+// checkCertificates refuses a recovery while a certificate of the home or a survivor makes running nodes appear stopped.
+func (c *Client) checkCertificates(survivors []survivor) error {
+	err := cmp.Or(c.credentials.CheckOwnRevocation(), c.checkOwnExpiry())
+	for _, node := range survivors {
+		err = cmp.Or(err, checkNodeValidity(node.status))
+	}
+	return err
 }
 
 // findSurvivors asks the nodes of the profile, which can predate a change of membership, and all that those know of.
@@ -142,22 +154,13 @@ func (c *Client) findSurvivors(ctx context.Context) (survivors []survivor) {
 	return survivors
 }
 
-func (c *Client) listSurvivors(ctx context.Context, nodes []pki.Node) []survivor {
-	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
-	defer cancel()
-	survivors := make([]survivor, len(nodes))
-	var group sync.WaitGroup
-	for i, node := range nodes {
-		group.Go(func() {
-			_ = c.callNode(node, c.credentials.GetNodeClientTLS(node.Name), func(service apiv1connect.AdminServiceClient) error {
-				status, err := getNodeStatus(ctx, service)
-				survivors[i] = survivor{Node: node, status: status}
-				return err
-			})
-		})
+func (c *Client) listSurvivors(ctx context.Context, nodes []pki.Node) (survivors []survivor) {
+	for i, status := range c.probeNodes(ctx, nodes, c.credentials.GetExpiredNodeClientTLS) {
+		if status != nil {
+			survivors = append(survivors, survivor{Node: nodes[i], status: status})
+		}
 	}
-	group.Wait()
-	return slices.DeleteFunc(survivors, func(node survivor) bool { return node.status == nil })
+	return survivors
 }
 
 func (s survivor) decodeSummary() (summary protocol.LogSummary, err error) {

@@ -92,3 +92,26 @@ func TestRosterOfARestoredNodeHasTheRevocationsAfterTheBackup(t *testing.T) {
 	stolen := pki.Identity{Role: pki.RoleAdmin, Name: "stolen", KeyFingerprint: []byte{1}}
 	require.ErrorIs(t, list.CheckIdentity(stolen), pki.ErrRevoked)
 }
+
+func TestSecondNewAuthorityReusesNoMixNumber(t *testing.T) {
+	t.Parallel()
+	const mixRangeSize = 50_000
+	cluster, ctx := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t)
+	backupPath := writeClusterBackup(t, cluster)
+	var previousRangeIndex uint64
+	for _, name := range []string{"first", "second"} {
+		request := admin.RestoreRequest{BackupPath: backupPath, OutputDirectory: t.TempDir(), Nodes: []pki.Node{cluster.ReserveNode(name)}}
+		_, err := admin.RestoreWithNewAuthority(cluster.GetHome("node-1"), request)
+		require.NoError(t, err)
+		require.NoError(t, os.Rename(filepath.Join(request.OutputDirectory, name), cluster.GetHome(name)))
+		cluster.StartNode(name)
+		home := filepath.Join(request.OutputDirectory, admin.AdminHomeName)
+		_, err = openAdministrator(t, home).Invite(ctx, "studio-a", time.Hour) // This stores the roster in home.
+		require.NoError(t, err)
+		roster, err := backup.ReadRoster(getRosterPath(home), home)
+		require.NoError(t, err)
+		require.Greater(t, roster.LastMixNumber/mixRangeSize, previousRangeIndex)
+		previousRangeIndex = roster.LastMixNumber / mixRangeSize
+		require.NoError(t, os.Rename(getRosterPath(home), backupPath+".roster"))
+	}
+}

@@ -27,7 +27,7 @@ func (s *ClusterStatus) describeReplicas() {
 			node.Role = "suspended"
 		}
 	}
-	if !s.IsAvailable && !hasLeader && hasData && len(lostNames) > 0 {
+	if !s.IsAvailable && !hasLeader && hasData && len(lostNames) > 0 && findValidityError(s.Nodes) == nil {
 		s.Warnings = append(s.Warnings,
 			fmt.Sprintf("if %s cannot be started with the data intact, run `sketchmix cluster recover`",
 				strings.Join(lostNames, " and ")))

@@ -126,7 +126,7 @@ func (c *Client) probeAddresses(ctx context.Context, addresses []string) []*apiv
 	for i, address := range addresses {
 		nodes[i].ClientAddress = address
 	}
-	return c.probeNodes(ctx, nodes, func(string) *tls.Config { return c.credentials.GetClientTLS() })
+	return c.probeNodes(ctx, nodes, func(string) *tls.Config { return c.credentials.GetProbeTLS() })
 }
 
 // RestoreWithNewAuthority creates a cluster that is independent of the present one, for a trial or after the loss of the
@@ -163,7 +163,8 @@ func (p restorePlan) createHomes(administrator string, commit func(pki.Profile) 
 		Nodes: sortNodes(p.Nodes), ReplacedAddresses: p.replacedAddresses, RestoreTime: time.Now(), IsTrial: p.IsTrial,
 	}
 	restoreCount := max(p.revocations.RestoreCount, p.records.revocations.RestoreCount+1)
-	roster, conflicts := mergeRosters(p.records.backup, p.records.rosters, restoreCount, profile.RestoreTime.UnixMilli())
+	roster, conflicts := mergeRosters(p.records.backup, p.records.rosters, p.records.foreignMixNumber, restoreCount,
+		profile.RestoreTime.UnixMilli())
 	var skippedRemovals []string
 	if p.isNewAuthority && !p.IsTrial {
 		skippedRemovals = discardUntrustedChanges(roster, p.records.backup)

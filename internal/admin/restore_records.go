@@ -27,6 +27,8 @@ type restoreRecords struct {
 	rosters             []*apiv1.Roster
 	// ignoredRosters name the other rosters, each with the reason.
 	ignoredRosters []string
+	// foreignMixNumber is the highest mix number in the rosters of other authorities, which the studios may have joined meanwhile.
+	foreignMixNumber uint64
 	// revocations is the union of all lists, and is not signed.
 	revocations pki.RevocationList
 	// addresses are the client addresses at which a node of those clusters may run.
@@ -46,6 +48,7 @@ func readRestoreRecords(request RestoreRequest, home string, credentials *pki.Cr
 		r.addresses = sortUnique(r.addresses, credentials.GetAddresses(), selectRecent(profile.ReplacedAddresses, profile.RestoreTime))
 	}
 	r.addRecord(r.backup, credentials)
+	var foreignRestoreCount uint32
 	for _, directory := range slices.Compact([]string{pki.GetIdentityDirectory(home), filepath.Dir(request.BackupPath)}) {
 		rosters, failures := backup.ReadRosters(directory, home)
 		for _, failure := range failures {
@@ -57,12 +60,15 @@ func readRestoreRecords(request RestoreRequest, home string, credentials *pki.Cr
 		for _, path := range slices.Sorted(maps.Keys(rosters)) {
 			if r.isForeign(rosters[path], credentials, directory == pki.GetIdentityDirectory(home)) {
 				r.ignoredRosters = append(r.ignoredRosters, path+": it belongs to another authority, such as that of a trial")
+				r.foreignMixNumber = max(r.foreignMixNumber, rosters[path].LastMixNumber)
+				foreignRestoreCount = max(foreignRestoreCount, rosters[path].RestoreCount)
 			} else {
 				r.rosters = append(r.rosters, rosters[path])
 				r.addRecord(rosters[path], credentials)
 			}
 		}
 	}
+	r.revocations.RestoreCount = max(r.revocations.RestoreCount, foreignRestoreCount) // isForeign needs the count without it.
 	return r, nil
 }
 

@@ -17,15 +17,15 @@ import (
 
 // mergeRosters returns the first roster of the cluster of restoreCount that a restore creates at unixMs, and the studios about
 // which the clusters disagree. Its removals are those that backup lacks. It has no revocation list and no addresses.
+// Its mix numbers continue above usedNumber and those of all rosters.
 func mergeRosters(
-	backup *apiv1.Roster, others []*apiv1.Roster, restoreCount uint32, unixMs int64,
+	backup *apiv1.Roster, others []*apiv1.Roster, usedNumber uint64, restoreCount uint32, unixMs int64,
 ) (merged *apiv1.Roster, conflicts []string) {
 	rosters := append([]*apiv1.Roster{backup}, others...)
 	merged = &apiv1.Roster{
 		FormatVersion: apiv1.RosterFormatVersion, RestoreCount: restoreCount, RestoreUnixMs: unixMs, UnixMs: unixMs,
 		MergedRosters: listNewestPositions(rosters),
 	}
-	var usedNumber uint64
 	for _, roster := range rosters {
 		usedNumber = max(usedNumber, roster.LastMixNumber)
 		merged.AuditEventCount = max(merged.AuditEventCount, roster.AuditEventCount)

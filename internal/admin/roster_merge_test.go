@@ -61,13 +61,13 @@ func TestMergeAfterARestoreThatRecordedNoRosters(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			merged, _ := mergeRosters(test.rosters[0], test.rosters[1:], 2, 200)
+			merged, _ := mergeRosters(test.rosters[0], test.rosters[1:], 0, 2, 200)
 			require.Equal(t, test.expectedKey, string(merged.Studios[0].KeyFingerprint))
 			require.False(t, merged.Studios[0].IsRemoved)
 
 			newest := test.rosters[len(test.rosters)-1]
-			intermediate, _ := mergeRosters(newest, nil, 2, 200)
-			merged, _ = mergeRosters(intermediate, test.rosters, 3, 300)
+			intermediate, _ := mergeRosters(newest, nil, 0, 2, 200)
+			merged, _ = mergeRosters(intermediate, test.rosters, 0, 3, 300)
 			require.Equal(t, test.expectedKey, string(merged.Studios[0].KeyFingerprint), "after a restore without the other rosters")
 			require.False(t, merged.Studios[0].IsRemoved)
 		})
@@ -87,7 +87,7 @@ func TestMergeDoesNotRemoveAStudioThatWasReadmittedAndThenRevoked(t *testing.T) 
 	newest.GetOrAddHistory("a").RemovalUnixMs = 50
 	for joinUnixMs, isRemoved := range map[int64]bool{10: true, 200: false} {
 		newest.GetOrAddHistory("a").JoinUnixMs = joinUnixMs
-		merged, _ := mergeRosters(newest, []*apiv1.Roster{lost}, 2, 400)
+		merged, _ := mergeRosters(newest, []*apiv1.Roster{lost}, 0, 2, 400)
 		require.Equal(t, isRemoved, merged.Studios[0].IsRemoved)
 		require.Empty(t, merged.Studios[0].KeyFingerprint)
 	}
@@ -96,7 +96,7 @@ func TestMergeDoesNotRemoveAStudioThatWasReadmittedAndThenRevoked(t *testing.T) 
 // The same two rosters result if the studio was revoked first and joined afterwards.
 func TestMergeKeepsAMissedRevocationOfAKeyThatNoEarlierRecordHolds(t *testing.T) {
 	revoked, restored := newVersion1Roster(0, 0, 3, newTestStudio("", 1)), newVersion1Roster(1, 60_000, 3, newTestStudio("old", 2))
-	merged, _ := mergeRosters(restored, []*apiv1.Roster{revoked}, 2, 200)
+	merged, _ := mergeRosters(restored, []*apiv1.Roster{revoked}, 0, 2, 200)
 	var violation error
 	if len(merged.Studios[0].KeyFingerprint) > 0 {
 		violation = errors.New("the revoked key stays enrolled")

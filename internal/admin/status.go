@@ -62,6 +62,8 @@ type NodeReport struct {
 	IsSuspended bool `json:"is_suspended"`
 	replica     *apiv1.ReplicaStatus
 	warnings    []string
+	// validityErr is the result of checkNodeValidity.
+	validityErr error
 }
 
 // StudioReport describes one studio.
@@ -154,6 +156,13 @@ func checkAnyNodeHasState(reports []NodeReport) error {
 	return nil
 }
 
+func findValidityError(reports []NodeReport) (err error) {
+	for _, report := range reports {
+		err = cmp.Or(err, report.validityErr)
+	}
+	return err
+}
+
 func (s *ClusterStatus) checkExpiry(owner string, expiry time.Time) {
 	if !expiry.IsZero() && time.Until(expiry) < expiryWarningPeriod {
 		s.addWarning("the certificate of %s is valid until %s: run `sketchmix cluster renew`", owner,
@@ -163,12 +172,13 @@ func (s *ClusterStatus) checkExpiry(owner string, expiry time.Time) {
 
 // getOverviewFromHealthyNode begins with a healthy node, so that a silent one does not use up the timeout.
 func (c *Client) getOverviewFromHealthyNode(ctx context.Context, reports []NodeReport) (*apiv1.Overview, error) {
-	if err := cmp.Or(c.credentials.CheckOwnRevocation(), checkAnyNodeHasState(reports)); err != nil {
+	if err := cmp.Or(c.credentials.CheckOwnRevocation(), c.checkOwnExpiry(), checkAnyNodeHasState(reports)); err != nil {
 		return nil, err
 	}
 	index := slices.IndexFunc(reports, func(report NodeReport) bool { return report.Health == "healthy" })
 	if index < 0 {
-		return nil, errors.New("no node can serve: start the unreachable nodes, or else run `sketchmix cluster recover`")
+		return nil, cmp.Or(findValidityError(reports),
+			errors.New("no node can serve: start the unreachable nodes, or else run `sketchmix cluster recover`"))
 	}
 	c.pool.PreferAddress(reports[index].ClientAddress)
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
@@ -205,7 +215,9 @@ func (c *Client) inspectNode(ctx context.Context, node pki.Node) NodeReport {
 	if certificate, err := x509.ParseCertificate(status.GetCertificate()); err == nil {
 		report.CertificateExpiry = certificate.NotAfter
 	}
-	if !status.GetCanServe() {
+	if report.validityErr = checkNodeValidity(status); report.validityErr != nil {
+		report.Health, report.Detail = "unavailable", report.validityErr.Error()
+	} else if !status.GetCanServe() {
 		report.Health, report.Detail = "unavailable", "has no leader or has not caught up"
 		if awaited := status.GetAwaitedNodes(); len(awaited) > 0 {
 			report.Detail = "is recovering and waits for " + strings.Join(awaited, ", ")

@@ -148,6 +148,7 @@ func (c *Credentials) checkPeerRevocation(state tls.ConnectionState) error {
 
 // ExchangeRevocationList performs one handshake with the node at address, after which both have the newer list. It
 // completes the handshake with a revoked node too, so that the node stops, and then returns an error that wraps ErrRevoked.
+// The node's certificate may have expired.
 func (c *Credentials) ExchangeRevocationList(
 	ctx context.Context, dial func(context.Context, string) (net.Conn, error), address string,
 ) error {
@@ -165,7 +166,7 @@ func (c *Credentials) ExchangeRevocationList(
 		revocationErr = c.checkPeerRevocation(state)
 		return nil
 	}
-	secured := tls.Client(socket, config)
+	secured := tls.Client(socket, c.acceptExpiredServer(config))
 	if err := secured.HandshakeContext(ctx); err != nil {
 		return errors.Join(revocationErr, err)
 	}

@@ -30,9 +30,17 @@ func (c *Credentials) GetNodeClientTLS(name string) *tls.Config {
 	return config
 }
 
-// GetExpiredNodeClientTLS is GetNodeClientTLS that also accepts an expired node certificate, in order to renew it.
+// GetExpiredNodeClientTLS is GetNodeClientTLS that also accepts an expired node certificate, in order to inspect or renew it.
 func (c *Credentials) GetExpiredNodeClientTLS(name string) *tls.Config {
-	config := c.GetNodeClientTLS(name)
+	return c.acceptExpiredServer(c.GetNodeClientTLS(name))
+}
+
+// GetProbeTLS is GetClientTLS that also accepts an expired node certificate, because such a node serves its open connections.
+func (c *Credentials) GetProbeTLS() *tls.Config {
+	return c.acceptExpiredServer(c.GetClientTLS())
+}
+
+func (c *Credentials) acceptExpiredServer(config *tls.Config) *tls.Config {
 	pinAuthority(config, hashAuthority(c.authority), func(leaf *x509.Certificate) time.Time { return leaf.NotBefore })
 	return config
 }

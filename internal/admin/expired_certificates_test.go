@@ -1,0 +1,93 @@
+package admin_test
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// expireCertificate signs the certificate in the named home again, with an expiry in the past.
+func expireCertificate(t *testing.T, cluster *coordinatortest.Cluster, name string) {
+	keyPath := filepath.Join(pki.GetIdentityDirectory(cluster.GetHome(admin.AdminHomeName)), "authority-key.pem")
+	authority, err := tls.LoadX509KeyPair(keyPath, keyPath)
+	require.NoError(t, err)
+	path := filepath.Join(pki.GetIdentityDirectory(cluster.GetHome(name)), "credentials.pem")
+	encoded, err := os.ReadFile(path)
+	require.NoError(t, err)
+	block, remainder := pem.Decode(encoded)
+	leaf, err := x509.ParseCertificate(block.Bytes)
+	require.NoError(t, err)
+	leaf.NotAfter = time.Now().Add(-time.Hour)
+	block.Bytes, err = x509.CreateCertificate(rand.Reader, leaf, authority.Leaf, leaf.PublicKey, authority.PrivateKey)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, append(pem.EncodeToMemory(block), remainder...), 0o600))
+}
+
+func assertRenewalIsAdvised(t *testing.T, adminClient *admin.Client) {
+	ctx := coordinatortest.NewContext(t)
+	status := adminClient.GetClusterStatus(ctx)
+	assert.False(t, status.IsHealthy())
+	assert.Contains(t, status.Warnings[0], "cluster renew")
+	assert.NotContains(t, strings.Join(status.Warnings, "\n"), "cluster recover")
+	_, err := adminClient.PlanRecovery(ctx)
+	assert.ErrorContains(t, err, "cluster renew")
+}
+
+func TestNodeWithAnExpiredCertificateNeedsARenewalAndNoRecovery(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+	for _, node := range cluster.Nodes {
+		cluster.StopNode(node.Name)
+	}
+	expireCertificate(t, cluster, "node-1")
+	expireCertificate(t, cluster, "node-2")
+	for _, node := range cluster.Nodes {
+		cluster.StartNode(node.Name)
+		coordinatortest.WaitUntil(t, "the node presents its certificate", func() bool {
+			_, err := cluster.Admin.GetNodeStatus(ctx, node.Name)
+			return err == nil || strings.Contains(err.Error(), "expired")
+		})
+	}
+	assertRenewalIsAdvised(t, cluster.Admin)
+	_, err := cluster.Admin.RenewCertificates(ctx)
+	require.NoError(t, err)
+	coordinatortest.WaitUntil(t, "the cluster is healthy", func() bool { return cluster.Admin.GetClusterStatus(ctx).IsHealthy() })
+}
+
+func TestAdministratorWithAnExpiredCertificateNeedsARenewalAndNoRecovery(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.StartCluster(t, 1)
+	expireCertificate(t, cluster, admin.AdminHomeName)
+	assertRenewalIsAdvised(t, openAdministrator(t, cluster.GetHome(admin.AdminHomeName)))
+}
+
+func TestRestoreFindsAndStopsANodeWithAnExpiredCertificate(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t)
+	request := newRestoreRequest(cluster, writeClusterBackup(t, cluster))
+	request.Nodes = []pki.Node{cluster.ReserveNode("restored")}
+	cluster.StopNode("node-1")
+	expireCertificate(t, cluster, "node-1")
+	cluster.StartNode("node-1")
+	cluster.WaitUntilServing("node-1")
+	_, err := cluster.Admin.RestoreCluster(ctx, request)
+	require.ErrorContains(t, err, "is still serving")
+
+	cluster.StopNode("node-1")
+	startRestoredNode(t, cluster, request)
+	cluster.StartNode("node-1")
+	require.ErrorIs(t, cluster.WaitForExit("node-1"), pki.ErrRevoked)
+}
