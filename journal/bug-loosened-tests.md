@@ -13,4 +13,4 @@ bug-server-tests-fail-under-load.md.
 | W14 | Skips | The merge property now asserts that a merged update is absent exactly if a change exceeds `maxUpdateNorm`. The upgrade test fails if a complete clone lacks its commit. Browser tests already fail in CI without Chromium. The load tests still need `-full-scale`, because they need the whole machine. |
 | W10 | ab68ead: previews are exempt from the simulator's receipt checks | Right as it is. A preview belongs to no round and a later head may replace it, so no receipt has to name it. `verify` checks its size, and that each preview in a receipt was sent by that member. Its time to acknowledgement is not measured. |
 | W12 | a69cdad, 35be602: the minimum error of a shuffle fell | Right as it is. The value is a deterministic property of the scorer, which changed above 16 pixels. It is 0.9 again at 16 pixels, and both bounds are within 0.02 of the scores (0.916 and 0.848). |
-| W8 | 09983e6: `peak-faults.json` got the new peak load, another studio is paused, and the faults come 2 to 5 s later | The kinds and durations of the faults are unchanged. The earlier file (`git show 09983e6^:scenarios/peak-faults.json`) was not run again, so this one is unchecked. |
+| W8 | 09983e6: `peak-faults.json` got the new peak load, another studio is paused, and the faults come 2 to 5 s later | The kinds and durations of the faults are unchanged. The earlier file (`git show 09983e6^:scenarios/peak-faults.json`) passes on 4d6a645: 300 of 300 mixes complete, and no violation. |
