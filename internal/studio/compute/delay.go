@@ -87,20 +87,12 @@ func (e *Engine) setFailure(job *scheduler.Job, err error) {
 	}
 }
 
-func (f *failureSet) findAny() string {
-	return f.findMessage(func(*scheduler.Job) bool { return true })
-}
-
-func (f *failureSet) findForMix(mix uint64) string {
-	return f.findMessage(func(job *scheduler.Job) bool { return job.Mix == mix })
-}
-
-// findMessage returns the greatest matching message, so that the result does not depend on the map's order.
-func (f *failureSet) findMessage(isMatch func(*scheduler.Job) bool) (found string) {
+// findForMix returns the greatest message of mix, so that the result does not depend on the map's order.
+func (f *failureSet) findForMix(mix uint64) (found string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for job, message := range f.messages {
-		if isMatch(job) {
+		if job.Mix == mix {
 			found = max(found, message)
 		}
 	}

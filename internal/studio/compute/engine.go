@@ -11,7 +11,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
@@ -178,27 +177,6 @@ func (e *Engine) Close() {
 
 // IsReady reports whether the imports and the one-time training that precede any mix have ended.
 func (e *Engine) IsReady() bool { return e.config.Data == nil || e.Styles.IsReady() }
-
-// FindProblem returns why the studio cannot train some style or model, for its owner, or "".
-func (e *Engine) FindProblem() string {
-	if e.config.Data != nil {
-		for _, status := range e.Styles.ListStyles() {
-			switch {
-			case status.Problem == "":
-			case status.Name != dataset.DefaultStyle:
-				return "style " + status.Name + ": " + status.Problem
-			// A default style whose pairs have all moved to named styles is no problem.
-			case status.PairCount > 0 || !e.IsReady():
-				return status.Problem
-			}
-		}
-		if name := e.Styles.FindAbsentSharedStyle(); name != "" {
-			return "style " + name + ": it is shared, but not in the data directory; restore it, or run " +
-				"`sketchmix studio share none --style " + name + "`"
-		}
-	}
-	return e.failures.findAny()
-}
 
 // FillStatus sets the fields of status that describe the data set, the models and the scheduled work.
 func (e *Engine) FillStatus(status *apiv1.AgentStatus) {

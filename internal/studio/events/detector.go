@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -38,7 +38,7 @@ const minOutageDuration = time.Minute
 
 // Condition is the state of the agent apart from its mixes.
 type Condition struct {
-	Problem     string
+	Problems    []compute.Problem
 	IsConnected bool
 	// IsReady is false while a starting agent may not have found its problems yet.
 	IsReady bool
@@ -62,8 +62,8 @@ type Detector struct {
 	waiting map[uint64]waitingMix
 	// reported is the stored value.
 	reported *storepb.ReportedCondition
-	// isProblemInherited is set while reported.Problem is one that an earlier process found.
-	isProblemInherited        bool
+	// inheritedProblems holds the entries of reported.Problems that only an earlier process has found.
+	inheritedProblems         map[string]string
 	startTime, lastConnection time.Time
 }
 
@@ -76,8 +76,9 @@ func OpenDetector(studio string, records *store.Store) (*Detector, error) {
 	}
 	detector := &Detector{
 		studio: studio, store: records, waiting: map[uint64]waitingMix{},
-		reported: cmp.Or(reported, &storepb.ReportedCondition{}), isProblemInherited: reported.GetProblem() != "",
+		reported: cmp.Or(reported, &storepb.ReportedCondition{}),
 	}
+	detector.inheritProblems()
 	for _, record := range liveRecords {
 		if number := record.GetMix().GetSpec().GetNumber(); detector.isOwnMixWaiting(record) {
 			detector.waiting[number] = waitingMix{record: record, isReported: slices.Contains(reported.GetWaitingMixes(), number)}
@@ -234,18 +235,7 @@ func (d *Detector) compareCondition(now time.Time, condition Condition) (events 
 		events = append(events, &storepb.Event{Event: &apiv1.StudioEvent{Kind: kind, Message: message}})
 	}
 	d.startTime = cmp.Or(d.startTime, now)
-	switch problem := strings.ToValidUTF8(condition.Problem, "?"); {
-	case problem != "":
-		// The text of a lasting problem can change with each attempt, which is no new event.
-		if d.reported.Problem == "" || (d.isProblemInherited && problem != d.reported.Problem) {
-			addEvent(kindProblem, "The agent has a problem: "+problem+".")
-			d.reported.Problem = problem
-		}
-		d.isProblemInherited = false
-	case d.reported.Problem != "" && (!d.isProblemInherited || condition.IsReady || now.Sub(d.startTime) >= minOutageDuration):
-		addEvent(kindProblemResolved, "The agent's problem is resolved.")
-		d.reported.Problem, d.isProblemInherited = "", false
-	}
+	d.compareProblems(condition.Problems, !condition.IsReady && now.Sub(d.startTime) < minOutageDuration, addEvent)
 	if condition.IsConnected || d.lastConnection.IsZero() {
 		d.lastConnection = now
 	}

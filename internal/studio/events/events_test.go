@@ -136,9 +136,9 @@ func TestOnlyALongOutageIsAnEvent(t *testing.T) {
 	agent := openTestAgent(t, "a", t.TempDir())
 	agent.changeMix(nil, newRecord(apiv1.MixState_MIX_STATE_WAITING, &apiv1.MemberStatus{}), false)
 	require.Empty(t, detectKinds(agent, 0, Condition{Revisions: map[string]uint64{"": 1}}))
-	require.Equal(t, []string{kindProblem}, detectKinds(agent, minOutageDuration-1, Condition{Problem: "first attempt"}))
+	require.Equal(t, []string{kindProblem}, detectKinds(agent, minOutageDuration-1, Condition{Problems: newSessionProblems("first attempt")}))
 	require.Equal(t, []string{kindDisconnected, kindMixWaiting},
-		detectKinds(agent, minOutageDuration, Condition{Problem: "second"}))
+		detectKinds(agent, minOutageDuration, Condition{Problems: newSessionProblems("second")}))
 	require.Equal(t, []string{kindProblemResolved, kindConnected, kindStyleChanged},
 		detectKinds(agent, time.Hour, Condition{IsConnected: true, Revisions: map[string]uint64{"": 2}}))
 }
@@ -162,7 +162,7 @@ func TestEventOfADurableChangeOutlastsAPowerLoss(t *testing.T) {
 func TestConditionIsComparedAcrossRestarts(t *testing.T) {
 	agent := openTestAgent(t, "a", t.TempDir())
 	agent.changeMix(nil, newRecord(apiv1.MixState_MIX_STATE_WAITING, &apiv1.MemberStatus{}), false)
-	failing := Condition{Problem: "no data", Revisions: map[string]uint64{"": 1}}
+	failing := Condition{Problems: newSessionProblems("no data"), Revisions: map[string]uint64{"": 1}}
 	require.Equal(t, []string{kindProblem}, detectKinds(agent, 0, failing))
 	agent.cutPower()
 	require.Empty(t, detectKinds(agent, 0, Condition{}), "a starting agent has not found its problem yet")
@@ -192,7 +192,8 @@ func TestFilesOfFormatVersion1AreImported(t *testing.T) {
 		hook, err := agent.log.OpenHook("true")
 		require.NoError(t, err)
 		require.Equal(t, test.expectedPosition, hook.lastSequence, name)
-		require.Equal(t, []string{kindProblem, kindProblemResolved, kindProblem}, detectKinds(agent, 0, Condition{Problem: "new"}))
+		require.Equal(t, []string{kindProblem, kindProblemResolved, kindProblem},
+			detectKinds(agent, 0, Condition{Problems: newSessionProblems("new")}))
 		require.Equal(t, uint64(6), agent.lastSequence)
 	}
 

@@ -1,13 +1,13 @@
 package localapi
 
 import (
-	"cmp"
 	"context"
 	"strings"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 )
 
@@ -22,16 +22,23 @@ func (s *agentService) GetStatus(
 		Studio: s.studio, Account: getCaller(ctx).GetMessage(), Styles: s.listStyles(),
 		Sharing: s.consent.GetState().Sharing, Policy: s.consent.GetPolicy(),
 		IsReady: s.compute.IsReady() && session.HasSynchronized, IsConnected: session.IsConnected,
-		Problem: s.findProblem(session), LiveMixCount: uint32(session.LiveMixCount),
-		SentBytes: s.config.ByteCounts.Sent.Load(), ReceivedBytes: s.config.ByteCounts.Received.Load(),
+		LiveMixCount: uint32(session.LiveMixCount),
+		SentBytes:    s.config.ByteCounts.Sent.Load(), ReceivedBytes: s.config.ByteCounts.Received.Load(),
 		PageUrls: s.endpoints.listPageURLs(), PageCertificateFingerprint: s.endpoints.lanFingerprint,
 	}
 	s.compute.FillStatus(status)
-	status.Problem = strings.ToValidUTF8(status.GetProblem(), "?") // It can hold a file name.
+	var messages []string
+	for _, problem := range s.listProblems(session) {
+		messages = append(messages, problem.Message)
+	}
+	status.Problem = strings.ToValidUTF8(strings.Join(messages, "; "), "?") // It can hold a file name.
 	return connect.NewResponse(status), nil
 }
 
-// findProblem returns the problem that most needs the owner, or "". An absent default style is one only while a mix needs it.
-func (s *Server) findProblem(session mixes.SessionStatus) string {
-	return cmp.Or(session.Problem, s.compute.FindProblem(), s.mixes.FindDataProblem())
+// listProblems returns all problems of the agent, that of the session first.
+func (s *Server) listProblems(session mixes.SessionStatus) (problems []compute.Problem) {
+	if session.Problem != "" {
+		problems = append(problems, compute.Problem{Source: "session", Message: session.Problem})
+	}
+	return append(problems, s.compute.ListProblems(s.mixes.ListUnusableStyles())...)
 }

@@ -34,21 +34,16 @@ func (r *Runner) IsFenced() bool {
 	return r.GetSessionStatus().Problem == apiv1.NewFencedRefusal(r.studio).GetMessage()
 }
 
-// FindDataProblem returns why a style that a live mix needs cannot train, or "". With several, the result is still stable.
-func (r *Runner) FindDataProblem() (problem string) {
+// ListUnusableStyles returns the style of each live mix that waits because that style cannot train.
+func (r *Runner) ListUnusableStyles() (names []string) {
 	r.mutex.Lock()
-	neededStyles := map[string]struct{}{}
+	defer r.mutex.Unlock()
 	for _, mix := range r.liveMixes {
 		if mix.decision.reason == compute.ReasonDataUnusable {
-			neededStyles[mix.getStyle()] = struct{}{}
+			names = append(names, mix.getStyle())
 		}
 	}
-	r.mutex.Unlock()
-	for style := range neededStyles {
-		styleProblem, _ := r.compute.Styles.ExplainDelay("", style)
-		problem = max(problem, styleProblem)
-	}
-	return problem
+	return names
 }
 
 // Progress is what the runner knows of a live mix beyond its record.

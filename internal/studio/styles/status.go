@@ -131,20 +131,27 @@ func (l *Library) ExplainDelay(modelName, styleName string) (problem string, pro
 	}
 }
 
-// FindAbsentSharedStyle returns a named style that is shared and that the latest scan did not find, or "".
-func (l *Library) FindAbsentSharedStyle() string {
+// GetScanProblem returns why the latest scan of the data set failed, or "".
+func (l *Library) GetScanProblem() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.scanProblem
+}
+
+// ListAbsentSharedStyles returns the named styles that are shared and that the latest scan did not find.
+func (l *Library) ListAbsentSharedStyles() (names []string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.snapshot == nil {
-		return ""
+		return nil
 	}
 	sharing := l.config.GetSharing()
 	for _, named := range sharing.GetStyles() {
 		if l.snapshot.Styles[named.GetStyle()] == nil && !consent.IsPrivate(sharing, named.GetStyle()) {
-			return named.GetStyle()
+			names = append(names, named.GetStyle())
 		}
 	}
-	return ""
+	return names
 }
 
 // IsRestarting reports whether an earlier run has imported a style, and the first scan of this one has not ended.

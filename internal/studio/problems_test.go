@@ -1,0 +1,46 @@
+package studio
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
+)
+
+// startWithUndersizedStyles returns once each style of pairCounts has been imported and found too small.
+func startWithUndersizedStyles(t *testing.T, pairCounts map[string]int) *testStudio {
+	_, studios := enrollStudios(t, 1)
+	studio, source := studios[0], styles.RenderedSource{}
+	for name, pairCount := range pairCounts {
+		source[name] = simdata.NewDrawnSource(0, pairCount, pairCount)[""]
+	}
+	studio.config.Data = source
+	startAgents(studio)
+	for name := range pairCounts {
+		coordinatortest.WaitUntil(t, "the style has a problem", func() bool {
+			problem, _ := studio.agent.compute.Styles.ExplainDelay("", name)
+			return problem != ""
+		})
+	}
+	return studio
+}
+
+func TestStatusAndEventsReportEveryProblem(t *testing.T) {
+	studio := startWithUndersizedStyles(t, map[string]int{"anna": 1, "draft": 2})
+	require.Regexp(t, "^style anna: .*; style draft: ", studio.getStatus().GetProblem())
+	coordinatortest.WaitUntil(t, "both styles have an event", func() bool {
+		events := callAgent(studio, studio.api.ListEvents, &apiv1.ListEventsRequest{}).String()
+		return strings.Contains(events, "has a problem: style anna") && strings.Contains(events, "has a problem: style draft")
+	})
+}
+
+func TestEmptyDefaultStyleIsNoProblemWhileANamedStyleIsNotReady(t *testing.T) {
+	studio := startWithUndersizedStyles(t, map[string]int{"": 0, "draft": 2})
+	require.Regexp(t, "^style draft: ", studio.getStatus().GetProblem())
+	require.NotContains(t, studio.getStatus().GetProblem(), "has 0 distinct")
+}
