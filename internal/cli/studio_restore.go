@@ -91,6 +91,10 @@ func printRepairs(command *cobra.Command, result backup.RestoreResult) {
 	for _, name := range result.UnrepairedFiles {
 		command.PrintErrf("Warning: this home's identity/%s is damaged, and the restore has not repaired it.\n", name)
 	}
+	if result.IsConsentRestricted {
+		command.PrintErrln("Warning: the backup's consent allows less than this home's and may be the later one, so the studio " +
+			"now shares only what both allow. See `studio style list` and `studio policy`.")
+	}
 	if result.IsConsentWithdrawn {
 		command.PrintErrln("Warning: a change of the consent was lost before the coordinator confirmed it. The studio now shares " +
 			"nothing, requires approval and forbids requests with unshared styles. See `studio share` and `studio policy`.")
@@ -98,7 +102,11 @@ func printRepairs(command *cobra.Command, result backup.RestoreResult) {
 }
 
 // endRestoredTokens precedes the storing of a join's key, so that no token of a lost machine is ever valid together with the studio's new key.
+// It also removes a backup history that no longer describes the home's consent.
 func endRestoredTokens(command *cobra.Command, home string) error {
+	if err := backup.RemoveHistoryWithoutProfile(home); err != nil {
+		return err
+	}
 	if !backup.HasRestoredTokens(home) {
 		return nil
 	}

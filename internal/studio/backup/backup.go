@@ -48,6 +48,8 @@ func (e OmissionError) Error() string {
 func WriteArchive(output io.Writer, home string, records *store.Store, excludedFiles ...string) error {
 	var omissions OmissionError
 	reportOmission := func(cause error) { omissions = append(omissions, strings.ToValidUTF8(cause.Error(), "?")) }
+	digest := sha256.New()
+	output = io.MultiWriter(output, digest)
 	writeRecord := func(record *storepb.BackupRecord) error {
 		_, err := protodelim.MarshalTo(output, record)
 		return err
@@ -80,6 +82,10 @@ func WriteArchive(output io.Writer, home string, records *store.Store, excludedF
 	if err == nil {
 		err = records.ReportMissingGenerators(reportOmission)
 	}
+	if err == nil {
+		// A home that is not writable still needs its backup. Without the entry, a restore shares less.
+		_ = addToHistory(home, hex.EncodeToString(digest.Sum(nil)))
+	}
 	if err == nil && len(omissions) > 0 {
 		return omissions
 	}
@@ -96,6 +102,8 @@ type RestoreResult struct {
 	RepairedFiles, UnrepairedFiles []string
 	// IsConsentWithdrawn is true if the home shares nothing, because its latest consent is unknown.
 	IsConsentWithdrawn bool
+	// IsConsentRestricted is true if the backup's consent has narrowed the home's.
+	IsConsentRestricted bool
 }
 
 // RestoreArchive restores an archive into home, which must have no store, or a later state of the archive's. It replaces no intact
@@ -139,6 +147,9 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 		return result, err
 	}
 	if err := result.repairAndInstallIdentity(staging, home, owner, archiveDigest); err != nil {
+		return result, err
+	}
+	if err := recordRestoredArchive(staging, home, archiveDigest); err != nil {
 		return result, err
 	}
 	if err := restoreWorkspaces(staging, home); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
@@ -29,7 +30,7 @@ func installIdentity(staging, home, owner, archiveDigest string, isStoreKept boo
 		return false, fmt.Errorf("the backup of %s has no intact credentials.pem and profile.json; run `sketchmix studio join` "+
 			"with a new invitation in this --home, and repeat the restore", owner)
 	case errors.Is(err, pki.ErrNoIdentity) && continuesIdentity(staging, home, isStoreKept):
-		return true, restoreKey(staging, home)
+		return true, restoreKey(staging, home, archiveDigest)
 	case errors.Is(err, pki.ErrNoIdentity):
 		return true, restoreIdentity(staging, home, archiveDigest)
 	case err != nil:
@@ -42,7 +43,7 @@ func installIdentity(staging, home, owner, archiveDigest string, isStoreKept boo
 		return false, err
 	}
 	hasKeptKey := archivedErr == nil && bytes.Equal(existing.GetIdentity().KeyFingerprint, archived.GetIdentity().KeyFingerprint)
-	return false, mergeIdentity(staging, home, existing, hasKeptKey)
+	return false, mergeIdentity(staging, home, archiveDigest, existing, hasKeptKey)
 }
 
 // matchConsortium fails unless existing, the credentials of home, can be those of the same studio and consortium as archived.
@@ -78,7 +79,7 @@ func hasAgentFiles(home string) bool {
 }
 
 // restoreKey completes the identity of a home that continues the one in staging and has lost its credentials. Its other files stay.
-func restoreKey(staging, home string) error {
+func restoreKey(staging, home, archiveDigest string) error {
 	for _, name := range []string{profileFile, keyFile} {
 		if err := moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), name); err != nil {
 			return err
@@ -88,7 +89,7 @@ func restoreKey(staging, home string) error {
 	if err != nil {
 		return err
 	}
-	return mergeIdentity(staging, home, existing, true)
+	return mergeIdentity(staging, home, archiveDigest, existing, true)
 }
 
 // restoreIdentity installs the identity of staging in a home that has no credentials.
@@ -133,7 +134,7 @@ func hasFirstMembership(staging, home string) bool {
 }
 
 // mergeIdentity adds the records of staging to the identity in home, whose credentials are existing.
-func mergeIdentity(staging, home string, existing *pki.Credentials, hasKeptKey bool) error {
+func mergeIdentity(staging, home, archiveDigest string, existing *pki.Credentials, hasKeptKey bool) error {
 	source, destination := pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home)
 	if err := repairFiles(staging, home); err != nil {
 		return err
@@ -141,29 +142,31 @@ func mergeIdentity(staging, home string, existing *pki.Credentials, hasKeptKey b
 	if err := styles.AdoptRecordCopies(home); err != nil {
 		return err
 	}
-	err := mergeStyleRecords(staging, home)
+	history, err := readHistory(home)
+	if err != nil {
+		return err
+	}
+	err = mergeStyleRecords(staging, home)
 	// These files describe the restored mixes. The tokens and workers of a lost machine must not be restored.
 	for _, pattern := range []string{"deleted-mixes.json", "mix-decisions.json", "own-styles.json", "revisions-*.json"} {
 		err = errors.Join(err, mergeFiles(source, destination, pattern))
+	}
+	// A later state of the backup keeps its consent and its models, and takes lost descriptions from the coordinator.
+	isLaterState := hasKeptKey || slices.Contains(history.ArchiveDigests, archiveDigest)
+	if hasKeptKey {
+		err = errors.Join(err, moveMissingFiles(source, destination, "authority.pem"))
+	} else if !isLaterState {
+		if profile, readErr := readArchivedProfile(staging); readErr == nil {
+			err = errors.Join(err, consent.RestrictSharing(home, existing, profile.Sharing))
+		}
+		err = errors.Join(err, moveMissingFiles(source, destination, "descriptions.json"))
+		err = errors.Join(err, mergeSettings(staging, home, archiveDigest, history))
 	}
 	// The agent never deletes these, so a missing one is lost.
 	for _, pattern := range []string{"local-mix-*.json", "limits.json"} {
 		err = errors.Join(err, moveMissingFiles(source, destination, pattern))
 	}
-	// A home that has kept its key has also kept its consent and its models, and takes lost descriptions from the coordinator.
-	if hasKeptKey {
-		err = errors.Join(err, moveMissingFiles(source, destination, "authority.pem"))
-	} else {
-		if profile, readErr := readArchivedProfile(staging); readErr == nil {
-			err = errors.Join(err, consent.RestrictSharing(home, existing, profile.Sharing))
-		}
-		err = errors.Join(err, moveMissingFiles(source, destination, "descriptions.json"))
-		// A join keeps the sealing keys. A home that has one of the backup's lacks a model's file because the model was disabled.
-		if !sealing.HasCommonKey(staging, home) {
-			err = errors.Join(err, moveMissingFiles(source, destination, "*.model"))
-		}
-	}
-	if err := errors.Join(err, account.RestoreWithoutTokens(staging, home, hasKeptKey)); err != nil {
+	if err := errors.Join(err, account.RestoreWithoutTokens(staging, home, isLaterState)); err != nil {
 		return err
 	}
 	return sealing.MergeKeyrings(staging, home) // This is last, because it changes the result of HasCommonKey.

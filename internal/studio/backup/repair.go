@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -27,7 +29,10 @@ func (r *RestoreResult) repairAndInstallIdentity(staging, home, owner, archiveDi
 		return err
 	}
 	if r.IsConsentWithdrawn, err = repairCredentials(staging, home, r.IsStoreKept); err == nil {
+		previous, _ := readArchivedProfile(home)
 		r.IsIdentityRestored, err = installIdentity(staging, home, owner, archiveDigest, r.IsStoreKept)
+		current, _ := readArchivedProfile(home)
+		r.IsConsentRestricted = !r.IsIdentityRestored && !proto.Equal(previous.Sharing, current.Sharing)
 	}
 	for _, name := range damagedNames {
 		if isDamageError(checkIdentityFile(home, name)) {

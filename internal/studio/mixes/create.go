@@ -62,6 +62,9 @@ func (r *Runner) CreateMix(ctx context.Context, request Request) (*apiv1.Mix, er
 }
 
 func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix, err error) {
+	if err := r.config.Keyring.MarkKeyUsed(); err != nil {
+		return nil, err
+	}
 	request.Mix.HeadKey, request.Mix.IsRefresh = r.config.Keyring.GetPublicKey(), request.RepeatedMix != 0
 	if request.Mix.SealedOwnStyles, err = r.config.Keyring.SealOwnStyles(request.Mix.GetId(), request.OwnStyles); err != nil {
 		return nil, err

@@ -45,6 +45,8 @@ type keyringFile struct {
 	FormatVersion int `json:"format_version"`
 	// Secrets determine the private keys. The first is the current one, and the others come from restored backups.
 	Secrets [][]byte `json:"secrets"`
+	// IsUnused is set until the current key is first put into a request, before which no partner can have pinned it.
+	IsUnused bool `json:"is_unused,omitempty"`
 	// PinnedKeys holds the public key of each requester to which this studio has sealed a head.
 	PinnedKeys map[string][]byte `json:"pinned_keys"`
 }
@@ -88,7 +90,7 @@ func getKEM() hpke.KEM { return hpke.DHKEM(ecdh.X25519()) }
 func OpenKeyring(home string) (*Keyring, error) {
 	file, err := readKeyringFile(home)
 	if err == nil && len(file.Secrets) == 0 {
-		file.Secrets = [][]byte{make([]byte, secretBytes)}
+		file.Secrets, file.IsUnused = [][]byte{make([]byte, secretBytes)}, true
 		_, _ = rand.Read(file.Secrets[0]) // It never fails.
 		err = writeKeyringFile(home, file)
 	} else if err == nil {
@@ -109,7 +111,8 @@ func OpenKeyring(home string) (*Keyring, error) {
 	return keyring, nil
 }
 
-// MergeKeyrings adds the keys of the studio in sourceHome to those in home, whose current key and pinned keys stay.
+// MergeKeyrings adds the keys of the studio in sourceHome to those in home, whose pinned keys stay. Its current key stays
+// unless that is unused.
 func MergeKeyrings(sourceHome, home string) error {
 	source, sourceErr := readKeyringFile(sourceHome)
 	merged, err := readKeyringFile(home)
@@ -117,6 +120,9 @@ func MergeKeyrings(sourceHome, home string) error {
 		return err
 	}
 	maps.Copy(source.PinnedKeys, merged.PinnedKeys)
+	if merged.IsUnused {
+		merged.Secrets, source.Secrets, merged.IsUnused = source.Secrets, merged.Secrets, false
+	}
 	merged.Secrets, merged.PinnedKeys = append(merged.Secrets, source.Secrets...), source.PinnedKeys
 	return writeKeyringFile(home, merged)
 }
@@ -129,6 +135,18 @@ func deriveBytes(secret, label []byte) []byte {
 
 // GetPublicKey returns the head_key of the studio's new requests.
 func (k *Keyring) GetPublicKey() []byte { return k.privateKeys[0].PublicKey().Bytes() }
+
+// MarkKeyUsed durably records that partners may pin the current key. It precedes a request with that key.
+func (k *Keyring) MarkKeyUsed() error {
+	if !k.file.Load().IsUnused {
+		return nil
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	next := *k.file.Load()
+	next.IsUnused = false
+	return k.storeFile(next)
+}
 
 // DeriveHeadSeed returns the seed of the studio's head in a mix. No other party can compute it.
 func (k *Keyring) DeriveHeadSeed(spec *apiv1.MixSpec) uint64 {
@@ -182,6 +200,11 @@ func (k *Keyring) storePin(spec *apiv1.MixSpec) error {
 	next := *k.file.Load()
 	next.PinnedKeys = maps.Clone(next.PinnedKeys)
 	next.PinnedKeys[spec.GetRequester()] = spec.GetRequest().GetHeadKey()
+	return k.storeFile(next)
+}
+
+// storeFile requires mutex.
+func (k *Keyring) storeFile(next keyringFile) error {
 	err := writeKeyringFile(k.home, next)
 	if err == nil {
 		k.file.Store(&next)

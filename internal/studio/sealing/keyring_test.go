@@ -72,6 +72,7 @@ func TestChangedOrMissingKeyIsRefusedUntilItIsPinned(t *testing.T) {
 
 func TestMergedKeyringKeepsItsKeyAndOpensOlderMixes(t *testing.T) {
 	lost, current := openKeyring(t, t.TempDir()), openKeyring(t, t.TempDir())
+	require.NoError(t, current.MarkKeyUsed())
 	require.NoError(t, MergeKeyrings(lost.home, current.home))
 	merged := openKeyring(t, current.home)
 	require.Equal(t, current.GetPublicKey(), merged.GetPublicKey())

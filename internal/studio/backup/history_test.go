@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+)
+
+func setFlatsShared(t *testing.T, credentials *pki.Credentials, isShared bool) {
+	require.NoError(t, credentials.UpdateProfile(func(profile *pki.Profile) {
+		profile.Sharing = &apiv1.Sharing{}
+		consent.ReplaceStyle(profile.Sharing, "flats", &apiv1.Sharing{IsSharedWithAll: isShared})
+	}))
+}
+
+func TestOnlyABackupOutsideTheHistoryRestrictsSharing(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	original := cluster.EnrollStudio("studio-a")
+	createKeyring(t, original.Home)
+	first, second := archiveHome(t, original.Home), archiveHome(t, original.Home)
+	addDesigner(t, original.Home)
+	third, rejoined := archiveHome(t, original.Home), cluster.EnrollStudio("studio-a")
+	isRestrictedBy := func(archive []byte, home string, credentials *pki.Credentials) bool {
+		setFlatsShared(t, credentials, true)
+		restoreHome(t, archive, home)
+		return consent.IsPrivate(credentials.GetProfile().Sharing, "flats")
+	}
+	require.True(t, isRestrictedBy(second, rejoined.Home, rejoined.Credentials))
+	require.False(t, isRestrictedBy(second, rejoined.Home, rejoined.Credentials))
+	require.False(t, isRestrictedBy(first, rejoined.Home, rejoined.Credentials))
+	require.True(t, isRestrictedBy(third, rejoined.Home, rejoined.Credentials))
+
+	require.NoError(t, os.Rename(getIdentityPath(rejoined.Home, keyFile), getIdentityPath(original.Home, keyFile)))
+	require.False(t, isRestrictedBy(third, original.Home, original.Credentials))
+}
+
+func TestLaterBackupReplacesOnlyUnchangedRestoredSettings(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	home := cluster.EnrollStudio("studio-a").Home
+	createKeyring(t, home)
+	for name, content := range map[string]string{"61.model": "", "62.model": "", "limits.json": "{}"} {
+		writeFile(t, getIdentityPath(home, name), content)
+	}
+	earlier := archiveHome(t, home)
+	const laterLimits, ownLimits = `{"is_paused": true}`, `{"is_paused": false}`
+	require.NoError(t, os.Rename(getIdentityPath(home, "61.model"), getIdentityPath(home, "63.model")))
+	writeFile(t, getIdentityPath(home, "limits.json"), laterLimits)
+	later := archiveHome(t, home)
+	for existingLimits, expectedLimits := range map[string]string{"{}": laterLimits, ownLimits: ownLimits} {
+		rejoined := cluster.EnrollStudio("studio-a").Home
+		restoreHome(t, earlier, rejoined)
+		require.NoError(t, os.Remove(getIdentityPath(rejoined, "62.model")))
+		writeFile(t, getIdentityPath(rejoined, "limits.json"), existingLimits)
+		for _, archive := range [][]byte{later, earlier} {
+			restoreHome(t, archive, rejoined)
+			require.NoFileExists(t, getIdentityPath(rejoined, "61.model"))
+			require.NoFileExists(t, getIdentityPath(rejoined, "62.model"))
+			require.FileExists(t, getIdentityPath(rejoined, "63.model"))
+			actual, err := os.ReadFile(getIdentityPath(rejoined, "limits.json"))
+			require.NoError(t, err)
+			require.JSONEq(t, expectedLimits, string(actual))
+		}
+	}
+}
+
+func TestRestoreReplacesAnUnusedSealingKey(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
+	expected, err := sealing.OpenKeyring(home)
+	require.NoError(t, err)
+	createKeyring(t, rejoined)
+	restoreHome(t, archiveHome(t, home), rejoined)
+	actual, err := sealing.OpenKeyring(rejoined)
+	require.NoError(t, err)
+	require.Equal(t, expected.GetPublicKey(), actual.GetPublicKey())
+}
+
+func TestKnownBugRestoreDoesNotMergeTwoLedgers(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
+	var archive bytes.Buffer
+	useStore(t, home, func(records *store.Store) {
+		require.NoError(t, records.PutLedgerEntry(&apiv1.LedgerEntry{UnixMs: 1}, 1))
+		require.NoError(t, WriteArchive(&archive, home, records))
+	})
+	useStore(t, rejoined, func(records *store.Store) {
+		require.NoError(t, records.PutLedgerEntry(&apiv1.LedgerEntry{UnixMs: 2}, 1))
+	})
+	_, err := RestoreArchive(&archive, rejoined)
+	knownbug.ExpectFailure(t, "unmerged-ledgers", err)
+}
+
+func TestHistoryIsRemovedOnlyWithoutAProfile(t *testing.T) {
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	archiveHome(t, home)
+	require.NoError(t, RemoveHistoryWithoutProfile(home))
+	require.FileExists(t, getHistoryPath(home))
+	require.NoError(t, os.Remove(getIdentityPath(home, profileFile)))
+	require.NoError(t, RemoveHistoryWithoutProfile(home))
+	require.NoFileExists(t, getHistoryPath(home))
+}
