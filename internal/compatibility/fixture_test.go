@@ -123,6 +123,18 @@ func (f *fixture) requireRequesterData(requester *studiotest.Agent) {
 		requireMessage(t, expected.GetGenerator(), actual.GetGenerator())
 		requireMessage(t, readMessage(f, expectedLimitsFile, &apiv1.ComputeLimits{}), readLimits(t, requester))
 	}
+	if f.hasFile(expectedModelFile) {
+		requireMessage(t, readMessage(f, expectedModelFile, &apiv1.Manifest{}), readExternalManifest(t, requester))
+		requireMessage(t, readMessage(f, expectedWorkersFile, &apiv1.ListWorkersResponse{}),
+			studiotest.CallMethod(t, requester.ListWorkers, &apiv1.ListWorkersRequest{}))
+	}
+}
+
+func readExternalManifest(t *testing.T, agent *studiotest.Agent) *apiv1.Manifest {
+	models := studiotest.CallMethod(t, agent.ListModels, &apiv1.ListLocalModelsRequest{}).GetModels()
+	models = slices.DeleteFunc(models, (*apiv1.LocalModel).GetIsBuiltIn)
+	require.Len(t, models, 1)
+	return models[0].GetManifest()
 }
 
 func (f *fixture) hasFile(name string) bool {

@@ -28,6 +28,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
@@ -55,9 +56,12 @@ const (
 	expectedLocalMixFile = "expected-local-mix.json"
 	expectedLimitsFile   = "expected-limits.json"
 	expectedEventsFile   = "expected-events.json"
+	// The fixtures before version-3-settings lack these.
+	expectedWorkersFile = "expected-workers.json"
+	expectedModelFile   = "expected-model.json"
 )
 
-const finishedMixID, unfinishedMixID, localMixID = "finished", "unfinished", "local"
+const finishedMixID, unfinishedMixID, localMixID, deletedMixID = "finished", "unfinished", "local", "deleted"
 
 const blockedVersion = 2
 
@@ -123,7 +127,8 @@ func runConsortiumUntilKilled(t *testing.T, directory string) {
 	_, err := admin.InitCluster(directory, []pki.Node{node})
 	require.NoError(t, err)
 	models := gan.ListTestModels()
-	running := startNode(t, directory, models[0].Definition)
+	externalModel := newExternalModel(t)
+	running := startNode(t, directory, models[0].Definition, externalModel)
 	var isBlocking atomic.Bool
 	blockingModel := models[0]
 	blockingModel.NewTrainer = func(base []byte) (training.StyleTrainer, error) {
@@ -133,6 +138,7 @@ func runConsortiumUntilKilled(t *testing.T, directory string) {
 	var agents []*studiotest.Agent
 	for index, id := range studioIDs {
 		config := running.getAgentConfig(directory, index)
+		config.WorkerListenAddress = "127.0.0.1:0"
 		running.enrollStudio(id, config.Home)
 		keyring := fmt.Appendf(nil, `{"format_version": 1, "secrets": ["AAA%d"]}`, index)
 		require.NoError(t, os.WriteFile(sealing.GetKeyringPath(config.Home), keyring, 0o600))
@@ -150,6 +156,11 @@ func runConsortiumUntilKilled(t *testing.T, directory string) {
 	ownStyle := &apiv1.StudioWeight{Studio: studioIDs[0], Style: namedStyle}
 	studiotest.CallMethod(t, requester.CreateMix, &apiv1.CreateLocalMixRequest{Id: localMixID, Weights: []*apiv1.StudioWeight{ownStyle}})
 	requester.RequireFinalState(localMixID, apiv1.MixState_MIX_STATE_COMPLETE)
+	studiotest.CallMethod(t, requester.CreateMix, &apiv1.CreateLocalMixRequest{Id: deletedMixID, Weights: []*apiv1.StudioWeight{ownStyle}})
+	requester.RequireFinalState(deletedMixID, apiv1.MixState_MIX_STATE_COMPLETE)
+	studiotest.CallMethod(t, requester.DeleteMix, &apiv1.MixSelector{Mix: deletedMixID})
+	studiotest.CallMethod(t, requester.AddWorker, &apiv1.WorkerSelector{Name: "desk"})
+	studiotest.CallMethod(t, requester.EnableModel, &apiv1.ModelSelector{Name: externalModel.GetManifest().GetName()})
 	studiotest.CallMethod(t, requester.UpdateLimits, &apiv1.ComputeLimits{MaxUplinkKbps: new(uint32(50_000))})
 	coordinatortest.WaitUntil(t, "both mixes have their events", func() bool {
 		return len(studiotest.CallMethod(t, requester.ListEvents, &apiv1.ListEventsRequest{}).GetEvents()) >= 2
@@ -175,12 +186,24 @@ func runConsortiumUntilKilled(t *testing.T, directory string) {
 		return len(mixes) == 2 && mixes[1].GetStatus().GetVersion() == blockedVersion &&
 			mixes[1].GetStatus().GetMembers()[0].GetRole() == apiv1.MemberRole_MEMBER_ROLE_DELIVERED
 	}, coordinatortest.Timeout, 20*time.Millisecond)
-	time.Sleep(3 * time.Second) // The agents write their local states every 2 seconds.
+	time.Sleep(3 * time.Second)                                                          // The agents write their local states every 2 seconds.
+	studiotest.CallMethod(t, requester.GetMix, &apiv1.MixSelector{Mix: unfinishedMixID}) // Records the shown version.
 	require.NoError(t, running.admin.WriteBackup(coordinatortest.NewContext(t), filepath.Join(directory, clusterBackupFile)))
 	process, err := os.FindProcess(os.Getpid())
 	require.NoError(t, err)
 	require.NoError(t, process.Kill())
 	select {}
+}
+
+func newExternalModel(t *testing.T) *apiv1.Model {
+	definition, err := model.NewModel(&apiv1.Manifest{
+		Name: "external", RoundTimeoutMs: 60_000, Phases: []*apiv1.Phase{{RoundCount: 1, Tensors: []string{"trunk"}}},
+		Tensors: []*apiv1.Tensor{
+			{Name: "trunk", Kind: apiv1.TensorKind_TENSOR_KIND_AVERAGED, FractionBits: 16, MaxDeltaNorm: 1 << 24, QuantizerStepPermille: 10},
+		},
+	}, []float32{0}, nil)
+	require.NoError(t, err)
+	return definition
 }
 
 func writeExpectations(t *testing.T, directory string, requester *studiotest.Agent) {
@@ -192,6 +215,8 @@ func writeExpectations(t *testing.T, directory string, requester *studiotest.Age
 		expectedAccountsFile: studiotest.CallMethod(t, requester.ListAccounts, &apiv1.ListAccountsRequest{}),
 		expectedLedgerFile:   readDeltaLedger(t, requester),
 		expectedLocalMixFile: studiotest.CallMethod(t, requester.GetMix, &apiv1.MixSelector{Mix: localMixID}),
+		expectedWorkersFile:  studiotest.CallMethod(t, requester.ListWorkers, &apiv1.ListWorkersRequest{}),
+		expectedModelFile:    readExternalManifest(t, requester),
 		expectedLimitsFile:   readLimits(t, requester),
 		expectedEventsFile:   studiotest.CallMethod(t, requester.ListEvents, &apiv1.ListEventsRequest{}),
 	} {

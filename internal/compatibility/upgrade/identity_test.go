@@ -50,7 +50,8 @@ func TestWriteNewIdentityFixture(t *testing.T) {
 	require.NoError(t, os.Mkdir(pki.GetIdentityDirectory(outputDirectory), 0o755))
 	for name, home := range map[string]string{
 		"profile.json": admin.AdminHomeName, "recoveries.json": admin.AdminHomeName,
-		consent.PendingSharingFile: "paris", "style-membership.json": "paris",
+		consent.PendingSharingFile: "paris", "style-membership.json": "paris", "style-definitions.json": "paris",
+		"sharing-revision.json": "paris",
 	} {
 		contents, err := os.ReadFile(filepath.Join(pki.GetIdentityDirectory(c.getPath(home)), name))
 		require.NoError(t, err)
@@ -70,6 +71,7 @@ func (c *cluster) startAgentWithHeldPair(binary string) {
 		}
 		require.NoError(c.t, dataset.WritePairs(c.getPath(directory), pairs))
 	}
+	require.NoError(c.t, os.WriteFile(c.getPath("pairs/styles/flats.txt"), []byte("000001.png\n"), 0o644))
 	c.enrollStudio("paris")
 	c.restartProcess("paris", binary, "studio", "run", "--data", c.getPath("pairs"), "--listen", "127.0.0.1:0")
 	waitForStyleList := func(expectedText string) {

@@ -18,3 +18,9 @@ func TestStoredChoicesVersion2WidenOnlyTheChosenStyle(t *testing.T) {
 	require.True(t, merged.GetRequiresApproval())
 	require.True(t, IsPrivate(merged, "anna"))
 }
+
+func TestStoredRevisionVersion1IsRead(t *testing.T) {
+	stored, err := readRevision("../../compatibility/upgrade/testdata/identity/5e38936")
+	require.NoError(t, err)
+	require.EqualValues(t, 2, stored.Revision)
+}

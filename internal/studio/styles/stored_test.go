@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -27,4 +28,13 @@ func TestStoredMembershipVersion1StillHoldsItsPair(t *testing.T) {
 	problems := next.describeHolds(dataset.DefaultStyle, pairsByStyle[dataset.DefaultStyle])
 	require.Len(t, problems, 1)
 	require.Equal(t, "photos/moved.png", problems[0].Path)
+}
+
+func TestStoredDefinitionsVersion2AreRead(t *testing.T) {
+	home := t.TempDir()
+	require.NoError(t, os.CopyFS(home, os.DirFS("../../compatibility/upgrade/testdata/identity/5e38936")))
+	library := &Library{config: Config{Home: home}}
+	definitions, err := library.readDefinitions()
+	require.NoError(t, err)
+	require.Equal(t, dataset.Definitions{"flats": {"000001.png"}}, definitions)
 }
