@@ -35,6 +35,12 @@ func TestCorrectHistoriesWithDeparturesPass(t *testing.T) {
 			time.Sleep(time.Minute)
 			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now(), 60_000)
 		},
+		"a final status arrives after the mix has expired": func(s *script) {
+			time.Sleep(time.Minute)
+			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now(), 60_000)
+			time.Sleep(time.Minute)
+			s.endMix(apiv1.MixState_MIX_STATE_CANCELLED)
+		},
 		"an ended mix expires": func(s *script) {
 			s.endMix(apiv1.MixState_MIX_STATE_CANCELLED)
 			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now(), 60_000)
@@ -59,6 +65,13 @@ func TestLossesThatOnlyOtherEvidenceShowsAreReported(t *testing.T) {
 			s.acceptDeltas(0, 1)
 			s.openRound()
 		},
+		"a live mix is unknown to one session, and ends later": func(s *script) {
+			s.commitRound(0, 1, 2)
+			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now(), 60_000)
+			s.commitRound(0, 1, 2)
+			time.Sleep(time.Minute)
+			s.endMix(apiv1.MixState_MIX_STATE_CANCELLED)
+		},
 		"a live mix is forgotten": func(s *script) {
 			s.commitRound(0, 1, 2)
 			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now(), 60_000)
@@ -66,6 +79,24 @@ func TestLossesThatOnlyOtherEvidenceShowsAreReported(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			requireViolation(t, recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, steps), RuleLostDelta)
+		})
+	}
+}
+
+func TestFinalStatusesThatDisagreeOnAMemberAreAFork(t *testing.T) {
+	for name, editStatus := range map[string]func(*apiv1.MixStatus){
+		"drop":         func(status *apiv1.MixStatus) { status.Members[1].DropReason = "vetoed" },
+		"row count":    func(status *apiv1.MixStatus) { status.Members[1].RowCount = 0 },
+		"member count": func(status *apiv1.MixStatus) { status.Members = status.GetMembers()[:3] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireViolation(t, recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, func(s *script) {
+				s.commitPlan()
+				s.commitRound(3)
+				s.endMix(apiv1.MixState_MIX_STATE_COMPLETE)
+				editStatus(s.status)
+				s.readStatus(2, s.status)
+			}), RuleFork)
 		})
 	}
 }

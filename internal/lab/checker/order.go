@@ -95,11 +95,19 @@ func (m *mixChecker) checkStatuses() {
 	}
 }
 
+// haveSameOutcome reports whether two final statuses agree on the state, the version, the active members and their row counts.
+func haveSameOutcome(first, second *apiv1.MixStatus) bool {
+	return first.GetState() == second.GetState() && first.GetVersion() == second.GetVersion() &&
+		slices.EqualFunc(first.GetMembers(), second.GetMembers(), func(left, right *apiv1.MemberStatus) bool {
+			return left.IsActive() == right.IsActive() && left.GetRowCount() == right.GetRowCount()
+		})
+}
+
 func (m *mixChecker) checkFinalStatus(final *event) {
 	status := final.Status
 	for _, current := range m.events {
 		if state := current.getProgress(); state.version > status.GetVersion() ||
-			state.hasEnded && (state.version != status.GetVersion() || current.Status.GetState() != status.GetState()) {
+			state.hasEnded && !haveSameOutcome(status, current.Status) {
 			m.reportViolation(RuleFork, []*event{final, current},
 				"the mix ended as %v at version %d, which a %s of studio %s contradicts",
 				status.GetState(), status.GetVersion(), current.Kind, current.Studio)
@@ -178,15 +186,17 @@ func (m *mixChecker) checkDeliveries() {
 	}
 }
 
-// checkUnknownReports checks that the coordinator forgets no live mix. An ended one may expire, so without a final
-// status the report is wrong only if it comes within the receipt retention of a time at which the mix was live.
+// checkUnknownReports checks that the coordinator forgets no live mix. An ended one may expire, so a report is wrong only
+// if it precedes every final status and comes within the receipt retention of a time at which the mix was live.
 func (m *mixChecker) checkUnknownReports() {
-	if slices.ContainsFunc(m.statuses, func(current *event) bool { return current.Status.GetState().IsFinal() }) {
-		return
-	}
 	for _, current := range m.events {
 		if memberIndex := m.spec.FindMember(current.Studio); current.Kind != history.KindUnknownMix || memberIndex < 0 ||
 			m.isEverDropped(memberIndex) {
+			continue
+		}
+		if slices.ContainsFunc(m.statuses, func(seen *event) bool {
+			return seen.Status.GetState().IsFinal() && !m.isBefore(current, seen.Source, seen.TimeNs)
+		}) {
 			continue
 		}
 		isTooRecentToExpire := func(seen *event) bool {
