@@ -38,6 +38,24 @@ func TestShownSharesSumTo100BesideALock(t *testing.T) {
 		browsertest.Evaluate[[]string](page, `[...document.querySelectorAll(".share input")].map((input) => input.value)`))
 }
 
+func TestTypedShareIsParsedOrBlocksTheMix(t *testing.T) {
+	t.Parallel()
+	const shareSelector = "[aria-label='Percentage of seoul']"
+	page := openNewMix(t)
+	for text, expected := range map[string]string{"30%": "30", "12,5": "12.5", " 20.5 % ": "20.5"} {
+		page.TypeInto(shareSelector, text+kb.Enter)
+		require.Equal(t, expected, browsertest.Evaluate[string](page, fmt.Sprintf("document.querySelector(%q).value", shareSelector)))
+	}
+	for _, text := range []string{"1/3", "300", "-5"} {
+		page.TypeInto(shareSelector, text)
+		page.Click("button", "Start mixing")
+		page.WaitForText(".new-mix .error", "from 0 to 100, not “"+text+"”")
+	}
+	page.TypeInto(shareSelector, "40%")
+	page.Click("button", "Start mixing")
+	page.WaitForText(".mix-view", "40%")
+}
+
 func TestEnterOnAPartnerStartsNoMix(t *testing.T) {
 	t.Parallel()
 	page := openNewMix(t)

@@ -2,6 +2,7 @@
 
 import { cloneTemplate, createElement } from "../modules/dom.js";
 import { computePercentages } from "../modules/format.js";
+import { showToast } from "./feedback.js";
 
 /** The number of .member-N classes. */
 const COLOR_COUNT = 6;
@@ -55,6 +56,18 @@ function computeShownShares(styles) {
   }));
 }
 
+/** Returns the number in text, which may have a decimal comma and a percent sign, or NaN. */
+function parsePercentage(text) {
+  const match = /^(\d+[.,]?\d*|[.,]\d+)\s*%?$/.exec(text.normalize("NFKC").trim());
+  return match ? Number(match[1].replace(",", ".")) : NaN;
+}
+
+/** Throws if a share field of the blend control in container holds text that was refused. */
+export function validateShares(container) {
+  const field = container.querySelector(".share input:invalid");
+  if (field) throw new Error(field.validationMessage);
+}
+
 /** Fills container with a slider for each of styles, each { index, label, weight, isLocked }, which it changes in place. */
 export function renderBlendControl(container, styles, { minShare = 0, onChange = () => {} }) {
   // The weights before the current slider was first moved, so that moving it to its maximum and back loses nothing.
@@ -62,9 +75,7 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
 
   function changeShare(target, percentage) {
     if (reference.target !== target) reference = { target, weights: new Map(styles.map((style) => [style, style.weight])) };
-    if (Number.isFinite(percentage)) {
-      setShare(styles, target, percentage / 100, minShare, (style) => reference.weights.get(style));
-    }
+    setShare(styles, target, percentage / 100, minShare, (style) => reference.weights.get(style));
     renderShares();
     onChange();
   }
@@ -74,6 +85,7 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
     styles.forEach((style, position) => {
       const slider = sliders[position];
       slider.input.value = slider.share.value = shares.get(style);
+      slider.share.setCustomValidity("");
       slider.input.ariaValueText = `${slider.share.value}%`;
       slider.lock.ariaPressed = String(Boolean(style.isLocked));
     });
@@ -90,9 +102,16 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
     slider.input.disabled = slider.share.disabled = styles.length === 1;
     slider.input.addEventListener("input", () => changeShare(style, slider.input.valueAsNumber));
     slider.share.addEventListener("change", () => {
+      const text = slider.share.value;
+      if (!text) return renderShares();
+      const percentage = parsePercentage(text);
+      if (Number.isNaN(percentage) || percentage > 100) {
+        slider.share.setCustomValidity(`The share of ${style.label} must be a number from 0 to 100, not “${text}”.`);
+        return showToast(slider.share.validationMessage);
+      }
       // A typed share is meant exactly, so it is locked while two others can still move.
       style.isLocked ||= styles.filter((other) => other !== style && !other.isLocked).length >= 2;
-      changeShare(style, slider.share.valueAsNumber);
+      changeShare(style, percentage);
     });
     slider.lock.addEventListener("click", () => {
       style.isLocked = !style.isLocked;

@@ -2,7 +2,7 @@
 
 import { cloneTemplate, createRowUpdater, setMessage, setText } from "../modules/dom.js";
 import { callAgent } from "./api.js";
-import { listWeights, renderBlendControl, setShare } from "./blend.js";
+import { listWeights, renderBlendControl, setShare, validateShares } from "./blend.js";
 import { drawSamples, listOwnEntries, listPartnerEntries } from "./catalog.js";
 import { handleSubmit } from "./feedback.js";
 import { createPngImage } from "./files.js";
@@ -135,6 +135,7 @@ export function createNewMixView(session, signal) {
   async function createMix() {
     const [name, request, shownNotice] = [view.name.value.trim(), buildRequest(), view.notice.textContent];
     validateName(name);
+    validateShares(view.blend);
     await showPlan();
     if (view.notice.textContent && view.notice.textContent !== shownNotice) {
       throw new Error("Read the note above, then start again.");
