@@ -110,6 +110,6 @@ func newStudioUsesCommand() *cobra.Command {
 			return cmp.Or(printOwnerMixes(call, response.GetMixes()), writeTable(output, "\nHOLDER\tSTYLE\tRECEIVED\tMIXES\tLATEST", rows))
 		})
 	})
-	command.Flags().StringVar(&style, "style", "", "cover only the style of this `name` (default: all styles)")
+	command.Flags().StringVar(&style, "style", "", "cover only the style of this `name`, or \"\" for the default style (default: all styles)")
 	return command
 }

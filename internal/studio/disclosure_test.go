@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -124,6 +125,24 @@ func TestDroppedMemberStillReceivesVersions(t *testing.T) {
 		}))
 	require.Positive(t, updateCount)
 	require.Len(t, callAgent(studios[2], studios[2].api.ListUses, &apiv1.ListUsesRequest{}).GetHolders(), 2)
+}
+
+func TestUsesRefuseAStyleThatIsNeitherPresentNorRecorded(t *testing.T) {
+	_, requester := startStudiosWithOwnStyles(t)
+	_, err := requester.agent.mixes.CreateMix(requester.ctx, newOwnStylesRequest(&apiv1.Share{Studio: "b", WeightPpm: 200_000}))
+	require.NoError(t, err)
+	requester.requireFinalState("coats", stateComplete)
+	_, err = requester.api.ListUses(requester.ctx, connect.NewRequest(&apiv1.ListUsesRequest{Style: new("ana")}))
+	require.ErrorContains(t, err, `no style named "ana"`)
+
+	requester.removeState()
+	requester.config.Data, err = simdata.ParseDrawnData("1:0:0:0:ben")
+	require.NoError(t, err)
+	startAgents(requester)
+	coordinatortest.WaitUntil(t, "the mix's record is rebuilt", func() bool {
+		return len(callAgent(requester, requester.api.ListUses, &apiv1.ListUsesRequest{}).GetHolders()) > 0
+	})
+	require.Len(t, callAgent(requester, requester.api.ListUses, &apiv1.ListUsesRequest{Style: new("Anna")}).GetMixes(), 1)
 }
 
 func TestStyleOfTheGeneratorAloneHasNoHolder(t *testing.T) {

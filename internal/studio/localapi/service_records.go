@@ -69,7 +69,10 @@ func (s *Server) newRevisionFilter(
 			return nil, err
 		}
 	}
-	style, _ := apiv1.MatchName(s.listStyleNames(), request.GetStyle()) // It may have been removed.
+	style, err := s.resolveRecordedStyle(request.GetStyle(), successors)
+	if err != nil {
+		return nil, err
+	}
 	return func(used *storepb.StyleRevision) bool {
 		candidates := revisions[used.GetStyle()]
 		hasPair := revisions == nil || slices.Contains(candidates, used.GetRevision()) ||
@@ -77,6 +80,24 @@ func (s *Server) newRevisionFilter(
 		return hasPair && (request.Style == nil || used.GetStyle() == style ||
 			slices.Contains(successors.ListStyles(used.GetStyle(), used.GetRevision()), style))
 	}, nil
+}
+
+// resolveRecordedStyle extends resolveStyle to the removed styles that a style history or a mix record names.
+func (s *Server) resolveRecordedStyle(name string, successors styles.Successors) (string, error) {
+	if name == "" || slices.Contains(s.listStyleNames(), name) {
+		return name, nil
+	}
+	recordedNames := successors.ListSourceStyles()
+	err := s.store.VisitMixes(func(record *storepb.MixRecord) error {
+		for _, used := range s.listUsedRevisions(record, nil) {
+			recordedNames = append(recordedNames, used.GetStyle())
+		}
+		return nil
+	})
+	if err != nil {
+		return "", err
+	}
+	return s.resolveStyle(name, recordedNames...)
 }
 
 // hasUnknownPairs reports whether the mix has trained on revisions that its record may not name, because the record predates

@@ -77,6 +77,15 @@ func (s Successors) ListStyles(styleName string, revision uint64) []string {
 	return append([]string{styleName}, s[revisionKey{styleName, 0}]...)
 }
 
+// ListSourceStyles returns the styles, present or removed, that have a revision in s.
+func (s Successors) ListSourceStyles() (names []string) {
+	for key := range s {
+		names = append(names, key.styleName)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // HasRevision reports whether the style's history knows the pairs of a revision. It does not after the loss of its file.
 func (l *Library) HasRevision(styleName string, revision uint64) bool {
 	l.mutex.Lock()
