@@ -53,7 +53,7 @@ func TestTypedShareIsParsedOrBlocksTheMix(t *testing.T) {
 	}
 	page.TypeInto(shareSelector, "40%")
 	page.Click("button", "Start mixing")
-	page.WaitForText(".mix-view", "40%")
+	page.WaitForText(".mix-row", "40%")
 }
 
 func TestEnterOnAPartnerStartsNoMix(t *testing.T) {
