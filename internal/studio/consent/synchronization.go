@@ -28,6 +28,13 @@ func (r *Registry) BeginSession() {
 // EndSession records that another agent of the studio may change the consent from now on. It takes no lock.
 func (r *Registry) EndSession() { r.endedSession.Store(r.sessionCount.Load()) }
 
+// RecordFencedSession is EndSession for a session that was refused because another agent acts as the studio. If the process has
+// had no session, the refused one counts as its first. It takes no lock.
+func (r *Registry) RecordFencedSession() {
+	r.sessionCount.CompareAndSwap(0, 1)
+	r.EndSession()
+}
+
 // getRecentChoices returns the owner's unconfirmed choices in the open session, or since the start if no session has ended. They
 // count as later than any consent of the coordinator. It requires mutex.
 func (r *Registry) getRecentChoices() choices {

@@ -68,6 +68,7 @@ func (s *agentService) SetSharing(
 	response.IsConfirmed = s.consent.WaitForConfirmation(ctx)
 	// While the coordinator refuses this agent's session, another agent may act for the studio with the previous consent.
 	if session := s.mixes.GetSessionStatus(); !response.IsConfirmed && !session.IsConnected && s.mixes.IsFenced() {
+		s.consent.RecordFencedSession()
 		return nil, apiv1.NewInvalidRequest("the change is saved in this home, but is not in force for the studio: %s", session.Problem)
 	}
 	return connect.NewResponse(response), nil
