@@ -69,7 +69,7 @@ func restoreStudio(command *cobra.Command, path string) error {
 		restored = "the key, accounts, mixes, generators, ledger and workspaces"
 	}
 	if result.IsStoreKept {
-		restored = "what this home lacked, and kept its mixes and its ledger"
+		restored = "what this home lacked, and merged the mixes and the ledger"
 	}
 	if backup.HasRestoredTokens(getHome(command)) {
 		notice = "Tokens and workers are as of the backup. If the old machine is lost, run `studio join` first, which ends them."

@@ -106,7 +106,7 @@ type RestoreResult struct {
 	IsConsentRestricted bool
 }
 
-// RestoreArchive restores an archive into home, which must have no store, or a later state of the archive's. It replaces no intact
+// RestoreArchive restores an archive into home, and merges its records into a store that home has. It replaces no intact
 // file: if the studio has enrolled again in home, that identity is kept. A failure while the archive is read leaves home unchanged.
 func RestoreArchive(input io.Reader, home string) (result RestoreResult, err error) {
 	lock, err := store.Lock(store.GetDirectory(home))
@@ -136,9 +136,14 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	if err := checkRestoreMarker(staging, home, archiveDigest); err != nil {
 		return result, err
 	}
-	if result.IsStoreKept, err = store.CheckRestoreTarget(store.GetDirectory(storeStaging), store.GetDirectory(home)); err != nil {
+	if owner, err = adoptStoreOwner(staging, storeStaging, home, owner); err != nil {
 		return result, err
 	}
+	target, err := store.CheckRestoreTarget(store.GetDirectory(storeStaging), store.GetDirectory(home), owner)
+	if err != nil {
+		return result, err
+	}
+	result.IsStoreKept = target.Exists
 	generatorNames, err := store.SelectRestoredGenerators(store.GetDirectory(storeStaging), store.GetDirectory(home))
 	if err != nil {
 		return result, err
@@ -146,7 +151,7 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	if result.DamagedFiles, err = renameDamagedFiles(staging); err != nil {
 		return result, err
 	}
-	if err := result.repairAndInstallIdentity(staging, home, owner, archiveDigest); err != nil {
+	if err := result.repairAndInstallIdentity(staging, home, owner, archiveDigest, target); err != nil {
 		return result, err
 	}
 	if err := recordRestoredArchive(staging, home, archiveDigest); err != nil {
@@ -155,8 +160,11 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	if err := restoreWorkspaces(staging, home); err != nil {
 		return result, err
 	}
-	if err := moveGenerators(storeStaging, home, generatorNames); err != nil || result.IsStoreKept {
+	if err := moveGenerators(storeStaging, home, generatorNames); err != nil {
 		return result, err
+	}
+	if target.Exists {
+		return result, store.MergeRecords(store.GetDirectory(storeStaging), store.GetDirectory(home), owner, target)
 	}
 	return result, atomicfile.Rename(store.GetDirectory(storeStaging), store.GetDirectory(home))
 }

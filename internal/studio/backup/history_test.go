@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"os"
 	"testing"
 
@@ -9,11 +8,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
-	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
 func setFlatsShared(t *testing.T, credentials *pki.Credentials, isShared bool) {
@@ -83,21 +80,6 @@ func TestRestoreReplacesAnUnusedSealingKey(t *testing.T) {
 	actual, err := sealing.OpenKeyring(rejoined)
 	require.NoError(t, err)
 	require.Equal(t, expected.GetPublicKey(), actual.GetPublicKey())
-}
-
-func TestKnownBugRestoreDoesNotMergeTwoLedgers(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1)
-	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
-	var archive bytes.Buffer
-	useStore(t, home, func(records *store.Store) {
-		require.NoError(t, records.PutLedgerEntry(&apiv1.LedgerEntry{UnixMs: 1}, 1))
-		require.NoError(t, WriteArchive(&archive, home, records))
-	})
-	useStore(t, rejoined, func(records *store.Store) {
-		require.NoError(t, records.PutLedgerEntry(&apiv1.LedgerEntry{UnixMs: 2}, 1))
-	})
-	_, err := RestoreArchive(&archive, rejoined)
-	knownbug.ExpectFailure(t, "unmerged-ledgers", err)
 }
 
 func TestHistoryIsRemovedOnlyWithoutAProfile(t *testing.T) {

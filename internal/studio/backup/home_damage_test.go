@@ -67,14 +67,19 @@ func TestBackupNamesAFlippedBitAndRestoreRepairsIt(t *testing.T) {
 		"limits.json": true, "mix-decisions.json": true, "workers.json": false, "descriptions.json": false, "lan.pem": false,
 	} {
 		path := getIdentityPath(home, name)
+		intact, err := os.ReadFile(path)
+		require.NoError(t, err)
 		flipDecodableBit(t, path)
 		require.ErrorContains(t, WriteArchive(io.Discard, home, records), name)
 		result, err := RestoreArchive(bytes.NewReader(archive), home)
 		require.NoError(t, err, name)
 		require.Equal(t, []string{name}, result.RepairedFiles)
 		require.FileExists(t, path+damagedSuffix)
-		_, err = os.Stat(path)
+		content, err := os.ReadFile(path)
 		require.Equal(t, isReplaced, err == nil, name)
+		if name == "limits.json" {
+			require.Equal(t, string(intact), string(content))
+		}
 		require.NoError(t, WriteArchive(io.Discard, home, records), name)
 		accounts, _ = openWorkspaces(t, home)
 		_, err = accounts.Authenticate(endedToken)

@@ -19,7 +19,7 @@ import (
 )
 
 // installIdentity takes the owner of the archived store, which identifies the studio if the archived credentials are damaged.
-func installIdentity(staging, home, owner, archiveDigest string, isStoreKept bool) (bool, error) {
+func installIdentity(staging, home, owner, archiveDigest string, target store.RestoreTarget) (bool, error) {
 	archived, archivedErr := pki.OpenCredentials(staging)
 	if errors.Is(archivedErr, jsonfile.ErrNewerFormat) {
 		return false, archivedErr
@@ -29,8 +29,8 @@ func installIdentity(staging, home, owner, archiveDigest string, isStoreKept boo
 	case errors.Is(err, pki.ErrNoIdentity) && archivedErr != nil:
 		return false, fmt.Errorf("the backup of %s has no intact credentials.pem and profile.json; run `sketchmix studio join` "+
 			"with a new invitation in this --home, and repeat the restore", owner)
-	case errors.Is(err, pki.ErrNoIdentity) && continuesIdentity(staging, home, isStoreKept):
-		return true, restoreKey(staging, home, archiveDigest)
+	case errors.Is(err, pki.ErrNoIdentity) && continuesIdentity(staging, home, target.Exists):
+		return true, restoreKey(staging, home, archiveDigest, continuesIdentity(staging, home, target.IsLaterState))
 	case errors.Is(err, pki.ErrNoIdentity):
 		return true, restoreIdentity(staging, home, archiveDigest)
 	case err != nil:
@@ -61,12 +61,30 @@ func matchConsortium(home string, existing, archived *pki.Credentials) error {
 	return nil
 }
 
+// adoptStoreOwner returns the owner of the extracted store in storeStaging, which was owner. If home has a store and the same studio
+// and authority, the backup takes its consortium ID: a home that joined after the authority was replaced does not know the first one.
+func adoptStoreOwner(staging, storeStaging, home, owner string) (string, error) {
+	archived, archivedErr := pki.OpenCredentials(staging)
+	existing, existingErr := pki.OpenCredentials(home)
+	isSameStudio := archivedErr == nil && existingErr == nil &&
+		existing.GetIdentity().Name == archived.GetIdentity().Name && existing.GetAuthorityID() == archived.GetAuthorityID()
+	if !isSameStudio || existing.GetConsortiumID() == archived.GetConsortiumID() {
+		return owner, nil
+	}
+	id, err := store.ReadConsortiumID(store.GetDirectory(home), existing.GetIdentity().Name)
+	if err != nil || id != existing.GetConsortiumID() {
+		return owner, err
+	}
+	newOwner := store.FormatOwner(existing)
+	return newOwner, errors.Join(adoptConsortiumID(archived, id), store.ChangeOwner(store.GetDirectory(storeStaging), owner, newOwner))
+}
+
 func newOwnerError(home, archivedOwner string, existing *pki.Credentials) error {
 	return fmt.Errorf("the backup is of %s, but %s belongs to %s; restore into another --home, "+
 		"and if the authority has been replaced, join there with --new-authority", archivedOwner, home, store.FormatOwner(existing))
 }
 
-// continuesIdentity reports whether the identity of home is a later state of the one in staging. It needs no credentials.
+// continuesIdentity reports whether the identity of home is a later one of the studio in staging. It needs no credentials.
 func continuesIdentity(staging, home string, isStoreKept bool) bool {
 	return sealing.HasCommonKey(staging, home) || (isStoreKept && hasAgentFiles(home))
 }
@@ -79,7 +97,8 @@ func hasAgentFiles(home string) bool {
 }
 
 // restoreKey completes the identity of a home that continues the one in staging and has lost its credentials. Its other files stay.
-func restoreKey(staging, home, archiveDigest string) error {
+// isLaterState is false if home may have joined without the files of staging.
+func restoreKey(staging, home, archiveDigest string, isLaterState bool) error {
 	for _, name := range []string{profileFile, keyFile} {
 		if err := moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), name); err != nil {
 			return err
@@ -89,7 +108,7 @@ func restoreKey(staging, home, archiveDigest string) error {
 	if err != nil {
 		return err
 	}
-	return mergeIdentity(staging, home, archiveDigest, existing, true)
+	return mergeIdentity(staging, home, archiveDigest, existing, isLaterState)
 }
 
 // restoreIdentity installs the identity of staging in a home that has no credentials.

@@ -135,7 +135,7 @@ func TestRestoredTokensDoNotEndBesideAnAgentThatDoesNotRespond(t *testing.T) {
 	require.True(t, HasRestoredTokens(home))
 }
 
-func TestRestoreKeepsOnlyAStoreThatContinuesTheBackup(t *testing.T) {
+func TestRestoreKeepsTheLaterRecordsOfAStore(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	home := cluster.EnrollStudio("studio-a").Home
 	createKeyring(t, home)
@@ -169,8 +169,9 @@ func TestRestoreKeepsOnlyAStoreThatContinuesTheBackup(t *testing.T) {
 		putSealedMix(t, records, "")
 		require.NoError(t, records.PutLedgerEntry(&apiv1.LedgerEntry{UnixMs: 3}, 1))
 	})
-	_, err := RestoreArchive(&archive, rejoined)
-	require.ErrorContains(t, err, "may hold generators")
+	restoreHome(t, archive.Bytes(), rejoined)
+	require.Equal(t, "spring", readMix(t, rejoined, 7).GetName())
+	require.Len(t, readLedger(t, rejoined), 2)
 }
 
 func TestRestoreEnablesModelsOnlyInANewHome(t *testing.T) {

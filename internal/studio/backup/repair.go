@@ -23,14 +23,14 @@ import (
 
 // repairAndInstallIdentity is installIdentity for a home whose identity files may be damaged. It records the outcome in r, also after
 // an error.
-func (r *RestoreResult) repairAndInstallIdentity(staging, home, owner, archiveDigest string) error {
+func (r *RestoreResult) repairAndInstallIdentity(staging, home, owner, archiveDigest string, target store.RestoreTarget) error {
 	damagedNames, err := listDamagedFiles(home)
 	if err != nil {
 		return err
 	}
-	if r.IsConsentWithdrawn, err = repairCredentials(staging, home, r.IsStoreKept); err == nil {
+	if r.IsConsentWithdrawn, err = repairCredentials(staging, home, target.Exists); err == nil {
 		previous, _ := readArchivedProfile(home)
-		r.IsIdentityRestored, err = installIdentity(staging, home, owner, archiveDigest, r.IsStoreKept)
+		r.IsIdentityRestored, err = installIdentity(staging, home, owner, archiveDigest, target)
 		current, _ := readArchivedProfile(home)
 		r.IsConsentRestricted = !r.IsIdentityRestored && !proto.Equal(previous.Sharing, current.Sharing)
 	}

@@ -4,7 +4,7 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 // Lock locks the store in directory against agents and restores.
@@ -35,43 +37,98 @@ func CheckUnlocked(directory string) error {
 	return lock.Close()
 }
 
-// CheckRestoreTarget reports whether directory has a later state of the closed store in sourceDirectory, which a restore keeps. It
-// fails if there is any other database, or a directory that the next start would rebuild the database from, or would delete.
-func CheckRestoreTarget(sourceDirectory, directory string) (isKept bool, err error) {
-	for _, path := range []string{directory + sourceSuffix, directory + removedSuffix, directory} {
-		if _, err := os.Stat(path); err != nil {
-			continue
-		}
-		if path == directory && isLaterState(sourceDirectory, directory) {
-			return true, nil
-		}
-		return false, fmt.Errorf("%s exists and may hold generators and a ledger, but lacks records of the backup; restore into "+
-			"another --home, or move that directory out of %s", path, filepath.Dir(directory))
-	}
-	return false, nil
+// RestoreTarget describes the store of the home into which a backup is restored.
+type RestoreTarget struct {
+	// Exists is true if MergeRecords must add the backup's records to a store.
+	Exists bool
+	// IsLaterState is true if that store has every mix and the newest ledger entry of the backup. A store that was filled again
+	// from the coordinator has the mixes, but neither their names nor that entry.
+	IsLaterState bool
 }
 
-// isLaterState reports whether the intact store in directory has the owner, every mix and the newest ledger entry of the one in
-// sourceDirectory. A store that was filled again from the coordinator has the mixes, but neither their names nor that entry.
-func isLaterState(sourceDirectory, directory string) bool {
-	closed := &Store{fileSystem: vfs.Default, logger: slog.New(slog.DiscardHandler)}
-	archived, _, archivedErr := closed.readRawRecords(sourceDirectory)
-	existing, isIntact, err := closed.readRawRecords(directory)
-	version, _ := binary.Uvarint(existing[string(prefixFormat)].value)
-	if archivedErr != nil || err != nil || !isIntact || version < 2 || version > FormatVersion ||
-		!bytes.Equal(archived[string(prefixOwner)].value, existing[string(prefixOwner)].value) {
-		return false
-	}
-	newestLedgerKey, hasMix := "", false
-	for key := range archived {
-		switch key[0] {
-		case prefixLedger:
-			newestLedgerKey = max(newestLedgerKey, key)
-		case prefixMix:
-			if hasMix = true; existing[key].value == nil {
-				return false
-			}
+// CheckRestoreTarget fails unless directory is absent, or has a store into which the closed one of owner in sourceDirectory can be
+// merged. It also fails for a directory that the next start would rebuild the database from, or would delete. The caller holds the
+// Lock of directory.
+func CheckRestoreTarget(sourceDirectory, directory, owner string) (target RestoreTarget, err error) {
+	for _, path := range []string{directory + sourceSuffix, directory + removedSuffix} {
+		if _, err := os.Stat(path); err == nil {
+			return target, fmt.Errorf("%s exists and may hold generators and a ledger; start the agent once if it has left that "+
+				"directory, and otherwise move it out of %s", path, filepath.Dir(directory))
 		}
 	}
-	return existing[newestLedgerKey].value != nil || (newestLedgerKey == "" && !hasMix)
+	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return target, nil
+	}
+	// A rebuild would give owner to a damaged database of any studio.
+	records, isIntact, err := newClosedStore(directory, owner).readRawRecords(directory)
+	if err != nil {
+		return target, err
+	}
+	if actual := string(records[string(prefixOwner)].value); actual != owner && (len(records) > 0 || !isIntact) {
+		return target, fmt.Errorf("the backup is of %s, but %s belongs to %s; restore into another --home, and if the authority "+
+			"has been replaced, join there with --new-authority", owner, directory, cmp.Or(actual, "an unknown studio"))
+	}
+	target.Exists = true
+	err = useStorePair(sourceDirectory, directory, owner, func(source, destination *Store) (err error) {
+		target.IsLaterState, err = destination.isLaterState(source)
+		return err
+	})
+	return target, err
+}
+
+// isLaterState returns RestoreTarget.IsLaterState. It fails if s and source use one number for different mixes.
+func (s *Store) isLaterState(source *Store) (bool, error) {
+	hasMix, hasEveryMix := false, true
+	err := source.VisitMixes(func(archived *storepb.MixRecord) error {
+		spec := archived.GetMix().GetSpec()
+		existing, err := s.GetMix(spec.GetNumber())
+		if existing != nil && !bytes.Equal(existing.GetMix().GetSpec().GetGenesisHash(), spec.GetGenesisHash()) {
+			return fmt.Errorf("%s has another mix than the backup under the number %d; restore into another --home",
+				s.directory, spec.GetNumber())
+		}
+		hasMix, hasEveryMix = true, hasEveryMix && existing != nil
+		return err
+	})
+	if err != nil || !hasEveryMix {
+		return false, err
+	}
+	isLater, keys := !hasMix, makePrefixRange(prefixLedger)
+	keys.isReversed = true
+	err = source.visitRange(keys, func(key, _ []byte) error {
+		value, err := s.getValue(key)
+		isLater = value != nil
+		return cmp.Or(err, ErrStop)
+	})
+	return isLater, err
+}
+
+// ChangeOwner gives the extracted store of owner in directory, and its generators, to newOwner. It is not safe against a crash.
+func ChangeOwner(directory, owner, newOwner string) error {
+	return useClosedStore(directory, owner, func(records *Store) error {
+		records.owner = newOwner
+		var readErr error
+		err := records.VisitGenerators(func(record *storepb.MixRecord, generator []byte) error {
+			return records.PutGenerator(record, &storepb.Generator{Info: record.GetGenerator(), Generator: generator})
+		}, func(cause error) { readErr = cause })
+		return errors.Join(err, readErr, records.writeHeader(records.database))
+	})
+}
+
+func newClosedStore(directory, owner string) *Store {
+	return &Store{fileSystem: vfs.Default, directory: directory, owner: owner, logger: slog.New(slog.DiscardHandler)}
+}
+
+// useClosedStore opens the database in directory for the duration of use, and migrates or rebuilds it as Open does. It takes no Lock.
+func useClosedStore(directory, owner string, use func(*Store) error) error {
+	records := newClosedStore(directory, owner)
+	if err := records.openDatabase(); err != nil {
+		return fmt.Errorf("state directory %s: %w", directory, err)
+	}
+	return errors.Join(use(records), records.Sync(), records.database.Close())
+}
+
+func useStorePair(sourceDirectory, directory, owner string, use func(source, destination *Store) error) error {
+	return useClosedStore(sourceDirectory, owner, func(source *Store) error {
+		return useClosedStore(directory, owner, func(destination *Store) error { return use(source, destination) })
+	})
 }

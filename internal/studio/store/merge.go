@@ -1,0 +1,144 @@
+package store
+
+// This file merges the records of a backup into a store. The result never shows less disclosure or traffic than either.
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// MergeRecords adds the mixes and the ledger of the closed store in sourceDirectory to the one in directory, which already has the
+// restored generators. The arguments and the lock are those of CheckRestoreTarget, and target is its result.
+//
+// An interrupted call can be repeated: each write is idempotent, and the newest ledger entry, which decides IsLaterState, is the last.
+func MergeRecords(sourceDirectory, directory, owner string, target RestoreTarget) error {
+	return useStorePair(sourceDirectory, directory, owner, func(source, destination *Store) error {
+		// The coordinator's list has the deletions and the uploads that are later than an added record.
+		err := destination.PutListCursor(0)
+		if !target.IsLaterState {
+			err = errors.Join(err, destination.SkipLostEventSequences())
+		}
+		if err != nil {
+			return err
+		}
+		// The order is that of an import, in which the lower of two numbers takes a repeated ID.
+		err = visitMessages(source, makePrefixRange(prefixMix), func(archived *storepb.MixRecord) error {
+			return destination.mergeMix(archived, target.IsLaterState)
+		})
+		if err != nil {
+			return err
+		}
+		return source.visitRange(makePrefixRange(prefixLedger), destination.mergeLedgerEntry)
+	})
+}
+
+// mergeLedgerEntry keeps the larger of two states of an entry, because an overhead entry grows for an hour. It also keeps a partial
+// one: that is the final state of an upload, and the store has the overhead that the full entry had covered.
+func (s *Store) mergeLedgerEntry(key, value []byte) error {
+	archived := &apiv1.LedgerEntry{}
+	existing, err := getMessage[apiv1.LedgerEntry](s, key)
+	if err := errors.Join(err, proto.Unmarshal(value, archived)); err != nil {
+		return err
+	}
+	if existing != nil && (existing.GetIsPartial() || existing.GetSizeBytes() >= archived.GetSizeBytes()) {
+		return nil
+	}
+	return s.putValue(key, value)
+}
+
+func (s *Store) mergeMix(archived *storepb.MixRecord, isLaterState bool) error {
+	number := archived.GetMix().GetSpec().GetNumber()
+	existing, err := s.GetMix(number)
+	if err != nil {
+		return err
+	} else if existing == nil {
+		return s.PutMix(archived)
+	}
+	merged := proto.CloneOf(existing)
+	if isStatusSuperseded(existing, archived) {
+		merged.Mix = archived.GetMix()
+	}
+	if !isLaterState { // In a later state, an empty name is the designer's choice.
+		merged.Name = cmp.Or(existing.GetName(), archived.GetName())
+	}
+	// A generator that stays must not be labelled with styles that it was trained without.
+	isGeneratorKept := existing.GetGenerator() != nil && !isGeneratorSuperseded(existing, archived)
+	if (lacksOwnStyles(existing, archived) && !isGeneratorKept) ||
+		(existing.GetIsBlendUnverified() && len(existing.GetOwnStyles())+len(archived.GetOwnStyles()) == 0) {
+		merged.OwnStyles, merged.IsBlendUnverified = archived.GetOwnStyles(), archived.GetIsBlendUnverified()
+	}
+	merged.RepeatedMix = cmp.Or(existing.GetRepeatedMix(), archived.GetRepeatedMix())
+	merged.IsVetoed = existing.GetIsVetoed() || archived.GetIsVetoed()
+	mergeDisclosure(merged, archived)
+	if existing.GetIsDeleted() || archived.GetIsDeleted() {
+		merged.IsDeleted, merged.Generator, merged.Name = true, nil, ""
+	} else if isGeneratorSuperseded(existing, archived) {
+		// The agent handles an unreadable file as a lost generator.
+		if header, _, _ := s.readGeneratorFile(number); header.GetRecord().GetGenerator() != nil {
+			merged.Generator, merged.RecoveryError = header.GetRecord().GetGenerator(), ""
+			merged.Generator.DurableUnixMs = cmp.Or(merged.GetGenerator().GetDurableUnixMs(), archived.GetGenerator().GetDurableUnixMs())
+		}
+	}
+	if proto.Equal(merged, existing) && !merged.GetIsDeleted() { // PutMix removes the restored generator of a deleted mix.
+		return nil
+	}
+	return s.PutMix(merged)
+}
+
+// isStatusSuperseded reports whether archived has a later status than existing. Two final ones differ if a coordinator was restored.
+func isStatusSuperseded(existing, archived *storepb.MixRecord) bool {
+	existingStatus, archivedStatus := existing.GetMix().GetStatus(), archived.GetMix().GetStatus()
+	if isFinal := archivedStatus.GetState().IsFinal(); isFinal != existingStatus.GetState().IsFinal() {
+		return isFinal
+	}
+	return archivedStatus.GetVersion() > existingStatus.GetVersion()
+}
+
+// isGeneratorSuperseded reports whether archived has a generator, and existing has none, that of an earlier version, or one that was
+// trained again without the division of the requester's share.
+func isGeneratorSuperseded(existing, archived *storepb.MixRecord) bool {
+	order := cmp.Compare(existing.GetGenerator().GetVersion(), archived.GetGenerator().GetVersion())
+	return archived.GetGenerator() != nil &&
+		(existing.GetGenerator() == nil || order < 0 || (order == 0 && lacksOwnStyles(existing, archived)))
+}
+
+func lacksOwnStyles(existing, archived *storepb.MixRecord) bool {
+	return len(existing.GetOwnStyles()) == 0 && len(archived.GetOwnStyles()) > 0
+}
+
+// mergeDisclosure adds the uploads of archived to merged.
+func mergeDisclosure(merged, archived *storepb.MixRecord) {
+	// A record that has seen the end of its mix covers every upload, unless it says otherwise.
+	isArchivedComplete := archived.GetMix().GetStatus().GetState().IsFinal() && archived.GetDisclosure() >= merged.GetDisclosure()
+	merged.HasUnrecordedUploads = archived.GetHasUnrecordedUploads() || (merged.GetHasUnrecordedUploads() && !isArchivedComplete)
+	archivedUploads, existingUploads := listUploadedRevisions(archived), listUploadedRevisions(merged)
+	if archived.GetDisclosure() > merged.GetDisclosure() ||
+		(archived.GetDisclosure() == merged.GetDisclosure() && archived.GetDisclosureUnixMs() != 0) {
+		merged.Disclosure, merged.DisclosureUnixMs = archived.GetDisclosure(), archived.GetDisclosureUnixMs()
+	}
+	uploaded := uniteRevisions(archivedUploads, existingUploads)
+	if used := uniteRevisions(uploaded, archived.GetUsedRevisions(), merged.GetUsedRevisions()); len(uploaded) > len(existingUploads) ||
+		len(used) > len(merged.GetUsedRevisions()) {
+		merged.UsedRevisions, merged.UploadedRevisionCount = used, uint32(len(uploaded))
+	}
+}
+
+func listUploadedRevisions(record *storepb.MixRecord) []*storepb.StyleRevision {
+	used := record.GetUsedRevisions()
+	return used[:min(len(used), cmp.Or(int(record.GetUploadedRevisionCount()), len(used)))]
+}
+
+func uniteRevisions(lists ...[]*storepb.StyleRevision) (united []*storepb.StyleRevision) {
+	for _, revision := range slices.Concat(lists...) {
+		if !slices.ContainsFunc(united, func(other *storepb.StyleRevision) bool { return proto.Equal(other, revision) }) {
+			united = append(united, revision)
+		}
+	}
+	return united
+}
