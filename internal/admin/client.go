@@ -134,6 +134,13 @@ func (c *Client) RegisterModel(ctx context.Context, model *apiv1.Model) error {
 		return fmt.Errorf("model %q has %d bytes when encoded, and the limit is %d", model.GetManifest().GetName(),
 			sizeBytes, maxModelBytes)
 	}
+	if model.GetManifest().GetMomentumPermille() > 0 { // A node of the first release would store the model without its momentum.
+		if overview, err := c.GetOverview(ctx); err != nil {
+			return err
+		} else if overview.GetFeatureLevel() < 2 {
+			return apiv1.NewLevelRefusal()
+		}
+	}
 	_, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.RegisterModel, model)
 	return err
 }

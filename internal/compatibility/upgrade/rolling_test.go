@@ -83,11 +83,16 @@ func verifyRollingUpgrade(t *testing.T, commit string) {
 		expectedCount := counter.Load() + 5
 		coordinatortest.WaitUntil(t, "mixes complete", func() bool { return counter.Load() >= expectedCount || ctx.Err() != nil })
 	}
+	withMomentum, err := loadmodel.NewModel(200)
+	require.NoError(t, err)
+	withMomentum.Manifest.MomentumPermille = 500
 	for _, node := range c.nodes {
 		waitForMixes(&completedCount)
 		runReleasedMix()
 		if commit == releasedCommit {
 			_, err := studios.createMix(t.Context(), "sealed", []byte("key"))
+			require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED, apiv1.FindRefusal(err).GetCode(), "error: %v", err)
+			err = c.admin.RegisterModel(t.Context(), withMomentum)
 			require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED, apiv1.FindRefusal(err).GetCode(), "error: %v", err)
 		}
 		require.Zero(t, level2Count.Load())
@@ -100,6 +105,7 @@ func verifyRollingUpgrade(t *testing.T, commit string) {
 	waitForMixes(&level2Count)
 	isStopping.Store(true)
 	require.NoError(t, load.Wait())
+	require.NoError(t, c.admin.RegisterModel(t.Context(), withMomentum))
 	_, err = studios.createMix(t.Context(), "sealed", []byte("key"))
 	require.NoError(t, err)
 	for _, node := range c.nodes {
