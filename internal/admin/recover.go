@@ -252,11 +252,12 @@ func (c *Client) buildAcceptance(plan *RecoveryPlan) (*apiv1.AcceptRecoveryReque
 	for _, roster := range rosters {
 		request.LastMixNumber = max(request.LastMixNumber, roster.GetLastMixNumber())
 		request.AuditEventCount = max(request.AuditEventCount, roster.GetAuditEventCount())
-		if roster.GetAuthorityId() == c.credentials.GetAuthorityID() {
+		if !hasAnotherAuthority(roster, c.credentials) {
 			ownRosters = append(ownRosters, roster)
 		}
 	}
 	request.EndedAccesses = listEndedAccesses(ownRosters)
+	request.Version1Rosters = slices.DeleteFunc(selectHeads(ownRosters), func(head *apiv1.Roster) bool { return head.FormatVersion >= 2 })
 	return request, errors.Join(err, readErr, rostersErr)
 }
 

@@ -6,7 +6,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
@@ -56,6 +59,23 @@ func TestRecoveryThatMayLoseWritesRefusesADamagedRoster(t *testing.T) {
 	require.ErrorContains(t, cluster.Admin.RecoverCluster(ctx, plan), "no node was changed: "+path)
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, cluster.Admin.RecoverCluster(ctx, waitForPlan(t, cluster, 1)))
+}
+
+// Release 178d49d has written the home's roster, which names no authority and has no histories.
+func TestRecoveryRepeatsTheRevocationOfAVersion1Roster(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+	kept, revoked := cluster.EnrollStudio("kept"), cluster.EnrollStudio("revoked")
+	stopNodesAtLevel3(t, cluster)
+	encoded, err := proto.Marshal(&apiv1.Roster{AuditEventCount: 70, Studios: []*apiv1.Studio{
+		{Id: "kept", KeyFingerprint: kept.Credentials.GetIdentity().KeyFingerprint}, {Id: "revoked"},
+	}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(getRosterPath(cluster.GetHome(admin.AdminHomeName)), encoded, 0o600))
+	cluster.StartNode("node-3")
+	require.NoError(t, cluster.Admin.RecoverCluster(ctx, waitForPlan(t, cluster, 1)))
+	require.NoError(t, callAsStudio(t, kept.Credentials))
+	require.ErrorIs(t, callAsStudio(t, revoked.Credentials), client.ErrNotAuthorized)
 }
 
 func TestHomeWithADamagedRevocationListTakesThatOfItsRoster(t *testing.T) {

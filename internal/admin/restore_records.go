@@ -118,15 +118,21 @@ func (r *restoreRecords) isForeign(roster *apiv1.Roster, credentials *pki.Creden
 	switch {
 	case credentials == nil:
 		return false
-	case roster.AuthorityId != "":
-		return roster.AuthorityId != credentials.GetAuthorityID()
-	case len(roster.RevocationList) > 0:
-		_, err := credentials.VerifyRevocationList(roster.RevocationList)
-		return err != nil
+	case roster.AuthorityId != "" || len(roster.RevocationList) > 0:
+		return hasAnotherAuthority(roster, credentials)
 	}
 	// A roster of version 1 names no authority. That of a trial follows an unknown restore, which has revoked every studio.
 	isEnrolled := func(studio *apiv1.Studio) bool { return len(studio.KeyFingerprint) > 0 }
 	return !isInHome && roster.RestoreCount > r.revocations.RestoreCount && !slices.ContainsFunc(roster.Studios, isEnrolled)
+}
+
+// hasAnotherAuthority reports that the roster names, or holds the revocation list of, an authority other than that of credentials.
+func hasAnotherAuthority(roster *apiv1.Roster, credentials *pki.Credentials) bool {
+	if roster.AuthorityId != "" {
+		return roster.AuthorityId != credentials.GetAuthorityID()
+	}
+	_, err := credentials.VerifyRevocationList(roster.RevocationList)
+	return len(roster.RevocationList) > 0 && err != nil
 }
 
 // isBackupForeign reports that the backup, which names no authority, and the rosters both list keys of studios, and share

@@ -129,6 +129,7 @@ func (n *node) openReplica(listener net.Listener) (err error) {
 		GetClientTLS:    n.credentials.GetNodeClientTLS,
 		GetPeerName:     pki.GetNodeName,
 		StateMachine:    n.stateMachine,
+		CanLoadState:    n.stateMachine.CanLoadState,
 		Logger:          n.config.Logger,
 		ResolvePeer:     func(peer replica.Peer) replica.Peer { return replica.Peer(profile.ResolveNode(pki.Node(peer))) },
 		OnStatusChange: func(replica.Status) {

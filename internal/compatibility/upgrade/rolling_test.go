@@ -48,6 +48,9 @@ func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) {
 
 func verifyRollingUpgrade(t *testing.T, commit string) {
 	released, present := buildCommit(t, commit), buildBinary(t, repositoryDirectory)
+	if commit == level2Commit { // The subtest shares the builds, which take most of the time.
+		t.Run("recovery", func(t *testing.T) { verifyRecoveryDuringUpgrade(t, released, present) })
+	}
 	c := initCluster(t, released, 3)
 	c.restartNodes(released, c.nodes...)
 	runReleasedMix := c.startReleasedAgents(released)

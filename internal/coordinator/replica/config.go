@@ -86,6 +86,8 @@ type Config struct {
 	OnStatusChange func(Status)
 	// ResolvePeer, if set, replaces the addresses of a member wherever this node dials or reports them.
 	ResolvePeer func(Peer) Peer
+	// CanLoadState is protocol.Config.CanLoadState. It must not block.
+	CanLoadState func(metadata []byte) bool
 
 	// These replace the defaults in tests.
 	fs        vfs.FS

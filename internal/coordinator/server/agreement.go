@@ -131,6 +131,11 @@ func decodeAnnouncement(metadata []byte) *statepb.NodeAnnouncement {
 	return announcement
 }
 
+// CanLoadState reports whether the node that has announced metadata supports the feature level of this state.
+func (m *StateMachine) CanLoadState(metadata []byte) bool {
+	return max(decodeAnnouncement(metadata).GetSupportedLevel(), 1) >= m.directory.featureLevel.Load()
+}
+
 // compareStates announces this node's state hash, and compares it with those that the peers have announced.
 func (s *Server) compareStates(status replica.Status, detector divergenceDetector) {
 	announcement := &statepb.NodeAnnouncement{

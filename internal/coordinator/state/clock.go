@@ -29,7 +29,10 @@ const (
 )
 
 func (t *transaction) applyTick(tick *statepb.Tick) {
-	if tick.LostHistory != nil && !t.HasLevel3() || !t.advanceClock(tick) {
+	if tick.LostHistory != nil {
+		t.recordError(t.raiseLevelForRollback())
+	}
+	if !t.advanceClock(tick) {
 		return
 	}
 	for _, member := range t.studios {
@@ -83,8 +86,8 @@ func resetTimers(mixes map[uint64]*mixEntry) {
 func (t *transaction) advanceClock(tick *statepb.Tick) bool {
 	globals, last := t.globals, t.globals.LastTick
 	switch {
-	case last == nil:
-	case tick.Term > last.Term:
+	case last == nil && tick.LostHistory == nil:
+	case tick.Term > last.GetTerm():
 		globals.PauseMs, globals.Nodes = reconnectionMs, nil
 		t.handleRollback(tick)
 	case tick.Term < last.Term || tick.MonotonicMs <= last.MonotonicMs:

@@ -33,7 +33,43 @@ func BuildLostHistory(request *apiv1.AcceptRecoveryRequest, committed *apiv1.Ros
 			lost.Removals = append(lost.Removals, &statepb.LostRemoval{Studio: ended.Studio, UnixMs: ended.RemovalUnixMs})
 		}
 	}
+	for _, roster := range request.GetVersion1Rosters() {
+		if roster.Compare(committed) > 0 {
+			addVersion1Roster(lost, roster, committed)
+		}
+	}
 	return lost
+}
+
+// addVersion1Roster adds the keys and removals in which roster, which has no histories, differs from the older committed.
+func addVersion1Roster(lost *statepb.LostHistory, roster, committed *apiv1.Roster) {
+	committedStudios := map[string]*apiv1.Studio{}
+	for _, member := range committed.Studios {
+		committedStudios[member.Id] = member
+	}
+	for _, latest := range roster.Studios {
+		stored := committedStudios[latest.Id]
+		if len(latest.KeyFingerprint) == 0 || !bytes.Equal(latest.KeyFingerprint, stored.GetKeyFingerprint()) {
+			lost.LatestKeys = append(lost.LatestKeys, &apiv1.Studio{Id: latest.Id, KeyFingerprint: latest.KeyFingerprint})
+		}
+		// A higher revision shows a join, and so a further removal, after the one that committed holds.
+		if latest.IsRemoved && (!stored.GetIsRemoved() || latest.SharingRevision > stored.GetSharingRevision()) {
+			unixMs := max(roster.UnixMs, committed.Histories[latest.Id].GetRemovalUnixMs()+1)
+			lost.Removals = append(lost.Removals, &statepb.LostRemoval{Studio: latest.Id, UnixMs: unixMs})
+		}
+	}
+}
+
+// raiseLevelForRollback takes all steps to feature level 3 at once, because no command may precede the rollback. No node of an
+// earlier release applies the recovery's entry: every survivor has accepted the plan with this one, and every other node
+// is admitted only if it supports the level.
+func (t *transaction) raiseLevelForRollback() error {
+	for !t.HasLevel3() {
+		if err := t.raiseLevel(3); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // handleRollback separates this history from the one that a recovery may have lost, if tick is the first since that recovery.
@@ -73,6 +109,11 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 	for _, ended := range lost.GetEndedKeys() {
 		if member := t.studios[ended.Id]; member.isEnrolled() && bytes.Equal(member.Studio.KeyFingerprint, ended.KeyFingerprint) {
 			t.recordError(t.revokeStudio(ended.Id))
+		}
+	}
+	for _, latest := range lost.GetLatestKeys() {
+		if member := t.studios[latest.Id]; member.isEnrolled() && !bytes.Equal(member.Studio.KeyFingerprint, latest.KeyFingerprint) {
+			t.recordError(t.revokeStudio(latest.Id))
 		}
 	}
 	t.recordError(t.endInvitations())

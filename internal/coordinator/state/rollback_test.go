@@ -43,6 +43,7 @@ func TestOnlyARecoveryThatMayHaveLostWritesEndsTheHistory(t *testing.T) {
 	require.False(t, f.getStatus(second).State.IsFinal())
 }
 
+// An earlier release applies an ordinary tick of that term too.
 func TestRecoveryChangesNoStateBelowLevel3(t *testing.T) {
 	f := newFixture(t, 2, 1)
 	f.requireApplied(newRaiseLevel(2))
@@ -216,19 +217,6 @@ func TestRecoveryForgetsTheMixesWhoseNumbersMayNotHaveBeenCommitted(t *testing.T
 		require.Equal(t, expectedCount, f.countKeys(prefix), "prefix %c", prefix)
 	}
 	require.Greater(t, f.requireApplied(creation).Mix.Spec.Number, uint64(5_000_000))
-}
-
-// A node of an earlier release does not apply this tick.
-func TestTickOfARecoveryIsIgnoredBelowLevel3(t *testing.T) {
-	f := newFixture(t, 2, 1)
-	f.requireApplied(newRaiseLevel(2))
-	tick := newRollbackTick(&statepb.LostHistory{AuditEventCount: 70})
-	_, changes, err := f.machine.Apply(f.store, []*statepb.Command{tick})
-	require.NoError(t, err)
-	require.Empty(t, changes.StateHashes)
-	roster, err := f.machine.GetRoster(f.store)
-	require.NoError(t, err)
-	require.NotEqual(t, tick.GetTick().UnixMs, roster.UnixMs)
 }
 
 func newRollbackTick(lost *statepb.LostHistory) *statepb.Command {

@@ -56,8 +56,10 @@ func (c *Core) isRefusedJoin(change MemberChange) bool {
 	if change.Member.ID == 0 || change.Member.ID == current.ID {
 		return false
 	}
-	if c.GetPeerVersion(current.Name) < c.membership.Version {
-		if c.isRunning(current.Name) {
+	metadata := c.getLastPing(current.Name).Metadata
+	isOlder := c.GetPeerVersion(current.Name) < c.membership.Version
+	if isOlder || c.config.CanLoadState != nil && !c.config.CanLoadState(metadata) {
+		if c.isRunning(current.Name) && (isOlder || len(metadata) > 0) { // The first pings of a run have no metadata.
 			c.logThrottledWarning("refused to admit a node of an older release; upgrade it", "name", current.Name)
 		}
 		return true

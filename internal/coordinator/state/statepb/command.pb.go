@@ -653,8 +653,8 @@ type Tick struct {
 	MonotonicMs uint64 `protobuf:"varint,2,opt,name=monotonic_ms,json=monotonicMs,proto3" json:"monotonic_ms,omitempty"`
 	// The proposer's wall clock, which only labels records.
 	UnixMs int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// Set in the tick that a recovery which may have lost writes commits with its membership. Below feature level 3 such a
-	// tick is ignored, as it is by the releases that find no command in a member change.
+	// Set in the tick that a recovery which may have lost writes commits with its membership. Such a tick first raises the
+	// feature level to 3.
 	LostHistory   *LostHistory `protobuf:"bytes,4,opt,name=lost_history,json=lostHistory,proto3" json:"lost_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -733,7 +733,9 @@ type LostHistory struct {
 	CommittedAuditEventCount *uint64 `protobuf:"varint,6,opt,name=committed_audit_event_count,json=committedAuditEventCount,proto3,oneof" json:"committed_audit_event_count,omitempty"`
 	CommittedChangeCount     *uint64 `protobuf:"varint,7,opt,name=committed_change_count,json=committedChangeCount,proto3,oneof" json:"committed_change_count,omitempty"`
 	// Each is repeated, unless the log holds it or a later one.
-	Removals      []*LostRemoval `protobuf:"bytes,8,rep,name=removals,proto3" json:"removals,omitempty"`
+	Removals []*LostRemoval `protobuf:"bytes,8,rep,name=removals,proto3" json:"removals,omitempty"`
+	// Only id and key_fingerprint, which may be empty, are set. A studio that has any other key is revoked.
+	LatestKeys    []*v1.Studio `protobuf:"bytes,9,rep,name=latest_keys,json=latestKeys,proto3" json:"latest_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +822,13 @@ func (x *LostHistory) GetCommittedChangeCount() uint64 {
 func (x *LostHistory) GetRemovals() []*LostRemoval {
 	if x != nil {
 		return x.Removals
+	}
+	return nil
+}
+
+func (x *LostHistory) GetLatestKeys() []*v1.Studio {
+	if x != nil {
+		return x.LatestKeys
 	}
 	return nil
 }
@@ -1684,7 +1693,7 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fmonotonic_ms\x18\x02 \x01(\x04R\vmonotonicMs\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12B\n" +
-	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\x84\x04\n" +
+	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\xbb\x04\n" +
 	"\vLostHistory\x12&\n" +
 	"\x0flast_mix_number\x18\x01 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x02 \x01(\x04R\x0fauditEventCount\x12%\n" +
@@ -1694,7 +1703,9 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x14committed_mix_number\x18\x05 \x01(\x04H\x00R\x12committedMixNumber\x88\x01\x01\x12B\n" +
 	"\x1bcommitted_audit_event_count\x18\x06 \x01(\x04H\x01R\x18committedAuditEventCount\x88\x01\x01\x129\n" +
 	"\x16committed_change_count\x18\a \x01(\x04H\x02R\x14committedChangeCount\x88\x01\x01\x12;\n" +
-	"\bremovals\x18\b \x03(\v2\x1f.sketchmix.state.v1.LostRemovalR\bremovalsB\x17\n" +
+	"\bremovals\x18\b \x03(\v2\x1f.sketchmix.state.v1.LostRemovalR\bremovals\x125\n" +
+	"\vlatest_keys\x18\t \x03(\v2\x14.sketchmix.v1.StudioR\n" +
+	"latestKeysB\x17\n" +
 	"\x15_committed_mix_numberB\x1e\n" +
 	"\x1c_committed_audit_event_countB\x19\n" +
 	"\x17_committed_change_count\">\n" +
@@ -1836,13 +1847,14 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	3,  // 29: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
 	30, // 30: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
 	4,  // 31: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
-	6,  // 32: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	31, // 33: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	30, // 32: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
+	6,  // 33: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	31, // 34: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
