@@ -13,4 +13,4 @@ its key keeps its own, because a missing model file there means that the owner d
 
 **Test.** `TestRestoreAfterAJoinReturnsEveryAccountAndSetting`.
 
-**Cost.** Restoring into an intact home also brings back an account that was removed after the backup, without a token.
+**Cost.** Removed accounts returned too, until [bug-restore-returns-removed-account.md](bug-restore-returns-removed-account.md).

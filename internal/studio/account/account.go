@@ -89,7 +89,7 @@ type file struct {
 	OwnerTokenHash []byte   `json:"owner_token_hash,omitempty"`
 	// RemovedMixes holds, by name, the IDs of the mixes that removed accounts have requested.
 	RemovedMixes map[string][]string `json:"removed_mixes,omitempty"`
-	// OwnedMixes holds, by the ID of a removed account, those of RemovedMixes that it owned, because a restore can return it.
+	// OwnedMixes has the ID of every removed account, which no restore returns. It holds those of RemovedMixes that the account owned.
 	OwnedMixes map[string][]string `json:"owned_mixes,omitempty"`
 }
 
@@ -213,9 +213,11 @@ func (r *Registry) RemoveAccount(name string, mixIDs []string, removeData func(a
 			return err
 		}
 		r.addRemovedMixes(r.accounts[index].Name, mergeIDs(mixIDs, r.accounts[index].PredecessorMixes))
+		var ownedIDs []string
 		if !r.accounts[index].IsPredecessorListPending {
-			r.addOwnedMixes(r.accounts[index].GetID(), subtractIDs(mixIDs, r.accounts[index].PredecessorMixes))
+			ownedIDs = subtractIDs(mixIDs, r.accounts[index].PredecessorMixes)
 		}
+		r.addOwnedMixes(r.accounts[index].GetID(), ownedIDs)
 		return r.storeAccounts(slices.Delete(slices.Clone(r.accounts), index, index+1))
 	}
 }
@@ -233,9 +235,7 @@ func (r *Registry) addOwnedMixes(accountID string, mixIDs []string) {
 	if r.ownedMixes == nil {
 		r.ownedMixes = map[string][]string{}
 	}
-	if len(mixIDs) > 0 {
-		r.ownedMixes[accountID] = mergeIDs(r.ownedMixes[accountID], mixIDs)
-	}
+	r.ownedMixes[accountID] = mergeIDs(r.ownedMixes[accountID], mixIDs)
 }
 
 func subtractIDs(ids, excluded []string) []string {

@@ -12,8 +12,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
-// RestoreWithoutTokens adds the accounts of sourceHome to home. They have no usable token or session
-// until ResetToken is called. An account whose name is in use gets a suffix.
+// RestoreWithoutTokens adds the accounts of sourceHome to home, except those that home has removed. They have no usable token or
+// session until ResetToken is called. An account whose name is in use gets a suffix.
 func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) error {
 	source, sourceErr := Open(sourceHome)
 	destination, err := Open(home)
@@ -24,6 +24,7 @@ func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) error {
 	if !hasKeptKey {
 		destination.accounts[0].DefaultStyle = cmp.Or(destination.accounts[0].DefaultStyle, source.accounts[0].DefaultStyle)
 	}
+	source.accounts = slices.DeleteFunc(source.accounts, func(archived Account) bool { return destination.IsRemoved(archived.GetID()) })
 	for name, mixIDs := range source.removedMixes {
 		destination.addRemovedMixes(name, mixIDs)
 	}
@@ -50,6 +51,15 @@ func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) error {
 		destination.accounts = append(destination.accounts, restored)
 	}
 	return destination.storeAccounts(destination.accounts)
+}
+
+// IsRemoved reports whether the registry records the removal of the account with id. It is false for an account that it still has,
+// whose removal is known from a backup.
+func (r *Registry) IsRemoved(id string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	_, hasRemoval := r.ownedMixes[id]
+	return hasRemoval && !slices.ContainsFunc(r.accounts, func(other Account) bool { return other.GetID() == id })
 }
 
 func formatPlaceholderName(id string) string { return "restored-" + id }

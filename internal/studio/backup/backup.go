@@ -171,6 +171,9 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 
 // restoreWorkspaces leaves no workspace without an account, although a lost identity may have had later accounts than the backup.
 func restoreWorkspaces(staging, home string) error {
+	if err := removeWorkspacesOfRemovedAccounts(staging, home); err != nil {
+		return err
+	}
 	if err := workspace.MergeWorkspaces(staging, home); err != nil {
 		return err
 	}
@@ -179,6 +182,25 @@ func restoreWorkspaces(staging, home string) error {
 		return err
 	}
 	return account.AddMissingAccounts(home, accountIDs)
+}
+
+// removeWorkspacesOfRemovedAccounts deletes from staging the workspaces of the accounts that home has removed.
+func removeWorkspacesOfRemovedAccounts(staging, home string) error {
+	accountIDs, err := workspace.ListAccountIDs(staging)
+	if err != nil || len(accountIDs) == 0 {
+		return err
+	}
+	accounts, accountsErr := account.Open(home)
+	workspaces, err := workspace.Open(staging, 0, slog.New(slog.DiscardHandler))
+	if err := errors.Join(accountsErr, err); err != nil {
+		return err
+	}
+	for _, id := range accountIDs {
+		if accounts.IsRemoved(id) {
+			err = errors.Join(err, workspaces.RemoveWorkspace(id))
+		}
+	}
+	return err
 }
 
 // RemoveStagingDirectories deletes the copies of keys, generators and photos that interrupted restores have left. The caller holds

@@ -320,16 +320,16 @@ func TestBackupWithoutAMembershipAddsDefinitionsOnlyToANewIdentity(t *testing.T)
 }
 
 func TestRestoredAccountOwnsItsMixesAndNotItsSuccessors(t *testing.T) {
-	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	cluster := coordinatortest.StartCluster(t, 1)
+	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
 	designer := addDesigner(t, home)
 	archive := archiveHome(t, home)
-	accounts, workspaces := openWorkspaces(t, home)
-	require.NoError(t, accounts.RemoveAccount(designer.Name, []string{"own"}, workspaces.RemoveWorkspace))
+	accounts, workspaces := openWorkspaces(t, rejoined)
 	_, err := accounts.AddAccount(account.Account{Name: designer.Name})
 	require.NoError(t, err)
-	require.NoError(t, accounts.RemoveAccount(designer.Name, []string{"own", "later"}, workspaces.RemoveWorkspace))
-	restoreHome(t, archive, home)
-	accounts, _ = openWorkspaces(t, home)
+	require.NoError(t, accounts.RemoveAccount(designer.Name, []string{"later"}, workspaces.RemoveWorkspace))
+	restoreHome(t, archive, rejoined)
+	accounts, _ = openWorkspaces(t, rejoined)
 	restored := accounts.ListAccounts()[1]
 	require.True(t, restored.HasRequested(&apiv1.MixRequest{Id: "own", Designer: designer.Name}))
 	require.False(t, restored.HasRequested(&apiv1.MixRequest{Id: "later", Designer: designer.Name}))

@@ -70,3 +70,24 @@ func TestRestoreReturnsADesignersFilesAndBlends(t *testing.T) {
 		require.Equal(t, photo.Bytes(), content)
 	}
 }
+
+func TestRestoreReturnsNeitherARemovedAccountNorItsWorkspace(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
+	designer := addDesigner(t, home)
+	accounts, workspaces := openWorkspaces(t, home)
+	_, err := workspaces.SaveBlend(designer.GetID(),
+		&apiv1.SavedBlend{Mix: 7, Name: "bold", Weights: []*apiv1.StudioWeight{{Studio: "studio-b", Weight: 1}}})
+	require.NoError(t, err)
+	earlier := archiveHome(t, home)
+	require.NoError(t, accounts.RemoveAccount(designer.Name, nil, workspaces.RemoveWorkspace))
+	restoreHome(t, archiveHome(t, home), rejoined)
+	for restoredHome, expectedCount := range map[string]int{home: 0, rejoined: 0, t.TempDir(): 1} {
+		restoreHome(t, earlier, restoredHome)
+		accounts, _ := openWorkspaces(t, restoredHome)
+		require.Len(t, accounts.ListAccounts()[1:], expectedCount)
+		accountIDs, err := workspace.ListAccountIDs(restoredHome)
+		require.NoError(t, err)
+		require.Len(t, accountIDs, expectedCount)
+	}
+}
