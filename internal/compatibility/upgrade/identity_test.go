@@ -20,8 +20,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
-// TestWriteNewIdentityFixture stores the files that only an outage, a recovery, a restore or a held pair creates. The packages
-// that read them test them.
+// TestWriteNewIdentityFixture stores the files that only an outage, a recovery, a backup, a restore or a held pair creates. The
+// packages that read them test them.
 func TestWriteNewIdentityFixture(t *testing.T) {
 	if *commitFlag == "" {
 		t.Skip("needs -new-fixture")
@@ -32,6 +32,8 @@ func TestWriteNewIdentityFixture(t *testing.T) {
 	c.restartNodes(binary, c.nodes...)
 	c.startAgentWithHeldPair(binary)
 	runCommand(t, c.directory, binary, "studio", "share", "none", "--home", "paris")
+	require.NoError(t, os.WriteFile(c.getPath("passphrase.txt"), []byte("a long passphrase"), 0o600))
+	runCommand(t, c.directory, binary, "studio", "backup", "paris.age", "--passphrase-file", "passphrase.txt", "--home", "paris")
 
 	c.processes["node-2"].Kill()
 	c.processes["node-3"].Kill()
@@ -51,7 +53,7 @@ func TestWriteNewIdentityFixture(t *testing.T) {
 	for name, home := range map[string]string{
 		"profile.json": admin.AdminHomeName, "recoveries.json": admin.AdminHomeName,
 		consent.PendingSharingFile: "paris", "style-membership.json": "paris", "style-definitions.json": "paris",
-		"sharing-revision.json": "paris",
+		"sharing-revision.json": "paris", "backup-history.json": "paris",
 	} {
 		contents, err := os.ReadFile(filepath.Join(pki.GetIdentityDirectory(c.getPath(home)), name))
 		require.NoError(t, err)

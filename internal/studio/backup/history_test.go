@@ -91,3 +91,9 @@ func TestHistoryIsRemovedOnlyWithoutAProfile(t *testing.T) {
 	require.NoError(t, RemoveHistoryWithoutProfile(home))
 	require.NoFileExists(t, getHistoryPath(home))
 }
+
+func TestStoredHistoryVersion1IsRead(t *testing.T) {
+	history, err := readHistory("../../compatibility/upgrade/testdata/identity/3c5dd8e")
+	require.NoError(t, err)
+	require.Equal(t, []string{"02f4e95b3cb2114296af201e6c8bbdc094af9d07178bd371d178c405aaed63ef"}, history.ArchiveDigests)
+}
