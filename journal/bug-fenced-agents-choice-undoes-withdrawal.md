@@ -2,10 +2,12 @@
 
 review3-home/01, found by an independent tester (a model). Release 178d49d has it too.
 
-- **How it showed.** `studio share all` failed on a fenced copy of a home. The acting agent then had `studio share none` confirmed, and stopped. The copy took over and shared with all, and a partner completed a mix with the style.
-- **Cause.** The choices of a process that had had no session counted as later than any consent of the coordinator. A fenced process can stay in that state for any time, while another agent changes the consent.
-- **Fix.** When a change fails on a fenced agent, the refused session counts as an ended one, so the comparison of revisions applies. See `Registry.RecordFencedSession`.
-- **Failed attempt.** Ending the session at every fenced refusal failed `TestRestoredAgentWidensOnlyWhatItsOwnerSets`: a restored home lost its owner's offline choice, probably because it is fenced briefly after the cluster's restart.
-- **Limit.** From the code: a choice that a copy accepted offline, before its first refusal, still counts until that process restarts.
-- **Cost.** A widening on a fenced agent is also dropped if the other agent's change was the earlier one.
-- **Test.** `TestChoiceOnAFencedAgentDoesNotUndoALaterWithdrawal`.
+- **How it showed.** `studio share all` failed on a fenced copy of a home, or succeeded on a copy that had never connected. The acting agent then had `studio share none` confirmed, and stopped. The copy took over and shared with all, and a partner created a mix with the style.
+- **Cause.** The choices of a process that had had no session counted as later than any consent of the coordinator. A process can stay in that state for any time, while another agent changes the consent.
+- **Fix.** After a change that this home has not made, only the choices of calls that are still open count. Those calls end after that change, so they are the later decision. Sessions no longer matter. See `consent/change.go`. A lower revision now counts as such a change too, because another home may have withdrawn after a restore of the cluster.
+- **First fix (ed280c7).** A failed change on a fenced agent ended its session. It missed the copy that was offline.
+- **Why an offline choice cannot stay.** "The other home withdraws, then this one widens offline" and the reverse order leave the same state in this home and at the coordinator. Comparing values per style does not help, because `share none` for a private style changes none. Clocks do not either: wall clocks differ, and a monotonic one stops during a suspend.
+- **Replaced tests.** The cases `choice-after-start` and `restored-coordinator`, and `TestRestoredAgentWidensOnlyWhatItsOwnerSets`, required that such a choice stays. They now require that it is discarded, and that a choice in an open call or after the comparison stays and widens nothing else.
+- **Cost.** A restored or copied home loses a widening that it accepted offline, if the consent changed after the copy. The command says so beforehand, and the log afterwards.
+- **Limits, from the code.** The empty pending file of 178d49d has no revision and still counts. Another home's change is not detected if it equals, in value and revision, a request of this home that was lost, or if it brings a restored cluster back to exactly this home's revision.
+- **Tests.** `TestOfflineChoiceOfACopyDoesNotUndoAnotherHomesWithdrawal`, `TestChoiceOnAFencedAgentDoesNotUndoALaterWithdrawal`, `TestPendingChoiceCountsUnlessAForeignChangeMayBeLater`.

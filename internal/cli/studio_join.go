@@ -107,6 +107,7 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	request.PrepareHome = func() error { return endRestoredTokens(command, request.Home) }
 	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
 	defer cancel()
+	hadRevision := consent.HasRevision(request.Home)
 	credentials, err := enrollment.Join(ctx, request)
 	if err == nil && request.AcceptsNewAuthority {
 		err = backup.AdoptStoredConsortiumID(request.Home, credentials)
@@ -118,12 +119,15 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 		if err := storeApprovalSetting(ctx, request, credentials); err != nil {
 			return err
 		}
+	} else if !hadRevision {
+		// After a failure, the agent refuses a wider consent until its first connection.
+		_ = adoptCoordinatorRevision(ctx, request, credentials)
 	}
 	return printJoinResult(command, credentials)
 }
 
-// storeApprovalSetting leaves the setting of request for the agent to send, because an enrollment keeps the need for approval.
-func storeApprovalSetting(ctx context.Context, request enrollment.JoinRequest, credentials *pki.Credentials) error {
+// adoptCoordinatorRevision makes the home's following changes of the consent later than the coordinator's present one.
+func adoptCoordinatorRevision(ctx context.Context, request enrollment.JoinRequest, credentials *pki.Credentials) error {
 	coordinator, err := client.New(client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS(), Dial: request.Dial})
 	if err != nil {
 		return err
@@ -133,10 +137,15 @@ func storeApprovalSetting(ctx context.Context, request enrollment.JoinRequest, c
 	if err != nil {
 		return err
 	}
-	sharing := proto.CloneOf(credentials.GetProfile().Sharing)
-	if err := consent.AdoptRevision(request.Home, sharing, remote); err != nil {
+	return consent.AdoptRevision(request.Home, credentials.GetProfile().Sharing, remote)
+}
+
+// storeApprovalSetting leaves the setting of request for the agent to send, because an enrollment keeps the need for approval.
+func storeApprovalSetting(ctx context.Context, request enrollment.JoinRequest, credentials *pki.Credentials) error {
+	if err := adoptCoordinatorRevision(ctx, request, credentials); err != nil {
 		return err
 	}
+	sharing := proto.CloneOf(credentials.GetProfile().Sharing)
 	sharing.RequiresApproval = request.Sharing.GetRequiresApproval()
 	return consent.StoreSharing(request.Home, credentials, sharing)
 }

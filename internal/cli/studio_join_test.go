@@ -154,3 +154,20 @@ func requestHealth(t *testing.T, address string, config *tls.Config) (statusCode
 	}
 	return response.StatusCode, response.Body.Close()
 }
+
+func TestJoinInANewHomeKeepsAWiderConsentFromBeforeTheFirstConnection(t *testing.T) {
+	administrator, owner := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}, testHome{t: t}
+	for range 2 {
+		owner.path = t.TempDir()
+		owner.requireSuccess("studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "none")
+	}
+	credentials, err := pki.OpenCredentials(owner.path)
+	require.NoError(t, err)
+	require.NoError(t, consent.StoreSharing(owner.path, credentials, &apiv1.Sharing{IsSharedWithAll: true}))
+	owner.startAgent("--data", t.TempDir())
+	coordinatortest.WaitUntil(t, "the coordinator has confirmed the consent", func() bool {
+		_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(owner.path), consent.PendingSharingFile))
+		return os.IsNotExist(err)
+	})
+	require.True(t, pki.ReadSharing(owner.path).GetIsSharedWithAll())
+}

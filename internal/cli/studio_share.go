@@ -76,7 +76,8 @@ func printSharingChange(output io.Writer, request *apiv1.SetLocalSharingRequest,
 		lines, verb = []string{"Nothing was changed."}, "Would leave"
 	} else if !response.GetIsConfirmed() {
 		lines = append(lines,
-			"The coordinator has not answered. The agent already enforces the change, and sends it when it reconnects.")
+			"The coordinator has not answered. The agent already enforces the change, and sends it when it reconnects.",
+			"A wider consent is then discarded if this home has missed a change of the consent, as a copy or a restored one may have.")
 	}
 	for _, mix := range response.GetEndedMixes() {
 		lines = append(lines, fmt.Sprintf("%s mix %d (%s).", verb, mix.GetMix().GetSpec().GetNumber(), formatRequestedBlend(mix)))

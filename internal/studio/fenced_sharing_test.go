@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -42,4 +43,29 @@ func TestChoiceOnAFencedAgentDoesNotUndoALaterWithdrawal(t *testing.T) {
 	remote, err := clone.agent.client.GetSharing(clone.ctx)
 	require.NoError(t, err)
 	require.False(t, remote.GetSharing().GetIsSharedWithAll())
+}
+
+func TestVetoPolicyAndDescriptionOnAFencedAgentFail(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, original := studios[0], studios[1]
+	startAgents(studios...)
+	original.setSharing(&apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true})
+	selector := getNumberSelector(requester.createMix("coats", "b"))
+	original.waitForMix(selector.GetMix(), "is recorded", func(*apiv1.LocalMix) bool { return true })
+	original.stopAgent()
+	clone := newTestStudio(t, copyDirectory(t, original.config.Home), 7, original.config.Models[0].Definition)
+	startAgents(original)
+	coordinatortest.WaitUntil(t, "the original acts", original.agent.consent.IsComparedInSession)
+	clone.startAgent()
+	coordinatortest.WaitUntil(t, "the clone is fenced", clone.agent.mixes.IsFenced)
+	vetoResult := make(chan error, 1)
+	go func() {
+		_, err := clone.api.VetoMix(clone.ctx, connect.NewRequest(selector))
+		vetoResult <- err
+	}()
+	for _, policy := range []*apiv1.StudioPolicy{{ForbidsUnsharedRequests: new(true)}, {Description: new("Flats")}} {
+		_, err := clone.api.UpdatePolicy(clone.ctx, connect.NewRequest(policy))
+		assert.ErrorContains(t, err, "is not in force for the studio")
+	}
+	require.ErrorContains(t, <-vetoResult, "is not in force for the studio")
 }

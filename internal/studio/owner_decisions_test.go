@@ -230,7 +230,8 @@ func TestVetoDiscardsAnUploadThatTheConnectionHolds(t *testing.T) {
 	coordinatortest.WaitUntil(t, "the agent has replaced its connection", func() bool { return connections.Load() > 1 })
 }
 
-func TestRestoredAgentWidensOnlyWhatItsOwnerSets(t *testing.T) {
+// startOutdatedHome starts, while the cluster is stopped, a copy of a home that has since withdrawn its default style.
+func startOutdatedHome(t *testing.T) (*coordinatortest.Cluster, *testStudio) {
 	cluster, studios := enrollStudios(t, 1)
 	studio := studios[0]
 	oldHome := copyDirectory(t, studio.config.Home)
@@ -241,16 +242,36 @@ func TestRestoredAgentWidensOnlyWhatItsOwnerSets(t *testing.T) {
 	cluster.StopNode("node-1")
 	studio.config.Home = oldHome
 	studio.startAgent()
-	require.NoError(t, studio.agent.consent.UpdateSharing(func(sharing *apiv1.Sharing) error {
-		consent.ReplaceStyle(sharing, "flats", &apiv1.Sharing{IsSharedWithAll: true})
-		return nil
-	}))
+	return cluster, studio
+}
+
+func shareFlats(sharing *apiv1.Sharing) error {
+	consent.ReplaceStyle(sharing, "flats", &apiv1.Sharing{IsSharedWithAll: true})
+	return nil
+}
+
+func TestRestoredAgentWidensOnlyWhatItsOwnerSets(t *testing.T) {
+	cluster, studio := startOutdatedHome(t)
 	cluster.StartNode("node-1")
+	coordinatortest.WaitUntil(t, "the consents are compared", studio.agent.consent.IsCompared)
+	require.NoError(t, studio.agent.consent.UpdateSharing(shareFlats))
 	require.True(t, studio.agent.consent.WaitForConfirmation(studio.ctx))
 	sharing := callAgent(studio, studio.api.ListPartners, &apiv1.ListPartnersRequest{}).GetSharing()
 	require.True(t, consent.IsPrivate(sharing, ""))
 	require.True(t, sharing.GetRequiresApproval())
 	require.False(t, consent.IsPrivate(sharing, "flats"))
+}
+
+// The copy cannot tell whether the other home's change precedes or follows its own.
+func TestOfflineChoiceOfACopyDoesNotUndoAnotherHomesWithdrawal(t *testing.T) {
+	cluster, studio := startOutdatedHome(t)
+	require.NoError(t, studio.agent.consent.UpdateSharing(shareFlats, ""))
+	cluster.StartNode("node-1")
+	require.True(t, studio.agent.consent.WaitForConfirmation(studio.ctx))
+	sharing := callAgent(studio, studio.api.ListPartners, &apiv1.ListPartnersRequest{}).GetSharing()
+	require.True(t, consent.IsPrivate(sharing, ""))
+	require.True(t, sharing.GetRequiresApproval())
+	require.True(t, consent.IsPrivate(sharing, "flats"))
 }
 
 func TestCoordinatorKnowsOfADeletionWhenTheCallReturns(t *testing.T) {

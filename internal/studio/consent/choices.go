@@ -152,6 +152,8 @@ func findChoices(previous, next *apiv1.Sharing) choices {
 	return found
 }
 
+func (c choices) isEmpty() bool { return len(c.Lists)+len(c.Approvals) == 0 && !c.Policy }
+
 func (c choices) mergeChoices(other choices) choices {
 	mergeNames := func(first, second []string) []string {
 		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
@@ -191,8 +193,7 @@ func storeSharing(home string, credentials *pki.Credentials, sharing *apiv1.Shar
 		merged.DirectoryID, err = readDirectoryID(home)
 	}
 	if err == nil {
-		withdrawn := findChoices(sharing, credentials.GetProfile().Sharing)
-		merged.MarkerTime, err = createMarker(home, len(withdrawn.Lists)+len(withdrawn.Approvals) > 0 || withdrawn.Policy)
+		merged.MarkerTime, err = createMarker(home, !findChoices(sharing, credentials.GetProfile().Sharing).isEmpty())
 	}
 	if err == nil {
 		err = credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = sharing })

@@ -77,11 +77,8 @@ type Registry struct {
 	descriptions atomic.Pointer[descriptions]
 	// sessionCount counts the calls of BeginSession. comparedSession is its value at the start of the latest successful comparison.
 	sessionCount, comparedSession atomic.Uint64
-	// endedSession is the value of sessionCount at the latest EndSession.
-	endedSession atomic.Uint64
-	// recentChoices holds the owner's unconfirmed choices in session number recentSession. Both require mutex.
-	recentChoices choices
-	recentSession uint64
+	// openChanges requires mutex.
+	openChanges map[*Change]bool
 	// comparisonError is the result of the latest comparison.
 	comparisonError atomic.Pointer[error]
 }
@@ -89,7 +86,7 @@ type Registry struct {
 // Open reads the consent from the studio's home.
 func Open(config Config) (*Registry, error) {
 	registry := &Registry{
-		config: config, studio: config.Credentials.GetIdentity().Name,
+		config: config, studio: config.Credentials.GetIdentity().Name, openChanges: map[*Change]bool{},
 		consentTrigger: make(chan struct{}, 1), profileTrigger: make(chan struct{}, 1),
 	}
 	_, err := os.Stat(getPendingSharingPath(config.Home))
@@ -118,7 +115,10 @@ func (r *Registry) DecideMix(spec *apiv1.MixSpec) Decision {
 // UpdateSharing applies update to a copy of the consent. Unless update fails, it stores and enforces the result, and has it
 // sent to the coordinator. Whatever update widens counts as the owner's choice, and so do the lists of statedStyles.
 func (r *Registry) UpdateSharing(update func(*apiv1.Sharing) error, statedStyles ...string) error {
-	return r.updateSharing(update, choices{Lists: statedStyles})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	_, err := r.updateSharing(update, choices{Lists: statedStyles})
+	return err
 }
 
 // MakeStylePrivate is UpdateSharing with WithdrawStyle, for a style that is removed or replaced. It also deletes the description,
@@ -134,15 +134,15 @@ func (r *Registry) MakeStylePrivate(style string) error {
 	return r.updateDescriptions(&apiv1.StudioPolicy{StyleDescriptions: map[string]string{style: ""}})
 }
 
-func (r *Registry) updateSharing(update func(*apiv1.Sharing) error, stated choices) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+// updateSharing returns the parts that update has widened. It requires mutex.
+func (r *Registry) updateSharing(update func(*apiv1.Sharing) error, stated choices) (choices, error) {
 	previous := r.readSharing()
 	sharing := proto.CloneOf(previous)
 	if err := update(sharing); err != nil {
-		return err
+		return choices{}, err
 	}
-	return r.storeConsent(sharing, stated.mergeChoices(findChoices(previous, sharing)))
+	widened := findChoices(previous, sharing)
+	return widened, r.storeConsent(sharing, stated.mergeChoices(widened))
 }
 
 // ReloadSharing adopts a consent that `studio join` has stored while the agent runs.
@@ -171,7 +171,6 @@ func (r *Registry) storeConsent(sharing *apiv1.Sharing, added choices) error {
 		r.config.OnChange() // PrepareChange may have left mixes.
 		return err
 	}
-	r.recentChoices, r.recentSession = r.getRecentChoices().mergeChoices(added), max(r.sessionCount.Load(), 1)
 	r.applyConsent(next)
 	r.RequestSynchronization()
 	return nil

@@ -71,8 +71,9 @@ func ValidateDescription(text string) error {
 	return nil
 }
 
-// UpdatePolicy stores and enforces the fields that are set in change.
-func (r *Registry) UpdatePolicy(change *apiv1.StudioPolicy) error {
+// UpdatePolicy stores and enforces the fields that are set in change. If that includes ForbidsUnsharedRequests, it waits as
+// Change.WaitForConfirmation does.
+func (r *Registry) UpdatePolicy(ctx context.Context, change *apiv1.StudioPolicy) error {
 	for _, text := range append(slices.Collect(maps.Values(change.GetStyleDescriptions())), change.GetDescription()) {
 		if err := ValidateDescription(text); err != nil {
 			return err
@@ -86,10 +87,16 @@ func (r *Registry) UpdatePolicy(change *apiv1.StudioPolicy) error {
 	if change.ForbidsUnsharedRequests == nil {
 		return nil
 	}
-	return r.updateSharing(func(sharing *apiv1.Sharing) error {
+	opened, err := r.beginChange(func(sharing *apiv1.Sharing) error {
 		sharing.ForbidsPrivateRequests = change.GetForbidsUnsharedRequests()
 		return nil
 	}, choices{Policy: !change.GetForbidsUnsharedRequests()})
+	if err != nil {
+		return err
+	}
+	defer opened.EndChange()
+	_, err = opened.WaitForConfirmation(ctx)
+	return err
 }
 
 func (r *Registry) updateDescriptions(change *apiv1.StudioPolicy) error {

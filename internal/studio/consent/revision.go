@@ -45,6 +45,11 @@ func readRevision(home string) (record revisionRecord, err error) {
 	return revisionRecord{Revision: firstRevision}, nil
 }
 
+// HasRevision reports whether home has an intact record of a revision of the coordinator's consent.
+func HasRevision(home string) bool {
+	return jsonfile.ReadFile(getRevisionPath(home), revisionFormatVersion, &revisionRecord{}) == nil
+}
+
 func writeRevision(home string, record revisionRecord) error {
 	record.FormatVersion = revisionFormatVersion
 	return jsonfile.WriteFile(getRevisionPath(home), record)
@@ -74,7 +79,8 @@ func (r revisionRecord) hasForeignChange(remote *apiv1.GetSharingResponse) bool 
 	if remote.GetRevision() == r.Revision+1 {
 		return !slices.Contains(r.SentDigests, computeDigest(remote.GetSharing()))
 	}
-	return remote.GetRevision() > r.Revision
+	// A lower revision follows a restore of the cluster, after which another home may have changed the consent too.
+	return remote.GetRevision() != r.Revision
 }
 
 // AdoptRevision records remote in home, whose consent is held, so that a following StoreSharing counts as the later decision.
@@ -82,13 +88,13 @@ func AdoptRevision(home string, held *apiv1.Sharing, remote *apiv1.GetSharingRes
 	return adoptRevision(home, held, remote, choices{})
 }
 
-// adoptRevision records the revision of remote. After a foreign change, it first discards the pending choices that recent lacks.
-func adoptRevision(home string, held *apiv1.Sharing, remote *apiv1.GetSharingResponse, recent choices) error {
+// adoptRevision records the revision of remote. After a foreign change, it first discards the pending choices that open lacks.
+func adoptRevision(home string, held *apiv1.Sharing, remote *apiv1.GetSharingResponse, open choices) error {
 	record, err := readRevision(home)
 	if err == nil && record.hasForeignChange(remote) {
-		err = retainChoices(home, held, recent)
+		err = retainChoices(home, held, open)
 	}
-	if err != nil || record.Revision == remote.GetRevision() {
+	if err != nil || (record.Revision == remote.GetRevision() && HasRevision(home)) {
 		return err
 	}
 	return writeRevision(home, revisionRecord{Revision: remote.GetRevision()})

@@ -1,9 +1,11 @@
 package consent
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,6 +17,16 @@ import (
 type revisionFixture struct {
 	*Registry
 	t *testing.T
+}
+
+func newRevisionFixture(t *testing.T, cluster *coordinatortest.Cluster, studioID string) *revisionFixture {
+	studio, fixture := cluster.EnrollStudio(studioID), &revisionFixture{t: t}
+	fixture.reopenRegistry(Config{
+		Home: studio.Home, Credentials: studio.Credentials, Client: studio.NewClient(t), Logger: slog.New(slog.DiscardHandler),
+		PrepareChange: func(_, _ State) error { return nil }, OnChange: func() {},
+	})
+	fixture.synchronizeInNewSession()
+	return fixture
 }
 
 func (f *revisionFixture) reopenRegistry(config Config) {
@@ -36,6 +48,15 @@ func (f *revisionFixture) shareStyle(style string) {
 	}))
 }
 
+func (f *revisionFixture) beginSharing(style string) *Change {
+	change, err := f.BeginChange(func(sharing *apiv1.Sharing) error {
+		ReplaceStyle(sharing, style, &apiv1.Sharing{IsSharedWithAll: true})
+		return nil
+	}, style)
+	require.NoError(f.t, err)
+	return change
+}
+
 func (f *revisionFixture) withdrawInOtherHome() {
 	require.NoError(f.t, f.config.Client.SetSharing(f.t.Context(), &apiv1.Sharing{IsSharedWithAll: true}))
 }
@@ -54,7 +75,6 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 		"memory-snapshot": {false, func(f *revisionFixture) {
 			f.shareStyle("flats")
 			f.withdrawInOtherHome()
-			f.EndSession()
 		}},
 		"damaged-revision": {false, func(f *revisionFixture) {
 			f.shareStyle("flats")
@@ -70,7 +90,6 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 		}},
 		"change-after-comparison": {false, func(f *revisionFixture) {
 			f.shareStyle("flats")
-			f.EndSession()
 			f.withdrawInOtherHome()
 			require.Error(f.t, f.pushConsent(f.t.Context(), firstRevision))
 		}},
@@ -88,25 +107,33 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 			f.shareStyle("flats")
 			f.reopenRegistry(f.config)
 		}},
-		"restored-coordinator": {true, func(f *revisionFixture) {
+		"restored-coordinator": {false, func(f *revisionFixture) {
 			require.NoError(f.t, writeRevision(f.config.Home, revisionRecord{Revision: 9}))
 			f.shareStyle("flats")
 			f.reopenRegistry(f.config)
 		}},
-		"choice-after-start": {true, func(f *revisionFixture) {
+		"offline-choice-before-withdrawal": {false, func(f *revisionFixture) {
+			f.reopenRegistry(f.config)
+			f.beginSharing("flats").EndChange()
+			f.withdrawInOtherHome()
+		}},
+		"expired-call": {false, func(f *revisionFixture) {
+			f.reopenRegistry(f.config)
+			f.beginSharing("flats").deadline = time.Now()
+			f.withdrawInOtherHome()
+		}},
+		"open-call-after-start": {true, func(f *revisionFixture) {
 			f.withdrawInOtherHome()
 			f.reopenRegistry(f.config)
-			f.EndSession()
-			f.shareStyle("flats")
+			f.beginSharing("flats").deadline = time.Now().Add(time.Hour)
+		}},
+		"offline-choice-without-other-home": {true, func(f *revisionFixture) {
+			f.reopenRegistry(f.config)
+			f.beginSharing("flats").EndChange()
 		}},
 	} {
 		t.Run(studioID, func(t *testing.T) {
-			studio, fixture := cluster.EnrollStudio(studioID), &revisionFixture{t: t}
-			fixture.reopenRegistry(Config{
-				Home: studio.Home, Credentials: studio.Credentials, Client: studio.NewClient(t), Logger: slog.New(slog.DiscardHandler),
-				PrepareChange: func(_, _ State) error { return nil }, OnChange: func() {},
-			})
-			fixture.synchronizeInNewSession()
+			fixture := newRevisionFixture(t, cluster, studioID)
 			test.runSteps(fixture)
 			fixture.synchronizeInNewSession()
 			remote, err := fixture.config.Client.GetSharing(t.Context())
@@ -115,4 +142,17 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 			require.Equal(t, test.isSharingExpected, !IsPrivate(fixture.GetState().Sharing, "flats"))
 		})
 	}
+}
+
+func TestUnconfirmedWideningFailsOnlyInAHomeWithoutARevision(t *testing.T) {
+	fixture := newRevisionFixture(t, coordinatortest.StartCluster(t, 1), "upgraded")
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := fixture.beginSharing("coats").WaitForConfirmation(ctx)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(getRevisionPath(fixture.config.Home)))
+	_, err = fixture.beginSharing("flats").WaitForConfirmation(ctx)
+	require.ErrorContains(t, err, "repeat the change when the agent is connected")
+	require.NoError(t, fixture.UpdatePolicy(ctx, &apiv1.StudioPolicy{ForbidsUnsharedRequests: new(true)}))
+	require.Error(t, fixture.UpdatePolicy(ctx, &apiv1.StudioPolicy{ForbidsUnsharedRequests: new(false)}))
 }

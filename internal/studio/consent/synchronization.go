@@ -25,25 +25,6 @@ func (r *Registry) BeginSession() {
 	r.RequestSynchronization()
 }
 
-// EndSession records that another agent of the studio may change the consent from now on. It takes no lock.
-func (r *Registry) EndSession() { r.endedSession.Store(r.sessionCount.Load()) }
-
-// RecordFencedSession is EndSession for a session that was refused because another agent acts as the studio. If the process has
-// had no session, the refused one counts as its first. It takes no lock.
-func (r *Registry) RecordFencedSession() {
-	r.sessionCount.CompareAndSwap(0, 1)
-	r.EndSession()
-}
-
-// getRecentChoices returns the owner's unconfirmed choices in the open session, or since the start if no session has ended. They
-// count as later than any consent of the coordinator. It requires mutex.
-func (r *Registry) getRecentChoices() choices {
-	if r.recentSession <= r.endedSession.Load() {
-		return choices{}
-	}
-	return r.recentChoices
-}
-
 // IsComparedInSession reports whether a comparison that started after the latest BeginSession has succeeded.
 func (r *Registry) IsComparedInSession() bool {
 	comparedSession := r.comparedSession.Load()
@@ -145,7 +126,7 @@ func (r *Registry) narrowConsent(response *apiv1.GetSharingResponse) error {
 		return err
 	}
 	held, remote := r.GetState(), response.GetSharing()
-	if err := adoptRevision(r.config.Home, held.Sharing, response, r.getRecentChoices()); err != nil {
+	if err := adoptRevision(r.config.Home, held.Sharing, response, r.getOpenChoices()); err != nil {
 		return err
 	}
 	pending, err := readChoices(r.config.Home, held.Sharing)
@@ -200,7 +181,6 @@ func (r *Registry) confirmConsent(sent State) error {
 	if err := removeChoices(r.config.Home); err != nil {
 		return err
 	}
-	r.recentChoices = choices{}
 	r.applyConsent(State{Sharing: sent.Sharing})
 	return nil
 }

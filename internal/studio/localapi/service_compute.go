@@ -33,7 +33,10 @@ func (s *agentService) EnableModel(
 }
 
 func (s *agentService) DisableModel(_ context.Context, request *connect.Request[apiv1.ModelSelector]) (*emptyResponse, error) {
-	return buildResponse(&apiv1.EmptyResponse{}, s.compute.DisableModel(request.Msg.GetName()))
+	if err := s.compute.DisableModel(request.Msg.GetName()); err != nil {
+		return nil, err
+	}
+	return buildResponse(&apiv1.EmptyResponse{}, s.checkInForce())
 }
 
 func (s *agentService) AddWorker(

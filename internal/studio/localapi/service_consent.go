@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -16,11 +15,23 @@ import (
 )
 
 const (
-	// confirmationTimeout is how long a decision that the agent already enforces waits for the coordinator. It covers an election.
-	confirmationTimeout = 5 * time.Second
+	confirmationTimeout = consent.ConfirmationTimeout
 	// maxSharedStudioCount keeps a consent within what the coordinator accepts.
 	maxSharedStudioCount = 1000
 )
+
+// checkInForce fails while another agent may act for the studio, because that one lacks the decisions that this home has stored.
+func (s *Server) checkInForce() error {
+	const message = "the change is saved in this home, but is not in force for the studio: %s"
+	if s.mixes.IsTentativelyFenced() {
+		return apiv1.NewInvalidRequest(message, "the coordinator still counts another process as its agent, as for some seconds "+
+			"after a reboot; repeat the change when this agent is connected")
+	}
+	if s.mixes.IsFenced() {
+		return apiv1.NewInvalidRequest(message, apiv1.NewFencedRefusal(s.studio).GetMessage())
+	}
+	return nil
+}
 
 func validateSharing(sharing *apiv1.Sharing) error {
 	if sharing == nil || len(sharing.GetStudios()) > maxSharedStudioCount {
@@ -54,24 +65,21 @@ func (s *agentService) SetSharing(
 	if change.GetIsDryRun() {
 		return buildResponse(response, applyChange(proto.CloneOf(s.consent.GetState().Sharing)))
 	}
-	if err := s.consent.UpdateSharing(applyChange, style); err != nil {
+	opened, err := s.consent.BeginChange(applyChange, style)
+	if err != nil {
 		return nil, err
 	}
+	defer opened.EndChange()
 	if change.Description != nil {
 		descriptions := map[string]string{style: change.GetDescription()}
-		if err := s.consent.UpdatePolicy(&apiv1.StudioPolicy{StyleDescriptions: descriptions}); err != nil {
+		if err := s.consent.UpdatePolicy(ctx, &apiv1.StudioPolicy{StyleDescriptions: descriptions}); err != nil {
 			return nil, fmt.Errorf("the sharing is saved and in force, but the description is not: %w", err)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	response.IsConfirmed = s.consent.WaitForConfirmation(ctx)
-	// While the coordinator refuses this agent's session, another agent may act for the studio with the previous consent.
-	if session := s.mixes.GetSessionStatus(); !response.IsConfirmed && !session.IsConnected && s.mixes.IsFenced() {
-		s.consent.RecordFencedSession()
-		return nil, apiv1.NewInvalidRequest("the change is saved in this home, but is not in force for the studio: %s", session.Problem)
+	if response.IsConfirmed, err = opened.WaitForConfirmation(ctx); !response.IsConfirmed {
+		err = cmp.Or(s.checkInForce(), err)
 	}
-	return connect.NewResponse(response), nil
+	return buildResponse(response, err)
 }
 
 // listForbiddenMixes returns the live mixes that the studio would leave under state.
@@ -88,7 +96,7 @@ func (s *Server) listForbiddenMixes(ctx context.Context, state consent.State) (v
 }
 
 func (s *agentService) UpdatePolicy(
-	_ context.Context, request *connect.Request[apiv1.StudioPolicy],
+	ctx context.Context, request *connect.Request[apiv1.StudioPolicy],
 ) (*connect.Response[apiv1.StudioPolicy], error) {
 	descriptions := map[string]string{}
 	for name, text := range request.Msg.GetStyleDescriptions() {
@@ -99,10 +107,10 @@ func (s *agentService) UpdatePolicy(
 		descriptions[style] = text
 	}
 	request.Msg.StyleDescriptions = descriptions
-	if err := s.consent.UpdatePolicy(request.Msg); err != nil {
+	if err := s.consent.UpdatePolicy(ctx, request.Msg); err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(s.consent.GetPolicy()), nil
+	return buildResponse(s.consent.GetPolicy(), s.checkInForce())
 }
 
 func (s *agentService) ApproveMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {
@@ -132,6 +140,9 @@ func (s *agentService) VetoMix(ctx context.Context, request *selectorRequest) (*
 	defer cancel()
 	response, err := s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) })
 	if hasErrorCode(err, codeOutcomeUnknown) {
+		if err := s.checkInForce(); err != nil {
+			return nil, err
+		}
 		return buildResponse(s.readView(getCaller(ctx), getMixNumber(record)))
 	}
 	return response, err

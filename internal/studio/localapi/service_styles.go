@@ -284,5 +284,8 @@ func (s *agentService) RemoveStyle(
 	if err := s.compute.Styles.RemoveStyle(ctx, style); err != nil {
 		return nil, err
 	}
-	return s.buildStylesResponse(s.consent.MakeStylePrivate(style))
+	if err := s.consent.MakeStylePrivate(style); err != nil {
+		return nil, err
+	}
+	return s.buildStylesResponse(s.checkInForce())
 }

@@ -44,3 +44,11 @@ func TestInstancesOfANewerFormatAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, "format_version 99")
 	}
 }
+
+func TestTentativeProcessIsFencedOnlyAfterARefusal(t *testing.T) {
+	runner := &Runner{config: Config{Instance: &Instance{}}}
+	runner.config.Instance.isTentative.Store(true)
+	require.False(t, runner.IsTentativelyFenced())
+	runner.config.Instance.recordRefusal(time.Now())
+	require.True(t, runner.IsTentativelyFenced())
+}

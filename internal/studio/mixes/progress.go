@@ -34,6 +34,13 @@ func (r *Runner) IsFenced() bool {
 	return r.GetSessionStatus().Problem == apiv1.NewFencedRefusal(r.studio).GetMessage()
 }
 
+// IsTentativelyFenced reports whether the coordinator has refused the session for a process that may be this one's dead predecessor.
+func (r *Runner) IsTentativelyFenced() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.config.Instance.IsTentative() && !r.config.Instance.firstRefusalTime.IsZero()
+}
+
 // ListUnusableStyles returns the style of each live mix that waits because that style cannot train.
 func (r *Runner) ListUnusableStyles() (names []string) {
 	r.mutex.Lock()

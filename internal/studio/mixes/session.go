@@ -111,7 +111,6 @@ func (r *Runner) HandleDisconnect(cause error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isConnected = false
-	r.config.Consent.EndSession()
 	r.interruptUploads()
 	refusal := apiv1.FindRefusal(cause)
 	if refusal.GetCode() != apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED {
