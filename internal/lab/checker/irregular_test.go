@@ -43,7 +43,17 @@ func TestCorrectHistoriesWithDeparturesPass(t *testing.T) {
 		},
 		"an ended mix expires": func(s *script) {
 			s.endMix(apiv1.MixState_MIX_STATE_CANCELLED)
+			time.Sleep(time.Minute)
+			s.readStatus(2, s.status)
+			advanceClock()
 			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now(), 60_000)
+		},
+		"a read that began before a drop returns after it": func(s *script) {
+			before, requestTime := s.copyStatus(), time.Now()
+			s.status.Members[3].DropReason = "vetoed"
+			s.publishStatus()
+			advanceClock()
+			s.recorders[2].ObserveMix(s.spec, before, requestTime)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -72,6 +82,12 @@ func TestLossesThatOnlyOtherEvidenceShowsAreReported(t *testing.T) {
 			time.Sleep(time.Minute)
 			s.endMix(apiv1.MixState_MIX_STATE_CANCELLED)
 		},
+		"an ended mix is forgotten within its retention": func(s *script) {
+			s.commitRound(0, 1, 2)
+			s.endMix(apiv1.MixState_MIX_STATE_CANCELLED)
+			advanceClock()
+			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now(), 60_000)
+		},
 		"a live mix is forgotten": func(s *script) {
 			s.commitRound(0, 1, 2)
 			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now(), 60_000)
@@ -79,6 +95,26 @@ func TestLossesThatOnlyOtherEvidenceShowsAreReported(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			requireViolation(t, recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, steps), RuleLostDelta)
+		})
+	}
+}
+
+func TestDroppedMemberThatBecomesActiveAgainIsARegression(t *testing.T) {
+	for name, observe := range map[string]func(*script){
+		"in the same session": (*script).publishStatus,
+		"in a later read":     func(s *script) { s.readStatus(2, s.status) },
+		"in a later round of an earlier read": func(s *script) {
+			s.status.Round++
+			s.recorders[2].ObserveMix(s.spec, s.status, time.Now().Add(-time.Minute))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireViolation(t, recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, func(s *script) {
+				s.status.Members[3].DropReason = "vetoed"
+				s.publishStatus()
+				s.status.Members[3].DropReason = ""
+				observe(s)
+			}), RuleRegression)
 		})
 	}
 }

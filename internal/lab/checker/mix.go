@@ -104,6 +104,7 @@ func (c Checker) checkMixAtLevel(ctx context.Context, index *historyIndex, numbe
 	if mix.checkSpec() {
 		mix.findDrops()
 		mix.checkStatuses()
+		mix.checkDrops()
 		mix.checkDeliveries()
 		mix.checkUnknownReports()
 		if err := mix.checkVersions(ctx); err != nil {

@@ -95,6 +95,37 @@ func (m *mixChecker) checkStatuses() {
 	}
 }
 
+// checkDrops checks that no status shows a member as active after another has shown it as dropped.
+func (m *mixChecker) checkDrops() {
+	for memberIndex, share := range m.getCohort() {
+		var drops, actives []*event
+		for _, current := range m.statuses {
+			if members := current.Status.GetMembers(); memberIndex >= len(members) {
+				continue
+			} else if members[memberIndex].IsActive() {
+				actives = append(actives, current)
+			} else if !slices.ContainsFunc(drops, current.isInSameSession) { // A session's first drop precedes its others.
+				drops = append(drops, current)
+			}
+		}
+		for _, dropped := range drops {
+			isLater := func(active *event) bool {
+				return active.isInSameSession(dropped) && active.TimeNs > dropped.TimeNs ||
+					m.isBefore(dropped, active.Source, active.RequestTimeNs) || dropped.getProgress().isBehind(active.getProgress())
+			}
+			if i := slices.IndexFunc(actives, isLater); i >= 0 {
+				m.reportViolation(RuleRegression, []*event{dropped, actives[i]}, "studio %s is active again after it was dropped",
+					share.GetStudio())
+				break
+			}
+		}
+	}
+}
+
+func (e *event) isInSameSession(other *event) bool {
+	return e.Source == other.Source && e.RequestTimeNs == other.RequestTimeNs
+}
+
 // haveSameOutcome reports whether two final statuses agree on the state, the version, the active members and their row counts.
 func haveSameOutcome(first, second *apiv1.MixStatus) bool {
 	return first.GetState() == second.GetState() && first.GetVersion() == second.GetVersion() &&
@@ -186,22 +217,18 @@ func (m *mixChecker) checkDeliveries() {
 	}
 }
 
-// checkUnknownReports checks that the coordinator forgets no live mix. An ended one may expire, so a report is wrong only
-// if it precedes every final status and comes within the receipt retention of a time at which the mix was live.
+// checkUnknownReports checks that the coordinator forgets no mix early. An ended one may expire, so a report is wrong only
+// if it comes within the receipt retention of a time at which the mix was live.
 func (m *mixChecker) checkUnknownReports() {
 	for _, current := range m.events {
 		if memberIndex := m.spec.FindMember(current.Studio); current.Kind != history.KindUnknownMix || memberIndex < 0 ||
 			m.isEverDropped(memberIndex) {
 			continue
 		}
-		if slices.ContainsFunc(m.statuses, func(seen *event) bool {
-			return seen.Status.GetState().IsFinal() && !m.isBefore(current, seen.Source, seen.TimeNs)
-		}) {
-			continue
-		}
 		isTooRecentToExpire := func(seen *event) bool {
 			maxAgeMs := uint64(max(0, current.TimeNs-seen.RequestTimeNs+m.toleranceNs) / int64(time.Millisecond))
-			return m.isBefore(seen, current.Source, current.RequestTimeNs) && maxAgeMs < current.ReceiptRetentionMs
+			return !seen.Status.GetState().IsFinal() && m.isBefore(seen, current.Source, current.RequestTimeNs) &&
+				maxAgeMs < current.ReceiptRetentionMs
 		}
 		if i := slices.IndexFunc(m.statuses, isTooRecentToExpire); i >= 0 {
 			m.reportViolation(RuleLostDelta, []*event{m.statuses[i], current},
