@@ -21,6 +21,10 @@ import (
 
 // expireCertificate signs the certificate in the named home again, with an expiry in the past.
 func expireCertificate(t *testing.T, cluster *coordinatortest.Cluster, name string) {
+	editCertificate(t, cluster, name, func(leaf *x509.Certificate) { leaf.NotAfter = time.Now().Add(-time.Hour) })
+}
+
+func editCertificate(t *testing.T, cluster *coordinatortest.Cluster, name string, edit func(*x509.Certificate)) {
 	keyPath := filepath.Join(pki.GetIdentityDirectory(cluster.GetHome(admin.AdminHomeName)), "authority-key.pem")
 	authority, err := tls.LoadX509KeyPair(keyPath, keyPath)
 	require.NoError(t, err)
@@ -30,7 +34,7 @@ func expireCertificate(t *testing.T, cluster *coordinatortest.Cluster, name stri
 	block, remainder := pem.Decode(encoded)
 	leaf, err := x509.ParseCertificate(block.Bytes)
 	require.NoError(t, err)
-	leaf.NotAfter = time.Now().Add(-time.Hour)
+	edit(leaf)
 	block.Bytes, err = x509.CreateCertificate(rand.Reader, leaf, authority.Leaf, leaf.PublicKey, authority.PrivateKey)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, append(pem.EncodeToMemory(block), remainder...), 0o600))
@@ -72,6 +76,28 @@ func TestAdministratorWithAnExpiredCertificateNeedsARenewalAndNoRecovery(t *test
 	cluster := coordinatortest.StartCluster(t, 1)
 	expireCertificate(t, cluster, admin.AdminHomeName)
 	assertRenewalIsAdvised(t, openAdministrator(t, cluster.GetHome(admin.AdminHomeName)))
+}
+
+func TestNodeWhoseCertificateIsNotYetValidNeedsNoRecovery(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t)
+	cluster.StopNode("node-1")
+	editCertificate(t, cluster, "node-1", func(leaf *x509.Certificate) { leaf.NotBefore = time.Now().Add(time.Hour) })
+	cluster.StartNode("node-1")
+	coordinatortest.WaitUntil(t, "the node presents its certificate", func() bool {
+		_, err := cluster.Admin.GetNodeStatus(ctx, "node-1")
+		return err == nil || strings.Contains(err.Error(), "not yet valid")
+	})
+	assertRenewalIsAdvised(t, cluster.Admin)
+}
+
+func TestRevokedAdministratorPlansNoRecovery(t *testing.T) {
+	t.Parallel()
+	cluster, ctx, home := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t), t.TempDir()
+	require.NoError(t, admin.IssueCertificate(cluster.GetHome(admin.AdminHomeName), home, pki.RoleAdmin, "maria"))
+	require.NoError(t, cluster.Admin.RevokeCertificate(ctx, pki.RoleAdmin, "maria"))
+	_, err := openAdministrator(t, home).PlanRecovery(ctx)
+	require.ErrorIs(t, err, pki.ErrRevoked)
 }
 
 func TestRestoreFindsAndStopsANodeWithAnExpiredCertificate(t *testing.T) {
