@@ -20,6 +20,9 @@ import (
 // ErrModelDiffers means that the coordinator has another model under the same name.
 var ErrModelDiffers = errors.New("it differs from the coordinator's; install the consortium's release of sketchmix")
 
+// ErrExternalModelDiffers is ErrModelDiffers for an external model. A restore or a recovery can free a model's name.
+var ErrExternalModelDiffers = errors.New("it was registered again; run `sketchmix studio model disable`, and enable it again")
+
 // catalog holds the enabled models. A manifest comes from the coordinator only when the owner enables it, so the coordinator
 // cannot choose which tensors leave the studio.
 type catalog struct {
@@ -135,6 +138,9 @@ func (c *catalog) FindMixLayout(spec *apiv1.MixSpec) (*model.Layout, error) {
 		return nil, err
 	}
 	if !bytes.Equal(model.HashGenesis(spec.GetNumber(), spec.GetRequest(), layout.GetDigest()), spec.GetGenesisHash()) {
+		if c.findEntry(name).external != nil {
+			return nil, fmt.Errorf("model %q: %w", name, ErrExternalModelDiffers)
+		}
 		return nil, fmt.Errorf("model %q: %w", name, ErrModelDiffers)
 	}
 	return layout, nil

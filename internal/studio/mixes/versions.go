@@ -19,6 +19,8 @@ func (m *liveMix) openModel() {
 	if err != nil {
 		if m.modelProblem = reasonModelNotEnabled; errors.Is(err, compute.ErrModelDiffers) {
 			m.modelProblem = reasonModelDiffers
+		} else if errors.Is(err, compute.ErrExternalModelDiffers) {
+			m.modelProblem = reasonModelReplaced
 		}
 		return
 	}
