@@ -115,3 +115,43 @@ func TestSecondNewAuthorityReusesNoMixNumber(t *testing.T) {
 		require.NoError(t, os.Rename(getRosterPath(home), backupPath+".roster"))
 	}
 }
+
+func TestNewAuthorityCountsTheRestoresOfAHomeWithADamagedProfile(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.StartCluster(t, 1)
+	home, request := cluster.GetHome(admin.AdminHomeName), newRestoreRequest(cluster, writeClusterBackup(t, cluster))
+	cluster.StopNode("node-1")
+	request.OutputDirectory = t.TempDir()
+	_, err := cluster.Admin.RestoreCluster(coordinatortest.NewContext(t), request)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "profile.json"), []byte{0}, 0o600))
+	request.OutputDirectory, request.Nodes = t.TempDir(), []pki.Node{cluster.ReserveNode("second")}
+	_, err = admin.RestoreWithNewAuthority(home, request)
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(filepath.Join(request.OutputDirectory, "second"), cluster.GetHome("second")))
+	cluster.StartNode("second")
+	home = filepath.Join(request.OutputDirectory, admin.AdminHomeName)
+	_, err = openAdministrator(t, home).Invite(coordinatortest.NewContext(t), "studio-a", time.Hour) // This stores the roster in home.
+	require.NoError(t, err)
+	roster, err := backup.ReadRoster(getRosterPath(home), home)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, roster.RestoreCount)
+}
+
+// The home's revocation list counts its restores, and only its certificate tells which rosters belong to it.
+func TestNewAuthorityRefusesAHomeWithUnreadableCredentials(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.StartCluster(t, 1)
+	home := cluster.GetHome(admin.AdminHomeName)
+	request := admin.RestoreRequest{
+		BackupPath: writeClusterBackup(t, cluster), OutputDirectory: t.TempDir(), Nodes: []pki.Node{cluster.ReserveNode("restored")},
+	}
+	path := filepath.Join(pki.GetIdentityDirectory(home), "credentials.pem")
+	require.NoError(t, os.WriteFile(path, []byte{0}, 0o600))
+	_, err := admin.RestoreWithNewAuthority(home, request)
+	require.ErrorContains(t, err, "credentials.pem")
+	require.NoDirExists(t, filepath.Join(request.OutputDirectory, "restored"))
+	require.NoError(t, os.Remove(path))
+	_, err = admin.RestoreWithNewAuthority(home, request)
+	require.NoError(t, err)
+}

@@ -137,7 +137,11 @@ func RestoreWithNewAuthority(keyHome string, request RestoreRequest) (*RestoreRe
 	if err = cmp.Or(err, validateInitialNodes(request.Nodes)); err != nil {
 		return nil, err
 	}
-	credentials, _ := pki.OpenCredentials(keyHome) // An unencrypted backup needs no home.
+	credentials, err := pki.ReadCertificates(keyHome)
+	if err != nil && !errors.Is(err, pki.ErrNoIdentity) { // An unencrypted backup needs no home.
+		return nil, fmt.Errorf("%w\nthe restore needs the certificates of home %q to skip the mix numbers of earlier restores: pass "+
+			"another --home, or move the unreadable file away and put the rosters of those restores beside the backup", err, keyHome)
+	}
 	records, err := readRestoreRecords(request, keyHome, credentials)
 	defer records.removeTemporaryFile()
 	if err != nil {

@@ -62,8 +62,25 @@ func NewCredentials(chain [][]byte, key crypto.Signer) (*Credentials, error) {
 
 // OpenCredentials reads the identity directory of home.
 func OpenCredentials(home string) (*Credentials, error) {
-	directory := GetIdentityDirectory(home)
-	keyPair, err := readKeyPair(filepath.Join(directory, credentialsFile))
+	credentials, err := ReadCertificates(home)
+	if err != nil {
+		return nil, err
+	}
+	if credentials.profile, err = readProfile(home); err != nil {
+		return nil, err
+	}
+	if credentials.GetIdentity().Role == RoleNode {
+		if credentials.issuer, err = readKeyPair(filepath.Join(GetIdentityDirectory(home), issuerFile)); err != nil {
+			return nil, err
+		}
+	}
+	credentials.home = home
+	return credentials, nil
+}
+
+// ReadCertificates returns the key pair and the revocation list in home, as credentials without a profile or a home.
+func ReadCertificates(home string) (*Credentials, error) {
+	keyPair, err := readKeyPair(filepath.Join(GetIdentityDirectory(home), credentialsFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil,
 			fmt.Errorf("home %q has %w: pass the --home that `sketchmix cluster init` or `sketchmix studio join` created",
@@ -75,18 +92,9 @@ func OpenCredentials(home string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	if credentials.profile, err = readProfile(home); err != nil {
-		return nil, err
-	}
-	if credentials.GetIdentity().Role == RoleNode {
-		if credentials.issuer, err = readKeyPair(filepath.Join(directory, issuerFile)); err != nil {
-			return nil, err
-		}
-	}
 	if err := credentials.readRevocationList(home); err != nil {
 		return nil, err
 	}
-	credentials.home = home
 	return credentials, nil
 }
 
