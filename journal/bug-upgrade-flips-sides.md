@@ -11,7 +11,7 @@ correctly. After the upgrade the style was `ready` and still shared, with the pa
 does not name its sides, and a history last had one of its pairs the other way round, the style has no pairs and a problem that says why. That
 outlasts a restart and a move to another style. Named directories decide.
 
-**Not chosen.** Keeping the earlier sides would keep the swaps of 178d49d.
+**Not chosen.** Keeping the earlier sides would keep the swaps of 178d49d. bug-upgrade-stops-unnamed-layouts.md keeps them where the content supports them.
 
 **Cost.** A layout that 178d49d swapped and the current rules read correctly also waits for its rename. `dataset check` has no history, and shows the current guess.
 

@@ -129,16 +129,9 @@ func (l *Listing) ComputeEntryIDs(ctx context.Context, isSelected func(photoPath
 			if !slices.ContainsFunc(orientations, func(pair filePair) bool { return isSelected(pair[photoSide].path) }) {
 				continue
 			}
-			var pair loadedPair
-			for side, file := range files {
-				pair.images[side] = &loadedImage{}
-				err := file.readContent(style.directory, func(content *io.SectionReader) (err error) {
-					pair.images[side].digest, err = file.hashContent(content)
-					return err
-				})
-				if err = errors.Join(err, ctx.Err()); err != nil {
-					return nil, err
-				}
+			pair, err := hashPair(style.directory, files)
+			if err = errors.Join(err, ctx.Err()); err != nil {
+				return nil, err
 			}
 			var pairIDs []uint64
 			for range orientations {
@@ -151,6 +144,21 @@ func (l *Listing) ComputeEntryIDs(ctx context.Context, isSelected func(photoPath
 		}
 	}
 	return ids, nil
+}
+
+// hashPair returns a pair whose images have only their digests.
+func hashPair(directory string, files filePair) (pair loadedPair, err error) {
+	for side, file := range files {
+		pair.images[side] = &loadedImage{}
+		err := file.readContent(directory, func(content *io.SectionReader) (err error) {
+			pair.images[side].digest, err = file.hashContent(content)
+			return err
+		})
+		if err != nil {
+			return pair, err
+		}
+	}
+	return pair, nil
 }
 
 // IsDefinition reports whether the style is a file styles/NAME.txt and not a directory.

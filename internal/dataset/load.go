@@ -21,6 +21,8 @@ type LoadOptions struct {
 	Cache *Cache
 	// RunParallel calls process for each index below count until one fails. If it is nil, every core is used.
 	RunParallel func(ctx context.Context, count int, process func(ctx context.Context, index int) error) error
+	// WasImported reports whether an earlier import had the pair with an Entry.ID. It may be nil, and is called concurrently.
+	WasImported func(id uint64) bool
 }
 
 // Entry is one usable pair.
@@ -81,7 +83,7 @@ func (p *loadedPair) computeID() uint64 {
 
 // Import decodes the pairs that options.Cache lacks. An unusable file is a Problem and not an error.
 func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error) {
-	files, problems, warnings, err := s.orientPairs(ctx)
+	files, problems, warnings, err := s.orientPairs(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +136,7 @@ func (i *Index) addPair(files filePair, pair loadedPair) {
 	photoRatio, sketchRatio := float64(photo.width)/float64(photo.height), float64(sketch.width)/float64(sketch.height)
 	if photo.digest == sketch.digest {
 		i.Warnings = append(i.Warnings, Problem{sketchPath, "the sketch is a copy of its photo; " +
-			"side-by-side files belong in one directory named train, with no photos and sketches directories"})
+			"cut side-by-side files in two, or put them in one directory named train, with no photos and sketches directories"})
 	} else if max(photoRatio/sketchRatio, sketchRatio/photoRatio) > maxAspectRatioQuotient {
 		i.Warnings = append(i.Warnings, Problem{sketchPath, fmt.Sprintf(
 			"aspect ratio %.2f differs from the photo's %.2f, so the two may be misaligned; crop them alike",

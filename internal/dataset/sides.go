@@ -3,6 +3,7 @@ package dataset
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -35,9 +36,9 @@ const (
 )
 
 // orientPairs returns the pairs with the photos on photoSide. If the layout names the sides, it only warns of a swap. If it does
-// not and the content is ambiguous, it returns no pair and a problem: a wrong guess would treat the sketches as photos, from
-// which uploaded weights are trained.
-func (s *Style) orientPairs(ctx context.Context) (pairs []filePair, problems, warnings []Problem, err error) {
+// not, and neither the content nor an earlier import decides, it returns no pair and a problem: a wrong guess would treat the
+// sketches as photos, from which uploaded weights are trained.
+func (s *Style) orientPairs(ctx context.Context, options LoadOptions) (pairs []filePair, problems, warnings []Problem, err error) {
 	sample, err := cmp.Or(s.sampledStyle, s).sampleAppearances(ctx)
 	if err != nil || len(sample) == 0 || len(s.pairs) == 0 {
 		return s.pairs, nil, nil, err
@@ -49,16 +50,54 @@ func (s *Style) orientPairs(ctx context.Context) (pairs []filePair, problems, wa
 		}
 		return s.pairs, nil, warnings, nil
 	}
-	if isPhotoSide(sample, photoSide) {
-		return s.pairs, nil, nil, nil
+	for side := range sideCount {
+		if isPhotoSide(sample, side) {
+			return selectPhotoSide(s.pairs, side), nil, nil, nil
+		}
 	}
-	if !isPhotoSide(sample, sketchSide) {
-		return nil, []Problem{describeAmbiguousSides(s.pairs[0])}, nil, nil
+	for side := range sideCount {
+		if !isProbablePhotoSide(sample, side) {
+			continue
+		}
+		if wasImported, err := cmp.Or(s.sampledStyle, s).hasImportedPair(ctx, side, options); err != nil {
+			return nil, nil, nil, err
+		} else if wasImported {
+			pairs = selectPhotoSide(s.pairs, side)
+			return pairs, nil, []Problem{describeSides(pairs[0], "the photos and the sketches are hard to tell apart, "+
+				"so they keep the sides of an earlier import")}, nil
+		}
 	}
-	for _, pair := range s.pairs {
-		pairs = append(pairs, filePair{pair[sketchSide], pair[photoSide]})
+	return nil, []Problem{describeAmbiguousSides(s.pairs[0])}, nil, nil
+}
+
+// selectPhotoSide returns pairs with the files of side as the photos.
+func selectPhotoSide(pairs []filePair, side int) []filePair {
+	oriented := make([]filePair, len(pairs))
+	for index, pair := range pairs {
+		oriented[index] = filePair{pair[side], pair[sideCount-1-side]}
 	}
-	return pairs, nil, nil, nil
+	return oriented
+}
+
+// hasImportedPair reports whether an earlier import had one of the pairs, with its file of side as the photo. It omits a pair
+// that cannot be read, unless no other pair was imported.
+func (s *Style) hasImportedPair(ctx context.Context, side int, options LoadOptions) (bool, error) {
+	if options.WasImported == nil {
+		return false, nil
+	}
+	errImported := errors.New("the pair was imported")
+	pairs, readErrors := selectPhotoSide(s.pairs, side), make([]error, len(s.pairs))
+	err := options.processPairs(ctx, len(pairs), func(_ context.Context, index int) error {
+		pair, err := hashPair(s.directory, pairs[index])
+		if readErrors[index] = err; err == nil && options.WasImported(pair.computeID()) {
+			return errImported
+		}
+		return nil
+	})
+	if errors.Is(err, errImported) {
+		return true, nil
+	}
+	return false, cmp.Or(err, cmp.Or(readErrors...))
 }
 
 // RefuseChangedSides replaces the entries with a problem if the layout does not name the sides, and an earlier import took them
@@ -67,8 +106,8 @@ func (s *Style) orientPairs(ctx context.Context) (pairs []filePair, problems, wa
 func (i *Index) RefuseChangedSides(wasSwapped func(id, swappedID uint64) bool) {
 	for index, swappedID := range i.swappedIDs {
 		if entry := i.Entries[index]; wasSwapped(entry.ID, swappedID) {
-			problem := Problem{path.Dir(entry.Path), fmt.Sprintf("cannot tell the photos from the sketches, because an earlier import "+
-				"took them the other way round; put the images in directories named %s and %s", PhotosDirectory, SketchesDirectory)}
+			problem := describeSides(entry.files,
+				"cannot tell the photos from the sketches, because an earlier import took them the other way round")
 			*i = Index{Problems: []Problem{problem}, ReadErrorCount: i.ReadErrorCount, DecodedFileCount: i.DecodedFileCount}
 			return
 		}
@@ -80,8 +119,17 @@ func describeAmbiguousSides(pair filePair) Problem {
 	if pair[0].part != wholeImage {
 		cause = "the files are not side-by-side pairs, or their halves are too alike to tell the photo from the sketch"
 	}
-	return Problem{path.Dir(pair[0].path), fmt.Sprintf("%s; put the images in directories named %s and %s",
-		cause, PhotosDirectory, SketchesDirectory)}
+	return describeSides(pair, cause)
+}
+
+// describeSides adds to cause how to name the sides of pair's layout.
+func describeSides(pair filePair, cause string) Problem {
+	remedy := "put the images"
+	if pair[0].part != wholeImage {
+		remedy = "cut each side-by-side file in two, and put the halves under its name"
+	}
+	return Problem{path.Dir(pair[0].path), fmt.Sprintf("%s; %s in directories named %s and %s",
+		cause, remedy, PhotosDirectory, SketchesDirectory)}
 }
 
 // listQuotients returns, for each pair, the value of side divided by that of the other side, in ascending order.
@@ -161,10 +209,25 @@ func isPhotoSide(sample [][sideCount]appearance, side int) bool {
 		return false
 	case isFilledOppositeBareLines(photo, sketch):
 		return true
-	case mayBeSketchesByColor(photo, sketch), mayBePaintings(photo, sketch):
+	case mayBeSketchesByColor(photo, sketch), mayBePaintings(photo, sketch), mayBeShadedGarments(photo, sketch):
 		return false
 	}
 	return isPhotoSideByLines(photo, sketch)
+}
+
+// isProbablePhotoSide reports whether side has a sign of photos that is too weak for isPhotoSide, but confirms an earlier import.
+// That import alone is not enough: release 178d49d took the darker side as the photos, even if only its paper was darker.
+func isProbablePhotoSide(sample [][sideCount]appearance, side int) bool {
+	photo, sketch := measureSideSigns(sample, side), measureSideSigns(sample, sideCount-1-side)
+	switch {
+	case sketch.isBare && !photo.isBare, photo.isPale && photo.lacksPaper: // A sketch is not lighter than its paper.
+		return true
+	case photo.hasLines && photo.hasOutline:
+		return false
+	case !sketch.isPale && (sketch.hasOutline || (photo.isVaried && sketch.isUniform)): // The sketches are a wash or a painting.
+		return true
+	}
+	return photo.isVaried && photo.hasLines && (photo.lacksPaper || sketch.hasStrongerLines)
 }
 
 // isFilledOppositeBareLines reports whether photo has filled garments, and sketch has lines on bare paper of any tone.
@@ -192,6 +255,14 @@ func mayBePaintings(photo, sketch sideSigns) bool {
 	isWhiteGarment := photo.isPale && !photo.isColored && (!photo.hasLines || photo.hasStripes())
 	isWash := sketch.hasOutline && !sketch.isPale
 	return photo.isUniform && !isWhiteGarment && !isWash && !sketch.isBare
+}
+
+// mayBeShadedGarments reports whether sketch may as well be garments with seams or a pattern, opposite paintings in several colors
+// or sketches on dark paper. Its lines are neither on bare paper nor the outline of a wash.
+func mayBeShadedGarments(photo, sketch sideSigns) bool {
+	isWash := sketch.hasOutline && !sketch.isPale
+	hasVariedFabrics := photo.isVaried && photo.hasLines && sketch.hasStrongerLines
+	return (photo.isVaried || photo.lacksPaper) && !photo.isPale && !sketch.isBare && !isWash && !hasVariedFabrics
 }
 
 // isPhotoSideByLines reports whether a sign says that photo is the photos' side and no sign contradicts it. Signs are never outvoted.

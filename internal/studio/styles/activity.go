@@ -119,5 +119,7 @@ func (l *Library) buildLoadOptions(size, channelCount int, target *activity, sta
 			return training.Yield(ctx)
 		})
 	}
-	return dataset.LoadOptions{Size: size, ChannelCount: channelCount, Cache: l.cache, RunParallel: runParallel}
+	return dataset.LoadOptions{
+		Size: size, ChannelCount: channelCount, Cache: l.cache, RunParallel: runParallel, WasImported: l.buildImportCheck(),
+	}
 }

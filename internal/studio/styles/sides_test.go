@@ -56,3 +56,29 @@ func TestNamedSidesReplaceThoseOfAnEarlierImport(t *testing.T) {
 		require.Equal(t, renamablePairCount, importAs("B", "A").PairCount)
 	})
 }
+
+func TestAmbiguousSidesKeepThoseOfAnEarlierImport(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		importAs := f.writeRenamablePairs()
+		// Light garments on a dark backdrop, opposite stripes without an outline, do not decide a first import.
+		const size = 64
+		pairs := dataset.NewPairs(renamablePairCount, size)
+		for index := range renamablePairCount {
+			for y := 12; y < 52; y++ {
+				for x := 8 + index; x < 52; x++ {
+					pairs.GetPhoto(index)[y*size+x], pairs.GetSketch(index)[y*size+x] = 200, uint8(255*(y/2%2))
+				}
+			}
+		}
+		f.stopLibrary()
+		require.NoError(t, os.RemoveAll(f.directory))
+		require.NoError(t, dataset.WritePairs(f.directory, pairs))
+		require.Zero(t, importAs("B", "A").PairCount)
+		named := importAs(dataset.PhotosDirectory, dataset.SketchesDirectory)
+		for _, names := range [][2]string{{"B", "A"}, {"trainA", "trainB"}} {
+			kept := importAs(names[0], names[1])
+			require.Equal(t, renamablePairCount, kept.PairCount)
+			require.Equal(t, named.Revision, kept.Revision)
+		}
+	})
+}
