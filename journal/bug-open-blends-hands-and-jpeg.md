@@ -50,7 +50,7 @@ It costs a second clustering in the one-time training. `TestVerdictReportsATeach
 `image/jpeg` counts the restart interval of a scan of one component in the units of an interleaved scan, and accepts only two samplings
 of four components. The fork in `github.com/kovidgoyal/imaging` has the same code for both, and no other decoder without cgo was available.
 `golang.org/x/image` has no JPEG decoder. No note of a later Go release that changes either was found.
-Both variants are reported and skipped, and docs/datasets.md lists them. `TestJPEGVariantsThatImageJPEGLacksAreRead` is an expected failure.
+bug-progressive-jpeg-refused.md fixes the first. Subsampled CMYK is reported and skipped, and docs/datasets.md lists it. `TestJPEGVariantsThatImageJPEGLacksAreRead` is an expected failure.
 
 A second attempt looked for a decoder to use only where `image/jpeg` fails. `github.com/gen2brain/jpegli` and `github.com/gen2brain/jpegn` could
 not be obtained, so they are untested and remain the next thing to try. `github.com/klippa-app/go-pdfium` v1.21.5 embeds PDFium as WebAssembly. A prototype

@@ -10,11 +10,15 @@ import (
 // The markers of JPEG segments.
 const (
 	baselineFrameMarker, extendedFrameMarker = 0xc0, 0xc1
+	progressiveFrameMarker                   = 0xc2
+	huffmanTableMarker, quantizationMarker   = 0xc4, 0xdb
+	startOfImageMarker, endOfImageMarker     = 0xd8, 0xd9
 	firstRestartMarker, lastRestartMarker    = 0xd0, 0xd7
 	startOfScanMarker                        = 0xda
 )
 
-// decodeJPEG also reads a file whose only scan is complete but is not followed by the end marker, as in Samsung's panoramas.
+// decodeJPEG also reads a file whose only scan is complete but is not followed by the end marker, as in Samsung's panoramas,
+// and the progressive files that need decodeSplitJPEG.
 func decodeJPEG(file *io.SectionReader) (rowSource, error) {
 	decoded, err := wrapDecoder(jpeg.Decode)(file)
 	if err == nil {
@@ -27,13 +31,22 @@ func decodeJPEG(file *io.SectionReader) (rowSource, error) {
 			return standardImage{completed}, nil
 		}
 	}
+	for segment := range iterateJPEGSegments(file) {
+		if segment.marker != progressiveFrameMarker {
+			continue
+		}
+		if joined := decodeSplitJPEG(readBytes(file, 0, int(file.Size()))); joined != nil {
+			return standardImage{joined}, nil
+		}
+		break
+	}
 	return nil, err
 }
 
 // findOnlyScanEnd returns the offset after the first scan if that holds the whole image, and otherwise 0. It also returns 0 if the
 // scan ends in zeros: an interrupted copy leaves them, and they decode without an error.
 func findOnlyScanEnd(file *io.SectionReader) int64 {
-	const componentCountOffset, maxZeroCount = 5, 16
+	const maxZeroCount = 16
 	var frameComponentCount []byte
 	for segment := range iterateJPEGSegments(file) {
 		switch segment.marker {

@@ -13,12 +13,10 @@ import (
 )
 
 func TestJPEGVariantsThatImageJPEGLacksAreRead(t *testing.T) {
-	for _, name := range []string{"progressive_restart.jpg", "subsampled_ycck.jpg"} {
-		content, err := os.ReadFile("testdata/unsupported/" + name)
-		require.NoError(t, err)
-		_, err = readColorPhoto(content)
-		knownbug.ExpectFailure(t, "field/01", err)
-	}
+	content, err := os.ReadFile("testdata/unsupported/subsampled_ycck.jpg")
+	require.NoError(t, err)
+	_, err = readColorPhoto(content)
+	knownbug.ExpectFailure(t, "field/01", err)
 }
 
 func TestOneAVIFPhotoFitsTheMemoryBudget(t *testing.T) {

@@ -1,5 +1,5 @@
 """Writes formats/: one 32x24 sketch as saved by encoders other than Go's. Requires Pillow, NumPy, tiffcp,
-ImageMagick, heif-enc and avifenc.
+ImageMagick, jpegtran, heif-enc and avifenc.
 
 Each file PICTURE_* shows the same picture as PICTURE.png. A name that
 contains "lossy" marks an encoding that changes pixel values.
@@ -126,12 +126,27 @@ def write_color_files() -> None:
 
 
 def write_unsupported_files() -> None:
-    """Writes valid JPEG files that Go's image/jpeg refuses to unsupported/."""
+    """Writes a valid JPEG file that Go's image/jpeg refuses to unsupported/."""
     source, directory = OUTPUT_DIRECTORY / "color.png", OUTPUT_DIRECTORY.with_name("unsupported")
     directory.mkdir(exist_ok=True)
-    Image.open(source).save(directory / "progressive_restart.jpg", quality=95, progressive=True, restart_marker_rows=1)
     options = ["-colorspace", "CMYK", "-sampling-factor", "2x2", "-strip"]
     subprocess.run(["convert", source, *options, directory / "subsampled_ycck.jpg"], check=True)
+
+
+def write_progressive_files() -> None:
+    """Writes a subsampled baseline file to progressive/, and lossless conversions of it with restart markers."""
+    directory = OUTPUT_DIRECTORY.with_name("progressive")
+    directory.mkdir(exist_ok=True)
+    picture = Image.open(OUTPUT_DIRECTORY / "color.png").resize((53, 37), Image.Resampling.NEAREST)
+    picture.save(directory / "baseline.jpg", quality=90)
+    separate_scans = b"0: 0 0 0 1; 1 2: 0 0 0 0; 0: 1 63 0 0; 1: 1 63 0 0; 2: 1 63 0 0; 0: 0 0 1 0;"
+    for name, options in {
+        "restart_rows": ["-progressive", "-restart", "1"],
+        "restart_blocks": ["-progressive", "-restart", "5B"],
+        "restart_separate_dc": ["-scans", "/dev/stdin", "-restart", "1"],
+    }.items():
+        command = ["jpegtran", *options, "-outfile", directory / f"{name}.jpg", directory / "baseline.jpg"]
+        subprocess.run(command, input=separate_scans, check=True)
 
 
 def write_files() -> None:
@@ -167,6 +182,7 @@ def write_files() -> None:
     write_tiff_layouts(bilevel)
     write_color_files()
     write_unsupported_files()
+    write_progressive_files()
 
 
 if __name__ == "__main__":
