@@ -1,16 +1,22 @@
-# `studio join --new-authority` accepted an unrelated consortium (open for a restored one)
+# `studio join --new-authority` accepted an unrelated consortium (open without an origin)
 
 unrelated-authority, a lead of an independent tester (a model).
 
 - **Symptom.** With the flag and the token of another consortium that uses the same studio ID, the home kept its store. Its live mixes
   failed, and so did each new mix whose number a stored one had. No stored mix or generator was replaced.
 - **Cause.** The flag is the owner's statement that the authority was replaced, and nothing checked it.
-- **Fix.** Only a restore replaces an authority. A home with the key or the store of another authority asks for a restored cluster, and any
+- **First fix.** Only a restore replaces an authority. A home with the key or the store of another authority asks for a restored cluster, and any
   other cluster refuses before it redeems the invitation. The home keeps its credentials.
-- **Cost.** A consortium that starts again with `cluster init` needs new homes. Its mix numbers would repeat in the old ones.
-- **Open.** An unrelated consortium that has been restored passes, and nodes of earlier releases do not check. A replaced authority carries no
-  reference to its predecessor, and a restore needs no home that could name it.
+- **Fix for a restored consortium.** The time of the first audit event is the consortium's origin. Every later backup has it, also one of an
+  earlier release, and no replicated rule changes. A node writes it into each studio certificate. The join sends that of the home's
+  certificate, and a cluster with another origin refuses.
+- **Cost.** A consortium that starts again with `cluster init` needs new homes. Its mix numbers would repeat in the old ones. A studio's
+  certificate has one more extension.
+- **Open.** An unrelated restored consortium passes if either origin is unknown: the home has lost its certificate or has not renewed one of
+  an earlier release, or the cluster comes from a backup without audit events. A legitimate join looks the same. Nodes of earlier releases do
+  not check.
 - **Rejected.** Requiring a studio that the cluster already knows, or a common mix, would refuse a legitimate restore from a backup that
-  predates the studio's first join or first mix.
-- **Test.** `TestNewAuthorityIsRefusedByAConsortiumThatWasNeverRestored`, and the expected failure
-  `TestKnownBugNewAuthorityAcceptsAnUnrelatedRestoredConsortium`.
+  predates the studio's first join or first mix. Naming the predecessor in the new authority's certificate: a backup does not hold its
+  authority, and a restore needs no home that could name it.
+- **Test.** `TestNewAuthorityIsRefusedByAConsortiumThatWasNeverRestored`, `TestNewAuthorityAcceptsOnlyTheHomesOfTheRestoredConsortium`, and the
+  expected failure `TestKnownBugNewAuthorityAcceptsAnUnrelatedConsortiumWithoutAnOrigin`.

@@ -29,8 +29,11 @@ type EnrollRequest struct {
 	// The studio keeps its mixes from another authority. Only a restore replaces an authority, so a cluster that was never
 	// restored refuses the request, and keeps the invitation.
 	RequiresRestoredCluster bool `protobuf:"varint,3,opt,name=requires_restored_cluster,json=requiresRestoredCluster,proto3" json:"requires_restored_cluster,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The origin of those mixes' consortium, from the studio's previous certificate, or 0. It is the time of the first audit event. A
+	// cluster with another known origin refuses the request, and keeps the invitation.
+	OriginUnixMs  int64 `protobuf:"varint,4,opt,name=origin_unix_ms,json=originUnixMs,proto3" json:"origin_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnrollRequest) Reset() {
@@ -82,6 +85,13 @@ func (x *EnrollRequest) GetRequiresRestoredCluster() bool {
 		return x.RequiresRestoredCluster
 	}
 	return false
+}
+
+func (x *EnrollRequest) GetOriginUnixMs() int64 {
+	if x != nil {
+		return x.OriginUnixMs
+	}
+	return 0
 }
 
 type RenewCertificateRequest struct {
@@ -196,12 +206,13 @@ var File_api_v1_identity_proto protoreflect.FileDescriptor
 
 const file_api_v1_identity_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/identity.proto\x12\fsketchmix.v1\x1a\x13api/v1/studio.proto\"\x9b\x01\n" +
+	"\x15api/v1/identity.proto\x12\fsketchmix.v1\x1a\x13api/v1/studio.proto\"\xc1\x01\n" +
 	"\rEnrollRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12:\n" +
-	"\x19requires_restored_cluster\x18\x03 \x01(\bR\x17requiresRestoredCluster\"\x19\n" +
+	"\x19requires_restored_cluster\x18\x03 \x01(\bR\x17requiresRestoredCluster\x12$\n" +
+	"\x0eorigin_unix_ms\x18\x04 \x01(\x03R\foriginUnixMs\"\x19\n" +
 	"\x17RenewCertificateRequest\"\xac\x01\n" +
 	"\x13CertificateResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x03(\fR\x05chain\x12%\n" +

@@ -120,7 +120,7 @@ func TestStudioThatWasOfflinePastExpiryRenewsByItself(t *testing.T) {
 	credentials := cluster.EnrollStudio("studio-a").Credentials
 	issuer, err := pki.OpenCredentials(cluster.GetHome("node-1"))
 	require.NoError(t, err)
-	expiredChain, err := issuer.IssueStudio("studio-a", credentials.GetIdentity().PublicKey, -time.Hour)
+	expiredChain, err := issuer.IssueStudio("studio-a", credentials.GetIdentity().PublicKey, -time.Hour, 0)
 	require.NoError(t, err)
 	require.NoError(t, credentials.InstallCertificate(expiredChain))
 	require.ErrorIs(t, callAsStudio(t, credentials), client.ErrNotAuthorized)

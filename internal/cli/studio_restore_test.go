@@ -62,7 +62,12 @@ func TestJoinAfterARestoreEndsTheLostMachinesTokens(t *testing.T) {
 
 // startClusterWithNewAuthority returns the administrator's home of a restored cluster without studios.
 func startClusterWithNewAuthority(t *testing.T) testHome {
-	cluster, backupPath := coordinatortest.StartCluster(t, 1), filepath.Join(t.TempDir(), "backup")
+	return replaceAuthority(t, coordinatortest.StartCluster(t, 1))
+}
+
+// replaceAuthority restores a cluster of one node, and returns the new administrator's home.
+func replaceAuthority(t *testing.T, cluster *coordinatortest.Cluster) testHome {
+	backupPath := filepath.Join(t.TempDir(), "backup")
 	administrator := testHome{t, cluster.GetHome(admin.AdminHomeName)}
 	administrator.requireSuccess("cluster", "backup", backupPath)
 	cluster.StopNode("node-1")
@@ -76,7 +81,20 @@ func startClusterWithNewAuthority(t *testing.T) testHome {
 	return administrator
 }
 
-func TestKnownBugNewAuthorityAcceptsAnUnrelatedRestoredConsortium(t *testing.T) {
+func TestNewAuthorityAcceptsOnlyTheHomesOfTheRestoredConsortium(t *testing.T) {
+	unrelated := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
+	cluster := coordinatortest.StartCluster(t, 1)
+	related := cluster.EnrollStudio("studio-a")
+	token := replaceAuthority(t, cluster).requireSuccess("admin", "invite", "studio-a", "--replace")
+	join := []string{"studio", "join", token, "--share-with", "all", "--new-authority"}
+	testHome{t, unrelated.Home}.requireFailure("was not restored from a backup of this home's consortium", join...)
+	kept, err := pki.OpenCredentials(unrelated.Home)
+	require.NoError(t, err)
+	require.Equal(t, unrelated.Credentials.GetAuthorityID(), kept.GetAuthorityID())
+	testHome{t, related.Home}.requireSuccess(join...)
+}
+
+func TestKnownBugNewAuthorityAcceptsAnUnrelatedConsortiumWithoutAnOrigin(t *testing.T) {
 	owner := testHome{t, coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home}
 	token := startClusterWithNewAuthority(t).requireSuccess("admin", "invite", "studio-a")
 	var violation error

@@ -45,7 +45,7 @@ func TestRenewalSkipsNodesWithAWrongClock(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			time.Sleep(time.Until(nodeTime))
 			var err error
-			chain, err = node.IssueStudio("a", studio.GetIdentity().PublicKey, pki.StudioLifetime)
+			chain, err = node.IssueStudio("a", studio.GetIdentity().PublicKey, pki.StudioLifetime, 0)
 			require.NoError(t, err)
 		})
 		_, handler := apiv1connect.NewIdentityServiceHandler(fixedIssuer{chain: chain})

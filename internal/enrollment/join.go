@@ -142,9 +142,13 @@ func enrollKey(
 	if err != nil {
 		return nil, nil, err
 	}
+	var originUnixMs int64
+	if previous, err := pki.OpenCredentials(request.Home); err == nil && !token.HasAuthority(previous) {
+		originUnixMs = previous.GetOriginUnixMs()
+	}
 	pool := nodepool.New(config, request.Dial, func() []string { return token.Addresses })
 	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.Enroll, &apiv1.EnrollRequest{
-		PublicKey: publicKey, Sharing: request.Sharing,
+		PublicKey: publicKey, Sharing: request.Sharing, OriginUnixMs: originUnixMs,
 		RequiresRestoredCluster: request.AcceptsNewAuthority && consortiumID != "" && consortiumID != token.GetAuthorityID(),
 	})
 	if err != nil {

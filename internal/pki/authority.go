@@ -94,8 +94,9 @@ func (a *Authority) RenewNode(name, host string, publicKey crypto.PublicKey) ([]
 	return signCertificate(a.newNodeTemplate(name, host), publicKey, a.root)
 }
 
-// IssueStudio returns a certificate chain for a studio's DER-encoded public key. c must be a node's credentials.
-func (c *Credentials) IssueStudio(studio string, publicKey []byte, lifetime time.Duration) ([][]byte, error) {
+// IssueStudio returns a certificate chain for a studio's DER-encoded public key. c must be a node's credentials. originUnixMs
+// is 0 if the consortium's origin is unknown.
+func (c *Credentials) IssueStudio(studio string, publicKey []byte, lifetime time.Duration, originUnixMs int64) ([][]byte, error) {
 	if c.issuer == nil {
 		return nil, fmt.Errorf("role %q cannot issue studio certificates", c.GetIdentity().Role)
 	}
@@ -103,7 +104,9 @@ func (c *Credentials) IssueStudio(studio string, publicKey []byte, lifetime time
 	if err != nil {
 		return nil, fmt.Errorf("public key of studio %q: %w", studio, err)
 	}
-	return signCertificate(newTemplate(RoleStudio, studio, lifetime), key, c.issuer)
+	template := newTemplate(RoleStudio, studio, lifetime)
+	addOrigin(template, originUnixMs)
+	return signCertificate(template, key, c.issuer)
 }
 
 // GetAuthorityID returns a short identifier of the consortium's authority.

@@ -37,7 +37,7 @@ func (s *Server) enrollStudio(
 	err := s.readState(ctx, func(machine *state.Machine, store kv.Reader) error {
 		err := cmp.Or(machine.CheckInvitation(caller.Name, enroll), s.auditIndex.CheckInviter(machine, store, caller.Name))
 		if err == nil && request.GetRequiresRestoredCluster() {
-			return machine.CheckRestored(store)
+			return cmp.Or(machine.CheckRestored(store), state.CheckOrigin(store, request.GetOriginUnixMs()))
 		}
 		return err
 	})
@@ -63,14 +63,16 @@ func (s *Server) RenewCertificate(
 func (s *Server) certifyStudio(ctx context.Context, studioID string, publicKey []byte) (*apiv1.CertificateResponse, error) {
 	var studio *apiv1.Studio
 	var unknownStudios []string
-	err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
+	var originUnixMs int64
+	err := s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
 		studio = machine.GetStudio(studioID)
 		for _, partnerID := range studio.GetSharing().GetStudios() {
 			if partner := machine.GetStudio(partnerID); partner == nil || partner.GetIsRemoved() {
 				unknownStudios = append(unknownStudios, partnerID)
 			}
 		}
-		return nil
+		originUnixMs, err = state.ReadOriginUnixMs(store)
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -80,7 +82,7 @@ func (s *Server) certifyStudio(ctx context.Context, studioID string, publicKey [
 			"this key is not the registered key of studio %.63q: it was revoked or replaced; "+
 				"ask the administrator for a new invitation", studioID)
 	}
-	chain, err := s.config.Credentials.IssueStudio(studioID, publicKey, pki.StudioLifetime)
+	chain, err := s.config.Credentials.IssueStudio(studioID, publicKey, pki.StudioLifetime, originUnixMs)
 	if err != nil {
 		return nil, err
 	}

@@ -51,7 +51,7 @@ func (a *Authority) IssueStudio(studio string) *pki.Credentials {
 	require.NoError(a.t, err)
 	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
 	require.NoError(a.t, err)
-	chain, err := a.issuer.IssueStudio(studio, publicKey, pki.StudioLifetime)
+	chain, err := a.issuer.IssueStudio(studio, publicKey, pki.StudioLifetime, 0)
 	require.NoError(a.t, err)
 	credentials, err := pki.NewCredentials(chain, key)
 	require.NoError(a.t, err)

@@ -1,0 +1,26 @@
+package state
+
+import (
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+)
+
+// ReadOriginUnixMs returns the time of the consortium's first audit event, which every later backup holds. It returns 0 if that time
+// is unknown, as after the restore of a backup without events.
+func ReadOriginUnixMs(store kv.Reader) (int64, error) {
+	event, err := readRecord[apiv1.AuditEvent](store, newKey(auditEventPrefix, 1))
+	if event.GetAction() == apiv1.AuditAction_AUDIT_ACTION_RESTORE {
+		return 0, err
+	}
+	return event.GetUnixMs(), err
+}
+
+// CheckOrigin refuses the home of a studio whose originUnixMs is that of another consortium. It accepts an unknown origin.
+func CheckOrigin(store kv.Reader, originUnixMs int64) error {
+	actualUnixMs, err := ReadOriginUnixMs(store)
+	if err != nil || originUnixMs == 0 || actualUnixMs == 0 || actualUnixMs == originUnixMs {
+		return err
+	}
+	return apiv1.NewInvalidRequest("the token's consortium was not restored from a backup of this home's consortium: " +
+		"join with another --home")
+}
