@@ -2,30 +2,21 @@ package studio
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
-	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 // refreshDuringUpdate refreshes a mix while the one-time training of the member with updatedIndex is updated for an added pair. It
 // returns both mixes once they are complete.
 func refreshDuringUpdate(t *testing.T, updatedIndex int) (refreshed, original *apiv1.LocalMix) {
 	_, studios := enrollStudios(t, 2)
-	requester, studio, directory, update := studios[0], studios[updatedIndex], t.TempDir(), newBarrier()
-	pairs := simdata.NewDrawnSource(0, 0, dataset.MinPairCount+1)[""].RenderPairs(testImageSize)
-	require.NoError(t, dataset.WritePairs(directory, pairs))
-	photoPaths, err := filepath.Glob(filepath.Join(directory, "photos", "*"))
-	require.NoError(t, err)
-	heldPath := filepath.Join(t.TempDir(), "photo")
-	require.NoError(t, os.Rename(photoPaths[0], heldPath))
-	studio.config.Data, studio.config.SlotCount = styles.DirectorySource(directory), 2
+	requester, studio, update := studios[0], studios[updatedIndex], newBarrier()
+	addPair := studio.useGrowingData()
+	studio.config.SlotCount = 2
 	studio.config.Models[0].Pretrain = func(
 		ctx context.Context, pairs *dataset.Pairs, task *apiv1.PretrainTask, reportProgress func(*apiv1.PretrainProgress),
 	) (*apiv1.PretrainResult, error) {
@@ -39,7 +30,7 @@ func refreshDuringUpdate(t *testing.T, updatedIndex int) (refreshed, original *a
 	startAgents(studios...)
 	selector := getNumberSelector(requester.createMix("coats", "b"))
 	original = requester.requireFinalState("coats", stateComplete)
-	require.NoError(t, os.Rename(heldPath, photoPaths[0]))
+	addPair()
 	update.waitUntilReached(t)
 	callAgent(requester, requester.api.RepeatMix, &apiv1.RepeatMixRequest{Mix: selector.GetMix(), Id: "refreshed"})
 	requester.waitForMix("refreshed", "has ended or waits", func(mix *apiv1.LocalMix) bool {

@@ -24,12 +24,24 @@ const (
 
 // partnerCatalog is the latest list of partners, from which views learn the current revisions of their styles.
 type partnerCatalog struct {
-	profiles atomic.Pointer[map[string]*apiv1.StudioProfile]
-	// revisions is by label, and also covers the styles that removeAbsentStyles has removed from profiles.
-	revisions atomic.Pointer[map[string]uint64]
+	profiles  atomic.Pointer[map[string]*apiv1.StudioProfile]
+	revisions atomic.Pointer[partnerRevisions]
 	// refreshMutex is held during a refresh, and guards expiry.
 	refreshMutex sync.Mutex
 	expiry       time.Time
+}
+
+// partnerRevisions holds the revisions of one catalogue. Revisions are hashes, so only successCount tells whether those of a mix
+// can be newer.
+type partnerRevisions struct {
+	// byLabel also covers the styles that removeAbsentStyles has removed from the profiles.
+	byLabel map[string]uint64
+	// successCount is the result of Runner.GetSuccessCount before the catalogue was requested.
+	successCount int
+}
+
+func (c *partnerCatalog) getRevisions() *partnerRevisions {
+	return cmp.Or(c.revisions.Load(), &partnerRevisions{})
 }
 
 func (c *partnerCatalog) listStyles(studio string) []*apiv1.StyleProfile {
@@ -49,6 +61,7 @@ func removeAbsentStyles(profile *apiv1.StudioProfile) {
 }
 
 func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse, error) {
+	successCount := s.mixes.GetSuccessCount()
 	response, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable, s.client.ListPartners)
 	if err == nil {
 		profiles, revisions := map[string]*apiv1.StudioProfile{}, map[string]uint64{}
@@ -60,13 +73,13 @@ func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse,
 			removeAbsentStyles(partner.GetProfile())
 			profiles[partner.GetStudio()] = partner.GetProfile()
 		}
-		s.catalog.revisions.Store(&revisions)
+		s.catalog.revisions.Store(&partnerRevisions{byLabel: revisions, successCount: successCount})
 		s.catalog.profiles.Store(&profiles)
 	}
 	return response, err
 }
 
-// refreshCatalog starts to fetch an expired catalogue, and waits for it up to viewTimeout.
+// refreshCatalog starts to fetch a catalogue that has expired or precedes the success of a mix, and waits for it up to viewTimeout.
 func (s *Server) refreshCatalog(ctx context.Context) {
 	if !s.mixes.GetSessionStatus().IsConnected || !s.catalog.refreshMutex.TryLock() {
 		return
@@ -75,7 +88,7 @@ func (s *Server) refreshCatalog(ctx context.Context) {
 	go func() { // It ends with the agent's context, and uses nothing that closing the agent invalidates.
 		defer close(refreshed)
 		defer s.catalog.refreshMutex.Unlock()
-		if time.Now().After(s.catalog.expiry) {
+		if time.Now().After(s.catalog.expiry) || s.catalog.getRevisions().successCount < s.mixes.GetSuccessCount() {
 			response, _ := s.fetchCatalog(s.config.Group.GetContext()) // The previous catalogue stays.
 			s.catalog.expiry = time.Now().Add(time.Duration(proto.Size(response)) * catalogTimePerByte)
 		}
@@ -108,13 +121,13 @@ func (s *Server) checkPartnerStyles(weights []*apiv1.StudioWeight) error {
 	return nil
 }
 
-// findCurrentRevision returns the revision that a style has now, or 0 if that is unknown.
-func (s *Server) findCurrentRevision(reference apiv1.StyleReference) uint64 {
+// findCurrentRevision returns the latest revision that a style is known to have had since mixNumber succeeded, or 0.
+func (s *Server) findCurrentRevision(mixNumber uint64, reference apiv1.StyleReference) uint64 {
 	if reference.GetStudio() == s.studio {
 		return s.compute.Styles.GetLatestRevision(reference.GetStyle())
 	}
-	if revisions := s.catalog.revisions.Load(); revisions != nil {
-		return (*revisions)[apiv1.FormatLabel(reference)]
+	if revisions := s.catalog.getRevisions(); !s.mixes.HasSucceededSince(mixNumber, revisions.successCount) {
+		return revisions.byLabel[apiv1.FormatLabel(reference)]
 	}
 	return 0
 }

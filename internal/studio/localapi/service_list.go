@@ -207,6 +207,9 @@ func (v *viewSender) sendView(ctx context.Context, number uint64) (hasEnded bool
 		if v.polledStatus != nil && v.polledStatus.GetRound() == v.lastStatus.GetRound() {
 			v.server.refreshRoles(ctx, record.GetMix())
 		}
+		if mixes.HasSucceeded(v.lastStatus) {
+			v.server.refreshCatalog(ctx)
+		}
 		err = v.stream.Send(v.server.buildView(getCaller(ctx), record))
 	}
 	return v.lastStatus.GetState().IsFinal(), err

@@ -183,6 +183,9 @@ func (r *Runner) saveRecord(record *storepb.MixRecord) (err error) {
 	if r.isRequester(spec) {
 		r.deletions.markIfDeleted(record)
 	}
+	if HasSucceeded(status) && !HasSucceeded(previous.GetMix().GetStatus()) && !IsLocal(spec) {
+		r.successOrdinals[spec.GetNumber()] = len(r.successOrdinals) + 1
+	}
 	err = r.putRecord(previous, record)
 	if status.GetVersion() > previous.GetMix().GetStatus().GetVersion() {
 		r.unloggedVersions[getMixKey(spec)] = status.GetVersion()
@@ -192,6 +195,20 @@ func (r *Runner) saveRecord(record *storepb.MixRecord) (err error) {
 		r.progressWriteCount = r.store.GetWriteCount()
 	}
 	return err
+}
+
+// GetSuccessCount returns the number of mixes with partners whose success this process has recorded.
+func (r *Runner) GetSuccessCount() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.successOrdinals)
+}
+
+// HasSucceededSince reports whether the success of a mix was recorded after GetSuccessCount returned successCount.
+func (r *Runner) HasSucceededSince(number uint64, successCount int) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.successOrdinals[number] > successCount
 }
 
 // putRecord stores record together with the events of its change.

@@ -83,6 +83,8 @@ type Runner struct {
 	progressWriteCount uint64
 	// unloggedVersions holds the versions that SyncProgress has yet to append to the version log.
 	unloggedVersions map[mixKey]uint32
+	// successOrdinals numbers, from 1, the mixes with partners whose success this process has recorded.
+	successOrdinals map[uint64]int
 	// hasSynchronized stays set once isConnected has been.
 	isConnected, hasSynchronized    bool
 	sessionProblem, conflictProblem string
@@ -95,7 +97,7 @@ func Open(config Config) (*Runner, error) {
 		client: config.Client, compute: config.Compute, logger: config.Logger,
 		historyTrigger: make(chan struct{}, 1), recoveryTrigger: make(chan struct{}, 1), pauseTrigger: make(chan struct{}, 1),
 		liveMixes: map[uint64]*liveMix{}, watchers: map[*Watcher]struct{}{}, restartSession: func() {},
-		unloggedVersions: map[mixKey]uint32{},
+		unloggedVersions: map[mixKey]uint32{}, successOrdinals: map[uint64]int{},
 	}
 	if err := errors.Join(runner.loadOwnerDecisions(), runner.loadOwnStyles(), runner.loadDeletions()); err != nil {
 		return nil, err
