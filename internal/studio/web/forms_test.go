@@ -136,3 +136,23 @@ func TestSwitchingTheStyleAsksBeforeItDiscardsAChange(t *testing.T) {
 	page.Click("dialog button", "Discard")
 	page.WaitForText(".scopes [aria-pressed=true]", "anna")
 }
+
+func TestLatePlanKeepsTheErrorOfASubmission(t *testing.T) {
+	t.Parallel()
+	for _, function := range []string{"releaseResponse", "dropResponse"} {
+		page := openNewMix(t)
+		holdResponse(page, "PlanMix")
+		// Of two changes, the second requests its plan only after the first plan has been handled.
+		const changeModel = `document.querySelector("[data-part=model]").dispatchEvent(new Event("change"))`
+		browsertest.Evaluate[any](page, changeModel)
+		page.WaitUntil(function)
+		browsertest.Evaluate[any](page, changeModel)
+		page.TypeInto("[aria-label='Percentage of seoul']", "300")
+		page.Click("button", "Start mixing")
+		page.WaitForText(".new-mix .error", "from 0 to 100")
+		holdRequest(page, "PlanMix")
+		finishResponse(page, function)
+		page.WaitUntil("releaseRequest")
+		require.Contains(t, browsertest.Evaluate[string](page, `document.querySelector(".new-mix .error").textContent`), "from 0 to 100")
+	}
+}

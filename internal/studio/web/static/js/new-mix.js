@@ -42,6 +42,8 @@ export function createNewMixView(session, signal) {
   const samplesByLabel = new Map();
   // Repeating a request whose response was lost reuses its ID, and so creates one mix.
   let attempt = {};
+  // From a submission until the next change, view.error belongs to that submission, and no earlier plan may replace it.
+  let isSubmitted = false;
   const isSelected = (entry) => styles.some((style) => style.label === entry.label);
   const listEntries = () => [...(partners ?? []).flatMap(listPartnerEntries), ...listOwnEntries(session.status)];
   const buildRequest = () => ({ model: view.model.value, style: styles[0].style, weights: listWeights(styles) });
@@ -104,8 +106,13 @@ export function createNewMixView(session, signal) {
     setMessage(view.notice, notice);
     if (!view.model.value) setText(view.model.options[0], model ? `Automatic (${model})` : "Automatic");
   }
-  const refreshPlan = createCoalescedTask(() =>
-    showPlan().then(() => setMessage(view.error, ""), (error) => setMessage(view.error, error.message)));
+  const showPlanError = (message) => isSubmitted || setMessage(view.error, message);
+  const runPlanTask = createCoalescedTask(() => showPlan().then(() => showPlanError(""), (error) => showPlanError(error.message)));
+
+  function refreshPlan() {
+    isSubmitted = false;
+    runPlanTask();
+  }
 
   function renderForm() {
     // The order is that of the agent's plan, so each style keeps its color in the mix.
@@ -133,6 +140,7 @@ export function createNewMixView(session, signal) {
   }
 
   async function createMix() {
+    isSubmitted = true;
     const [name, request, shownNotice] = [view.name.value.trim(), buildRequest(), view.notice.textContent];
     validateName(name);
     validateShares(view.blend);
