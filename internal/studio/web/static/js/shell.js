@@ -18,14 +18,21 @@ const MAX_APPROVAL_COUNT = 99;
 const SECTIONS = [["kept", createKeptView], ["events", createEventsView]];
 const OWNER_SECTIONS = [["sharing", createSharingView], ["records", createRecordsView], ["people", createPeopleView]];
 
+/** isReady is false at the agent's start, but also whenever a style is new or has lost pairs. */
+function describePreparation(status) {
+  if (status.isReady) return "";
+  const { name, activity } = status.styles?.find((style) => style.activity) ?? {};
+  if (activity) return `Your studio’s agent is preparing ${name ? `the style ${name}` : "the default style"}: its ${activity}.`;
+  return status.isConnected ? "Your studio’s agent is reading your sketches." : "";
+}
+
 function describeCondition(status) {
   if (status.problem) return `Your studio’s agent has a problem: ${status.problem}. Please tell your studio’s owner.`;
   if (status.limits?.isPaused) return "Your studio’s owner has paused training. Finished mixes still draw.";
-  const activity =
-    status.styles?.find((style) => style.activity)?.activity ?? "it reads your sketches and connects to the consortium";
-  if (!status.isReady) return `Your studio’s agent is starting: ${activity}. Finished mixes already draw.`;
-  if (status.isConnected) return "";
-  return "Your studio is not connected to the consortium. Mixes in progress resume by themselves, and finished mixes still draw.";
+  const preparation = describePreparation(status);
+  if (status.isConnected) return preparation && `${preparation} Finished mixes still draw.`;
+  const outage = "Your studio is not connected to the consortium. Mixes in progress resume by themselves, and finished mixes still draw.";
+  return `${preparation} ${outage}`.trim();
 }
 
 async function countApprovals() {
