@@ -1,8 +1,10 @@
 package studio
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,4 +45,27 @@ func TestEmptyDefaultStyleIsNoProblemWhileANamedStyleIsNotReady(t *testing.T) {
 	studio := startWithUndersizedStyles(t, map[string]int{"": 0, "draft": 2})
 	require.Regexp(t, "^style draft: ", studio.getStatus().GetProblem())
 	require.NotContains(t, studio.getStatus().GetProblem(), "has 0 distinct")
+}
+
+func TestOverlappingSessionProblemsEachHaveAnEvent(t *testing.T) {
+	cluster, studios := enrollStudios(t, 1)
+	original := studios[0]
+	original.config.conflictCheckInterval = 500 * time.Millisecond
+	startAgents(original)
+	clone := newTestStudio(t, copyDirectory(t, original.config.Home), 7, original.config.Models[0].Definition)
+	clone.startAgent()
+	waitForProblemEvent := func(studio *testStudio, text string) {
+		coordinatortest.WaitUntil(t, "a problem event contains "+text, func() bool {
+			return slices.ContainsFunc(callAgent(studio, studio.api.ListEvents, &apiv1.ListEventsRequest{}).GetEvents(),
+				func(event *apiv1.StudioEvent) bool {
+					return event.GetKind() == "problem" && strings.Contains(event.GetMessage(), text)
+				})
+		})
+	}
+	waitForProblemEvent(clone, apiv1.NewFencedRefusal("a").GetMessage())
+	waitForProblemEvent(original, "another agent tries")
+	_, err := cluster.Admin.RemoveStudio(original.ctx, "a")
+	require.NoError(t, err)
+	waitForProblemEvent(clone, "removed")
+	waitForProblemEvent(original, "removed")
 }

@@ -8,7 +8,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
-	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 )
 
 func (s *agentService) GetStatus(
@@ -28,17 +27,14 @@ func (s *agentService) GetStatus(
 	}
 	s.compute.FillStatus(status)
 	var messages []string
-	for _, problem := range s.listProblems(session) {
+	for _, problem := range s.listProblems() {
 		messages = append(messages, problem.Message)
 	}
 	status.Problem = strings.ToValidUTF8(strings.Join(messages, "; "), "?") // It can hold a file name.
 	return connect.NewResponse(status), nil
 }
 
-// listProblems returns all problems of the agent, that of the session first.
-func (s *Server) listProblems(session mixes.SessionStatus) (problems []compute.Problem) {
-	if session.Problem != "" {
-		problems = append(problems, compute.Problem{Source: "session", Message: session.Problem})
-	}
-	return append(problems, s.compute.ListProblems(s.mixes.ListUnusableStyles())...)
+// listProblems returns all problems of the agent, those of the session first.
+func (s *Server) listProblems() []compute.Problem {
+	return append(s.mixes.ListSessionProblems(), s.compute.ListProblems(s.mixes.ListUnusableStyles())...)
 }
