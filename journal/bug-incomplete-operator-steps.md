@@ -11,4 +11,4 @@
 
 **Test.** The tester's scripts, on the real binary. They imitate the unit with a bind mount, so the unit has not run under systemd.
 
-**Cost.** The agent can write whatever its user may in `/home`, `/media`, `/mnt` and `/srv`.
+**Cost.** The agent could write whatever its user may in `/home`, `/media`, `/mnt` and `/srv`, until bug-studio-unit-writes-too-much.md.
