@@ -14,3 +14,6 @@ refresh-before-update, a lead of an independent tester (a model).
   `TestDesignerIDAndRefreshAreStoredFromLevel3AndAllowARepetition`.
 - **Cost.** Such a mix ends later by the rest of the updates, and each partner scans its data set once more. The coordinator and the cohort
   learn that a mix repeats an earlier one, but not which. A partner whose agent or cluster is not upgraded behaves as before.
+- **With two or more partners,** the others are a quorum, so the rounds can end during the wait. The partner then trains its whole head on its new
+  revision in one catch-up round, as any late member does. In three such refreshes with `sketch16-v2`, its held-out error was 0.067, 0.065 and 0.061.
+  With the same revisions and all 11 rounds it was 0.061, 0.059 and 0.063. This stays: the mix has the requested revision and weight.
