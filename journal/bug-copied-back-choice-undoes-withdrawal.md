@@ -9,5 +9,7 @@ review2-backup/03, found by an independent tester (a model).
 - **The same mistake.** A send that waited through an outage read the newest revision and overwrote it. The agent now sends at the revision that it has compared, and compares again after a conflict.
 - **Rejected.** IDs of applied choices in the replicated state: they miss a choice that was never sent because its machine was lost, and need feature level 3. Removing the inode and the marker: they alone protect a withdrawal that has not reached the coordinator.
 - **Cost.** Two more durable writes per change. An unconfirmed widening is dropped, with a warning, even if the other home's change was earlier or concerned another style. So is one in an upgraded or newly joined home that restarts before its first connection, unless the consent is unchanged since the first enrollment.
-- **Limits.** The empty pending file of 178d49d has no revision and still counts. So does a choice in a memory snapshot of a process that has never connected. An image that replaces the only record of an unsent withdrawal loses it.
-- **Test.** `TestFilesThatAreCopiedBackDoNotUndoALaterWithdrawal`, `TestSnapshotWithAPendingChoiceDoesNotUndoALaterWithdrawal`, `TestPendingChoiceCountsUnlessAForeignChangeMayBeLater`.
+- **Fix for 178d49d's files.** Its empty pending file was exempt, so an image of such a home still undid a withdrawal. It now ends like any other choice. That release recorded no revision, so a widening that is unconfirmed at the upgrade is dropped, with a warning, unless the consent is unchanged since the first enrollment. An unconfirmed restriction stays.
+- **Memory snapshots.** A choice of a process that has never connected counts only while its call is open.
+- **Open.** An image that replaces the only record of an unsent withdrawal loses it. No fix is possible: the home and the coordinator are then, bit for bit, as if the owner had never withdrawn. Sharing nothing after every start would end all unattended operation.
+- **Test.** `TestFilesThatAreCopiedBackDoNotUndoALaterWithdrawal`, `TestSnapshotWithAPendingChoiceDoesNotUndoALaterWithdrawal`, `TestPendingChoiceCountsUnlessAForeignChangeMayBeLater`, and the expected failure `TestKnownBugImageReplacesTheOnlyRecordOfAWithdrawal`.

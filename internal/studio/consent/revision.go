@@ -100,9 +100,9 @@ func adoptRevision(home string, held *apiv1.Sharing, remote *apiv1.GetSharingRes
 	return writeRevision(home, revisionRecord{Revision: remote.GetRevision()})
 }
 
-// retainChoices keeps only the pending choices that are in retained. It keeps a file of version 1, whose release recorded no revision.
+// retainChoices keeps only the pending choices that are in retained.
 func retainChoices(home string, held *apiv1.Sharing, retained choices) error {
-	if info, err := os.Stat(getPendingSharingPath(home)); errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size() == 0) {
+	if _, err := os.Stat(getPendingSharingPath(home)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	stored, err := readChoices(home, held)

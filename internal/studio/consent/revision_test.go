@@ -2,6 +2,7 @@ package consent
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"testing"
@@ -11,6 +12,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // revisionFixture is a studio that shares its default style with all, and has compared its consent in an open session.
@@ -48,6 +51,14 @@ func (f *revisionFixture) shareStyle(style string) {
 	}))
 }
 
+// shareStyleAsVersion1 leaves the files of release 178d49d, which recorded neither the choices nor a revision.
+func (f *revisionFixture) shareStyleAsVersion1(style string) {
+	f.shareStyle(style)
+	require.NoError(f.t, os.WriteFile(getPendingSharingPath(f.config.Home), nil, 0o600))
+	require.NoError(f.t, os.Remove(getRevisionPath(f.config.Home)))
+	f.reopenRegistry(f.config)
+}
+
 func (f *revisionFixture) beginSharing(style string) *Change {
 	change, err := f.BeginChange(func(sharing *apiv1.Sharing) error {
 		ReplaceStyle(sharing, style, &apiv1.Sharing{IsSharedWithAll: true})
@@ -76,6 +87,11 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 			f.shareStyle("flats")
 			f.withdrawInOtherHome()
 		}},
+		"version-1-image": {false, func(f *revisionFixture) {
+			f.shareStyleAsVersion1("flats")
+			f.withdrawInOtherHome()
+		}},
+		"version-1-without-other-change": {true, func(f *revisionFixture) { f.shareStyleAsVersion1("flats") }},
 		"damaged-revision": {false, func(f *revisionFixture) {
 			f.shareStyle("flats")
 			f.withdrawInOtherHome()
@@ -155,4 +171,24 @@ func TestUnconfirmedWideningFailsOnlyInAHomeWithoutARevision(t *testing.T) {
 	require.ErrorContains(t, err, "repeat the change when the agent is connected")
 	require.NoError(t, fixture.UpdatePolicy(ctx, &apiv1.StudioPolicy{ForbidsUnsharedRequests: new(true)}))
 	require.Error(t, fixture.UpdatePolicy(ctx, &apiv1.StudioPolicy{ForbidsUnsharedRequests: new(false)}))
+}
+
+func TestKnownBugImageReplacesTheOnlyRecordOfAWithdrawal(t *testing.T) {
+	fixture, image := newRevisionFixture(t, coordinatortest.StartCluster(t, 1), "studio-a"), t.TempDir()
+	require.NoError(t, os.CopyFS(image, os.DirFS(fixture.config.Home)))
+	require.NoError(t, fixture.UpdateSharing(func(sharing *apiv1.Sharing) error {
+		sharing.IsSharedWithAll = false
+		return nil
+	}))
+	credentials, err := pki.OpenCredentials(image)
+	require.NoError(t, err)
+	config := fixture.config
+	config.Home, config.Credentials = image, credentials
+	fixture.reopenRegistry(config)
+	fixture.synchronizeInNewSession()
+	var violation error
+	if !IsPrivate(fixture.GetState().Sharing, "") {
+		violation = errors.New("the default style is shared after its withdrawal")
+	}
+	knownbug.ExpectFailure(t, "review2-backup/03", violation)
 }
