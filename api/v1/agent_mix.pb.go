@@ -1609,8 +1609,10 @@ type Sketch struct {
 	// Why the photo could not be read.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// The photo as the model saw it, as a square PNG. Drawing it gives the original's sketch in the model's frame.
-	ReducedPhoto  []byte `protobuf:"bytes,3,opt,name=reduced_photo,json=reducedPhoto,proto3" json:"reduced_photo,omitempty"`
-	Svg           []byte `protobuf:"bytes,4,opt,name=svg,proto3" json:"svg,omitempty"`
+	ReducedPhoto []byte `protobuf:"bytes,3,opt,name=reduced_photo,json=reducedPhoto,proto3" json:"reduced_photo,omitempty"`
+	Svg          []byte `protobuf:"bytes,4,opt,name=svg,proto3" json:"svg,omitempty"`
+	// Why the sketch may be wrong, although the photo was drawn.
+	Warning       string `protobuf:"bytes,5,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1671,6 +1673,13 @@ func (x *Sketch) GetSvg() []byte {
 		return x.Svg
 	}
 	return nil
+}
+
+func (x *Sketch) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 type ListSamplePhotosRequest struct {
@@ -1894,12 +1903,13 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\bsketches\x18\x01 \x03(\v2\x14.sketchmix.v1.SketchR\bsketches\x12\x1d\n" +
 	"\n" +
 	"is_preview\x18\x02 \x01(\bR\tisPreview\x12\x10\n" +
-	"\x03mix\x18\x03 \x01(\x04R\x03mix\"g\n" +
+	"\x03mix\x18\x03 \x01(\x04R\x03mix\"\x81\x01\n" +
 	"\x06Sketch\x12\x10\n" +
 	"\x03png\x18\x01 \x01(\fR\x03png\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12#\n" +
 	"\rreduced_photo\x18\x03 \x01(\fR\freducedPhoto\x12\x10\n" +
-	"\x03svg\x18\x04 \x01(\fR\x03svg\"E\n" +
+	"\x03svg\x18\x04 \x01(\fR\x03svg\x12\x18\n" +
+	"\awarning\x18\x05 \x01(\tR\awarning\"E\n" +
 	"\x17ListSamplePhotosRequest\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\"2\n" +

@@ -25,6 +25,7 @@ type drawItem struct {
 	photoPath, sketchPath string
 	sizeBytes             int64
 	failure               error
+	warning               string
 }
 
 type drawFunc func(context.Context, *apiv1.DrawRequest) ([]*apiv1.Sketch, error)
@@ -66,7 +67,7 @@ func drawBatch(ctx context.Context, request *apiv1.DrawRequest, items []drawItem
 		case sketch.GetError() != "":
 			item.failure = errors.New(sketch.GetError())
 		default:
-			item.failure = writeSketchFile(*item, append(sketch.GetPng(), sketch.GetSvg()...))
+			item.failure, item.warning = writeSketchFile(*item, append(sketch.GetPng(), sketch.GetSvg()...)), sketch.GetWarning()
 		}
 	}
 	return nil
@@ -74,9 +75,10 @@ func drawBatch(ctx context.Context, request *apiv1.DrawRequest, items []drawItem
 
 // drawResult is one element of the output of `draw --json`.
 type drawResult struct {
-	Photo  string `json:"photo"`
-	Sketch string `json:"sketch,omitempty"`
-	Error  string `json:"error,omitempty"`
+	Photo   string `json:"photo"`
+	Sketch  string `json:"sketch,omitempty"`
+	Error   string `json:"error,omitempty"`
+	Warning string `json:"warning,omitempty"`
 }
 
 func (o *drawOptions) printResults(call agentCall, items []drawItem) (err error) {
@@ -87,6 +89,9 @@ func (o *drawOptions) printResults(call agentCall, items []drawItem) (err error)
 			failureCount++
 			results[i].Sketch, results[i].Error = "", item.failure.Error()
 			call.printNotice("skipped %s: %v", item.photoPath, item.failure)
+		} else if item.warning != "" {
+			results[i].Warning = item.warning
+			call.printNotice("Warning: %s: %s.", item.photoPath, item.warning)
 		}
 	}
 	if call.printsJSON() {

@@ -96,6 +96,17 @@ func (g *Generator) drawStyles(photo []uint8, seed uint64, memberCount int) *Ske
 	return sketches
 }
 
+// DescribePhotoProblem returns why the sketch of a photo that Draw accepts may be wrong, or "".
+func (g *Generator) DescribePhotoProblem(photo []uint8) string {
+	if g.styles == nil {
+		return ""
+	}
+	if garmentFinder, isColor := g.styles.preparer.(*finder.Finder); isColor && garmentFinder.IsRectangleInMargin(photo) {
+		return "the garment is drawn as a rectangle; if the photo has a plain margin around its picture, crop that margin"
+	}
+	return ""
+}
+
 // GetSizeBytes returns the memory that s holds besides its generator.
 func (s *Sketches) GetSizeBytes() int {
 	sizeBytes := len(s.photo) + 4*len(s.guide.Values)

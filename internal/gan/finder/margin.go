@@ -2,6 +2,7 @@ package finder
 
 import (
 	"image"
+	"math"
 
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 )
@@ -26,7 +27,12 @@ const (
 	maxBorderShare = 0.1
 	// maxUncertainShare bounds the area whose logits are within uncertainLogit of 0, relative to the garment's.
 	maxUncertainShare, uncertainLogit = 0.45, 2
+	// minRectangleShare is the share of the area inside a margin from which a mask counts as a rectangle.
+	minRectangleShare = 0.85
 )
+
+// sideCount is the number of sides of getEdge.
+const sideCount = 4
 
 // getEdge returns the outermost column or row of area: the left, right, top or bottom one for a side from 0 to 3.
 // It also returns area without that line.
@@ -76,30 +82,45 @@ func countSharpCorners(differences plane.Plane, area image.Rectangle) (count int
 	return count
 }
 
-// findPicture returns the rectangle with straight edges that a margin in the color of the first pixel surrounds on all sides,
-// without the pixels that it shares with the margin.
-func findPicture(photo []plane.Plane) (picture image.Rectangle, isFound bool) {
-	const sideCount = 4
-	differences := plane.New(Size, Size)
+// trimMargin returns the area that a margin in the color of the first pixel surrounds on all sides, and each pixel's difference
+// from that color.
+func trimMargin(photo []plane.Plane) (area image.Rectangle, differences plane.Plane, hasMargin bool) {
+	differences = plane.New(Size, Size)
 	for _, channel := range photo {
 		for index, value := range channel.Values {
 			differences.Values[index] = max(differences.Values[index], value-channel.Values[0], channel.Values[0]-value)
 		}
 	}
-	picture = image.Rect(0, 0, Size, Size)
+	area = image.Rect(0, 0, Size, Size)
 	for side := range sideCount {
-		start := picture
-		for line, remainder := getEdge(picture, side); averageValues(differences, line) <= maxMarginDifference; {
-			if picture = remainder; min(picture.Dx(), picture.Dy()) < minPictureSide {
-				return picture, false
+		start := area
+		for line, remainder := getEdge(area, side); averageValues(differences, line) <= maxMarginDifference; {
+			if area = remainder; min(area.Dx(), area.Dy()) < minPictureSide {
+				return area, differences, false
 			}
-			line, remainder = getEdge(picture, side)
+			line, remainder = getEdge(area, side)
 		}
-		if picture == start {
-			return picture, false
+		if area == start {
+			return area, differences, false
 		}
 	}
-	if countSharpCorners(differences, picture) < minSharpCornerCount {
+	return area, differences, true
+}
+
+// IsRectangleInMargin reports whether the mask of a square RGB photo is a rectangle inside a plain margin. That is either a
+// rectangular garment, or a picture whose garment was not found.
+func (f *Finder) IsRectangleInMargin(photo []uint8) bool {
+	channels := resizePhoto(plane.DecodeBytes(photo, int(math.Sqrt(float64(len(photo)/3)))))
+	area, differences, hasMargin := trimMargin(channels)
+	// The differences rule out most garments on a plain backdrop without running the network.
+	return hasMargin && averageValues(differences.SelectAbove(maxMarginDifference), area) >= minRectangleShare &&
+		averageValues(f.FindMask(channels), area) >= minRectangleShare
+}
+
+// findPicture returns the area of trimMargin if its edges are straight, without the pixels that it shares with the margin.
+func findPicture(photo []plane.Plane) (picture image.Rectangle, isFound bool) {
+	picture, differences, hasMargin := trimMargin(photo)
+	if !hasMargin || countSharpCorners(differences, picture) < minSharpCornerCount {
 		return picture, false
 	}
 	picture = picture.Inset(1)

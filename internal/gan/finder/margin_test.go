@@ -81,3 +81,15 @@ func TestFoldedShirtWithALargePrintIsAGarment(t *testing.T) {
 	})
 	require.Greater(t, measureMaskOverlap(t, photo, expected), float32(0.9))
 }
+
+func TestRectangleInAMarginIsReportedUnlessItsGarmentIsFound(t *testing.T) {
+	isReported := func(photo []plane.Plane) bool { return loadPublic(t).IsRectangleInMargin(plane.EncodeBytes(photo...)) }
+	area := image.Rect(22, 14, 106, 114)
+	small := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.25, Height: 0.25}
+	large := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.45, Height: 0.5}
+	require.True(t, isReported(fillOutside(small.DrawPhoto(Size), area, 1)))
+	require.False(t, isReported(fillOutside(large.DrawPhoto(Size), area, 1)), "the garment is found")
+	require.False(t, isReported(small.DrawPhoto(Size)), "the photo has no margin")
+	cutout := large.DrawMask(Size).MapValues(func(share float32) float32 { return 1 - 0.7*share })
+	require.False(t, isReported([]plane.Plane{cutout, cutout, cutout}), "the garment is on a plain backdrop")
+}

@@ -198,6 +198,9 @@ func (j drawJob) encodeItem(item *drawItem) (err error) {
 	size, format := j.drawer.GetImageSize(), j.request.GetFormat()
 	output := selectFrame(item.photo, size, format)
 	item.sketch = &apiv1.Sketch{}
+	if builtIn, isBuiltIn := j.drawer.(*gan.Generator); isBuiltIn {
+		item.sketch.Warning = builtIn.DescribePhotoProblem(item.photo.Pixels)
+	}
 	if format.GetIsSvg() {
 		item.sketch.Svg = encodeSVG(item.ink, output, format.GetIsTransparent(), j.metadata)
 	} else {
