@@ -1,9 +1,12 @@
-# The loss of a whole home without a backup releases held pairs (open)
+# The loss of a whole home without a backup released held pairs
 
 lost-holds. Found by a model that reviewed the earlier fixes.
 
-- **How it shows.** The new home gives every pair to the style in which its files are.
-- **Cause.** No disk has the record any more. The data set gets no file but `styles/NAME.txt`, and the coordinator must not learn file names or private styles, so no third copy is possible.
-- **Why the holds cannot return.** Take two studios that moved the same private pairs into the shared style while paused, of which one then released them. A release writes only to the home. After its loss, both have the same data set and give the same `studio join`, so the agent must treat both alike.
-- **Options, none of them built.** A record in the data set breaks the promise that only definitions are written there. A record at the coordinator cannot be encrypted, because every key was in the home, and plain content IDs would let the coordinator count private pairs and test for a known one. Holding all pairs after every join without a home is safe, but overrides the `--share-with` that the owner has just stated, and stops the mixes of studios that never had a hold.
-- **Test.** `TestKnownBugLossOfBothDirectoriesReleasesHeldPairs`, an expected failure.
+- **How it showed.** The new home gave every pair to the style in which its files were. On the real programs, 2,000 held pairs entered the shared style, and a partner completed a mix with it.
+- **Cause.** No disk has the record any more. The data set gets no file but `styles/NAME.txt`, and the coordinator must not learn file names or private styles.
+- **A wrong argument.** An earlier entry said that two studios, of which one had released the pairs, look the same after the loss. They do not: the catalogue has the revision of each shared style, a hash of its pairs, and only the release changes it. That cannot name the held pairs, but it shows whether there can be any.
+- **Fix.** A join in a home without records stores those revisions in `identity/expected-revisions.json`, before the credentials. The first import of a shared style fails unless it has that revision. `studio share` for the style ends the check, and so does a restored history.
+- **Rejected.** Sharing nothing after each such join stops the mixes of studios whose pairs are unchanged. Withdrawing the style would leave its mixes permanently. Asking the coordinator at the import would make a new home's own mixes need a connection.
+- **Cost.** One call per first join of a home, and a new file. A studio whose shared pairs changed after the lost home's last import, or whose default style was private, must repeat `studio share` although it held nothing.
+- **Limits.** The owner's `studio share` in the new home shares whatever is in the style, as the join warns. There is no check where the coordinator has no catalogue entry: after a removal, and at feature level 1. A restored backup knows only the pairs of its time. Two sets of pairs have the same revision with probability 2^-32.
+- **Tests.** `TestLossOfBothDirectoriesReleasesNoPairUntilTheOwnerDecides`, which replaces the expected failure, `TestNewHomeSharesTheUnchangedPairsAndLaterOnes`, `TestHomeThatReplacesALostOneSharesOtherPairsOnlyAfterANewDecision`.

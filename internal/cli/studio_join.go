@@ -16,6 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 type joinOptions struct {
@@ -104,9 +105,15 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	if previous, err := pki.OpenCredentials(request.Home); err == nil && !isApprovalStated {
 		request.Sharing.RequiresApproval = previous.GetProfile().Sharing.GetRequiresApproval()
 	}
-	request.PrepareHome = func() error { return endRestoredTokens(command, request.Home) }
 	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
 	defer cancel()
+	request.PrepareHome = func(credentials *pki.Credentials, addresses []string) error {
+		config := client.Config{Addresses: addresses, TLS: credentials.GetClientTLS(), Dial: request.Dial}
+		if err := storePublishedRevisions(ctx, command, request.Home, config); err != nil {
+			return err
+		}
+		return endRestoredTokens(command, request.Home)
+	}
 	hadRevision := consent.HasRevision(request.Home)
 	credentials, err := enrollment.Join(ctx, request)
 	if err == nil && request.AcceptsNewAuthority {
@@ -124,6 +131,29 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 		_ = adoptCoordinatorRevision(ctx, request, credentials)
 	}
 	return printJoinResult(command, credentials)
+}
+
+// storePublishedRevisions keeps a home that replaces a lost one from sharing the pairs that were held back there.
+func storePublishedRevisions(ctx context.Context, command *cobra.Command, home string, config client.Config) error {
+	if _, err := pki.OpenCredentials(home); err == nil || styles.HasPairRecords(home) {
+		return nil
+	}
+	coordinator, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer coordinator.Close()
+	catalog, err := coordinator.ListPartners(ctx)
+	if err != nil {
+		return fmt.Errorf("cannot read the studio's catalogue entry; run the command again with the same token: %w", err)
+	}
+	if catalog.GetProfile() == nil {
+		return nil
+	}
+	command.PrintErrln("This studio has had another home, and this one does not know which pairs were held back there. Restore its " +
+		"backup if you have one.\nOtherwise a shared style whose pairs have changed waits until you repeat `sketchmix studio share`. " +
+		"Before you share any style, check its files.")
+	return styles.StoreExpectedRevisions(home, catalog.GetSharing(), catalog.GetProfile())
 }
 
 // adoptCoordinatorRevision makes the home's following changes of the consent later than the coordinator's present one.

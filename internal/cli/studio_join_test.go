@@ -171,3 +171,21 @@ func TestJoinInANewHomeKeepsAWiderConsentFromBeforeTheFirstConnection(t *testing
 	})
 	require.True(t, pki.ReadSharing(owner.path).GetIsSharedWithAll())
 }
+
+func TestHomeThatReplacesALostOneSharesOtherPairsOnlyAfterANewDecision(t *testing.T) {
+	cluster, data := coordinatortest.StartCluster(t, 1), t.TempDir()
+	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(2, 16)))
+	lostClient := cluster.EnrollStudio("studio-a").NewClient(t)
+	require.NoError(t, lostClient.SetProfile(t.Context(), &apiv1.StudioProfile{Styles: []*apiv1.StyleProfile{{Revision: 7}}}))
+	administrator, owner := testHome{t, cluster.GetHome(admin.AdminHomeName)}, testHome{t, t.TempDir()}
+	owner.requireSuccess("studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "all")
+	owner.startAgent("--data", data)
+	waitForStyleState := func(text string) {
+		coordinatortest.WaitUntil(t, "the style's state has "+text, func() bool {
+			return strings.Contains(owner.requireSuccess("studio", "style", "list"), text)
+		})
+	}
+	waitForStyleState("does not know which were held back")
+	owner.requireSuccess("studio", "share", "all")
+	waitForStyleState("has 2 distinct sketches")
+}

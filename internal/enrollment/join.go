@@ -35,7 +35,8 @@ type JoinRequest struct {
 	// StoredConsortiumID is the consortium of the state that AcceptsNewAuthority keeps, or empty if the home has none.
 	StoredConsortiumID string
 	// PrepareHome, if set, runs after the enrollment and before the credentials are stored. Its error prevents that.
-	PrepareHome func() error
+	// addresses are those of the nodes.
+	PrepareHome func(credentials *pki.Credentials, addresses []string) error
 	// Dial is nil for a direct connection.
 	Dial client.DialFunc
 	// ReportUnknownStudio, if set, is called for each studio in Sharing that was never invited or was removed.
@@ -58,7 +59,7 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 	}
 	credentials, response, err := enrollKey(ctx, request, token, cmp.Or(request.StoredConsortiumID, profile.ConsortiumID))
 	if err == nil && request.PrepareHome != nil {
-		err = request.PrepareHome()
+		err = request.PrepareHome(credentials, slices.Concat(token.Addresses, response.GetNodeAddresses()))
 	}
 	if err != nil {
 		return nil, err

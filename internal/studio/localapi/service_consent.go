@@ -75,6 +75,8 @@ func (s *agentService) SetSharing(
 		if err := s.consent.UpdatePolicy(ctx, &apiv1.StudioPolicy{StyleDescriptions: descriptions}); err != nil {
 			return nil, fmt.Errorf("the sharing is saved and in force, but the description is not: %w", err)
 		}
+	} else if err := s.compute.Styles.AcceptPairs(style); err != nil { // An edit of the description is no decision on the pairs.
+		return nil, fmt.Errorf("the sharing is saved and in force, but the style's import may still wait: %w", err)
 	}
 	if response.IsConfirmed, err = opened.WaitForConfirmation(ctx); !response.IsConfirmed {
 		err = cmp.Or(s.checkInForce(), err)

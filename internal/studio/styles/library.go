@@ -64,6 +64,8 @@ type Library struct {
 	digests    dataset.DigestCache
 	// scanned is from the latest scan that had a membership.
 	scanned map[string]scannedStyle
+	// expectedRevisionMutex orders the changes of the file of expectedRevisions.
+	expectedRevisionMutex sync.Mutex
 	// fullCheckMutex is held during checkUnwatchedFiles.
 	fullCheckMutex   sync.Mutex
 	fullCheckEndTime atomic.Pointer[time.Time]

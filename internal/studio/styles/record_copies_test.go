@@ -1,14 +1,11 @@
 package styles
 
 import (
-	"errors"
 	"os"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -82,23 +79,5 @@ func TestIdentityDirectoryWithAnotherRecordIDReleasesNoPair(t *testing.T) {
 		f.requireSeeds("", "public")
 		f.requireSeeds("flats", "defined")
 		f.requireSeeds("client", "secret")
-	})
-}
-
-func TestKnownBugLossOfBothDirectoriesReleasesHeldPairs(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.startWithClient()
-		f.renamePair("client", "renamed")
-		f.writeDirectory(".", "client", "next")
-		f.requireSeeds("", "public")
-		f.stopLibrary()
-		f.home = t.TempDir()
-		require.NoError(t, os.Mkdir(pki.GetIdentityDirectory(f.home), 0o700))
-		f.restartLibrary()
-		var violation error
-		if slices.Contains(f.listSeeds(""), "secret") {
-			violation = errors.New("the shared default style uses the held pairs")
-		}
-		knownbug.ExpectFailure(t, "lost-holds", violation)
 	})
 }

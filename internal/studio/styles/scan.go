@@ -204,6 +204,11 @@ func (l *Library) importRevision(ctx context.Context, target *style, next *revis
 	if extended == previous {
 		return previous, nil
 	}
+	if len(previous.Changes) == 0 {
+		if err := l.checkFirstRevision(target.name, next.number); err != nil {
+			return nil, err
+		}
+	}
 	if len(next.index.Entries) > 0 && len(extended.Changes[len(extended.Changes)-1].Removed) > 0 {
 		// The default model's base is replaced by the training that follows. Until then, the pairs may still return.
 		retainedModel := next.defaultModel

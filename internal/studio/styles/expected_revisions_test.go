@@ -1,0 +1,59 @@
+package styles
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// replaceHome starts the library in a new home that knows only the default style's published revision.
+func (f *fixture) replaceHome() {
+	published := &apiv1.StudioProfile{Styles: []*apiv1.StyleProfile{{Revision: f.GetLatestRevision("")}}}
+	f.stopLibrary()
+	require.True(f.t, HasPairRecords(f.home))
+	f.home = f.t.TempDir()
+	require.False(f.t, HasPairRecords(f.home))
+	require.NoError(f.t, StoreExpectedRevisions(f.home, f.getSharing(), published))
+	f.restartLibrary()
+}
+
+func TestLossOfBothDirectoriesReleasesNoPairUntilTheOwnerDecides(t *testing.T) {
+	for name, decide := range map[string]func(*fixture){
+		"share":    func(f *fixture) { require.NoError(f.t, f.AcceptPairs("")) },
+		"withdraw": func(f *fixture) { f.setSharing(&apiv1.Sharing{}) },
+		"delete":   func(f *fixture) { f.removeFiles("photos/renamed"); f.removeFiles("photos/client") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.startWithClient()
+				f.renamePair("client", "renamed")
+				f.writeDirectory(".", "client", "next")
+				f.requireSeeds("", "public")
+				for _, start := range []func(){f.replaceHome, f.restartLibrary} {
+					start()
+					require.Zero(t, f.GetRevision(""))
+					problem, _ := f.ExplainDelay("", "")
+					require.Contains(t, problem, "does not know which were held back")
+				}
+				decide(f)
+				f.advanceToNextScan()
+				require.NotZero(t, f.GetRevision(""))
+				require.NoFileExists(t, getExpectedRevisionsPath(f.home))
+			})
+		})
+	}
+}
+
+func TestNewHomeSharesTheUnchangedPairsAndLaterOnes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		revision := f.GetRevision("")
+		f.replaceHome()
+		require.Equal(t, revision, f.GetRevision(""))
+		f.writeDirectory(".", "added", "next")
+		f.advanceToNextScan()
+		require.NotContains(t, []uint64{0, revision}, f.GetRevision(""))
+	})
+}
