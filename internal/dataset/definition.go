@@ -342,12 +342,33 @@ func RemoveStyleDefinition(directory, name string) error {
 	return removeDefinition(definitionPath)
 }
 
+// findRelativePath returns name relative to root. If name is not below root, it resolves the symbolic links of root and of the
+// shortest sufficient prefix of name. The rest stays, because it may not exist, or be a link that leaves the data set.
+func findRelativePath(root, name string) (string, error) {
+	relative, err := filepath.Rel(root, name)
+	resolvedRoot, resolveErr := filepath.EvalSymlinks(root)
+	if (err == nil && filepath.IsLocal(relative)) || resolveErr != nil {
+		return relative, err
+	}
+	for prefix, rest := filepath.Clean(name), ""; prefix != filepath.Dir(prefix); prefix = filepath.Dir(prefix) {
+		if resolved, resolveErr := filepath.EvalSymlinks(prefix); resolveErr == nil {
+			if inner, innerErr := filepath.Rel(resolvedRoot, resolved); innerErr == nil && filepath.IsLocal(inner) {
+				relative, err = filepath.Join(inner, rest), nil
+			}
+		}
+		rest = filepath.Join(filepath.Base(prefix), rest)
+	}
+	return relative, err
+}
+
 // MakePathsRelative returns paths with forward slashes, and with each absolute one made relative to directory.
 func MakePathsRelative(directory string, paths []string) (relativePaths []string) {
 	root, _ := filepath.Abs(directory) // If it fails, an absolute path matches no pair.
 	for _, name := range paths {
-		if relative, err := filepath.Rel(root, name); err == nil && filepath.IsAbs(name) {
-			name = relative
+		if filepath.IsAbs(name) {
+			if relative, err := findRelativePath(root, name); err == nil {
+				name = relative
+			}
 		}
 		relativePaths = append(relativePaths, filepath.ToSlash(name))
 	}
