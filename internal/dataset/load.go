@@ -31,6 +31,8 @@ type Entry struct {
 	ID uint64
 	// Path is that of the photo, relative to the data set's directory.
 	Path string
+	// FileDigests holds the hashes of the photo's and the sketch's file. It is zero for a pair without files.
+	FileDigests [2]uint64
 
 	files filePair
 }
@@ -131,8 +133,10 @@ func (i *Index) addPair(files filePair, pair loadedPair) {
 	if !pair.isComplete() {
 		return
 	}
-	i.Entries = append(i.Entries, Entry{ID: pair.computeID(), Path: files[photoSide].path, files: files})
 	photo, sketch, sketchPath := pair.images[photoSide], pair.images[sketchSide], files[sketchSide].path
+	i.Entries = append(i.Entries, Entry{
+		ID: pair.computeID(), Path: files[photoSide].path, FileDigests: [...]uint64{photo.digest, sketch.digest}, files: files,
+	})
 	photoRatio, sketchRatio := float64(photo.width)/float64(photo.height), float64(sketch.width)/float64(sketch.height)
 	if photo.digest == sketch.digest {
 		i.Warnings = append(i.Warnings, Problem{sketchPath, "the sketch is a copy of its photo; " +

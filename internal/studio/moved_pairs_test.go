@@ -45,9 +45,10 @@ func TestUsesNameTheMixOfAPairThatWasEditedAndMovedAsUncertain(t *testing.T) {
 	requester.createMix("coats", "b")
 	number := requester.requireFinalState("coats", stateComplete).GetMix().GetSpec().GetNumber()
 	member.stopAgent()
-	require.NoError(t, os.Rename(filepath.Join(directory, "photos/000000.png"), filepath.Join(directory, "photos/moved.png")))
-	require.NoError(t, os.Rename(filepath.Join(editDirectory, "sketches/000000.png"), filepath.Join(directory, "sketches/moved.png")))
-	require.NoError(t, os.Remove(filepath.Join(directory, "sketches/000000.png")))
+	for _, side := range []string{"photos", "sketches"} {
+		require.NoError(t, os.Rename(filepath.Join(editDirectory, side, "000000.png"), filepath.Join(directory, side, "moved.png")))
+		require.NoError(t, os.Remove(filepath.Join(directory, side, "000000.png")))
+	}
 	startAgents(member)
 	coordinatortest.WaitUntil(t, "the pairs are imported", func() bool { return member.agent.compute.Styles.GetRevision("") != 0 })
 	uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Paths: []string{"photos/moved.png"}})

@@ -16,6 +16,8 @@ type history struct {
 	FormatVersion int `json:"format_version"`
 	// Changes is in chronological order. A revision recurs if its pairs do.
 	Changes []change `json:"changes"`
+	// FileDigests holds dataset.Entry.FileDigests by pair ID. It lacks the pairs that only release 178d49d has imported.
+	FileDigests map[uint64][2]uint64 `json:"file_digests,omitempty"`
 }
 
 type change struct {
@@ -50,7 +52,22 @@ func (h *history) addRevision(entries []dataset.Entry) *history {
 	if len(next.Added)+len(next.Removed) == 0 {
 		return h
 	}
-	return &history{FormatVersion: historyFormatVersion, Changes: append(slices.Clip(h.Changes), next)}
+	return &history{FormatVersion: historyFormatVersion, Changes: append(slices.Clip(h.Changes), next), FileDigests: h.FileDigests}
+}
+
+// addFileDigests returns a history that has the digests of entries. It returns h itself if that is so already.
+func (h *history) addFileDigests(entries []dataset.Entry) *history {
+	digests := map[uint64][2]uint64{}
+	for _, entry := range entries {
+		if entry.FileDigests != h.FileDigests[entry.ID] {
+			digests[entry.ID] = entry.FileDigests
+		}
+	}
+	if len(digests) == 0 {
+		return h
+	}
+	maps.Copy(digests, h.FileDigests)
+	return &history{FormatVersion: historyFormatVersion, Changes: h.Changes, FileDigests: digests}
 }
 
 // addImpliedRemovals completes each change that adds all the pairs of its revision. A restore concatenates two histories, and

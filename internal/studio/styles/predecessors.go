@@ -6,7 +6,8 @@ import (
 )
 
 // predecessors holds, by pair ID, the IDs that the pair may have had before an edit. An ID is a hash of the pair's content, so
-// the histories show an edit only as another ID at the same path.
+// the histories show an edit only as another ID at the same path, or with the same photo or sketch. The digest of such a file is
+// a key and a value too, so that the number of links is linear if many pairs have the file.
 type predecessors map[uint64][]uint64
 
 // findPredecessors links each pair to the previous one at its path, unless that one has only moved. isPresent holds the pairs
@@ -49,7 +50,23 @@ func findPredecessors(histories map[string]*history, isPresent map[uint64][]stri
 			}
 		}
 	}
+	found.linkCommonFiles(histories, isPresent)
 	return found
+}
+
+// linkCommonFiles links each pair to those that had its photo or its sketch and are in no style now, wherever they were.
+func (p predecessors) linkCommonFiles(histories map[string]*history, isPresent map[uint64][]string) {
+	digestsByID := map[uint64][2]uint64{}
+	for _, content := range histories {
+		maps.Copy(digestsByID, content.FileDigests)
+	}
+	for id, digests := range digestsByID {
+		for _, digest := range digests {
+			if p[id] = append(p[id], digest); isPresent[id] == nil {
+				p[digest] = append(p[digest], id)
+			}
+		}
+	}
 }
 
 // expandIDs returns the set of ids and of their transitive predecessors.

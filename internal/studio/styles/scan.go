@@ -195,7 +195,7 @@ func (l *Library) importRevision(ctx context.Context, target *style, next *revis
 		return nil, err
 	}
 	l.refuseChangedSides(next.index)
-	extended := previous.addRevision(next.index.Entries)
+	extended := previous.addRevision(next.index.Entries).addFileDigests(next.index.Entries)
 	next.number, next.isIntact = computeRevision(dataset.ListIDs(next.index.Entries)), extended.listIntactRevisions()
 	next.defaultModel, next.importTime, next.entriesByID = selected.GetName(), time.Now(), map[uint64]dataset.Entry{}
 	for _, entry := range next.index.Entries {
@@ -209,7 +209,8 @@ func (l *Library) importRevision(ctx context.Context, target *style, next *revis
 			return nil, err
 		}
 	}
-	if len(next.index.Entries) > 0 && len(extended.Changes[len(extended.Changes)-1].Removed) > 0 {
+	isNewRevision := len(extended.Changes) > len(previous.Changes)
+	if isNewRevision && len(next.index.Entries) > 0 && len(extended.Changes[len(extended.Changes)-1].Removed) > 0 {
 		// The default model's base is replaced by the training that follows. Until then, the pairs may still return.
 		retainedModel := next.defaultModel
 		if next.index.DistinctSketchCount < dataset.MinPairCount {

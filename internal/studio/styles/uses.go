@@ -109,7 +109,7 @@ func (l *Library) listPresentPairs(
 }
 
 // ListUncertainRevisions returns, by style, the revisions with a pair that is in no style now, or that may be gone because its
-// style awaits an import. An edit with a move changes both a pair's ID and its path, so any present pair may be its new version.
+// style awaits an import. An edit of both files with a move leaves nothing of a pair, so any present one may be its new version.
 func (l *Library) ListUncertainRevisions() map[string][]uint64 {
 	histories, isVerified := map[string]*history{}, map[string]bool{}
 	l.mutex.Lock()
