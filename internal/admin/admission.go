@@ -245,6 +245,9 @@ func (c *Client) checkRemovable(name string, members []pki.Node) error {
 
 // removeAndRevoke removes first, because a revoked voter stops, and the removal may be refused.
 func (c *Client) removeAndRevoke(ctx context.Context, name string) (sequence uint64, err error) {
+	if err := c.checkRemainingValidity(ctx, name); err != nil {
+		return 0, err
+	}
 	entry := pki.Revocation{Role: pki.RoleNode, Name: name}
 	_, wasPending := c.findPendingRevocation(name)
 	if !wasPending {

@@ -117,3 +117,17 @@ func TestRestoreFindsAndStopsANodeWithAnExpiredCertificate(t *testing.T) {
 	cluster.StartNode("node-1")
 	require.ErrorIs(t, cluster.WaitForExit("node-1"), pki.ErrRevoked)
 }
+
+func TestRemovalDoesNotCountANodeWithAnExpiredCertificate(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+	coordinatortest.WaitUntil(t, "the cluster is healthy", func() bool { return cluster.Admin.GetClusterStatus(ctx).IsHealthy() })
+	expireCertificate(t, cluster, "node-3")
+	require.ErrorContains(t, cluster.Admin.RemoveNode(ctx, "node-1"), "cluster renew")
+	require.ErrorContains(t, cluster.Admin.ReplaceNode(ctx, "node-1", cluster.ReserveNode("node-4"), t.TempDir()), "cluster renew")
+	status := cluster.Admin.GetClusterStatus(ctx)
+	require.Len(t, status.Nodes, 3)
+	require.NotContains(t, strings.Join(status.Warnings, "\n"), "removed node")
+	cluster.StopNode("node-3")
+	require.NoError(t, cluster.Admin.RemoveNode(ctx, "node-3"))
+}

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"context"
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -24,6 +26,27 @@ func checkNodeValidity(status *apiv1.NodeStatus) error {
 		return fmt.Errorf("node %s is running, but its certificate has expired or is not yet valid (%s to %s): "+
 			"run `sketchmix cluster renew`, or correct this machine's clock", status.GetName(),
 			certificate.NotBefore.Format(time.DateOnly), certificate.NotAfter.Format(time.DateOnly))
+	}
+	return nil
+}
+
+// checkRemainingValidity refuses the removal of the named member if an invalid certificate leaves the other voters without a
+// majority that serves. The leader's own check counts every node that answers on an open connection.
+func (c *Client) checkRemainingValidity(ctx context.Context, name string) error {
+	members, err := c.refreshMembers(ctx)
+	index := findNode(members, name)
+	if err != nil || index < 0 {
+		return err
+	}
+	reports := c.inspectNodes(ctx, slices.Delete(members, index, index+1))
+	voters := slices.DeleteFunc(slices.Clone(reports), func(node NodeReport) bool {
+		return !slices.ContainsFunc(reports, func(observer NodeReport) bool {
+			return findReplicaMember(observer.replica, node.Name).GetIsVoter()
+		})
+	})
+	healthy := slices.DeleteFunc(slices.Clone(voters), func(node NodeReport) bool { return node.Health != "healthy" })
+	if err := findValidityError(voters); err != nil && 2*len(healthy) <= len(voters) {
+		return fmt.Errorf("node %q is not removed, because %d of the other %d voters are healthy: %w", name, len(healthy), len(voters), err)
 	}
 	return nil
 }
