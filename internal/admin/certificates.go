@@ -149,7 +149,8 @@ func (c *Client) publishRevocation(ctx context.Context, entry pki.Revocation, ba
 		return 0, err
 	}
 	for {
-		if _, err := c.refreshRoster(ctx); err != nil {
+		roster, err := c.refreshRoster(ctx)
+		if err != nil {
 			return 0, err
 		}
 		// An admission that the member check misses raises the sequence before it creates a home, and so causes a conflict.
@@ -157,6 +158,9 @@ func (c *Client) publishRevocation(ctx context.Context, entry pki.Revocation, ba
 		if err := cmp.Or(checkNodeEntry(previous, entry.Name, baseSequence), c.checkRevocable(ctx, entry)); err != nil {
 			return 0, err
 		}
+		// The Unix time of the latest recovery exceeds every sequence and generation of the history that it has lost. All
+		// homes read the same value, so concurrent revocations still conflict.
+		previous.Sequence = max(previous.Sequence, uint64(max(0, roster.GetRestoreUnixMs()/1000)))
 		list, err := authority.SignRevocation(previous, entry)
 		if err != nil {
 			return 0, err
@@ -213,7 +217,7 @@ func (c *Client) enforceRevocationList(ctx context.Context, list pki.RevocationL
 	return nil
 }
 
-// ExchangeRevocationLists gives the home and each reachable node the newer of their lists.
+// ExchangeRevocationLists gives the home and each reachable node the union of their lists.
 func (c *Client) ExchangeRevocationLists(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()

@@ -32,7 +32,7 @@ func checkOwnRevocation(credentials *pki.Credentials) error {
 
 // watchRevocations adopts the replicated revocation list, and fails once the node itself is revoked.
 func (n *node) watchRevocations(ctx context.Context) error {
-	var checkedList []byte
+	var checkedLists [][]byte
 	for clock.Sleep(ctx, revocationPollInterval) == nil {
 		var replicated *statepb.RevocationList
 		// The replica reports a failed read, and a list that cannot be stored is adopted again after a restart.
@@ -41,11 +41,11 @@ func (n *node) watchRevocations(ctx context.Context) error {
 			return err
 		})
 		_ = n.credentials.InstallRevocationList(replicated.GetSignedList())
-		if current := n.credentials.GetRevocationList().Signed; !bytes.Equal(current, checkedList) {
+		if current := n.credentials.GetRevocationList().ListSignedForms(); !slices.EqualFunc(current, checkedLists, bytes.Equal) {
 			if err := checkOwnRevocation(n.credentials); err != nil {
 				return err
 			}
-			checkedList = current
+			checkedLists = current
 		}
 	}
 	return nil

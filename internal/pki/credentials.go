@@ -24,6 +24,7 @@ const (
 	authorityKeyFile = "authority-key.pem"
 	issuerFile       = "issuer.pem"
 	revocationFile   = "revocations.der"
+	forksFile        = "revocation-forks.der" // the concatenated lists of the latest union, which may since be superseded
 )
 
 // ErrNoIdentity reports a home without credentials.

@@ -25,8 +25,10 @@ var ErrRevoked = errors.New("is revoked")
 // Sequence of the list that its issuer knew. An entry covers the earlier generations of a name, so a name can be used again.
 //
 // The signed form is a certificate of the authority with the list in its URI. TLS 1.3 permits additional certificates
-// in a chain, so nodes and administrators send it in every handshake, and each side adopts a newer one before it
-// checks its peer.
+// in a chain, so nodes and administrators send it in every handshake, and each side adopts it before it checks its peer.
+//
+// A recovery or a restore can fork the list, and only the authority can sign a union. A process therefore keeps, enforces and
+// sends each list until newer ones include its entries.
 type RevocationList struct {
 	// RestoreSequence is the Sequence that the latest restore created. It revokes every earlier generation of nodes.
 	RestoreSequence uint64       `json:"restore_sequence,omitempty"`
@@ -37,6 +39,16 @@ type RevocationList struct {
 
 	// Signed is the DER-encoded signed form. It is nil while nothing has been revoked.
 	Signed []byte `json:"-"`
+	// signedForks are the older signed lists that supply the entries which Signed lacks.
+	signedForks [][]byte
+}
+
+// ListSignedForms returns the signed lists whose union is l, newest first.
+func (l RevocationList) ListSignedForms() [][]byte {
+	if l.Signed == nil {
+		return nil
+	}
+	return append([][]byte{l.Signed}, l.signedForks...)
 }
 
 // Revocation covers the certificates of one role and name whose generation is below Sequence.
@@ -64,14 +76,32 @@ func (l RevocationList) CheckIdentity(identity Identity) error {
 
 // isNewerThan ranks the list of a restored cluster above every list that the replaced cluster goes on to create.
 func (l RevocationList) isNewerThan(other RevocationList) bool {
-	return cmp.Or(cmp.Compare(l.RestoreSequence, other.RestoreSequence), cmp.Compare(l.Sequence, other.Sequence)) > 0
+	return l.compareRank(other) > 0
 }
 
-// MergeList returns an unsigned list that covers every certificate that l or other covers, for SignRestore.
+func (l RevocationList) compareRank(other RevocationList) int {
+	return cmp.Or(cmp.Compare(l.RestoreSequence, other.RestoreSequence), cmp.Compare(l.Sequence, other.Sequence))
+}
+
+// listMissingEntries returns the entries of other that l does not supersede. A restore supersedes all entries of the replaced
+// cluster's nodes, whose names the restored cluster may reuse.
+func (l RevocationList) listMissingEntries(other RevocationList) []Revocation {
+	return slices.DeleteFunc(slices.Clone(other.Entries), func(entry Revocation) bool {
+		return entry.Role == RoleNode && other.RestoreSequence < l.RestoreSequence ||
+			slices.ContainsFunc(l.Entries, func(own Revocation) bool {
+				return own.Role == entry.Role && own.Name == entry.Name && own.Sequence >= entry.Sequence
+			})
+	})
+}
+
+// MergeList returns an unsigned list with the entries of l and other that neither supersedes.
 func (l RevocationList) MergeList(other RevocationList) RevocationList {
+	if other.isNewerThan(l) {
+		l, other = other, l
+	}
 	merged := RevocationList{
 		RestoreSequence: max(l.RestoreSequence, other.RestoreSequence), Sequence: max(l.Sequence, other.Sequence),
-		RestoreCount: max(l.RestoreCount, other.RestoreCount), Entries: slices.Concat(l.Entries, other.Entries),
+		RestoreCount: max(l.RestoreCount, other.RestoreCount), Entries: slices.Concat(l.Entries, l.listMissingEntries(other)),
 	}
 	compareSubjects := func(left, right Revocation) int {
 		return cmp.Or(cmp.Compare(left.Role, right.Role), cmp.Compare(left.Name, right.Name))
@@ -81,6 +111,20 @@ func (l RevocationList) MergeList(other RevocationList) RevocationList {
 	})
 	merged.Entries = slices.CompactFunc(merged.Entries, func(left, right Revocation) bool { return compareSubjects(left, right) == 0 })
 	return merged
+}
+
+// uniteLists returns the union of the signed lists, and those that it needs, newest first. lists must not be empty.
+func uniteLists(lists []RevocationList) (union RevocationList, needed []RevocationList) {
+	lists = slices.SortedStableFunc(slices.Values(lists), func(left, right RevocationList) int { return right.compareRank(left) })
+	union, needed = lists[0], []RevocationList{lists[0]}
+	var signedForks [][]byte
+	for _, fork := range lists[1:] {
+		if len(union.listMissingEntries(fork)) > 0 {
+			union, needed, signedForks = union.MergeList(fork), append(needed, fork), append(signedForks, fork.Signed)
+		}
+	}
+	union.Signed, union.signedForks = lists[0].Signed, signedForks
+	return union, needed
 }
 
 // SignRevocation returns the successor of list that also has entry, whose Sequence it sets.
@@ -112,7 +156,7 @@ func (a *Authority) signList(list RevocationList) (RevocationList, error) {
 	template.URIs = []*url.URL{{Scheme: revocationScheme, Opaque: base64.RawURLEncoding.EncodeToString(encoded)}}
 	keyPair, err := generateCertificate(template, a.root) // The key is discarded, so the certificate cannot authenticate.
 	if err == nil {
-		list.Signed = keyPair.Leaf.Raw
+		list.Signed, list.signedForks = keyPair.Leaf.Raw, nil
 	}
 	return list, err
 }

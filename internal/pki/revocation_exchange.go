@@ -21,19 +21,21 @@ import (
 // exchangeTimeout covers a connection and a handshake on a congested uplink.
 const exchangeTimeout = 10 * time.Second
 
-// revocationState is the newest list that a process knows.
+// revocationState is the union of the lists that a process has seen.
 type revocationState struct {
 	// fileMutex orders the writes of the file, which do not delay the readers of list.
 	fileMutex sync.Mutex
 
-	mutex   sync.Mutex // guards the fields below
-	list    RevocationList
-	sockets map[*revocableSocket]struct{}
+	mutex sync.Mutex // guards the fields below
+	list  RevocationList
+	// signedLists are those of list.ListSignedForms, decoded.
+	signedLists []RevocationList
+	sockets     map[*revocableSocket]struct{}
 	// watchers end the contexts of WatchPeer.
 	watchers map[*context.CancelCauseFunc]Identity
 }
 
-// GetRevocationList returns the newest list that c has seen.
+// GetRevocationList returns the union of the lists that c has seen. Its Signed is that of the newest.
 func (c *Credentials) GetRevocationList() RevocationList {
 	c.revocations.mutex.Lock()
 	defer c.revocations.mutex.Unlock()
@@ -45,10 +47,11 @@ func (c *Credentials) CheckOwnRevocation() error {
 	return c.GetRevocationList().CheckIdentity(c.GetIdentity())
 }
 
-// InstallRevocationList adopts and stores a signed list, unless it is empty or not newer than the current one. The list
+// InstallRevocationList adopts and stores a signed list, unless it is empty or adds nothing to the current one. The list
 // takes effect even if it cannot be stored.
 func (c *Credentials) InstallRevocationList(signed []byte) error {
-	if len(signed) == 0 || bytes.Equal(signed, c.GetRevocationList().Signed) {
+	isKnown := slices.ContainsFunc(c.GetRevocationList().ListSignedForms(), func(known []byte) bool { return bytes.Equal(known, signed) })
+	if len(signed) == 0 || isKnown {
 		return nil
 	}
 	list, err := c.VerifyRevocationList(signed)
@@ -61,24 +64,25 @@ func (c *Credentials) InstallRevocationList(signed []byte) error {
 	return c.writeRevocationList(home)
 }
 
-func (s *revocationState) adoptList(list RevocationList) (isNewer bool) {
+func (s *revocationState) adoptList(list RevocationList) (isAdopted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !list.isNewerThan(s.list) {
+	union, signedLists := uniteLists(append(slices.Clip(s.signedLists), list))
+	if slices.EqualFunc(union.ListSignedForms(), s.list.ListSignedForms(), bytes.Equal) {
 		return false
 	}
-	isNewNodeEntry := func(entry Revocation) bool { return entry.Role == RoleNode && entry.Sequence > s.list.Sequence }
-	if list.RestoreSequence != s.list.RestoreSequence || slices.ContainsFunc(list.Entries, isNewNodeEntry) {
+	isNodeEntry := func(entry Revocation) bool { return entry.Role == RoleNode }
+	if union.RestoreSequence != s.list.RestoreSequence || slices.ContainsFunc(s.list.listMissingEntries(union), isNodeEntry) {
 		for socket := range s.sockets {
 			_ = socket.Conn.Close()
 		}
 	}
 	for cancel, peer := range s.watchers {
-		if err := list.CheckIdentity(peer); err != nil {
+		if err := union.CheckIdentity(peer); err != nil {
 			(*cancel)(err)
 		}
 	}
-	s.list = list
+	s.list, s.signedLists = union, signedLists
 	return true
 }
 
@@ -107,46 +111,59 @@ func (c *Credentials) WatchPeer(parent context.Context, peer Identity) (ctx cont
 func (c *Credentials) writeRevocationList(home string) error {
 	c.revocations.fileMutex.Lock()
 	defer c.revocations.fileMutex.Unlock()
-	signed := c.GetRevocationList().Signed
-	if home == "" || signed == nil {
+	signedForms := c.GetRevocationList().ListSignedForms()
+	if home == "" || signedForms == nil {
 		return nil
 	}
-	return atomicfile.WriteFile(filepath.Join(GetIdentityDirectory(home), revocationFile), signed)
+	if len(signedForms) > 1 { // This write comes first, because the next may replace the only stored copy of a fork.
+		if err := atomicfile.WriteFile(filepath.Join(GetIdentityDirectory(home), forksFile), slices.Concat(signedForms...)); err != nil {
+			return err
+		}
+	}
+	return atomicfile.WriteFile(filepath.Join(GetIdentityDirectory(home), revocationFile), signedForms[0])
 }
 
 // readRevocationList must precede the assignment of c.home, so that it does not write the file back.
 func (c *Credentials) readRevocationList(home string) error {
-	path := filepath.Join(GetIdentityDirectory(home), revocationFile)
-	signed, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, name := range []string{revocationFile, forksFile} {
+		encoded, err := os.ReadFile(filepath.Join(GetIdentityDirectory(home), name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		// A damaged list, or that of a replaced authority, is ignored: the next handshake supplies the current one.
+		certificates, _ := x509.ParseCertificates(encoded)
+		c.installCertificateLists(certificates)
 	}
-	// A damaged list, or that of a replaced authority, is ignored: the next handshake supplies the current one.
-	_ = c.InstallRevocationList(signed)
 	return nil
 }
 
-// loadHandshakeKeyPair returns the key pair with the revocation list before the authority, which must end the chain.
-// A studio never has a newer list than the nodes that it accepts, so it saves those bytes.
+// installCertificateLists adopts each of certificates that is a list. An invalid list is equivalent to none, and a read-only
+// home is no error.
+func (c *Credentials) installCertificateLists(certificates []*x509.Certificate) {
+	for _, certificate := range certificates {
+		if parseIdentity(certificate).Role == roleRevocationList {
+			_ = c.InstallRevocationList(certificate.Raw)
+		}
+	}
+}
+
+// loadHandshakeKeyPair returns the key pair with the revocation lists before the authority, which must end the chain.
+// The newest is first, because release 178d49d reads no other. A studio has its lists from the nodes, so it saves those bytes.
 func (c *Credentials) loadHandshakeKeyPair() *tls.Certificate {
 	keyPair := *c.loadKeyPair()
-	if signed := c.GetRevocationList().Signed; signed != nil && parseIdentity(keyPair.Leaf).Role != RoleStudio {
-		keyPair.Certificate = slices.Insert(slices.Clone(keyPair.Certificate), len(keyPair.Certificate)-1, signed)
+	if signed := c.GetRevocationList().ListSignedForms(); signed != nil && parseIdentity(keyPair.Leaf).Role != RoleStudio {
+		keyPair.Certificate = slices.Insert(slices.Clone(keyPair.Certificate), len(keyPair.Certificate)-1, signed...)
 	}
 	return &keyPair
 }
 
-// checkPeerRevocation adopts the peer's list, and then refuses a revoked peer.
+// checkPeerRevocation adopts the peer's lists, and then refuses a revoked peer.
 func (c *Credentials) checkPeerRevocation(state tls.ConnectionState) error {
-	isList := func(certificate *x509.Certificate) bool { return parseIdentity(certificate).Role == roleRevocationList }
-	if index := slices.IndexFunc(state.PeerCertificates, isList); index >= 0 {
-		// An invalid list is equivalent to none, and a read-only home must not fail the handshake.
-		_ = c.InstallRevocationList(state.PeerCertificates[index].Raw)
-	}
+	c.installCertificateLists(state.PeerCertificates)
 	return c.GetRevocationList().CheckIdentity(parseIdentity(state.PeerCertificates[0]))
 }
 
-// ExchangeRevocationList performs one handshake with the node at address, after which both have the newer list. It
+// ExchangeRevocationList performs one handshake with the node at address, after which both have the same lists. It
 // completes the handshake with a revoked node too, so that the node stops, and then returns an error that wraps ErrRevoked.
 // The node's certificate may have expired.
 func (c *Credentials) ExchangeRevocationList(
