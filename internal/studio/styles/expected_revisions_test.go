@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,5 +56,15 @@ func TestNewHomeSharesTheUnchangedPairsAndLaterOnes(t *testing.T) {
 		f.writeDirectory(".", "added", "next")
 		f.advanceToNextScan()
 		require.NotContains(t, []uint64{0, revision}, f.GetRevision(""))
+	})
+}
+
+// The join of commit 9b7705a has written the fixture.
+func TestStoredExpectedRevisionsStillApply(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, os.CopyFS(f.home, os.DirFS("testdata/9b7705a")))
+		f.restartLibrary()
+		require.Zero(t, f.GetRevision(""))
+		require.NoError(t, f.checkFirstRevision("", 805367211))
 	})
 }
