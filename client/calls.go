@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
@@ -145,7 +146,7 @@ func (c *Client) SetSharing(ctx context.Context, sharing *apiv1.Sharing) error {
 	for {
 		current, err := c.GetSharing(ctx)
 		if err == nil {
-			err = c.SetSharingAtRevision(ctx, sharing, current.GetRevision())
+			err = c.SetSharingAtRevision(ctx, sharing, current.GetRevision(), rand.Uint64()|1)
 		}
 		if apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
 			return err
@@ -154,9 +155,10 @@ func (c *Client) SetSharing(ctx context.Context, sharing *apiv1.Sharing) error {
 }
 
 // SetSharingAtRevision replaces the studio's consent if GetSharing still returns baseRevision. Otherwise it is refused as a
-// conflict, also if an attempt of this call without a reply has raised the revision.
-func (c *Client) SetSharingAtRevision(ctx context.Context, sharing *apiv1.Sharing, baseRevision uint64) error {
-	_, err := callUnary(ctx, c, service.SetSharing, &apiv1.SetSharingRequest{Sharing: sharing, BaseRevision: &baseRevision})
+// conflict, also if an attempt of this call without a reply has raised the revision. GetSharing then returns changeID.
+func (c *Client) SetSharingAtRevision(ctx context.Context, sharing *apiv1.Sharing, baseRevision, changeID uint64) error {
+	request := &apiv1.SetSharingRequest{Sharing: sharing, BaseRevision: &baseRevision, ChangeId: changeID}
+	_, err := callUnary(ctx, c, service.SetSharing, request)
 	return err
 }
 

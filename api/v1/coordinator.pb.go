@@ -1694,8 +1694,10 @@ type GetSharingResponse struct {
 	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// See Studio.instance_conflict_unix_ms.
 	InstanceConflictUnixMs int64 `protobuf:"varint,3,opt,name=instance_conflict_unix_ms,json=instanceConflictUnixMs,proto3" json:"instance_conflict_unix_ms,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The change_id of the request that has stored this revision. 0 below feature level 3, and after an enrollment or a restore.
+	ChangeId      uint64 `protobuf:"fixed64,4,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetSharingResponse) Reset() {
@@ -1749,12 +1751,21 @@ func (x *GetSharingResponse) GetInstanceConflictUnixMs() int64 {
 	return 0
 }
 
+func (x *GetSharingResponse) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
+}
+
 type SetSharingRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Sharing *Sharing               `protobuf:"bytes,1,opt,name=sharing,proto3" json:"sharing,omitempty"`
 	// If present, the request is refused as a conflict unless this is the current revision. A request that a paused node
 	// proposes late can then not undo a later one.
-	BaseRevision  *uint64 `protobuf:"varint,2,opt,name=base_revision,json=baseRevision,proto3,oneof" json:"base_revision,omitempty"`
+	BaseRevision *uint64 `protobuf:"varint,2,opt,name=base_revision,json=baseRevision,proto3,oneof" json:"base_revision,omitempty"`
+	// A random number, by which a caller without a reply tells its own change from an equal one of another home. 0 is none.
+	ChangeId      uint64 `protobuf:"fixed64,3,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1799,6 +1810,13 @@ func (x *SetSharingRequest) GetSharing() *Sharing {
 func (x *SetSharingRequest) GetBaseRevision() uint64 {
 	if x != nil && x.BaseRevision != nil {
 		return *x.BaseRevision
+	}
+	return 0
+}
+
+func (x *SetSharingRequest) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
 	}
 	return 0
 }
@@ -2402,14 +2420,16 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12\x1d\n" +
 	"\n" +
 	"compute_ms\x18\x04 \x01(\x04R\tcomputeMs\"\x13\n" +
-	"\x11GetSharingRequest\"\x9c\x01\n" +
+	"\x11GetSharingRequest\"\xb9\x01\n" +
 	"\x12GetSharingResponse\x12/\n" +
 	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x129\n" +
-	"\x19instance_conflict_unix_ms\x18\x03 \x01(\x03R\x16instanceConflictUnixMs\"\x80\x01\n" +
+	"\x19instance_conflict_unix_ms\x18\x03 \x01(\x03R\x16instanceConflictUnixMs\x12\x1b\n" +
+	"\tchange_id\x18\x04 \x01(\x06R\bchangeId\"\x9d\x01\n" +
 	"\x11SetSharingRequest\x12/\n" +
 	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12(\n" +
-	"\rbase_revision\x18\x02 \x01(\x04H\x00R\fbaseRevision\x88\x01\x01B\x10\n" +
+	"\rbase_revision\x18\x02 \x01(\x04H\x00R\fbaseRevision\x88\x01\x01\x12\x1b\n" +
+	"\tchange_id\x18\x03 \x01(\x06R\bchangeIdB\x10\n" +
 	"\x0e_base_revision\"\x14\n" +
 	"\x12SetSharingResponse\"J\n" +
 	"\x11SetProfileRequest\x125\n" +

@@ -498,6 +498,7 @@ func (m *SetSharingRequest) CloneVT() *SetSharingRequest {
 	}
 	r := new(SetSharingRequest)
 	r.Sharing = m.Sharing.CloneVT()
+	r.ChangeId = m.ChangeId
 	if rhs := m.BaseRevision; rhs != nil {
 		tmpVal := *rhs
 		r.BaseRevision = &tmpVal
@@ -1802,6 +1803,12 @@ func (m *SetSharingRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ChangeId))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.BaseRevision != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BaseRevision))
 		i--
@@ -2364,6 +2371,9 @@ func (m *SetSharingRequest) SizeVT() (n int) {
 	}
 	if m.BaseRevision != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.BaseRevision))
+	}
+	if m.ChangeId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5491,6 +5501,16 @@ func (m *SetSharingRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BaseRevision = &v
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeId", wireType)
+			}
+			m.ChangeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8773,6 +8793,16 @@ func (m *SetSharingRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.BaseRevision = &v
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeId", wireType)
+			}
+			m.ChangeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -123,7 +123,7 @@ func (s *service) GetSharing(
 	return serveRead(ctx, s, func(machine *state.Machine, _ kv.Reader, caller string, response *apiv1.GetSharingResponse) error {
 		studio := machine.GetStudio(caller)
 		response.Sharing, response.Revision = studio.GetSharing(), studio.GetSharingRevision()
-		response.InstanceConflictUnixMs = studio.GetInstanceConflictUnixMs()
+		response.InstanceConflictUnixMs, response.ChangeId = studio.GetInstanceConflictUnixMs(), machine.GetSharingChangeID(caller)
 		return nil
 	})
 }

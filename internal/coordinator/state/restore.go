@@ -203,7 +203,7 @@ func (t *transaction) updateRestoredStudio(latest *apiv1.Studio) error {
 	if restored == nil {
 		restored = t.addStudio(&statepb.StudioRecord{Studio: &apiv1.Studio{Id: latest.Id}})
 	}
-	restored.Instance = 0
+	restored.Instance, restored.SharingChangeId = 0, 0
 	restored.Studio.Sharing, restored.Studio.SharingRevision = latest.Sharing, latest.SharingRevision
 	t.markStudioDirty(restored)
 	switch {

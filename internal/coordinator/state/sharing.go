@@ -18,7 +18,19 @@ func (t *transaction) replaceSharing(owner *studio, request *apiv1.SetSharingReq
 			"base_revision is %d, and the consent of studio %q has revision %d; read it again",
 			*request.BaseRevision, owner.Studio.Id, revision)
 	}
-	return t.setSharing(owner, request.Sharing)
+	if err := t.setSharing(owner, request.Sharing); err != nil || !t.HasLevel3() {
+		return err
+	}
+	owner.SharingChangeId = request.ChangeId
+	return nil
+}
+
+// GetSharingChangeID returns the value of GetSharingResponse.change_id.
+func (m *Machine) GetSharingChangeID(studioID string) uint64 {
+	if found := m.studios[studioID]; found != nil {
+		return found.SharingChangeId
+	}
+	return 0
 }
 
 // mergeEnrolledSharing keeps the safeguards of a studio that enrolls again, as after the loss of its home.
@@ -41,7 +53,7 @@ func (t *transaction) setSharing(owner *studio, received *apiv1.Sharing) error {
 	if err != nil {
 		return err
 	}
-	owner.Studio.Sharing = sharing
+	owner.Studio.Sharing, owner.SharingChangeId = sharing, 0
 	owner.Studio.SharingRevision++
 	t.markStudioDirty(owner)
 	for _, mix := range sortMixes(owner.liveMixes) {

@@ -214,7 +214,7 @@ func StoreSharing(home string, credentials *pki.Credentials, sharing *apiv1.Shar
 func MergeEnrolledSharing(home string, held, enrolled *apiv1.Sharing) (*apiv1.Sharing, error) {
 	pending, err := readChoices(home, held)
 	if err == nil {
-		err = recordSentSharing(home, enrolled)
+		err = recordSentSharing(home, enrolled, 0)
 	}
 	if err != nil {
 		return nil, err

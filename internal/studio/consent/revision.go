@@ -22,6 +22,8 @@ const (
 	revisionFormatVersion = 1
 	// firstRevision is the revision of the consent after a studio's first enrollment.
 	firstRevision = 1
+	// maxSentChangeCount bounds the record while the coordinator refuses each request. A forgotten one counts as foreign.
+	maxSentChangeCount = 64
 )
 
 // revisionRecord holds the latest revision of the coordinator's consent that this home has read or written.
@@ -30,6 +32,9 @@ type revisionRecord struct {
 	Revision      uint64 `json:"revision"`
 	// SentDigests identifies the consents that this home may have stored as Revision+1.
 	SentDigests []string `json:"sent_digests,omitempty"`
+	// ChangeID is the change ID of Revision, and SentChangeIDs holds those of this home's requests for Revision+1.
+	ChangeID      uint64   `json:"change_id,omitempty"`
+	SentChangeIDs []uint64 `json:"sent_change_ids,omitempty"`
 }
 
 func getRevisionPath(home string) string {
@@ -64,23 +69,33 @@ func computeDigest(sharing *apiv1.Sharing) string {
 	return fmt.Sprintf("%x", sha256.Sum256(encoded))
 }
 
-// recordSentSharing marks sharing as this home's own change, if the coordinator has it at the next revision.
-func recordSentSharing(home string, sharing *apiv1.Sharing) error {
+// recordSentSharing marks sharing as this home's own change, if the coordinator has it at the next revision. changeID is 0 for
+// an enrollment.
+func recordSentSharing(home string, sharing *apiv1.Sharing, changeID uint64) error {
 	record, err := readRevision(home)
-	digest := computeDigest(sharing)
-	if err != nil || slices.Contains(record.SentDigests, digest) {
+	if err != nil {
 		return err
 	}
-	record.SentDigests = append(record.SentDigests, digest)
+	if digest := computeDigest(sharing); !slices.Contains(record.SentDigests, digest) {
+		record.SentDigests = append(record.SentDigests, digest)
+	}
+	record.SentChangeIDs = append(record.SentChangeIDs, changeID)
+	record.SentChangeIDs = record.SentChangeIDs[max(0, len(record.SentChangeIDs)-maxSentChangeCount):]
 	return writeRevision(home, record)
 }
 
+// hasForeignChange uses the change ID where remote has one, because another home may have stored an equal consent.
 func (r revisionRecord) hasForeignChange(remote *apiv1.GetSharingResponse) bool {
-	if remote.GetRevision() == r.Revision+1 {
-		return !slices.Contains(r.SentDigests, computeDigest(remote.GetSharing()))
+	switch changeID := remote.GetChangeId(); {
+	case remote.GetRevision() == r.Revision:
+		return changeID != 0 && changeID != r.ChangeID
+	case remote.GetRevision() != r.Revision+1:
+		// A lower revision follows a restore of the cluster, after which another home may have changed the consent too.
+		return true
+	case changeID != 0:
+		return !slices.Contains(r.SentChangeIDs, changeID)
 	}
-	// A lower revision follows a restore of the cluster, after which another home may have changed the consent too.
-	return remote.GetRevision() != r.Revision
+	return !slices.Contains(r.SentDigests, computeDigest(remote.GetSharing()))
 }
 
 // AdoptRevision records remote in home, whose consent is held, so that a following StoreSharing counts as the later decision.
@@ -94,10 +109,10 @@ func adoptRevision(home string, held *apiv1.Sharing, remote *apiv1.GetSharingRes
 	if err == nil && record.hasForeignChange(remote) {
 		err = retainChoices(home, held, open)
 	}
-	if err != nil || (record.Revision == remote.GetRevision() && HasRevision(home)) {
+	if err != nil || (record.Revision == remote.GetRevision() && record.ChangeID == remote.GetChangeId() && HasRevision(home)) {
 		return err
 	}
-	return writeRevision(home, revisionRecord{Revision: remote.GetRevision()})
+	return writeRevision(home, revisionRecord{Revision: remote.GetRevision(), ChangeID: remote.GetChangeId()})
 }
 
 // retainChoices keeps only the pending choices that are in retained.

@@ -100,7 +100,7 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 		}},
 		"lost-request": {false, func(f *revisionFixture) {
 			f.shareStyle("flats")
-			require.NoError(f.t, recordSentSharing(f.config.Home, f.GetState().Sharing))
+			require.NoError(f.t, recordSentSharing(f.config.Home, f.GetState().Sharing, 2))
 			f.withdrawInOtherHome()
 			f.reopenRegistry(f.config)
 		}},
@@ -118,8 +118,8 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 		}},
 		"lost-reply": {true, func(f *revisionFixture) {
 			f.shareStyle("coats")
-			require.NoError(f.t, recordSentSharing(f.config.Home, f.GetState().Sharing))
-			require.NoError(f.t, f.config.Client.SetSharing(f.t.Context(), f.GetState().Sharing))
+			require.NoError(f.t, recordSentSharing(f.config.Home, f.GetState().Sharing, 2))
+			require.NoError(f.t, f.config.Client.SetSharingAtRevision(f.t.Context(), f.GetState().Sharing, firstRevision, 2))
 			f.shareStyle("flats")
 			f.reopenRegistry(f.config)
 		}},
@@ -131,6 +131,16 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 		"offline-choice-before-withdrawal": {false, func(f *revisionFixture) {
 			f.reopenRegistry(f.config)
 			f.beginSharing("flats").EndChange()
+			f.withdrawInOtherHome()
+		}},
+		"lost-request-equal-to-withdrawal": {false, func(f *revisionFixture) {
+			require.NoError(f.t, recordSentSharing(f.config.Home, f.GetState().Sharing, 2))
+			f.shareStyle("flats")
+			f.withdrawInOtherHome()
+		}},
+		"same-revision-after-restore": {false, func(f *revisionFixture) {
+			require.NoError(f.t, writeRevision(f.config.Home, revisionRecord{Revision: firstRevision + 1, ChangeID: 2}))
+			f.shareStyle("flats")
 			f.withdrawInOtherHome()
 		}},
 		"expired-call": {false, func(f *revisionFixture) {

@@ -2,6 +2,7 @@ package consent
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -145,13 +146,14 @@ func (r *Registry) narrowConsent(response *apiv1.GetSharingResponse) error {
 
 // sendSharing replaces the coordinator's consent if that still has baseRevision.
 func (r *Registry) sendSharing(ctx context.Context, sharing *apiv1.Sharing, baseRevision uint64) error {
-	if err := recordSentSharing(r.config.Home, sharing); err != nil {
+	changeID := rand.Uint64() | 1
+	if err := recordSentSharing(r.config.Home, sharing, changeID); err != nil {
 		return err
 	}
-	if err := r.config.Client.SetSharingAtRevision(ctx, sharing, baseRevision); err != nil {
+	if err := r.config.Client.SetSharingAtRevision(ctx, sharing, baseRevision, changeID); err != nil {
 		return err
 	}
-	return writeRevision(r.config.Home, revisionRecord{Revision: baseRevision + 1})
+	return writeRevision(r.config.Home, revisionRecord{Revision: baseRevision + 1, ChangeID: changeID})
 }
 
 // pushConsent sends the consent until the coordinator has the latest one. revision is the one with which it was compared.

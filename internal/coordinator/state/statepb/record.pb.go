@@ -416,8 +416,10 @@ type StudioRecord struct {
 	Epochs []*ClientEpoch `protobuf:"bytes,20,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// The studio's latest removal has deleted its rows from the mixes up to this one. Feature level 3.
 	LastErasedMix uint64 `protobuf:"varint,21,opt,name=last_erased_mix,json=lastErasedMix,proto3" json:"last_erased_mix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// See GetSharingResponse.change_id. Feature level 3.
+	SharingChangeId uint64 `protobuf:"fixed64,22,opt,name=sharing_change_id,json=sharingChangeId,proto3" json:"sharing_change_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
@@ -523,6 +525,13 @@ func (x *StudioRecord) GetEpochs() []*ClientEpoch {
 func (x *StudioRecord) GetLastErasedMix() uint64 {
 	if x != nil {
 		return x.LastErasedMix
+	}
+	return 0
+}
+
+func (x *StudioRecord) GetSharingChangeId() uint64 {
+	if x != nil {
+		return x.SharingChangeId
 	}
 	return 0
 }
@@ -1113,7 +1122,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\x8c\x04\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xb8\x04\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1127,7 +1136,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x17administration_revision\x18\b \x01(\x04R\x16administrationRevision\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x06R\binstance\x127\n" +
 	"\x06epochs\x18\x14 \x03(\v2\x1f.sketchmix.state.v1.ClientEpochR\x06epochs\x12&\n" +
-	"\x0flast_erased_mix\x18\x15 \x01(\x04R\rlastErasedMix\"\xdd\x04\n" +
+	"\x0flast_erased_mix\x18\x15 \x01(\x04R\rlastErasedMix\x12*\n" +
+	"\x11sharing_change_id\x18\x16 \x01(\x06R\x0fsharingChangeId\"\xdd\x04\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +

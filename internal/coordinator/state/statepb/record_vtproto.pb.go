@@ -151,6 +151,7 @@ func (m *StudioRecord) CloneVT() *StudioRecord {
 	r.AdministrationRevision = m.AdministrationRevision
 	r.Instance = m.Instance
 	r.LastErasedMix = m.LastErasedMix
+	r.SharingChangeId = m.SharingChangeId
 	if rhs := m.RedeemedFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -714,6 +715,14 @@ func (m *StudioRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SharingChangeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SharingChangeId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.LastErasedMix != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastErasedMix))
@@ -1458,6 +1467,9 @@ func (m *StudioRecord) SizeVT() (n int) {
 	}
 	if m.LastErasedMix != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastErasedMix))
+	}
+	if m.SharingChangeId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2834,6 +2846,16 @@ func (m *StudioRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharingChangeId", wireType)
+			}
+			m.SharingChangeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharingChangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5295,6 +5317,16 @@ func (m *StudioRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharingChangeId", wireType)
+			}
+			m.SharingChangeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharingChangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
