@@ -31,6 +31,12 @@ type UnknownMixObserver interface {
 	ObserveUnknownMix(mix uint64, requestTime time.Time, receiptRetentionMs uint64)
 }
 
+// MixListObserver is an optional extension of an Observer.
+type MixListObserver interface {
+	// ObserveMixList reports the numbers in one page of ListMixes. receiptRetentionMs is as for ObserveUnknownMix.
+	ObserveMixList(afterMix uint64, mixes []uint64, requestTime time.Time, receiptRetentionMs uint64)
+}
+
 // NopObserver ignores everything. Embed it to implement a part of Observer.
 type NopObserver struct{}
 

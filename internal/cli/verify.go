@@ -57,7 +57,7 @@ history is empty, truncated or unparsable.`,
 		},
 	}
 	command.Flags().DurationVar(&options.ClockTolerance, "clock-tolerance", 0,
-		"largest difference between the clocks of the recording machines")
+		"largest difference between the clocks of the recording machines and the nodes")
 	command.Flags().StringArrayVar(&inputPaths, "merge", nil,
 		"first create HISTORY from this studio's history `file`; repeat for each studio")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")
@@ -72,4 +72,7 @@ func writeVerdict(output io.Writer, result *checker.Result) {
 		"%d violations in %d records: %d mixes, %d accepted uploads, %d versions recomputed, %d versions that no studio downloaded\n",
 		result.ViolationCount, result.RecordCount, result.MixCount, result.AcceptedUploadCount, result.RecomputedVersionCount,
 		result.UnobservedVersionCount)
+	if result.PartlyRecordedMixCount > 0 {
+		fmt.Fprintf(output, "%d mixes began before a member's history, and were checked only in part\n", result.PartlyRecordedMixCount)
+	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // FormatVersion is the version of the record format. Each KindOpen record carries it.
-// Version 3 adds KindUnknownMix.
+// Version 3 adds KindUnknownMix and KindMixList.
 const FormatVersion = 3
 
 // Kind says which fields of a Record are set.
@@ -25,6 +25,7 @@ const (
 	KindCheckpoint   Kind = "checkpoint"    // Receipt, Payload (the averaged tensors), Rows, ErasedMembers, Velocity, IsMerged
 	KindDelivery     Kind = "delivery"      // Version, Digest (the version's hash)
 	KindUnknownMix   Kind = "unknown_mix"   // RequestTimeNs, ReceiptRetentionMs
+	KindMixList      Kind = "mix_list"      // AfterMix, ListedMixes, RequestTimeNs, ReceiptRetentionMs
 	KindEnd          Kind = "end"           // RecordCount, if Merge wrote it
 )
 
@@ -65,6 +66,9 @@ type Record struct {
 	IsMerged bool `json:"is_merged,omitempty"`
 	// ReceiptRetentionMs is the shortest receipt retention that the cluster has had, or 0 if the node did not report it.
 	ReceiptRetentionMs uint64 `json:"receipt_retention_ms,omitempty"`
+	// ListedMixes are the first of the studio's mixes above AfterMix, in ascending order. It is empty if there is none.
+	ListedMixes []uint64 `json:"listed_mixes,omitempty"`
+	AfterMix    uint64   `json:"after_mix,omitempty"`
 }
 
 // Row is the payload of one member's per-member tensors.

@@ -221,3 +221,10 @@ func (r *Recorder) ObserveDelivery(mix uint64, receipt *apiv1.Receipt) {
 func (r *Recorder) ObserveUnknownMix(mix uint64, requestTime time.Time, receiptRetentionMs uint64) {
 	r.writeRecord(KindUnknownMix, mix, &Record{RequestTimeNs: requestTime.UnixNano(), ReceiptRetentionMs: receiptRetentionMs})
 }
+
+// ObserveMixList records the numbers in one page of the studio's mixes above afterMix.
+func (r *Recorder) ObserveMixList(afterMix uint64, mixes []uint64, requestTime time.Time, receiptRetentionMs uint64) {
+	r.writeRecord(KindMixList, 0, &Record{
+		AfterMix: afterMix, ListedMixes: mixes, RequestTimeNs: requestTime.UnixNano(), ReceiptRetentionMs: receiptRetentionMs,
+	})
+}

@@ -47,3 +47,9 @@ func (o trafficObserver) ObserveUnknownMix(mix uint64, requestTime time.Time, re
 		observer.ObserveUnknownMix(mix, requestTime, receiptRetentionMs)
 	}
 }
+
+func (o trafficObserver) ObserveMixList(afterMix uint64, mixes []uint64, requestTime time.Time, receiptRetentionMs uint64) {
+	if observer, isObserver := o.Observer.(client.MixListObserver); isObserver {
+		observer.ObserveMixList(afterMix, mixes, requestTime, receiptRetentionMs)
+	}
+}

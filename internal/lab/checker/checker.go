@@ -82,6 +82,8 @@ type Result struct {
 	RecomputedVersionCount int `json:"recomputed_version_count"`
 	// UnobservedVersionCount is the number of versions that no studio downloaded, and that so could not be checked.
 	UnobservedVersionCount int `json:"unobserved_version_count"`
+	// PartlyRecordedMixCount is the number of mixes that lack a record from before the start of a member's history.
+	PartlyRecordedMixCount int `json:"partly_recorded_mix_count"`
 	// AcceptedUploadCount is the number of distinct deltas that were acknowledged or are in a receipt.
 	AcceptedUploadCount int `json:"accepted_upload_count"`
 	// MaxUploadBytes is the largest payload that any studio offered.
@@ -96,6 +98,7 @@ func (r *Result) addResult(other *Result) {
 	r.ViolationCount += other.ViolationCount
 	r.RecomputedVersionCount += other.RecomputedVersionCount
 	r.UnobservedVersionCount += other.UnobservedVersionCount
+	r.PartlyRecordedMixCount += other.PartlyRecordedMixCount
 	r.AcceptedUploadCount += other.AcceptedUploadCount
 	r.MaxUploadBytes = max(r.MaxUploadBytes, other.MaxUploadBytes)
 	r.AckLatencies = append(r.AckLatencies, other.AckLatencies...)
@@ -106,7 +109,7 @@ func (r *Result) addResult(other *Result) {
 
 // Checker holds the options of a check.
 type Checker struct {
-	// ClockTolerance is the largest difference between the clocks of two recording processes.
+	// ClockTolerance is the largest difference between the clocks of two recording processes or nodes.
 	ClockTolerance time.Duration
 }
 

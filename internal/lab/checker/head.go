@@ -36,7 +36,10 @@ func (m *mixChecker) checkPreviews(current *event) {
 			return sent.round == 0 && sent.start != nil && sent.digest == string(preview.GetDigest()) &&
 				m.spec.FindMember(sent.studio) == int(preview.GetMemberIndex())
 		})
-		if index < 0 || !m.spec.IsSealed() {
+		if memberIndex := preview.GetMemberIndex(); index < 0 && m.spec.IsSealed() && memberIndex < uint32(len(m.getCohort())) &&
+			m.mayPrecedeRecording(m.getCohort()[memberIndex].GetStudio(), 0) { // An upload of a preview names no base version.
+			m.result.PartlyRecordedMixCount = 1
+		} else if index < 0 || !m.spec.IsSealed() {
 			m.reportViolation(RuleForeignDelta, []*event{current},
 				"version %d names a preview with digest %x that member %d had not sent",
 				current.Receipt.GetVersion(), preview.GetDigest(), preview.GetMemberIndex())

@@ -28,6 +28,10 @@ type historyIndex struct {
 	linesByMix map[uint64][]history.Location
 	// models holds the first record of each model with distinct contents, by name.
 	models map[string][]*event
+	// mixLists holds the pages of listed mixes, by studio.
+	mixLists map[string][]*event
+	// startTimesNs holds the time at which the first source of each studio began.
+	startTimesNs map[string]int64
 	// sequences holds the latest sequence number of each source.
 	sequences map[string]uint64
 	// openTimesNs holds the time at which each source began.
@@ -46,6 +50,7 @@ func indexHistory(ctx context.Context, file *os.File) (*historyIndex, error) {
 		linesByMix: map[uint64][]history.Location{}, models: map[string][]*event{}, sequences: map[string]uint64{},
 		openTimesNs: map[string]int64{}, formatVersions: map[string]int{},
 		latestTimesNs: map[string]int64{}, raisedTimesNs: map[int]int64{},
+		mixLists: map[string][]*event{}, startTimesNs: map[string]int64{},
 	}
 	var last history.Envelope
 	err := history.DecodeLines(ctx, file, func(envelope *history.Envelope, location history.Location) error {
@@ -88,7 +93,16 @@ func (x *historyIndex) addLine(envelope history.Envelope, location history.Locat
 	switch envelope.Kind {
 	case history.KindOpen:
 		x.openTimesNs[envelope.Source], x.formatVersions[envelope.Source] = envelope.TimeNs, envelope.FormatVersion
+		if earliest, isKnown := x.startTimesNs[envelope.Studio]; !isKnown || envelope.TimeNs < earliest {
+			x.startTimesNs[envelope.Studio] = envelope.TimeNs
+		}
 	case history.KindEnd:
+	case history.KindMixList:
+		page, err := x.readEvent(location)
+		if err != nil {
+			return err
+		}
+		x.mixLists[page.Studio] = append(x.mixLists[page.Studio], page)
 	case history.KindModel:
 		model, err := x.readEvent(location)
 		if err != nil {
@@ -138,7 +152,7 @@ func hasRequiredFields(record *history.Record) bool {
 		return record.Header.GetMix() == record.Mix && record.Digest != nil
 	case history.KindStatus:
 		return record.Status != nil && record.RequestTimeNs != 0
-	case history.KindUnknownMix:
+	case history.KindUnknownMix, history.KindMixList:
 		return record.RequestTimeNs != 0
 	case history.KindVersion:
 		return record.Receipt != nil

@@ -226,3 +226,34 @@ func TestClockThatIsSetBackDoesNotReorderASource(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, result.Violations)
 }
+
+func TestMixThatAListOmitsWithinItsRetentionIsLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		afterMix, retentionMs uint64
+		listedMixes           []uint64
+		isLost                bool
+	}{
+		"the list is empty":           {retentionMs: 60_000, isLost: true},
+		"the page has a later mix":    {retentionMs: 60_000, afterMix: 7, listedMixes: []uint64{8, 10}, isLost: true},
+		"the page has the mix":        {retentionMs: 60_000, listedMixes: []uint64{9, 10}},
+		"the page ends before it":     {retentionMs: 60_000, listedMixes: []uint64{8}},
+		"the page begins after it":    {retentionMs: 60_000, afterMix: 9},
+		"the mix may have expired":    {retentionMs: 1000},
+		"the node names no retention": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, func(s *script) {
+				runValidMix(s)
+				time.Sleep(time.Second)
+				s.restartStudio(1)
+				s.recorders[1].ObserveMixList(test.afterMix, test.listedMixes, time.Now(), test.retentionMs)
+				s.recorders[nonMemberIndex].ObserveMixList(0, nil, time.Now(), 60_000)
+			})
+			if test.isLost {
+				requireViolation(t, path, RuleLostDelta)
+			} else {
+				require.Empty(t, checkHistory(t, path).Violations)
+			}
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -154,6 +155,19 @@ func (m *mixChecker) isBefore(earlier *event, source string, timeNs int64) bool 
 		return earlier.TimeNs < timeNs
 	}
 	return earlier.TimeNs+m.toleranceNs < timeNs
+}
+
+// mayPrecedeRecording reports whether the mix can have had version before the history of studio begins, so that the studio's
+// download of that version, and its upload on that base, need not be recorded. It is false for a studio without a history.
+func (m *mixChecker) mayPrecedeRecording(studio string, version uint32) bool {
+	startTimeNs, isRecorded := m.index.startTimesNs[studio]
+	createdUnixMs := m.spec.GetCreatedUnixMs()
+	if !isRecorded || createdUnixMs == 0 || time.UnixMilli(createdUnixMs).UnixNano() >= startTimeNs+m.toleranceNs {
+		return false
+	}
+	return !slices.ContainsFunc(m.statuses, func(read *event) bool {
+		return read.Status.GetVersion() < version && (read.Studio == studio || read.RequestTimeNs > startTimeNs+m.toleranceNs)
+	})
 }
 
 // isFromCoordinator reports whether the coordinator, by this event, gave out data of the mix or accepted a delta.

@@ -150,8 +150,12 @@ func (m *mixChecker) checkFinalStatus(final *event) {
 		return
 	}
 	if m.model == nil || m.findReceipt(status.GetVersion()) == nil {
-		m.reportViolation(RuleMissingRecord, []*event{final}, "the mix is %v, but no studio received its final version, %d",
-			status.GetState(), status.GetVersion())
+		if len(m.getCohort()) > 0 && m.mayPrecedeRecording(m.getCohort()[0].GetStudio(), status.GetVersion()) {
+			m.result.PartlyRecordedMixCount = 1
+		} else {
+			m.reportViolation(RuleMissingRecord, []*event{final}, "the mix is %v, but no studio received its final version, %d",
+				status.GetState(), status.GetVersion())
+		}
 		return
 	}
 	if roundCount := countPlannedRounds(m.model.Manifest); status.GetVersion() < roundCount ||
@@ -210,19 +214,35 @@ func (m *mixChecker) checkDeliveries() {
 		}
 		studioLog.addEvent(current)
 		latestBySource[current.Source], logsByStudio[current.Studio] = current, studioLog
-		if observed := m.findReceipt(current.Version); observed == nil || !bytes.Equal(observed.Receipt.GetHash(), current.Digest) {
+		if observed := m.findReceipt(current.Version); observed == nil && m.mayPrecedeRecording(current.Studio, current.Version) {
+			m.result.PartlyRecordedMixCount = 1
+		} else if observed == nil || !bytes.Equal(observed.Receipt.GetHash(), current.Digest) {
 			m.reportViolation(RuleFork, []*event{current}, "studio %s was given version %d with hash %x, which is not in the chain",
 				current.Studio, current.Version, current.Digest)
 		}
 	}
 }
 
+// listUnknownReports returns the events that name the mix as unknown, and the members' pages of mixes that omit it. A session
+// asks only about live mixes, so only a page shows the loss of an ended one.
+func (m *mixChecker) listUnknownReports() []*event {
+	reports := slices.DeleteFunc(slices.Clone(m.events), func(current *event) bool { return current.Kind != history.KindUnknownMix })
+	for _, share := range m.getCohort() {
+		for _, page := range m.index.mixLists[share.GetStudio()] {
+			index, isListed := slices.BinarySearch(page.ListedMixes, m.number)
+			if m.number > page.AfterMix && !isListed && (len(page.ListedMixes) == 0 || index < len(page.ListedMixes)) {
+				reports = append(reports, page)
+			}
+		}
+	}
+	return reports
+}
+
 // checkUnknownReports checks that the coordinator forgets no mix early. An ended one may expire, so a report is wrong only
 // if it comes within the receipt retention of a time at which the mix was live.
 func (m *mixChecker) checkUnknownReports() {
-	for _, current := range m.events {
-		if memberIndex := m.spec.FindMember(current.Studio); current.Kind != history.KindUnknownMix || memberIndex < 0 ||
-			m.isEverDropped(memberIndex) {
+	for _, current := range m.listUnknownReports() {
+		if memberIndex := m.spec.FindMember(current.Studio); memberIndex < 0 || m.isEverDropped(memberIndex) {
 			continue
 		}
 		isTooRecentToExpire := func(seen *event) bool {

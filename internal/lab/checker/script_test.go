@@ -88,7 +88,7 @@ func (s *script) startMix(number uint64, budgetBytes uint32) {
 		s.status.Members = append(s.status.Members, &apiv1.MemberStatus{})
 	}
 	s.spec = &apiv1.MixSpec{Number: number, Request: request, GenesisHash: model.HashGenesis(number, request, s.layout.GetDigest())}
-	s.spec.FeatureLevel = s.featureLevel
+	s.spec.FeatureLevel, s.spec.CreatedUnixMs = s.featureLevel, time.Now().UnixMilli()
 	s.weights, s.versions = s.layout.NewWeights(s.spec), nil
 	s.openRound()
 }

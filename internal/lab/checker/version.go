@@ -97,11 +97,16 @@ func (m *mixChecker) checkContributions(current *event) (deltas []*upload) {
 		delta := m.uploadsByKey[uploadKey{
 			studio, string(contribution.GetDigest()), receipt.GetRound(), receipt.GetVersion() - 1, receipt.GetPhase(),
 		}]
+		isSent := delta != nil && delta.start != nil && !m.isBefore(current, delta.start.Source, delta.start.TimeNs)
 		switch {
 		case findContribution(receipt, memberIndex) != contribution:
 			m.reportViolation(RuleDuplicateDelta, []*event{current}, "version %d has more than one contribution of studio %s",
 				receipt.GetVersion(), studio)
-		case delta == nil || delta.start == nil || m.isBefore(current, delta.start.Source, delta.start.TimeNs):
+		case !isSent && m.mayPrecedeRecording(studio, receipt.GetVersion()-1):
+			if m.result.PartlyRecordedMixCount = 1; delta != nil { // The studio has repeated the upload.
+				delta.isCommitted = true
+			}
+		case !isSent:
 			m.reportViolation(RuleForeignDelta, []*event{current},
 				"version %d has a contribution with digest %x that studio %s had not sent for round %d on version %d",
 				receipt.GetVersion(), contribution.GetDigest(), studio, receipt.GetRound(), receipt.GetVersion()-1)
