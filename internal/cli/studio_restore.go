@@ -72,7 +72,8 @@ func restoreStudio(command *cobra.Command, path string) error {
 		restored = "what this home lacked, and merged the mixes and the ledger"
 	}
 	if backup.HasRestoredTokens(getHome(command)) {
-		notice = "Tokens and workers are as of the backup. If the old machine is lost, run `studio join` first, which ends them."
+		notice = "Tokens and workers are as of the backup. If the old machine is lost, first run `studio join` " +
+			"with a new invitation, which ends them."
 	}
 	_, err = fmt.Fprintf(
 		command.OutOrStdout(),

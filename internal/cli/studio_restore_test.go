@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
@@ -58,6 +60,21 @@ func TestJoinAfterARestoreEndsTheLostMachinesTokens(t *testing.T) {
 	newToken := restored.requireSuccess("studio", "account", "reset", "kenji")
 	joinStudio()
 	restored.requireSuccess("studio", "account", "list", "--token", newToken)
+}
+
+func TestRestoredHomeDoesNotJoinWithTheUsedInvitation(t *testing.T) {
+	administrator := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}
+	lost, restored := testHome{t, t.TempDir()}, testHome{t, t.TempDir()}
+	join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all"}
+	lost.requireSuccess(join...)
+	records, err := store.Open(vfs.Default, store.GetDirectory(lost.path), "studio-a", slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	var archive bytes.Buffer
+	require.NoError(t, errors.Join(backup.WriteArchive(&archive, lost.path, records), records.Close()))
+	_, err = backup.RestoreArchive(&archive, restored.path)
+	require.NoError(t, err)
+	restored.requireFailure("was used, replaced or revoked", join...)
+	require.True(t, backup.HasRestoredTokens(restored.path))
 }
 
 // startClusterWithNewAuthority returns the administrator's home of a restored cluster without studios.

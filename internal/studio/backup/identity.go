@@ -117,6 +117,9 @@ func restoreIdentity(staging, home, archiveDigest string) error {
 	if err := errors.Join(markTokensRestored(staging, archiveDigest), styles.AdoptRecordCopies(home)); err != nil {
 		return err
 	}
+	if err := removeEnrollmentKeys(staging); err != nil {
+		return err
+	}
 	// The state directory has outlived the identity, and may know of pairs that became private after the backup.
 	if _, err := os.Stat(filepath.Join(destination, styles.MembershipFile)); err == nil {
 		if err := mergeStyleRecords(staging, home); err != nil {

@@ -28,6 +28,16 @@ func markTokensRestored(home, archiveDigest string) error {
 	return errors.Join(account.EndOwnerToken(home), atomicfile.WriteFile(getRestoreMarkerPath(home), []byte(archiveDigest+" "+rand.Text())))
 }
 
+// removeEnrollmentKeys deletes the keys of the joins of the machine that wrote the backup in staging. With one of them, a join with
+// the used invitation would count as a repetition and keep that machine's key.
+func removeEnrollmentKeys(staging string) error {
+	names, err := fs.Glob(os.DirFS(pki.GetIdentityDirectory(staging)), "enrollment-*.pem")
+	for _, name := range names {
+		err = errors.Join(err, os.Remove(filepath.Join(pki.GetIdentityDirectory(staging), name)))
+	}
+	return err
+}
+
 // checkRestoreMarker fails if home has the identity of another backup than the one in staging, unless home has written the latter.
 // The tokens, workers, models and decisions of the first backup would take precedence, although they may be the older ones.
 func checkRestoreMarker(staging, home, archiveDigest string) error {
