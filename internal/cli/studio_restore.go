@@ -17,8 +17,9 @@ func newStudioRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Restore a backup into a new home, or what a home has lost",
-		Long: "Restore a backup into --home. No intact file is replaced: if the studio has already joined again\n" +
-			"in that home, its new key is kept. After losing a machine, also ask for a new invitation and run\n" +
+		Long: "Restore a backup into --home. If the studio has already joined again in that home, its new key is kept.\n" +
+			"If the backup may be later than the home, only the tokens, workers, models and sharing of both remain.\n" +
+			"After losing a machine, also ask for a new invitation and run\n" +
 			"`studio join`, which revokes the old key and ends the old tokens and workers.",
 		Example: "  sketchmix studio restore /media/usb/studio-07.age",
 		Args:    cobra.ExactArgs(1),
@@ -65,6 +66,9 @@ func restoreStudio(command *cobra.Command, path string) error {
 	}
 	restored := "the accounts, mixes, generators, ledger and workspaces, and kept this home's key and tokens"
 	notice := "The backup's tokens and workers were not restored. " + newTokenAdvice
+	if result.IsOrderUnknown {
+		restored = "the accounts, mixes, generators, ledger and workspaces, and kept this home's key"
+	}
 	if result.IsIdentityRestored {
 		restored = "the key, accounts, mixes, generators, ledger and workspaces"
 	}
@@ -91,6 +95,10 @@ func printRepairs(command *cobra.Command, result backup.RestoreResult) {
 	}
 	for _, name := range result.UnrepairedFiles {
 		command.PrintErrf("Warning: this home's identity/%s is damaged, and the restore has not repaired it.\n", name)
+	}
+	if result.IsOrderUnknown {
+		command.PrintErrln("Warning: the backup may be later than this home, so the tokens, workers and enabled models that it lacks have " +
+			"ended. Check `studio account list`, `studio worker list`, `studio model list`, `studio style list` and `studio limits`.")
 	}
 	if result.IsConsentRestricted {
 		command.PrintErrln("Warning: the backup's consent allows less than this home's and may be the later one, so the studio " +

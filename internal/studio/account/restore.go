@@ -1,6 +1,7 @@
 package account
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"errors"
@@ -89,6 +90,31 @@ func CheckFile(path string) error { return jsonfile.ReadFile(path, formatVersion
 // EndOwnerToken ends the built-in owner's token and its sessions. No agent may run in home.
 func EndOwnerToken(home string) error {
 	return atomicfile.RemoveAll(agentclient.GetOwnerTokenPath(home))
+}
+
+// EndTokensAbsentFrom ends the tokens and sessions of home that sourceHome, an extracted backup, lacks. It keeps the accounts. No
+// agent may run in home.
+func EndTokensAbsentFrom(sourceHome, home string) error {
+	source, sourceErr := Open(sourceHome)
+	destination, err := Open(home)
+	if err := errors.Join(sourceErr, err); err != nil {
+		return err
+	}
+	for index := range destination.accounts {
+		existing := &destination.accounts[index]
+		sourceIndex := slices.IndexFunc(source.accounts, func(other Account) bool { return bytes.Equal(other.TokenHash, existing.TokenHash) })
+		switch {
+		case sourceIndex >= 0:
+			existing.DurableSessions = slices.DeleteFunc(existing.DurableSessions, func(hash []byte) bool {
+				return !slices.ContainsFunc(source.accounts[sourceIndex].DurableSessions, func(other []byte) bool { return bytes.Equal(other, hash) })
+			})
+		case index == 0:
+			err = EndOwnerToken(home)
+		default:
+			existing.replaceToken(rand.Text())
+		}
+	}
+	return errors.Join(err, destination.storeAccounts(destination.accounts))
 }
 
 // EndTokens ends every token and session of home, and keeps the accounts. No agent may run in home.

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -104,6 +105,8 @@ type RestoreResult struct {
 	IsConsentWithdrawn bool
 	// IsConsentRestricted is true if the backup's consent has narrowed the home's.
 	IsConsentRestricted bool
+	// IsOrderUnknown is true if the backup may be a later state of the home, which has kept only the access that both allow.
+	IsOrderUnknown bool
 }
 
 // RestoreArchive restores an archive into home, and merges its records into a store that home has. It replaces no intact
@@ -128,11 +131,11 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 		return result, err
 	}
 	digest := sha256.New()
-	owner, err := extractArchive(bufio.NewReader(io.TeeReader(input, digest)), staging, store.GetDirectory(storeStaging))
+	header, err := extractArchive(bufio.NewReader(io.TeeReader(input, digest)), staging, store.GetDirectory(storeStaging))
 	if err != nil {
 		return result, fmt.Errorf("read the backup: %w", err)
 	}
-	archiveDigest := hex.EncodeToString(digest.Sum(nil))
+	owner, archiveDigest := header.GetOwner(), hex.EncodeToString(digest.Sum(nil))
 	if err := checkRestoreMarker(staging, home, archiveDigest); err != nil {
 		return result, err
 	}
@@ -151,7 +154,8 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	if result.DamagedFiles, err = renameDamagedFiles(staging); err != nil {
 		return result, err
 	}
-	if err := result.repairAndInstallIdentity(staging, home, owner, archiveDigest, target); err != nil {
+	archive := archiveInfo{digest: archiveDigest, isContinuedByStore: header.GetFormatVersion() < minVersionWithHistory && target.IsLaterState}
+	if err := result.repairAndInstallIdentity(staging, home, owner, archive, target); err != nil {
 		return result, err
 	}
 	if err := recordRestoredArchive(staging, home, archiveDigest); err != nil {
@@ -164,9 +168,14 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 		return result, err
 	}
 	if target.Exists {
-		return result, store.MergeRecords(store.GetDirectory(storeStaging), store.GetDirectory(home), owner, target)
+		err = store.MergeRecords(store.GetDirectory(storeStaging), store.GetDirectory(home), owner, target)
+	} else {
+		err = atomicfile.Rename(store.GetDirectory(storeStaging), store.GetDirectory(home))
 	}
-	return result, atomicfile.Rename(store.GetDirectory(storeStaging), store.GetDirectory(home))
+	if err != nil {
+		return result, err
+	}
+	return result, store.MergeGeneratorRecords(store.GetDirectory(home), owner)
 }
 
 // restoreWorkspaces leaves no workspace without an account, although a lost identity may have had later accounts than the backup.
@@ -240,27 +249,27 @@ func newSyncGroup() *errgroup.Group {
 	return group
 }
 
-// extractArchive returns the owner of the archived store.
-func extractArchive(input *bufio.Reader, home, storeDirectory string) (owner string, err error) {
+// extractArchive returns the first record, which has the format version and the owner of the archived store.
+func extractArchive(input *bufio.Reader, home, storeDirectory string) (header *storepb.BackupRecord, err error) {
 	options := protodelim.UnmarshalOptions{MaxSize: maxRecordBytes}
 	record := &storepb.BackupRecord{}
 	if err := options.UnmarshalFrom(input, record); err != nil {
-		return owner, err
+		return header, err
 	}
 	if version := record.GetFormatVersion(); version == 0 || version > store.FormatVersion {
-		return owner, fmt.Errorf(
+		return header, fmt.Errorf(
 			"its format version is %d, expected 1 to %d; a newer backup needs a newer sketchmix",
 			version,
 			store.FormatVersion,
 		)
 	}
 	if err := os.Mkdir(pki.GetIdentityDirectory(home), 0o700); err != nil {
-		return owner, err
+		return header, err
 	}
-	owner = record.GetOwner()
-	records, err := store.Open(vfs.Default, storeDirectory, owner, slog.New(slog.DiscardHandler))
+	header = proto.CloneOf(record)
+	records, err := store.Open(vfs.Default, storeDirectory, header.GetOwner(), slog.New(slog.DiscardHandler))
 	if err != nil {
-		return owner, err
+		return header, err
 	}
 	generatorWrites := newSyncGroup()
 	defer func() { err = errors.Join(err, generatorWrites.Wait(), records.Close()) }()
@@ -268,7 +277,7 @@ func extractArchive(input *bufio.Reader, home, storeDirectory string) (owner str
 	isVersion1, version1Values := record.GetFormatVersion() == 1, map[string][]byte{}
 	for err == nil {
 		if _, err := input.Peek(1); err == io.EOF { // A wrapped io.EOF reports a truncated file.
-			return owner, records.ImportVersion1Records(version1Values)
+			return header, records.ImportVersion1Records(version1Values)
 		}
 		if err = options.UnmarshalFrom(input, record); isVersion1 && len(record.GetKey()) > 0 {
 			version1Values[string(record.GetKey())] = record.GetValue()
@@ -276,7 +285,7 @@ func extractArchive(input *bufio.Reader, home, storeDirectory string) (owner str
 			err = extractRecord(record, home, records, generatorWrites)
 		}
 	}
-	return owner, err
+	return header, err
 }
 
 func extractRecord(record *storepb.BackupRecord, home string, records *store.Store, generatorWrites *errgroup.Group) error {

@@ -1,6 +1,7 @@
 package backup
 
-// This file orders a backup and a home. Common keys do not: a home that was restored from an earlier backup has them too.
+// This file orders a backup and a home. A home is a later state only of the backups in its history. Common keys show no order: an
+// older image of the home has them too. Any other backup may be the later one, so the home keeps only the access that both allow.
 
 import (
 	"crypto/sha256"
@@ -11,21 +12,32 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 )
 
-const historyFormatVersion = 1
+const (
+	historyFormatVersion = 1
+	// minVersionWithHistory is the first format version of an archive whose writer has added it to its history.
+	minVersionWithHistory = 3
+)
+
+// archiveInfo holds what shows that a home is a later state of an archive.
+type archiveInfo struct {
+	digest string
+	// isContinuedByStore is true if the archive predates the history, and the home's store has its mixes and its newest ledger entry.
+	isContinuedByStore bool
+}
 
 // backupHistory is the contents of backup-history.json.
 type backupHistory struct {
 	FormatVersion int `json:"format_version"`
 	// ArchiveDigests identifies the archives that the home has written or restored, and those in their histories.
 	ArchiveDigests []string `json:"archive_digests"`
-	// SettingsSource is the digest of the archive whose models and limits the home has taken after a join.
+	// SettingsSource is the digest of the archive whose models, limits and descriptions the home has taken last.
 	SettingsSource string `json:"settings_source,omitempty"`
 	// SettingDigests holds the digests of those files by name.
 	SettingDigests map[string]string `json:"setting_digests,omitempty"`
@@ -45,7 +57,12 @@ func readHistory(home string) (history backupHistory, err error) {
 	return history, err
 }
 
+// historyMutex orders the updates by an agent's concurrent backups.
+var historyMutex sync.Mutex
+
 func addToHistory(home string, archiveDigests ...string) error {
+	historyMutex.Lock()
+	defer historyMutex.Unlock()
 	history, err := readHistory(home)
 	if err != nil {
 		return err
@@ -63,6 +80,18 @@ func recordRestoredArchive(staging, home, archiveDigest string) error {
 	return addToHistory(home, append(archived.ArchiveDigests, archiveDigest)...)
 }
 
+// recordInstalledArchive writes the history of a home whose whole identity is that in staging.
+func recordInstalledArchive(staging, archiveDigest string) error {
+	history, historyErr := readHistory(staging)
+	digests, err := hashSettings(staging)
+	if err := errors.Join(historyErr, err); err != nil {
+		return err
+	}
+	history.ArchiveDigests = append(history.ArchiveDigests, archiveDigest)
+	history.SettingsSource, history.SettingDigests = archiveDigest, digests
+	return jsonfile.WriteFile(getHistoryPath(staging), history)
+}
+
 // RemoveHistoryWithoutProfile precedes a join. A home without an intact profile takes the coordinator's consent, which may lack
 // the restrictions of the archives in its history.
 func RemoveHistoryWithoutProfile(home string) error {
@@ -72,11 +101,11 @@ func RemoveHistoryWithoutProfile(home string) error {
 	return nil
 }
 
-// hashSettings returns the digests of the models and limits of home by file name.
+// hashSettings returns the digests of the models, limits and descriptions of home by file name.
 func hashSettings(home string) (map[string]string, error) {
 	directory, digests := os.DirFS(pki.GetIdentityDirectory(home)), map[string]string{}
 	names, err := fs.Glob(directory, "*.model")
-	for _, name := range append(names, "limits.json") {
+	for _, name := range append(names, "limits.json", "descriptions.json") {
 		if content, err := fs.ReadFile(directory, name); err == nil {
 			digests[name] = fmt.Sprintf("%x", sha256.Sum256(content))
 		} else if !errors.Is(err, fs.ErrNotExist) {
@@ -86,32 +115,29 @@ func hashSettings(home string) (map[string]string, error) {
 	return digests, err
 }
 
-// mergeSettings gives the models and limits of staging to a new home, and to one that has those of an earlier archive. The files
-// that the owner has written or removed in home stay so.
-func mergeSettings(staging, home, archiveDigest string, history backupHistory) error {
+// mergeSettings gives the settings of staging to an unrelated home, and to one that has those of a predecessor of the archive. The
+// files that the owner has written or removed in home stay so, except that a related home keeps no model that the archive lacks.
+func mergeSettings(staging, home, archiveDigest string, history backupHistory, isRelated bool) error {
 	archivedHistory, historyErr := readHistory(staging)
 	archived, archivedErr := hashSettings(staging)
 	existing, err := hashSettings(home)
 	if err := errors.Join(historyErr, archivedErr, err); err != nil {
 		return err
 	}
-	base := history.SettingDigests
-	if !slices.Contains(archivedHistory.ArchiveDigests, history.SettingsSource) {
-		// A join keeps the sealing keys. A home that has one of the backup's lacks a model's file because the model was disabled.
-		if sealing.HasCommonKey(staging, home) {
-			return nil
-		}
+	base, hasBase := history.SettingDigests, slices.Contains(archivedHistory.ArchiveDigests, history.SettingsSource)
+	if !hasBase {
 		base = nil
 	}
 	names := maps.Clone(archived)
-	maps.Copy(names, base)
+	maps.Copy(names, existing)
 	for name := range names {
 		switch destination := filepath.Join(pki.GetIdentityDirectory(home), name); {
+		case (isRelated || hasBase) && archived[name] == "" && filepath.Ext(name) == ".model":
+			err = errors.Join(err, atomicfile.RemoveAll(destination))
+		case isRelated && !hasBase: // The home may lack a model's file because the model was disabled.
 		case existing[name] != base[name]:
 		case archived[name] != "":
 			err = errors.Join(err, atomicfile.MoveFile(filepath.Join(pki.GetIdentityDirectory(staging), name), destination))
-		case filepath.Ext(name) == ".model":
-			err = errors.Join(err, atomicfile.RemoveAll(destination))
 		}
 	}
 	if err != nil {

@@ -16,10 +16,11 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
+	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
 
 // installIdentity takes the owner of the archived store, which identifies the studio if the archived credentials are damaged.
-func installIdentity(staging, home, owner, archiveDigest string, target store.RestoreTarget) (bool, error) {
+func (r *RestoreResult) installIdentity(staging, home, owner string, archive archiveInfo, target store.RestoreTarget) (bool, error) {
 	archived, archivedErr := pki.OpenCredentials(staging)
 	if errors.Is(archivedErr, jsonfile.ErrNewerFormat) {
 		return false, archivedErr
@@ -30,9 +31,9 @@ func installIdentity(staging, home, owner, archiveDigest string, target store.Re
 		return false, fmt.Errorf("the backup of %s has no intact credentials.pem and profile.json; run `sketchmix studio join` "+
 			"with a new invitation in this --home, and repeat the restore", owner)
 	case errors.Is(err, pki.ErrNoIdentity) && continuesIdentity(staging, home, target.Exists):
-		return true, restoreKey(staging, home, archiveDigest, continuesIdentity(staging, home, target.IsLaterState))
+		return true, r.restoreKey(staging, home, archive, continuesIdentity(staging, home, target.IsLaterState))
 	case errors.Is(err, pki.ErrNoIdentity):
-		return true, restoreIdentity(staging, home, archiveDigest)
+		return true, restoreIdentity(staging, home, archive.digest)
 	case err != nil:
 	case archivedErr == nil:
 		err = matchConsortium(home, existing, archived)
@@ -43,7 +44,7 @@ func installIdentity(staging, home, owner, archiveDigest string, target store.Re
 		return false, err
 	}
 	hasKeptKey := archivedErr == nil && bytes.Equal(existing.GetIdentity().KeyFingerprint, archived.GetIdentity().KeyFingerprint)
-	return false, mergeIdentity(staging, home, archiveDigest, existing, hasKeptKey)
+	return false, r.mergeIdentity(staging, home, archive, existing, hasKeptKey)
 }
 
 // matchConsortium fails unless existing, the credentials of home, can be those of the same studio and consortium as archived.
@@ -97,8 +98,8 @@ func hasAgentFiles(home string) bool {
 }
 
 // restoreKey completes the identity of a home that continues the one in staging and has lost its credentials. Its other files stay.
-// isLaterState is false if home may have joined without the files of staging.
-func restoreKey(staging, home, archiveDigest string, isLaterState bool) error {
+// hasKeptKey is false if home may have joined without the files of staging.
+func (r *RestoreResult) restoreKey(staging, home string, archive archiveInfo, hasKeptKey bool) error {
 	for _, name := range []string{profileFile, keyFile} {
 		if err := moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), name); err != nil {
 			return err
@@ -108,7 +109,7 @@ func restoreKey(staging, home, archiveDigest string, isLaterState bool) error {
 	if err != nil {
 		return err
 	}
-	return mergeIdentity(staging, home, archiveDigest, existing, isLaterState)
+	return r.mergeIdentity(staging, home, archive, existing, hasKeptKey)
 }
 
 // restoreIdentity installs the identity of staging in a home that has no credentials.
@@ -117,12 +118,12 @@ func restoreIdentity(staging, home, archiveDigest string) error {
 	if err := errors.Join(markTokensRestored(staging, archiveDigest), styles.AdoptRecordCopies(home)); err != nil {
 		return err
 	}
-	if err := removeEnrollmentKeys(staging); err != nil {
+	if err := errors.Join(removeEnrollmentKeys(staging), recordInstalledArchive(staging, archiveDigest)); err != nil {
 		return err
 	}
 	// The state directory has outlived the identity, and may know of pairs that became private after the backup.
 	if _, err := os.Stat(filepath.Join(destination, styles.MembershipFile)); err == nil {
-		if err := mergeStyleRecords(staging, home); err != nil {
+		if err := mergeStyleRecords(staging, home, false); err != nil {
 			return err
 		}
 		for _, name := range []string{styles.MembershipFile, styles.DefinitionsFile} {
@@ -134,14 +135,19 @@ func restoreIdentity(staging, home, archiveDigest string) error {
 	return moveIdentity(source, destination)
 }
 
-func mergeStyleRecords(staging, home string) error {
+// mergeStyleRecords ignores the write counts if isOrderUnknown is set, because two copies of one membership count independently.
+func mergeStyleRecords(staging, home string, isOrderUnknown bool) error {
 	source, destination := pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home)
 	// A home that continues the backup lacks a definition because the owner has removed it.
 	_, err := os.Stat(filepath.Join(destination, styles.DefinitionsFile))
-	if err != nil || (!styles.HasLaterMembership(staging, home) && !hasFirstMembership(staging, home)) {
+	if err != nil || ((isOrderUnknown || !styles.HasLaterMembership(staging, home)) && !hasFirstMembership(staging, home)) {
 		err = mergeFiles(source, destination, styles.DefinitionsFile)
 	}
-	if err := errors.Join(err, styles.MergeMemberships(staging, home)); err != nil {
+	mergeMemberships := styles.MergeMemberships
+	if isOrderUnknown {
+		mergeMemberships = styles.MergeUnorderedMemberships
+	}
+	if err := errors.Join(err, mergeMemberships(staging, home)); err != nil {
 		return err
 	}
 	// Only a damaged record is still missing. It pauses training until the owner has checked the styles.
@@ -156,7 +162,7 @@ func hasFirstMembership(staging, home string) bool {
 }
 
 // mergeIdentity adds the records of staging to the identity in home, whose credentials are existing.
-func mergeIdentity(staging, home, archiveDigest string, existing *pki.Credentials, hasKeptKey bool) error {
+func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo, existing *pki.Credentials, hasKeptKey bool) error {
 	source, destination := pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home)
 	if err := repairFiles(staging, home); err != nil {
 		return err
@@ -168,27 +174,36 @@ func mergeIdentity(staging, home, archiveDigest string, existing *pki.Credential
 	if err != nil {
 		return err
 	}
-	err = mergeStyleRecords(staging, home)
+	// An unrelated home has issued all its tokens and enabled all its models itself, so the backup's machine has ended none of them.
+	isRelated, isInHistory := hasKeptKey || sealing.HasCommonKey(staging, home), slices.Contains(history.ArchiveDigests, archive.digest)
+	isLaterState := isInHistory || (isRelated && archive.isContinuedByStore)
+	// SettingsSource is the archive if an interrupted call has passed the steps that depend on the order.
+	r.IsOrderUnknown = isRelated && !isLaterState && history.SettingsSource != archive.digest
+	err = mergeStyleRecords(staging, home, r.IsOrderUnknown)
 	// These files describe the restored mixes. The tokens and workers of a lost machine must not be restored.
 	for _, pattern := range []string{"deleted-mixes.json", "mix-decisions.json", "own-styles.json", "revisions-*.json"} {
 		err = errors.Join(err, mergeFiles(source, destination, pattern))
 	}
-	// A later state of the backup keeps its consent and its models, and takes lost descriptions from the coordinator.
-	isLaterState := hasKeptKey || slices.Contains(history.ArchiveDigests, archiveDigest)
 	if hasKeptKey {
 		err = errors.Join(err, moveMissingFiles(source, destination, "authority.pem"))
-	} else if !isLaterState {
-		if profile, readErr := readArchivedProfile(staging); readErr == nil {
-			err = errors.Join(err, consent.RestrictSharing(home, existing, profile.Sharing))
-		}
-		err = errors.Join(err, moveMissingFiles(source, destination, "descriptions.json"))
-		err = errors.Join(err, mergeSettings(staging, home, archiveDigest, history))
+	}
+	// A join may have taken the coordinator's consent, whatever the store has. Its list for the default style is the owner's latest.
+	if profile, readErr := readArchivedProfile(staging); readErr == nil && !hasKeptKey && !isInHistory {
+		err = errors.Join(err, consent.RestrictSharing(home, existing, profile.Sharing))
+	} else if readErr == nil && !isLaterState {
+		err = errors.Join(err, consent.RestrictAllSharing(home, existing, profile.Sharing))
+	}
+	if r.IsOrderUnknown {
+		err = errors.Join(err, account.EndTokensAbsentFrom(staging, home), workerport.RevokeWorkersAbsentFrom(staging, home))
+	}
+	if err == nil && !isLaterState && history.SettingsSource != archive.digest {
+		err = mergeSettings(staging, home, archive.digest, history, isRelated)
 	}
 	// The agent never deletes these, so a missing one is lost.
 	for _, pattern := range []string{"local-mix-*.json", "limits.json"} {
 		err = errors.Join(err, moveMissingFiles(source, destination, pattern))
 	}
-	if err := errors.Join(err, account.RestoreWithoutTokens(staging, home, isLaterState)); err != nil {
+	if err := errors.Join(err, account.RestoreWithoutTokens(staging, home, hasKeptKey || isInHistory)); err != nil {
 		return err
 	}
 	return sealing.MergeKeyrings(staging, home) // This is last, because it changes the result of HasCommonKey.

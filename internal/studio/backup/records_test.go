@@ -260,3 +260,19 @@ func TestRestoreIntoARejoinedHomeWithoutItsKeyKeepsItsAccounts(t *testing.T) {
 	require.Contains(t, accounts.ListAccounts(), designer)
 	require.FileExists(t, getIdentityPath(rejoined, "61.model"))
 }
+
+func TestRestoreKeepsAGeneratorThatIsLaterThanTheBackup(t *testing.T) {
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	record := &storepb.MixRecord{Mix: newMix(apiv1.MixState_MIX_STATE_RUNNING, 2), Name: "spring"}
+	record.Mix.Spec.Number = 7
+	archive := archiveStore(t, home, func(records *store.Store) { require.NoError(t, records.PutMix(record)) })
+	record.Mix.Status.Version = 5
+	useStore(t, home, func(records *store.Store) {
+		require.NoError(t, records.PutGenerator(record, &storepb.Generator{Info: &apiv1.GeneratorInfo{Version: 5}}))
+	})
+	require.NoError(t, os.RemoveAll(store.GetDirectory(home)))
+	restoreHome(t, archive, home)
+	restored := readMix(t, home, 7)
+	require.EqualValues(t, 5, restored.GetGenerator().GetVersion())
+	require.EqualValues(t, 5, restored.GetMix().GetStatus().GetVersion())
+}

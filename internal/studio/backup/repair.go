@@ -23,16 +23,16 @@ import (
 
 // repairAndInstallIdentity is installIdentity for a home whose identity files may be damaged. It records the outcome in r, also after
 // an error.
-func (r *RestoreResult) repairAndInstallIdentity(staging, home, owner, archiveDigest string, target store.RestoreTarget) error {
+func (r *RestoreResult) repairAndInstallIdentity(staging, home, owner string, archive archiveInfo, target store.RestoreTarget) error {
 	damagedNames, err := listDamagedFiles(home)
 	if err != nil {
 		return err
 	}
 	if r.IsConsentWithdrawn, err = repairCredentials(staging, home, target.Exists); err == nil {
 		previous, _ := readArchivedProfile(home)
-		r.IsIdentityRestored, err = installIdentity(staging, home, owner, archiveDigest, target)
+		r.IsIdentityRestored, err = r.installIdentity(staging, home, owner, archive, target)
 		current, _ := readArchivedProfile(home)
-		r.IsConsentRestricted = !r.IsIdentityRestored && !proto.Equal(previous.Sharing, current.Sharing)
+		r.IsConsentRestricted = (!r.IsIdentityRestored || r.IsOrderUnknown) && !proto.Equal(previous.Sharing, current.Sharing)
 	}
 	for _, name := range damagedNames {
 		if isDamageError(checkIdentityFile(home, name)) {

@@ -239,6 +239,15 @@ func RestrictSharing(home string, credentials *pki.Credentials, archived *apiv1.
 	return nil
 }
 
+// RestrictAllSharing narrows every part of the consent of a home to what the consent of a backup, which may be later, also allows.
+func RestrictAllSharing(home string, credentials *pki.Credentials, archived *apiv1.Sharing) error {
+	held := credentials.GetProfile().Sharing
+	if merged := intersectSharing(held, archived); !isEquivalent(merged, held) {
+		return storeSharing(home, credentials, merged, choices{})
+	}
+	return nil
+}
+
 // isEquivalent reports whether two consents allow the same.
 func isEquivalent(first, second *apiv1.Sharing) bool {
 	return proto.Equal(intersectSharing(first, first), intersectSharing(second, second))

@@ -3,6 +3,7 @@ package store
 // This file merges the records of a backup into a store. The result never shows less disclosure or traffic than either.
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -38,16 +39,37 @@ func MergeRecords(sourceDirectory, directory, owner string, target RestoreTarget
 	})
 }
 
-// mergeLedgerEntry keeps the larger of two states of an entry, because an overhead entry grows for an hour. It also keeps a partial
-// one: that is the final state of an upload, and the store has the overhead that the full entry had covered.
-func (s *Store) mergeLedgerEntry(key, value []byte) error {
+// MergeGeneratorRecords updates the mixes of the closed store in directory from the generator files that are later than their
+// records, because the files have outlived a store that a backup has replaced. The caller holds the Lock of directory.
+func MergeGeneratorRecords(directory, owner string) error {
+	return useClosedStore(directory, owner, func(records *Store) error {
+		return records.VisitGenerators(func(stored *storepb.MixRecord, _ []byte) error {
+			existing, err := records.GetMix(stored.GetMix().GetSpec().GetNumber())
+			isSameMix := existing != nil && bytes.Equal(existing.GetMix().GetSpec().GetGenesisHash(), stored.GetMix().GetSpec().GetGenesisHash())
+			if !isSameMix || !isGeneratorSuperseded(existing, stored) ||
+				stored.GetGenerator().GetVersion() < existing.GetMix().GetStatus().GetVersion() {
+				return err
+			}
+			return records.mergeMix(stored, true)
+		}, func(error) {}) // The agent handles an unreadable file as a lost generator.
+	})
+}
+
+// hasLedgerEntry reports whether s has the encoded entry in that or a later state. An overhead entry grows for an hour. A partial
+// entry is the final state of an upload, and the store has the overhead that the full entry had covered.
+func (s *Store) hasLedgerEntry(key, value []byte) (bool, error) {
 	archived := &apiv1.LedgerEntry{}
 	existing, err := getMessage[apiv1.LedgerEntry](s, key)
 	if err := errors.Join(err, proto.Unmarshal(value, archived)); err != nil {
-		return err
+		return false, err
 	}
-	if existing != nil && (existing.GetIsPartial() || existing.GetSizeBytes() >= archived.GetSizeBytes()) {
-		return nil
+	return existing != nil && (existing.GetIsPartial() || existing.GetSizeBytes() >= archived.GetSizeBytes()), nil
+}
+
+// mergeLedgerEntry keeps the later of two states of an entry.
+func (s *Store) mergeLedgerEntry(key, value []byte) error {
+	if hasEntry, err := s.hasLedgerEntry(key, value); err != nil || hasEntry {
+		return err
 	}
 	return s.putValue(key, value)
 }

@@ -94,9 +94,8 @@ func (s *Store) isLaterState(source *Store) (bool, error) {
 	}
 	isLater, keys := !hasMix, makePrefixRange(prefixLedger)
 	keys.isReversed = true
-	err = source.visitRange(keys, func(key, _ []byte) error {
-		value, err := s.getValue(key)
-		isLater = value != nil
+	err = source.visitRange(keys, func(key, value []byte) (err error) {
+		isLater, err = s.hasLedgerEntry(key, value)
 		return cmp.Or(err, ErrStop)
 	})
 	return isLater, err

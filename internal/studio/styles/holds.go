@@ -47,6 +47,15 @@ func addRepairAdvice(err error, condition, filePath string) error {
 
 // MergeMemberships adds the record of the pairs' styles in sourceHome, an extracted backup, to that in home.
 func MergeMemberships(sourceHome, home string) error {
+	return mergeMembershipFiles(sourceHome, home, (*membership).addMembership)
+}
+
+// MergeUnorderedMemberships is MergeMemberships for a backup that may be later than home, whatever their write counts.
+func MergeUnorderedMemberships(sourceHome, home string) error {
+	return mergeMembershipFiles(sourceHome, home, func(merged, archived *membership) { merged.mergeMembership(archived, false) })
+}
+
+func mergeMembershipFiles(sourceHome, home string, merge func(merged, archived *membership)) error {
 	archived, _ := readMembership(sourceHome) // Damage from before the backup must not cost the rest.
 	if archived == nil {
 		return nil
@@ -56,7 +65,7 @@ func MergeMemberships(sourceHome, home string) error {
 		return err
 	}
 	merged := cmp.Or(existing, newMembership())
-	merged.addMembership(archived)
+	merge(merged, archived)
 	return writeMembership(home, merged)
 }
 

@@ -23,6 +23,8 @@ type membership struct {
 	// RecordID is random and constant, and WriteCount grows with each change. They show that a backup is an earlier state.
 	RecordID   string `json:"record_id"`
 	WriteCount uint64 `json:"write_count"`
+	// MergedWriteCounts holds, by RecordID, the highest WriteCount of the other records that were merged into this one.
+	MergedWriteCounts map[string]uint64 `json:"merged_write_counts,omitempty"`
 	// Styles holds the sorted names of the styles to which a pair belongs. Copies can give it several.
 	Styles map[uint64][]string `json:"styles"`
 	// Holds lists where a pair was last found outside its styles. It then enters no other style until the owner releases it.
@@ -85,7 +87,7 @@ func newMembership() *membership {
 		FormatVersion: membershipFormatVersion, Styles: map[uint64][]string{}, Holds: map[uint64][]hold{},
 		HeldCopies: map[uint64][]hold{}, HoldingStyles: map[uint64][]holdingStyle{}, FrozenPairs: map[uint64]frozenPair{},
 		EmptiedStyles: map[uint64][]string{}, AbsentStyles: map[string]bool{}, TakenLines: map[string]dataset.Definitions{},
-		MovedPairs: map[uint64]bool{},
+		MovedPairs: map[uint64]bool{}, MergedWriteCounts: map[string]uint64{},
 	}
 }
 
@@ -93,6 +95,7 @@ func newMembership() *membership {
 func (m *membership) cloneMembership() *membership {
 	clone := newMembership()
 	clone.RecordID, clone.WriteCount = m.RecordID, m.WriteCount
+	maps.Copy(clone.MergedWriteCounts, m.MergedWriteCounts)
 	maps.Copy(clone.Styles, m.Styles)
 	maps.Copy(clone.HeldCopies, m.HeldCopies)
 	maps.Copy(clone.HoldingStyles, m.HoldingStyles)
@@ -236,13 +239,34 @@ func (m *membership) releasePairs(paths dataset.PathSet) {
 
 // isEarlierStateOf is also true for equal states.
 func (m *membership) isEarlierStateOf(other *membership) bool {
-	return m.RecordID == other.RecordID && m.RecordID != "" && m.WriteCount <= other.WriteCount
+	writeCount, isKnown := other.listWriteCounts()[m.RecordID]
+	return isKnown && m.WriteCount <= writeCount
+}
+
+// listWriteCounts returns the version vector of m: by RecordID, the latest state that it includes.
+func (m *membership) listWriteCounts() map[string]uint64 {
+	writeCounts := map[string]uint64{}
+	maps.Copy(writeCounts, m.MergedWriteCounts)
+	if m.RecordID != "" {
+		writeCounts[m.RecordID] = m.WriteCount
+	}
+	return writeCounts
 }
 
 // addMembership merges another record of the same studio. A pair on which the two disagree belongs to no existing style, so
 // only a private one takes it without a release. An earlier state of m adds only the pairs that m lacks.
 func (m *membership) addMembership(other *membership) {
-	isEarlierState := other.isEarlierStateOf(m)
+	m.mergeMembership(other, other.isEarlierStateOf(m))
+}
+
+func (m *membership) mergeMembership(other *membership, isEarlierState bool) {
+	for recordID, writeCount := range other.listWriteCounts() {
+		if recordID == m.RecordID {
+			m.WriteCount = max(m.WriteCount, writeCount)
+		} else {
+			m.MergedWriteCounts[recordID] = max(m.MergedWriteCounts[recordID], writeCount)
+		}
+	}
 	for id, frozen := range other.FrozenPairs {
 		if _, isFrozen := m.FrozenPairs[id]; !isFrozen && m.Styles[id] == nil {
 			m.FrozenPairs[id] = frozen

@@ -101,6 +101,18 @@ func (r *Registry) RevokeWorker(name string) error {
 	return nil
 }
 
+// RevokeWorkersAbsentFrom revokes the workers of home whose keys sourceHome, an extracted backup, lacks. No agent may run in home.
+func RevokeWorkersAbsentFrom(sourceHome, home string) error {
+	source, sourceErr := OpenRegistry(sourceHome)
+	destination, err := OpenRegistry(home)
+	if err := errors.Join(sourceErr, err); err != nil || len(destination.records) == 0 {
+		return err
+	}
+	return destination.replaceRecords(slices.DeleteFunc(destination.records, func(worker record) bool {
+		return !slices.ContainsFunc(source.records, func(other record) bool { return bytes.Equal(other.KeyFingerprint, worker.KeyFingerprint) })
+	}))
+}
+
 // admitConnection reports whether a worker has the key. If so, it names the connection, and RevokeWorker will close it.
 func (r *Registry) admitConnection(connection *connectionState, keyFingerprint []byte) bool {
 	r.mutex.Lock()

@@ -1,0 +1,170 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
+	"github.com/sketchmix/sketchmix/internal/studio/workerport"
+)
+
+func copyHome(t *testing.T, home string) string {
+	image := t.TempDir()
+	require.NoError(t, os.CopyFS(image, os.DirFS(home)))
+	return image
+}
+
+func requireJSONFile(t *testing.T, home, name, expected string) {
+	actual, err := os.ReadFile(getIdentityPath(home, name))
+	require.NoError(t, err)
+	require.JSONEq(t, expected, string(actual))
+}
+
+func writeMembershipFile(t *testing.T, home, recordID string, writeCount int, style string) {
+	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(home)))
+	writeFile(t, getIdentityPath(home, styles.MembershipFile),
+		fmt.Sprintf(`{"record_id": %q, "write_count": %d, "styles": {"7": [%q]}}`, recordID, writeCount, style))
+}
+
+func requirePairStyle(t *testing.T, home, expected string) {
+	membership, err := readObject(getIdentityPath(home, styles.MembershipFile))
+	require.NoError(t, err)
+	require.Equal(t, map[string]any{"7": []any{expected}}, membership["styles"])
+}
+
+func TestLaterBackupEndsTheAccessOfAnOlderImage(t *testing.T) {
+	studio := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
+	home, tokens := studio.Home, map[string]string{}
+	createKeyring(t, home)
+	accounts, workspaces := openWorkspaces(t, home)
+	for _, name := range []string{"kept", "removed", "reset"} {
+		var err error
+		tokens[name], err = accounts.AddAccount(account.Account{Name: name})
+		require.NoError(t, err)
+	}
+	const keptWorker = `{"name": "kept", "key_fingerprint": "AQ=="}`
+	writeFile(t, getIdentityPath(home, "workers.json"), `{"workers": [`+keptWorker+`, {"name": "replaced", "key_fingerprint": "Ag=="}]}`)
+	writeFile(t, getIdentityPath(home, "61.model"), "")
+	writeFile(t, getIdentityPath(home, "62.model"), "")
+	image := copyHome(t, home)
+	writeMembershipFile(t, image, "a", 3, "")
+
+	writeMembershipFile(t, home, "a", 2, "client")
+	require.NoError(t, accounts.RemoveAccount("removed", nil, workspaces.RemoveWorkspace))
+	_, err := accounts.ResetToken("reset")
+	require.NoError(t, err)
+	writeFile(t, getIdentityPath(home, "workers.json"), `{"workers": [`+keptWorker+`, {"name": "replaced", "key_fingerprint": "Aw=="}]}`)
+	require.NoError(t, os.Remove(getIdentityPath(home, "62.model")))
+	require.NoError(t, studio.Credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = &apiv1.Sharing{} }))
+	archive := archiveHome(t, home)
+	restoreHome(t, archive, image)
+
+	accounts, _ = openWorkspaces(t, image)
+	for name, token := range tokens {
+		_, err := accounts.Authenticate(token)
+		require.Equal(t, name == "kept", err == nil, name)
+	}
+	workers, err := workerport.OpenRegistry(image)
+	require.NoError(t, err)
+	require.Equal(t, []string{"kept"}, workers.ListNames())
+	require.FileExists(t, getIdentityPath(image, "61.model"))
+	require.NoFileExists(t, getIdentityPath(image, "62.model"))
+	require.False(t, pki.ReadSharing(image).GetIsSharedWithAll())
+	requirePairStyle(t, image, "client (earlier)")
+
+	// The home is now a later state of the backup.
+	token, err := accounts.ResetToken("reset")
+	require.NoError(t, err)
+	restoreHome(t, archive, image)
+	accounts, _ = openWorkspaces(t, image)
+	_, err = accounts.Authenticate(token)
+	require.NoError(t, err)
+}
+
+// setArchiveVersion2 returns archive with the format version of release 178d49d, so that no history has its digest.
+func setArchiveVersion2(t *testing.T, archive []byte) []byte {
+	input, header, output := bufio.NewReader(bytes.NewReader(archive)), &storepb.BackupRecord{}, &bytes.Buffer{}
+	require.NoError(t, protodelim.UnmarshalFrom(input, header))
+	header.FormatVersion = 2
+	_, err := protodelim.MarshalTo(output, header)
+	require.NoError(t, err)
+	_, err = io.Copy(output, input)
+	require.NoError(t, err)
+	return output.Bytes()
+}
+
+func TestLedgerOrdersABackupThatPredatesTheHistory(t *testing.T) {
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	useStore(t, home, func(records *store.Store) { putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 10}) })
+	image := copyHome(t, home)
+	archive := setArchiveVersion2(t, archiveStore(t, home, func(records *store.Store) {
+		putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 20})
+	}))
+	for restoredHome, isLater := range map[string]bool{home: true, image: false} {
+		writeFile(t, getIdentityPath(restoredHome, "61.model"), "")
+		restoreHome(t, archive, restoredHome)
+		_, err := os.Stat(getIdentityPath(restoredHome, "61.model"))
+		require.Equal(t, isLater, err == nil)
+	}
+}
+
+func TestLaterBackupReplacesRestoredSettingsBeforeAndAfterAJoin(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	home := cluster.EnrollStudio("studio-a").Home
+	createKeyring(t, home)
+	archiveSettings := func(modelFile, content string) []byte {
+		writeFile(t, getIdentityPath(home, modelFile), "")
+		writeFile(t, getIdentityPath(home, "limits.json"), content)
+		writeFile(t, getIdentityPath(home, "descriptions.json"), content)
+		archive := archiveHome(t, home)
+		require.NoError(t, os.Remove(getIdentityPath(home, modelFile)))
+		return archive
+	}
+	const expected = `{"format_version": 1}`
+	earlier, later := archiveSettings("61.model", "{}"), archiveSettings("62.model", expected)
+	for _, restoredHome := range []string{t.TempDir(), cluster.EnrollStudio("studio-a").Home} {
+		restoreHome(t, earlier, restoredHome)
+		require.NoError(t, EndRestoredTokens(restoredHome))
+		restoreHome(t, later, restoredHome)
+		require.NoFileExists(t, getIdentityPath(restoredHome, "61.model"))
+		require.FileExists(t, getIdentityPath(restoredHome, "62.model"))
+		requireJSONFile(t, restoredHome, "limits.json", expected)
+		requireJSONFile(t, restoredHome, "descriptions.json", expected)
+	}
+}
+
+func TestRepeatedRestoreAfterAJoinKeepsTheLaterStyles(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	home, withMembership := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
+	writeMembershipFile(t, home, "a", 5, "coats")
+	writeFile(t, getIdentityPath(home, styles.DefinitionsFile), `{"definitions": {"coats": ["coats"]}}`)
+	writeMembershipFile(t, withMembership, "b", 1, "coats")
+	archive := archiveHome(t, home)
+	for _, rejoined := range []string{cluster.EnrollStudio("studio-a").Home, withMembership} {
+		restoreHome(t, archive, rejoined)
+		membership, err := readObject(getIdentityPath(rejoined, styles.MembershipFile))
+		require.NoError(t, err)
+		delete(membership, jsonfile.ChecksumField)
+		membership["styles"] = map[string]any{"7": []any{"shirts"}}
+		require.NoError(t, jsonfile.WriteFile(getIdentityPath(rejoined, styles.MembershipFile), membership))
+		const definitions = `{"definitions": {"shirts": ["coats"]}}`
+		writeFile(t, getIdentityPath(rejoined, styles.DefinitionsFile), definitions)
+		restoreHome(t, archive, rejoined)
+		requirePairStyle(t, rejoined, "shirts")
+		requireJSONFile(t, rejoined, styles.DefinitionsFile, definitions)
+	}
+}
