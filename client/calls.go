@@ -93,8 +93,12 @@ func (c *Client) ListMixes(ctx context.Context, afterMix uint64) ([]*apiv1.Mix, 
 	requestTime := time.Now()
 	response, err := callUnary(ctx, c, service.ListMixes, &apiv1.ListMixesRequest{AfterMix: afterMix})
 	mixes := response.GetMixes()
+	numbers := make([]uint64, len(mixes))
 	for i, mix := range mixes {
-		mixes[i] = c.acceptMix(mix, requestTime)
+		numbers[i], mixes[i] = mix.GetSpec().GetNumber(), c.acceptMix(mix, requestTime)
+	}
+	if observer, isObserver := c.config.Observer.(MixListObserver); isObserver && err == nil {
+		observer.ObserveMixList(afterMix, numbers, requestTime, response.GetReceiptRetentionMs())
 	}
 	return mixes, err
 }

@@ -1477,10 +1477,12 @@ func (x *ListMixesRequest) GetAfterMix() uint64 {
 
 // ListMixesResponse is empty after the last page.
 type ListMixesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mixes         []*Mix                 `protobuf:"bytes,1,rep,name=mixes,proto3" json:"mixes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mixes []*Mix                 `protobuf:"bytes,1,rep,name=mixes,proto3" json:"mixes,omitempty"`
+	// For a studio, as in SessionResponse: no absent mix has expired sooner than this after its end. 0 if the node does not report it.
+	ReceiptRetentionMs uint64 `protobuf:"varint,2,opt,name=receipt_retention_ms,json=receiptRetentionMs,proto3" json:"receipt_retention_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListMixesResponse) Reset() {
@@ -1518,6 +1520,13 @@ func (x *ListMixesResponse) GetMixes() []*Mix {
 		return x.Mixes
 	}
 	return nil
+}
+
+func (x *ListMixesResponse) GetReceiptRetentionMs() uint64 {
+	if x != nil {
+		return x.ReceiptRetentionMs
+	}
+	return 0
 }
 
 type DropMembersRequest struct {
@@ -2407,9 +2416,10 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\vMixResponse\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\"/\n" +
 	"\x10ListMixesRequest\x12\x1b\n" +
-	"\tafter_mix\x18\x01 \x01(\x04R\bafterMix\"<\n" +
+	"\tafter_mix\x18\x01 \x01(\x04R\bafterMix\"n\n" +
 	"\x11ListMixesResponse\x12'\n" +
-	"\x05mixes\x18\x01 \x03(\v2\x11.sketchmix.v1.MixR\x05mixes\"X\n" +
+	"\x05mixes\x18\x01 \x03(\v2\x11.sketchmix.v1.MixR\x05mixes\x120\n" +
+	"\x14receipt_retention_ms\x18\x02 \x01(\x04R\x12receiptRetentionMs\"X\n" +
 	"\x12DropMembersRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
 	"\astudios\x18\x02 \x03(\tR\astudios\x12\x16\n" +

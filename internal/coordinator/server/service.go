@@ -73,12 +73,20 @@ func (s *service) GetMix(ctx context.Context, request *connect.Request[apiv1.Mix
 func (s *service) ListMixes(
 	ctx context.Context, request *connect.Request[apiv1.ListMixesRequest],
 ) (*connect.Response[apiv1.ListMixesResponse], error) {
-	return serveRead(ctx, s, func(
+	page, err := serveRead(ctx, s, func(
 		machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListMixesResponse,
 	) (err error) {
 		response.Mixes, err = machine.ListMixes(store, caller, request.Msg.GetAfterMix(), mixPageSize)
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	// This read follows that of the page, so it includes every setting under which an absent mix has expired.
+	if page.Msg.ReceiptRetentionMs, err = s.findMinReceiptRetention(); err != nil {
+		return nil, s.encodeError(ctx, err)
+	}
+	return page, nil
 }
 
 func (s *service) ListPartners(
