@@ -8,7 +8,7 @@ correctly. After the upgrade the style was `ready` and still shared, with the pa
 **Cause.** Each import guesses the sides anew, and the rules had changed. By the code, added pairs could change a guess too.
 
 **Fix.** The thresholds are unchanged. A pair's ID depends on the order of its sides, so the styles' histories already record each earlier guess. If a layout
-does not name its sides, and a history last had one of its pairs the other way round, the style has no pairs and a problem that says why. That
+does not name its sides, and a history last had one of its pairs (now half of them; see bug-corrected-pair-stops-style.md) the other way round, the style has no pairs and a problem that says why. That
 outlasts a restart and a move to another style. Named directories decide.
 
 **Not chosen.** Keeping the earlier sides would keep the swaps of 178d49d. bug-upgrade-stops-unnamed-layouts.md keeps them where the content supports them.

@@ -100,17 +100,23 @@ func (s *Style) hasImportedPair(ctx context.Context, side int, options LoadOptio
 	return false, cmp.Or(err, cmp.Or(readErrors...))
 }
 
-// RefuseChangedSides replaces the entries with a problem if the layout does not name the sides, and an earlier import took them
-// the other way round. One of the two guesses is wrong, and the content does not say which. wasSwapped reports whether a pair was
-// last imported under swappedID, which is its ID with the sides exchanged.
-func (i *Index) RefuseChangedSides(wasSwapped func(id, swappedID uint64) bool) {
+// RefuseChangedSides replaces the entries with a problem if the layout does not name the sides, and earlier imports took at least
+// half of the pairs that they had the other way round. One of the two guesses is wrong, and the content does not say which. Fewer
+// pairs are ones whose files have been exchanged. wasImported is that of LoadOptions. wasSwapped reports whether a pair was last
+// imported under swappedID, which is its ID with the sides exchanged.
+func (i *Index) RefuseChangedSides(wasImported func(id uint64) bool, wasSwapped func(id, swappedID uint64) bool) {
+	var swappedCount, unchangedCount int
 	for index, swappedID := range i.swappedIDs {
-		if entry := i.Entries[index]; wasSwapped(entry.ID, swappedID) {
-			problem := describeSides(entry.files,
-				"cannot tell the photos from the sketches, because an earlier import took them the other way round")
-			*i = Index{Problems: []Problem{problem}, ReadErrorCount: i.ReadErrorCount, DecodedFileCount: i.DecodedFileCount}
-			return
+		if id := i.Entries[index].ID; wasSwapped(id, swappedID) {
+			swappedCount++
+		} else if wasImported(id) {
+			unchangedCount++
 		}
+	}
+	if swappedCount > 0 && swappedCount >= unchangedCount {
+		problem := describeSides(i.Entries[0].files,
+			"cannot tell the photos from the sketches, because an earlier import took them the other way round")
+		*i = Index{Problems: []Problem{problem}, ReadErrorCount: i.ReadErrorCount, DecodedFileCount: i.DecodedFileCount}
 	}
 }
 

@@ -1,7 +1,7 @@
 package styles
 
 import (
-	"maps"
+	"slices"
 	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
@@ -9,22 +9,26 @@ import (
 
 // refuseChangedSides applies dataset.Index.RefuseChangedSides with the history of every style, because pairs can change their style.
 func (l *Library) refuseChangedSides(index *dataset.Index) {
-	for _, recorded := range l.listHistories() {
-		getAdditions := sync.OnceValue(recorded.listLastAdditions) // Most layouts name their sides, and never need it.
-		index.RefuseChangedSides(func(id, swappedID uint64) bool { return getAdditions()[swappedID] > getAdditions()[id] })
-	}
+	getAdditions := sync.OnceValue(l.listAdditionsOfStyles) // Most layouts name their sides, and never need it.
+	index.RefuseChangedSides(l.buildImportCheck(), func(id, swappedID uint64) bool {
+		return slices.ContainsFunc(getAdditions(), func(additions map[uint64]int) bool { return additions[swappedID] > additions[id] })
+	})
 }
 
 // buildImportCheck returns a dataset.LoadOptions.WasImported that covers the history of every style.
 func (l *Library) buildImportCheck() func(id uint64) bool {
-	getAdditions := sync.OnceValue(func() map[uint64]int {
-		additions := map[uint64]int{}
-		for _, recorded := range l.listHistories() {
-			maps.Copy(additions, recorded.listLastAdditions())
-		}
-		return additions
-	})
-	return func(id uint64) bool { return getAdditions()[id] > 0 }
+	getAdditions := sync.OnceValue(l.listAdditionsOfStyles)
+	return func(id uint64) bool {
+		return slices.ContainsFunc(getAdditions(), func(additions map[uint64]int) bool { return additions[id] > 0 })
+	}
+}
+
+// listAdditionsOfStyles returns the result of listLastAdditions for each style.
+func (l *Library) listAdditionsOfStyles() (additions []map[uint64]int) {
+	for _, recorded := range l.listHistories() {
+		additions = append(additions, recorded.listLastAdditions())
+	}
+	return additions
 }
 
 // listLastAdditions returns, by pair ID, the number of the last change that added the pair. The first change has number 1.

@@ -82,3 +82,22 @@ func TestAmbiguousSidesKeepThoseOfAnEarlierImport(t *testing.T) {
 		}
 	})
 }
+
+func TestCorrectingOneExchangedPairKeepsTheSides(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		importAs := f.writeRenamablePairs()
+		photos, err := os.ReadDir(filepath.Join(f.directory, dataset.PhotosDirectory))
+		require.NoError(t, err)
+		exchangeFiles := func(photoDirectory, sketchDirectory string) {
+			f.stopLibrary()
+			photoPath, sketchPath := filepath.Join(photoDirectory, photos[0].Name()), filepath.Join(sketchDirectory, photos[0].Name())
+			f.renameFile(photoPath, "temporary")
+			f.renameFile(sketchPath, photoPath)
+			f.renameFile("temporary", sketchPath)
+		}
+		exchangeFiles(dataset.PhotosDirectory, dataset.SketchesDirectory)
+		require.Equal(t, renamablePairCount, importAs("trainA", "trainB").PairCount)
+		exchangeFiles("trainA", "trainB")
+		require.Equal(t, renamablePairCount, importAs("A", "B").PairCount)
+	})
+}
