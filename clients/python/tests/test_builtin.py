@@ -54,15 +54,16 @@ def test_blur_rounds_as_that_of_go(samples: Path, model: str) -> None:
     np.testing.assert_array_equal(plane.blur_with_replicated_border(plane.decode_bytes(image), size / 180).numpy(), expected)
 
 
-def test_mask_rounds_as_that_of_go(samples: Path, request: pytest.FixtureRequest) -> None:
-    weights = network.select_weights(safetensors.torch.load_file(samples / "finder.safetensors"), "finder.")
-    photo = torch.from_numpy(np.fromfile(samples / "finder.photo", np.uint8).reshape(PHOTO_SHAPES["sketch128-v2"]))
+@pytest.mark.parametrize(("name", "size"), [("finder", 128), ("finder-256", 256)])
+def test_mask_rounds_as_that_of_go(samples: Path, name: str, size: int) -> None:
+    weights = network.select_weights(safetensors.torch.load_file(samples / f"{name}.safetensors"), "finder.")
+    photo = torch.from_numpy(np.fromfile(samples / f"{name}.photo", np.uint8).reshape(size, size, 3))
     mask = finder.find_mask(weights, plane.decode_bytes(photo).permute(2, 0, 1)).numpy().flatten()
-    expected = np.fromfile(samples / "finder.mask", "<f4")
-    np.testing.assert_allclose(mask, expected, atol=1e-3)
-    reason = "known bug connectors/11: the finder's convolutions sum in another order, which rarely changes a byte of the mask"
-    request.applymarker(pytest.mark.xfail(reason=reason, strict=True))
-    np.testing.assert_array_equal(mask, expected)
+    expected = np.fromfile(samples / f"{name}.mask", "<f4")
+    assert ((expected > 0) & (expected < 1)).sum() > size
+    # Elsewhere, Go's compiler fuses scalar operations, or its kernels do not.
+    is_exact = torch.backends.cpu.get_cpu_capability() in ("AVX2", "AVX512")
+    np.testing.assert_allclose(mask, expected, rtol=0, atol=0 if is_exact else 1e-3)
 
 
 def test_mask_inside_a_margin_is_that_of_go(samples: Path) -> None:

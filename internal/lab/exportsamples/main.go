@@ -41,6 +41,9 @@ func main() {
 	group.Go(func() error {
 		return writeFinderSample(filepath.Join(os.Args[1], "finder"), renderPairs(finder.Size).GetPhoto(0))
 	})
+	group.Go(func() error {
+		return writeFinderSample(filepath.Join(os.Args[1], "finder-256"), renderPairs(2*finder.Size).GetPhoto(0))
+	})
 	group.Go(func() error { return writeFinderSample(filepath.Join(os.Args[1], "margin"), drawPhotoWithMargin()) })
 	if err := group.Wait(); err != nil {
 		log.Fatal(err)
@@ -103,7 +106,8 @@ func writeFinderSample(pathPrefix string, photo []uint8) error {
 		return err
 	}
 	tensors, tensorsErr := safetensors.EncodeTensors(network.ListTensors(public.ListParameters()), nil)
-	mask, maskErr := binary.Append(nil, binary.LittleEndian, public.FindMask(plane.DecodeBytes(photo, finder.Size)).Values)
+	size := int(math.Sqrt(float64(len(photo) / dataset.ColorChannelCount)))
+	mask, maskErr := binary.Append(nil, binary.LittleEndian, public.FindMask(plane.DecodeBytes(photo, size)).Values)
 	return errors.Join(tensorsErr, maskErr, os.WriteFile(pathPrefix+".safetensors", tensors, 0o600),
 		os.WriteFile(pathPrefix+".photo", photo, 0o600), os.WriteFile(pathPrefix+".mask", mask, 0o600))
 }

@@ -3,7 +3,7 @@
 import torch
 from torch import Tensor
 
-from sketchmix.builtin import margin, plane
+from sketchmix.builtin import margin, plane, rounding
 from sketchmix.builtin.network import Weights, apply_deep_unet, split_into_blocks
 
 FINDER_SIZE, NEUTRAL_VALUE = 128, 128
@@ -12,14 +12,15 @@ RGB_TO_XYZ = [[0.4340, 0.3762, 0.1898], [0.2127, 0.7151, 0.0722], [0.0178, 0.109
 
 def interpolate_table(table: Tensor, arguments: Tensor) -> Tensor:
     positions = arguments.clamp(0, 1) * (len(table) - 2)
-    return table.float()[positions.long()].lerp(table.float()[positions.long() + 1], positions.frac())
+    lower, upper = table.float()[positions.long()], table.float()[positions.long() + 1]
+    return lower + positions.frac() * (upper - lower)
 
 
 def convert_to_lab(photo: Tensor) -> Tensor:
     grid = torch.arange(1026).double() / 1024
     linear = interpolate_table(torch.where(grid <= 0.04045, grid / 12.92, ((grid + 0.055) / 1.055).pow(2.4)), photo)
     perceived = torch.where(grid <= 0.008856, 7.787 * grid + 16 / 116, grid.pow(1 / 3))
-    x, y, z = interpolate_table(perceived, torch.tensordot(torch.tensor(RGB_TO_XYZ), linear, 1))
+    x, y, z = (interpolate_table(perceived, row[0] * linear[0] + row[1] * linear[1] + row[2] * linear[2]) for row in RGB_TO_XYZ)
     return torch.stack([116 * y - 16, 500 * (x - y), 200 * (y - z)])
 
 
@@ -52,7 +53,7 @@ def compute_features(photo: Tensor, border: Tensor) -> tuple[Tensor, Tensor]:
 
 def compute_logits(weights: Weights, photo: Tensor, border: Tensor) -> Tensor:
     features, contrasts = compute_features(photo, border)
-    logits = apply_deep_unet(weights, split_into_blocks(features[None]))[0, 0]
+    logits = apply_deep_unet(weights, split_into_blocks(features[None]), rounding.apply_ordered_layer)[0, 0]
     if (logits > 0).float().mean() < 0.01:
         logits = contrasts - 1
     return plane.blur_with_replicated_border(logits, 0.7)

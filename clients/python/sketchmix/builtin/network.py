@@ -5,6 +5,7 @@ A batch has the shape (image, channel, row, column), and a kernel the shape (row
 
 import functools
 import math
+from collections.abc import Callable
 
 import torch
 from torch import Tensor
@@ -79,17 +80,18 @@ def split_into_blocks(images: Tensor) -> Tensor:
     return torch.unflatten(functional.pixel_unshuffle(images, 2), 1, (-1, 4)).transpose(1, 2).flatten(1, 2)
 
 
-def apply_deep_unet(weights: Weights, blocks: Tensor) -> Tensor:
-    """Runs the network of the garment finder and of a color model's teacher."""
+def apply_deep_unet(weights: Weights, blocks: Tensor, convolve: Callable[..., Tensor] = apply_layer) -> Tensor:
+    """Runs the network of the garment finder and of a color model's teacher. convolve has the parameters of apply_layer."""
 
     def apply_levels(skip: Tensor, level: int) -> Tensor:
         if f"down{level}.weight" not in weights:
-            return apply_activation(apply_layer(weights, "middle", apply_activation(skip)))
-        coarse = apply_levels(apply_layer(weights, f"down{level}", apply_activation(skip), 2), level + 1)
-        merged = skip + 0.7 * functional.interpolate(apply_layer(weights, f"up{level}", coarse), scale_factor=2)
-        return apply_activation(apply_layer(weights, f"merge{level}", apply_activation(merged)))
+            return apply_activation(convolve(weights, "middle", apply_activation(skip)))
+        coarse = apply_levels(convolve(weights, f"down{level}", apply_activation(skip), 2), level + 1)
+        upsampled = functional.interpolate(convolve(weights, f"up{level}", coarse), scale_factor=2)
+        merged = (skip + torch.tensor(0.7) * upsampled.double()).float()  # Go rounds once.
+        return apply_activation(convolve(weights, f"merge{level}", apply_activation(merged)))
 
-    return functional.pixel_shuffle(apply_layer(weights, "output", apply_levels(apply_layer(weights, "input", blocks), 0)), 2)
+    return functional.pixel_shuffle(convolve(weights, "output", apply_levels(convolve(weights, "input", blocks), 0)), 2)
 
 
 @functools.cache

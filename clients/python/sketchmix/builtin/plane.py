@@ -43,10 +43,17 @@ def blur_with_zero_border(image: Tensor, sigma: float) -> Tensor:
 
 
 def resize_image(image: Tensor, size: int) -> Tensor:
-    """Averages areas when it shrinks by an integer factor, and interpolates bilinearly otherwise."""
-    batch = image.reshape(-1, 1, *image.shape[-2:])
-    resized = functional.interpolate(batch, (size, size), mode="bilinear" if size > image.shape[-1] else "area")
-    return resized.view(*image.shape[:-2], size, size)
+    """Averages areas when it shrinks by an integer factor, and interpolates bilinearly otherwise, in Go's order."""
+    source_size = image.shape[-1]
+    if size <= source_size:
+        for _ in range(2):
+            image = torch.unflatten(image, -2, (size, -1)).mean(-2).transpose(-1, -2)
+        return image
+    positions = ((torch.arange(size) + 0.5) * (source_size / size) - 0.5).clamp(0, source_size - 1)
+    for _ in range(2):
+        lower, upper = image[..., positions.long()], image[..., (positions.long() + 1).clamp(max=source_size - 1)]
+        image = (lower + positions.frac() * (upper - lower)).transpose(-1, -2)
+    return image
 
 
 def compute_luminance(photo: Tensor) -> Tensor:
@@ -60,15 +67,16 @@ def compute_median(values: Tensor) -> Tensor:
 
 def compute_weighted_moments(image: Tensor, weights: Tensor) -> tuple[float, float]:
     """Returns the mean and the standard deviation."""
-    values, shares = image.double(), weights.double() / (weights.double().sum() + 1e-9)
-    mean = float((shares * values).sum())
-    return mean, math.sqrt(max(0, float((shares * values * values).sum()) - mean * mean))
+    weighted = (weights * image).double() / (weights.double().sum() + 1e-9)
+    mean = float(weighted.sum())
+    return mean, math.sqrt(max(0, float((weighted * image).sum()) - mean * mean))
 
 
 def compute_edges(image: Tensor) -> Tensor:
     """Returns the norm of the central differences."""
     padded = functional.pad(image[None], [1] * 4, "replicate")[0]
-    return torch.hypot(padded[1:-1, 2:] - padded[1:-1, :-2], padded[2:, 1:-1] - padded[:-2, 1:-1]) / 2
+    slope_x, slope_y = (padded[1:-1, 2:] - padded[1:-1, :-2]) / 2, (padded[2:, 1:-1] - padded[:-2, 1:-1]) / 2
+    return (slope_x * slope_x + slope_y * slope_y).double().sqrt().float()
 
 
 def compute_border_distances(size: int) -> Tensor:
