@@ -17,6 +17,7 @@ import (
 // on every refresh.
 type endedMixCounter struct {
 	mutex       sync.Mutex // guards the fields below
+	loadCount   uint64     // of the state that the other fields describe
 	counts      map[string]uint32
 	lastNumber  uint64          // every mix up to this number is in counts or in liveNumbers
 	liveNumbers map[uint64]bool // the mixes that were live when they were last read
@@ -38,9 +39,19 @@ const maxRecentMixCount = 20
 func (t *endedMixCounter) addEndedMixes(overview *apiv1.Overview, stateMachine *server.StateMachine) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.counts == nil {
-		t.counts, t.liveNumbers = map[string]uint32{}, map[uint64]bool{}
+	for {
+		if loadCount := stateMachine.GetLoadCount(); t.counts == nil || t.loadCount != loadCount {
+			t.loadCount, t.counts, t.liveNumbers = loadCount, map[string]uint32{}, map[uint64]bool{}
+			t.lastNumber, t.recentMixes, t.countedMixes = 0, nil, nil
+		}
+		if err := t.updateCounts(stateMachine); err != nil || t.loadCount == stateMachine.GetLoadCount() {
+			overview.EndedMixCounts, overview.EndedMixes = maps.Clone(t.counts), slices.Clone(t.recentMixes)
+			return err
+		}
 	}
+}
+
+func (t *endedMixCounter) updateCounts(stateMachine *server.StateMachine) error {
 	err := stateMachine.View(t.rereadLiveMixes)
 	// Each page has a view of its own, so that the scan does not delay commits.
 	for hasMore := true; hasMore && err == nil; {
@@ -63,7 +74,6 @@ func (t *endedMixCounter) addEndedMixes(overview *apiv1.Overview, stateMachine *
 			return err
 		})
 	}
-	overview.EndedMixCounts, overview.EndedMixes = maps.Clone(t.counts), slices.Clone(t.recentMixes)
 	return err
 }
 

@@ -24,3 +24,17 @@ func TestOverviewForgetsMixesWhoseRecordsAreDeleted(t *testing.T) {
 	require.Empty(t, overview.GetEndedMixCounts())
 	require.Empty(t, overview.GetEndedMixes())
 }
+
+func TestOverviewCountsAgainAfterAReload(t *testing.T) {
+	stateMachine := server.NewStateMachine()
+	require.NoError(t, stateMachine.Load(kv.Memory{}))
+	counter := new(endedMixCounter)
+	require.NoError(t, counter.addEndedMixes(new(apiv1.Overview), stateMachine))
+	counter.counts["complete"], counter.lastNumber = 2, 3 // as in a lost history
+
+	require.NoError(t, stateMachine.Load(kv.Memory{}))
+	overview := new(apiv1.Overview)
+	require.NoError(t, counter.addEndedMixes(overview, stateMachine))
+	require.Empty(t, overview.GetEndedMixCounts())
+	require.Zero(t, counter.lastNumber)
+}

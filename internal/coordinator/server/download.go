@@ -72,7 +72,7 @@ func (s *service) GetModel(
 		getCall(ctx).onFinish, err = s.readDownload(ctx, response, func(machine *state.Machine, store kv.Reader) (err error) {
 			readModel := func() (*apiv1.Model, error) { return machine.GetModel(store, request.Msg.GetName()) }
 			if held := request.Msg.GetResume(); held != nil {
-				response.Chunk, err = s.modelChunks.getNextChunk(request.Msg.GetName(), held, readModel)
+				response.Chunk, err = s.modelChunks.getNextChunk(request.Msg.GetName(), s.stateMachine.GetLoadCount(), held, readModel)
 			} else {
 				response.Model, err = readModel()
 			}

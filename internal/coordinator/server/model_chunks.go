@@ -10,16 +10,20 @@ import (
 // modelChunkCache avoids encoding a whole model, while Apply waits, for each chunk. Models are immutable, and the garbage
 // collector evicts the entries.
 type modelChunkCache struct {
-	mutex  sync.Mutex // guards chunks
-	chunks map[string]weak.Pointer[[]*apiv1.Chunk]
+	mutex     sync.Mutex // guards the fields below
+	loadCount uint64
+	chunks    map[string]weak.Pointer[[]*apiv1.Chunk]
 }
 
 // getNextChunk returns the chunk that follows held, or the first if held is a part of another message.
 func (c *modelChunkCache) getNextChunk(
-	name string, held *apiv1.ChunkPosition, readModel func() (*apiv1.Model, error),
+	name string, loadCount uint64, held *apiv1.ChunkPosition, readModel func() (*apiv1.Model, error),
 ) (*apiv1.Chunk, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.loadCount != loadCount {
+		c.loadCount, c.chunks = loadCount, nil
+	}
 	cached := c.chunks[name].Value()
 	if cached == nil {
 		stored, err := readModel()

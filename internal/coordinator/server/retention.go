@@ -14,6 +14,7 @@ const auditPageEventCount = 1000
 // retentionCache holds the shortest receipt retention in the audit events up to lastEventNumber, or 0 before the first read.
 type retentionCache struct {
 	mutex           sync.Mutex // guards the fields below
+	loadCount       uint64
 	lastEventNumber uint64
 	minRetentionMs  uint64
 }
@@ -26,6 +27,9 @@ func (s *Server) findMinReceiptRetention() (uint64, error) {
 	defer cache.mutex.Unlock()
 	for hasMoreEvents := true; hasMoreEvents; {
 		err := s.stateMachine.View(func(machine *state.Machine, store kv.Reader) error {
+			if loadCount := s.stateMachine.GetLoadCount(); cache.loadCount != loadCount {
+				cache.loadCount, cache.lastEventNumber, cache.minRetentionMs = loadCount, 0, 0
+			}
 			events, err := machine.ListAuditEvents(store, cache.lastEventNumber, auditPageEventCount)
 			currentMs := machine.GetSettings().GetReceiptRetentionMs()
 			cache.minRetentionMs = min(cmp.Or(cache.minRetentionMs, currentMs), currentMs)

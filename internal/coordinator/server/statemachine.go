@@ -88,6 +88,10 @@ func getFreedSlot(command *statepb.Command) *apiv1.DeltaHeader {
 	return command.GetReleaseClaim().GetHeader()
 }
 
+// GetLoadCount changes with each Load, and is constant within a View. The new state need not continue the previous one, as
+// after a recovery, so a cache of the state is valid for one count only.
+func (m *StateMachine) GetLoadCount() uint64 { return m.directory.loadCount.Load() }
+
 // CountLiveMixes does not wait for Apply.
 func (m *StateMachine) CountLiveMixes() int {
 	m.directory.mutex.RLock()
