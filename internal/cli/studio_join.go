@@ -135,7 +135,7 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 
 // storePublishedRevisions keeps a home that replaces a lost one from sharing the pairs that were held back there.
 func storePublishedRevisions(ctx context.Context, command *cobra.Command, home string, config client.Config) error {
-	if _, err := pki.OpenCredentials(home); err == nil || styles.HasPairRecords(home) {
+	if _, err := pki.OpenCredentials(home); !backup.HasRestoredTokens(home) && (err == nil || styles.HasPairRecords(home)) {
 		return nil
 	}
 	coordinator, err := client.New(config)
@@ -150,9 +150,8 @@ func storePublishedRevisions(ctx context.Context, command *cobra.Command, home s
 	if catalog.GetProfile() == nil {
 		return nil
 	}
-	command.PrintErrln("This studio has had another home, and this one does not know which pairs were held back there. Restore its " +
-		"backup if you have one.\nOtherwise a shared style whose pairs have changed waits until you repeat `sketchmix studio share`. " +
-		"Before you share any style, check its files.")
+	command.PrintErrln("This home may not know all pairs that the studio's earlier home held back. A shared style whose pairs have " +
+		"changed waits\nuntil you repeat `sketchmix studio share`. Before you share any style, check its files.")
 	return styles.StoreExpectedRevisions(home, catalog.GetSharing(), catalog.GetProfile())
 }
 

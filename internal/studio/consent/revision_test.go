@@ -202,3 +202,17 @@ func TestKnownBugImageReplacesTheOnlyRecordOfAWithdrawal(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "review2-backup/03", violation)
 }
+
+func TestKnownBugChangeWithoutAnIDIsTakenForAnEqualLostRequest(t *testing.T) {
+	fixture := newRevisionFixture(t, coordinatortest.StartCluster(t, 1), "studio-a")
+	withdrawn := fixture.GetState().Sharing
+	require.NoError(t, recordSentSharing(fixture.config.Home, withdrawn, 2))
+	fixture.shareStyle("flats")
+	require.NoError(t, fixture.config.Client.SetSharingAtRevision(t.Context(), withdrawn, firstRevision, 0))
+	fixture.synchronizeInNewSession()
+	var violation error
+	if !IsPrivate(fixture.GetState().Sharing, "flats") {
+		violation = errors.New("the style is shared after its withdrawal in another home")
+	}
+	knownbug.ExpectFailure(t, "review3-home/01", violation)
+}

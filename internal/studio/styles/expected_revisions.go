@@ -1,7 +1,8 @@
 package styles
 
-// A home that replaces a lost one does not know which pairs were held back. The coordinator still has the revision of each shared
-// style, which is a hash of its pairs. So such a home shares a style only with exactly those pairs, until the owner shares it again.
+// A home that replaces a lost one does not know which pairs were held back, or only those at the time of its backup. The coordinator
+// has the revision of each shared style, which is a hash of its pairs. So such a home shares a style only with exactly those pairs,
+// until the owner shares it again.
 
 import (
 	"cmp"
@@ -23,7 +24,7 @@ const expectedRevisionsFormatVersion = 1
 
 type expectedRevisions struct {
 	FormatVersion int `json:"format_version"`
-	// Revisions holds the revision that each style's first import must have. It is 0 if the lost home had published none.
+	// Revisions holds the revision that each style's first import after the join must have. It is 0 if the lost home had published none.
 	Revisions map[string]uint64 `json:"revisions"`
 }
 
@@ -39,7 +40,7 @@ func HasPairRecords(home string) bool {
 	return len(histories) > 0 || recordErr == nil || copyErr == nil
 }
 
-// StoreExpectedRevisions records in a new home what an earlier one has published. No agent may run in home.
+// StoreExpectedRevisions records in a new or restored home what an earlier one has published. No agent may run in home.
 func StoreExpectedRevisions(home string, sharing *apiv1.Sharing, published *apiv1.StudioProfile) error {
 	expected := expectedRevisions{expectedRevisionsFormatVersion, map[string]uint64{}}
 	for _, name := range consent.ListStyleNames(sharing) {
@@ -77,7 +78,7 @@ func (l *Library) removeExpectedRevision(styleName string, check func(expected u
 	return jsonfile.WriteFile(path, stored)
 }
 
-// checkFirstRevision fails if the first revision of a shared style in this home may have pairs that a lost home held back.
+// checkFirstRevision fails if the first revision of a shared style after the join may have pairs that a lost home held back.
 func (l *Library) checkFirstRevision(styleName string, number uint64) error {
 	return l.removeExpectedRevision(styleName, func(expected uint64) error {
 		if number == expected || consent.IsPrivate(l.config.GetSharing(), styleName) {

@@ -1,12 +1,16 @@
 package styles
 
 import (
+	"errors"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // replaceHome starts the library in a new home that knows only the default style's published revision.
@@ -66,5 +70,45 @@ func TestStoredExpectedRevisionsStillApply(t *testing.T) {
 		f.restartLibrary()
 		require.Zero(t, f.GetRevision(""))
 		require.NoError(t, f.checkFirstRevision("", 805367211))
+	})
+}
+
+// restoreHomeFromBeforeAHold returns the revision of the default style without the held pairs.
+func (f *fixture) restoreHomeFromBeforeAHold() uint64 {
+	f.restartLibrary()
+	revision, restoredHome := f.GetRevision(""), f.t.TempDir()
+	f.copyIdentityDirectory(pki.GetIdentityDirectory(restoredHome))
+	f.writeDirectory("styles/anna", "client", "secret")
+	f.restartLibrary()
+	f.stopLibrary()
+	for _, side := range []string{"photos", "sketches"} {
+		f.renameFile("styles/anna/"+side+"/client", side+"/client")
+	}
+	f.restartLibrary()
+	require.Equal(f.t, revision, f.GetRevision(""))
+	f.stopLibrary()
+	f.home = restoredHome
+	return revision
+}
+
+func TestRestoredHomeReleasesNoPairThatWasHeldAfterItsBackup(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		revision := f.restoreHomeFromBeforeAHold()
+		published := &apiv1.StudioProfile{Styles: []*apiv1.StyleProfile{{Revision: revision}}}
+		require.NoError(t, StoreExpectedRevisions(f.home, f.getSharing(), published))
+		f.restartLibrary()
+		require.Zero(t, f.GetRevision(""))
+	})
+}
+
+func TestKnownBugOlderBackupWithoutAJoinReleasesHeldPairs(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		revision := f.restoreHomeFromBeforeAHold()
+		f.restartLibrary()
+		var violation error
+		if !slices.Contains([]uint64{0, revision}, f.GetRevision("")) {
+			violation = errors.New("the shared default style uses the held pairs")
+		}
+		knownbug.ExpectFailure(t, "lost-holds", violation)
 	})
 }

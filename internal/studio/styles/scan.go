@@ -201,13 +201,13 @@ func (l *Library) importRevision(ctx context.Context, target *style, next *revis
 	for _, entry := range next.index.Entries {
 		next.entriesByID[entry.ID] = entry
 	}
-	if extended == previous {
-		return previous, nil
-	}
-	if len(previous.Changes) == 0 {
+	if len(next.index.Entries) > 0 {
 		if err := l.checkFirstRevision(target.name, next.number); err != nil {
 			return nil, err
 		}
+	}
+	if extended == previous {
+		return previous, nil
 	}
 	isNewRevision := len(extended.Changes) > len(previous.Changes)
 	if isNewRevision && len(next.index.Entries) > 0 && len(extended.Changes[len(extended.Changes)-1].Removed) > 0 {
