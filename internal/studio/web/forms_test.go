@@ -156,3 +156,17 @@ func TestLatePlanKeepsTheErrorOfASubmission(t *testing.T) {
 		require.Contains(t, browsertest.Evaluate[string](page, `document.querySelector(".new-mix .error").textContent`), "from 0 to 100")
 	}
 }
+
+func TestTypedShareThatDoesNotFitBlocksTheMix(t *testing.T) {
+	t.Parallel()
+	page := openNewMix(t)
+	page.TypeInto("[aria-label='Percentage of lagos']", "70"+kb.Enter)
+	for _, text := range []string{"40", "0"} {
+		page.TypeInto("[aria-label='Percentage of seoul']", text)
+		page.Click("button", "Start mixing")
+		page.WaitForText(".new-mix .error", "from 1 to 29 beside the locked shares, not “"+text+"”")
+	}
+	page.TypeInto("[aria-label='Percentage of seoul']", "29")
+	page.Click("button", "Start mixing")
+	page.WaitForText(".mix-row", "29%")
+}

@@ -44,6 +44,14 @@ export function setShare(styles, target, share, minShare, getProportion = (style
   });
 }
 
+/** Returns the percentage, to one decimal, that setShare would give target. It changes no style. */
+function computeFittingPercentage(styles, target, share, minShare) {
+  const copies = styles.map((style) => ({ ...style }));
+  const copy = copies[styles.indexOf(target)];
+  setShare(copies, copy, share, minShare);
+  return Math.round(1000 * copy.weight) / 10;
+}
+
 /** Returns each style's percentage. They sum to 100. A locked one has a decimal, and the others only if the rest has one. */
 function computeShownShares(styles) {
   const groups = [styles.filter((style) => style.isLocked), styles.filter((style) => !style.isLocked)];
@@ -105,9 +113,15 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
       const text = slider.share.value;
       if (!text) return renderShares();
       const percentage = parsePercentage(text);
-      if (Number.isNaN(percentage) || percentage > 100) {
-        slider.share.setCustomValidity(`The share of ${style.label} must be a number from 0 to 100, not “${text}”.`);
-        return showToast(slider.share.validationMessage);
+      const refuseText = (expected) => {
+        slider.share.setCustomValidity(`The share of ${style.label} must be ${expected}, not “${text}”.`);
+        showToast(slider.share.validationMessage);
+      };
+      if (Number.isNaN(percentage) || percentage > 100) return refuseText("a number from 0 to 100");
+      const [minPercentage, maxPercentage] = [0, 1].map((share) => computeFittingPercentage(styles, style, share, minShare));
+      if (percentage < minPercentage || percentage > maxPercentage) {
+        const range = minPercentage === maxPercentage ? minPercentage : `from ${minPercentage} to ${maxPercentage}`;
+        return refuseText(styles.some((other) => other !== style && other.isLocked) ? `${range} beside the locked shares` : range);
       }
       // A typed share is meant exactly, so it is locked while two others can still move.
       style.isLocked ||= styles.filter((other) => other !== style && !other.isLocked).length >= 2;
