@@ -215,11 +215,10 @@ func (r *Runner) HasSucceededSince(number uint64, successCount int) bool {
 func (r *Runner) putRecord(previous, record *storepb.MixRecord) error {
 	isHistory := false
 	if previous == nil {
-		hasCopiedHistory, err := r.store.HasCopiedHistory()
-		if err != nil {
+		var err error
+		if isHistory, err = r.store.MayHaveLostEvents(record.GetMix().GetStatus().GetEndedUnixMs()); err != nil {
 			return err
 		}
-		isHistory = !hasCopiedHistory
 	}
 	return r.store.PutMix(record, r.config.OnChange(previous, record, isHistory)...)
 }
