@@ -1,6 +1,6 @@
 # One problem of the session hid the event of the next
 
-overlapping-session-problems, a lead of an independent tester (a model).
+clients4/08, found by an independent tester (a model).
 
 **Symptom.** While a copy of a home ran, the administrator removed the studio. Neither agent had an event for the removal.
 

@@ -11,6 +11,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
@@ -68,4 +69,27 @@ func TestOverlappingSessionProblemsEachHaveAnEvent(t *testing.T) {
 	require.NoError(t, err)
 	waitForProblemEvent(clone, "removed")
 	waitForProblemEvent(original, "removed")
+}
+
+func TestMissingTrainerOfALiveMixIsAProblemAfterAMinute(t *testing.T) {
+	requester, member := startExternalMix(t)
+	var problems []compute.Problem
+	coordinatortest.WaitUntil(t, "the member's mix has a problem", func() bool {
+		problems = member.agent.mixes.ListMixProblems(time.Now().Add(time.Minute))
+		return len(problems) > 0 && problems[0].Message != ""
+	})
+	require.Contains(t, problems[0].Message, externalModelName+", to which no trainer is attached")
+	require.Equal(t, []compute.Problem{{Source: problems[0].Source}}, member.agent.mixes.ListMixProblems(time.Time{}))
+	callAgent(requester, requester.api.CancelMix, &apiv1.MixSelector{Mix: "coats"})
+	coordinatortest.WaitUntil(t, "the problem has ended", func() bool { return len(member.agent.mixes.ListMixProblems(time.Now())) == 0 })
+}
+
+func TestProblemOfAStyleIsUnknownWhileItsImportIsPending(t *testing.T) {
+	studio := startWithUndersizedStyles(t, map[string]int{"draft": 2})
+	_, err := studio.agent.compute.SetLimits(&apiv1.ComputeLimits{IsPaused: new(true)})
+	require.NoError(t, err)
+	studio.stopAgent()
+	studio.startAgent()
+	coordinatortest.WaitUntil(t, "the first scan has ended", func() bool { return !studio.agent.compute.Styles.IsRestarting() })
+	require.Equal(t, []compute.Problem{{Source: "data/draft"}}, studio.agent.compute.ListProblems(nil, nil))
 }

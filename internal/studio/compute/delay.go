@@ -71,8 +71,19 @@ func (e *Engine) listAttachedModels() (names []string) {
 
 // failureSet holds the latest error of each task that keeps failing.
 type failureSet struct {
-	mutex    sync.Mutex // guards messages
+	mutex    sync.Mutex // guards the maps
 	messages map[*scheduler.Job]string
+	// messagesByMix keeps the error of an aborted task until a task of its mix succeeds. It delays no mix.
+	messagesByMix map[uint64]string
+	// hasModelSucceeded is false until a task of this process shows that an earlier process's failure has ended.
+	hasModelSucceeded map[string]bool
+}
+
+func (f *failureSet) recordSuccess(job *scheduler.Job) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.messagesByMix, job.Mix)
+	f.hasModelSucceeded[job.Model] = true
 }
 
 // setFailure removes the job's failure if err is nil.
@@ -84,6 +95,7 @@ func (e *Engine) setFailure(job *scheduler.Job, err error) {
 	}
 	if delete(e.failures.messages, job); err != nil {
 		e.failures.messages[job] = fmt.Sprintf("the training of model %s fails and is being retried: %v", job.Model, err)
+		e.failures.messagesByMix[job.Mix] = e.failures.messages[job]
 	}
 }
 

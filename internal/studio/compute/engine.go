@@ -97,7 +97,9 @@ func Open(config Config) (*Engine, error) {
 	engine := &Engine{
 		catalog: models, dispatcher: newDispatcher(config.ReportBacklog), config: config, logger: config.Logger,
 		changeTrigger: make(chan struct{}, 1), ownSlots: executor.NewSlots(), runOnThread: executor.NewThreadRunner(shutdown),
-		failures: failureSet{messages: map[*scheduler.Job]string{}},
+		failures: failureSet{
+			messages: map[*scheduler.Job]string{}, messagesByMix: map[uint64]string{}, hasModelSucceeded: map[string]bool{},
+		},
 	}
 	if config.WrapRunner != nil {
 		engine.runOnThread = config.WrapRunner(engine.runOnThread)

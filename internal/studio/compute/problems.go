@@ -14,21 +14,25 @@ const dataSource = "data"
 type Problem struct {
 	// Source identifies the problem while its Message changes, and is stored. While source "a" has a problem, those of the
 	// sources "a/b" are unknown.
-	Source  string
+	Source string
+	// Message is empty while it is unknown whether the source has a problem. One that was reported then continues.
 	Message string
 }
 
 // ListProblems returns at most one problem for each style and model that the studio cannot train, in a stable order.
-// neededStyles are the styles for which live mixes wait.
-func (e *Engine) ListProblems(neededStyles []string) []Problem {
-	return append(e.listStyleProblems(neededStyles), e.failures.listProblems()...)
+// neededStyles are the styles for which live mixes wait. modelsByMix covers the mixes for which the studio has yet to train.
+func (e *Engine) ListProblems(neededStyles []string, modelsByMix map[uint64]string) []Problem {
+	return append(e.listStyleProblems(neededStyles), e.failures.listProblems(modelsByMix)...)
 }
 
 func (e *Engine) listStyleProblems(neededStyles []string) (problems []Problem) {
 	if message := e.Styles.GetScanProblem(); message != "" {
 		return []Problem{{Source: dataSource, Message: message}}
 	}
-	messages := map[string]string{}
+	if e.Styles.IsRestarting() {
+		problems = append(problems, Problem{Source: dataSource})
+	}
+	messages, isPending := map[string]string{}, map[string]bool{}
 	for _, name := range neededStyles {
 		messages[name], _ = e.Styles.ExplainDelay("", name)
 	}
@@ -37,6 +41,9 @@ func (e *Engine) listStyleProblems(neededStyles []string) (problems []Problem) {
 		for _, status := range statuses {
 			// A default style whose pairs have all moved to named styles is a problem only while a mix needs it.
 			if status.Name != dataset.DefaultStyle || status.PairCount > 0 || len(statuses) == 1 {
+				// Only the import and the one-time training show whether a style can train.
+				_, importProgress := e.Styles.ExplainDelay("", status.Name)
+				isPending[status.Name] = importProgress.Stage != "" || (status.Revision == 0 && status.Progress.Stage != "")
 				messages[status.Name] = status.Problem
 			}
 		}
@@ -46,8 +53,8 @@ func (e *Engine) listStyleProblems(neededStyles []string) (problems []Problem) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(messages)) {
-		if message := messages[name]; message != "" {
-			if name != dataset.DefaultStyle {
+		if message := messages[name]; message != "" || isPending[name] {
+			if message != "" && name != dataset.DefaultStyle {
 				message = "style " + name + ": " + message
 			}
 			problems = append(problems, Problem{Source: dataSource + "/" + name, Message: message})
@@ -56,10 +63,17 @@ func (e *Engine) listStyleProblems(neededStyles []string) (problems []Problem) {
 	return problems
 }
 
-func (f *failureSet) listProblems() (problems []Problem) {
+// listProblems also deletes the failures of the mixes that modelsByMix lacks.
+func (f *failureSet) listProblems(modelsByMix map[uint64]string) (problems []Problem) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	messages := map[string]string{}
+	maps.DeleteFunc(f.messagesByMix, func(mix uint64, _ string) bool { return modelsByMix[mix] == "" })
+	for mix, name := range modelsByMix {
+		if message := f.messagesByMix[mix]; message != "" || !f.hasModelSucceeded[name] {
+			messages[name] = max(messages[name], message)
+		}
+	}
 	for job, message := range f.messages {
 		messages[job.Model] = max(messages[job.Model], message)
 	}

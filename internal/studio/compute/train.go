@@ -103,6 +103,7 @@ func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
 		case err == nil:
 			counter.failureCount.Store(0)
 			counter.errorCount.Store(0)
+			e.failures.recordSuccess(request.Job)
 			e.logLosses(ctx, request.Job, &current.result)
 			return &current.result, nil
 		case current.buildErr != nil:

@@ -24,7 +24,12 @@ func (d *Detector) inheritProblems() {
 func (d *Detector) compareProblems(problems []compute.Problem, isStarting bool, addEvent func(kind, message string)) {
 	previous, current := d.reported.GetProblems(), map[string]string{}
 	var newMessages, endedMessages []string
+	isUnknown := map[string]bool{}
 	for _, problem := range problems {
+		if problem.Message == "" {
+			isUnknown[problem.Source] = true
+			continue
+		}
 		message := strings.ToValidUTF8(problem.Message, "?")
 		inherited, isInherited := d.inheritedProblems[problem.Source]
 		switch {
@@ -41,7 +46,8 @@ func (d *Detector) compareProblems(problems []compute.Problem, isStarting bool, 
 	for _, source := range slices.Sorted(maps.Keys(previous)) {
 		switch parentSource, _, _ := strings.Cut(source, "/"); {
 		case current[source] != "":
-		case current[parentSource] != "" || (isStarting && d.inheritedProblems[source] != ""):
+		case isUnknown[source] || isUnknown[parentSource] || current[parentSource] != "" ||
+			(isStarting && d.inheritedProblems[source] != ""):
 			current[source] = previous[source]
 		default:
 			endedMessages = append(endedMessages, previous[source])

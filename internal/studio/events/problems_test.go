@@ -44,3 +44,14 @@ func TestProblemStoredWithoutASourceIsReportedOnce(t *testing.T) {
 		require.Equal(t, []string{kindProblemResolved}, detectProblemKinds(agent, true))
 	}
 }
+
+func TestUnknownSourceKeepsItsProblemAcrossARestart(t *testing.T) {
+	agent := openTestAgent(t, "a", t.TempDir())
+	require.Equal(t, []string{kindProblem}, detectProblemKinds(agent, true, "data/draft"))
+	agent.cutPower()
+	for _, source := range []string{"data", "data/draft"} {
+		require.Empty(t, detectKinds(agent, 0, Condition{IsReady: true, Problems: []compute.Problem{{Source: source}}}))
+	}
+	require.Empty(t, detectProblemKinds(agent, true, "data/draft"))
+	require.Equal(t, []string{kindProblemResolved}, detectProblemKinds(agent, true))
+}

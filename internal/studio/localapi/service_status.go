@@ -2,7 +2,9 @@ package localapi
 
 import (
 	"context"
+	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -28,7 +30,9 @@ func (s *agentService) GetStatus(
 	s.compute.FillStatus(status)
 	var messages []string
 	for _, problem := range s.listProblems() {
-		messages = append(messages, problem.Message)
+		if problem.Message != "" {
+			messages = append(messages, problem.Message)
+		}
 	}
 	status.Problem = strings.ToValidUTF8(strings.Join(messages, "; "), "?") // It can hold a file name.
 	return connect.NewResponse(status), nil
@@ -36,5 +40,6 @@ func (s *agentService) GetStatus(
 
 // listProblems returns all problems of the agent, those of the session first.
 func (s *Server) listProblems() []compute.Problem {
-	return append(s.mixes.ListSessionProblems(), s.compute.ListProblems(s.mixes.ListUnusableStyles())...)
+	return slices.Concat(s.mixes.ListSessionProblems(), s.compute.ListProblems(s.mixes.ListUnusableStyles(), s.mixes.ListNeededModels()),
+		s.mixes.ListMixProblems(time.Now()))
 }

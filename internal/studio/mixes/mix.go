@@ -48,6 +48,10 @@ type liveMix struct {
 	cancelWork, cancelPreview context.CancelFunc
 	// hasWorkFailed is set from a failure of decision.work until that work is replaced.
 	hasWorkFailed bool
+	// needsTraining is set while the studio has yet to train for the mix. problem has prevented that since problemTime, or is zero.
+	needsTraining bool
+	problem       compute.Problem
+	problemTime   time.Time
 	// uploads holds the UploadDelta calls in progress.
 	uploads map[*openUpload]struct{}
 	// unansweredUploads also holds the aborted ones, whose bytes may still wait in the connection's buffers.
@@ -190,7 +194,9 @@ func (m *liveMix) collectInputs() mixInputs {
 // reconcileWork aborts the work that the mix no longer needs and starts the work that it does. The caller holds the mutex.
 // So a goroutine that holds the mutex and whose ctx is not done knows that its work is still needed.
 func (m *liveMix) reconcileWork() {
-	previous, next := m.decision, decideWork(m.collectInputs())
+	inputs := m.collectInputs()
+	m.updateProblem(inputs)
+	previous, next := m.decision, decideWork(inputs)
 	if m.hasWorkFailed && next.work != previous.work {
 		m.hasWorkFailed = false
 		next = decideWork(m.collectInputs())

@@ -1,0 +1,64 @@
+package mixes
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
+)
+
+// minProblemDuration is how long a mix cannot train before that is a problem. The restart of a trainer is shorter.
+const minProblemDuration = time.Minute
+
+// updateProblem sets needsTraining and problem. A model that is not enabled and a pending approval are the owner's decisions, and
+// no problems. The caller holds the mutex.
+func (m *liveMix) updateProblem(inputs mixInputs) {
+	var problem compute.Problem
+	m.needsTraining = m.getMember().IsActive() && inputs.ownerRefusal == "" && !inputs.hasFinishedUploads()
+	switch reason, name := inputs.blockingReason, m.getModelName(); {
+	case !m.needsTraining || inputs.isApprovalPending || m.getMember().GetNeedsApproval():
+	case reason == ReasonKeyChanged || reason == reasonModelNotEnabled:
+	case reason != "":
+		problem.Source = fmt.Sprint("mix/", m.spec.GetNumber())
+		problem.Message = fmt.Sprintf("this studio cannot train mix %d: %s", m.spec.GetNumber(), reason)
+	case m.runner.compute.IsTrainerMissing(name):
+		problem = compute.Problem{Source: "trainer/" + name, Message: "a mix needs model " + name + ", to which no trainer is attached"}
+	}
+	if problem != m.problem {
+		m.problem, m.problemTime = problem, time.Now()
+	}
+}
+
+// ListMixProblems returns the problems that block live mixes, by source. One that has lasted less than minProblemDuration at now is
+// unknown.
+func (r *Runner) ListMixProblems(now time.Time) (problems []compute.Problem) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	messages := map[string]string{}
+	for _, mix := range r.liveMixes {
+		if source := mix.problem.Source; source != "" && messages[source] == "" {
+			if messages[source] = ""; now.Sub(mix.problemTime) >= minProblemDuration {
+				messages[source] = mix.problem.Message
+			}
+		}
+	}
+	for _, source := range slices.Sorted(maps.Keys(messages)) {
+		problems = append(problems, compute.Problem{Source: source, Message: messages[source]})
+	}
+	return problems
+}
+
+// ListNeededModels returns, by mix number, the model of each mix for which the studio has yet to train.
+func (r *Runner) ListNeededModels() map[uint64]string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	names := map[uint64]string{}
+	for number, mix := range r.liveMixes {
+		if mix.needsTraining {
+			names[number] = mix.getModelName()
+		}
+	}
+	return names
+}
