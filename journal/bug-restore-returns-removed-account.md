@@ -14,3 +14,5 @@ A lead of an independent tester (a model).
   still returns, without a token.
 - **Test.** `TestRestoreReturnsNeitherARemovedAccountNorItsWorkspace`. `TestRestoredAccountOwnsItsMixesAndNotItsSuccessors` relied on the
   return of a removed account. It now restores into a home that has joined again, with the same assertions.
+- **Checked later.** In that home nothing records the mix as a removed account's, so the first assertion no longer covered `owned_mixes`.
+  `TestRestoredAccountOwnsItsMixesAlthoughItsRemovalIsRecorded` covers it again.

@@ -54,6 +54,23 @@ func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) error {
 	return destination.storeAccounts(destination.accounts)
 }
 
+// AddRestoredPredecessorMixes keeps the accounts of home that sourceHome, an extracted backup, lacks from owning the mixes that the
+// backup has under their names and without a designer_id. No agent may run in home.
+func AddRestoredPredecessorMixes(sourceHome, home string, mixIDsByName map[string][]string) error {
+	source, sourceErr := Open(sourceHome)
+	destination, err := Open(home)
+	if err := errors.Join(sourceErr, err); err != nil {
+		return err
+	}
+	for index := range destination.accounts {
+		existing := &destination.accounts[index]
+		if !slices.ContainsFunc(source.accounts, func(other Account) bool { return other.GetID() == existing.GetID() }) {
+			existing.PredecessorMixes = mergeIDs(existing.PredecessorMixes, mixIDsByName[existing.Name])
+		}
+	}
+	return destination.storeAccounts(destination.accounts)
+}
+
 // IsRemoved reports whether the registry records the removal of the account with id. It is false for an account that it still has,
 // whose removal is known from a backup.
 func (r *Registry) IsRemoved(id string) bool {

@@ -155,6 +155,9 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 		return result, err
 	}
 	archive := archiveInfo{digest: archiveDigest, isContinuedByStore: header.GetFormatVersion() < minVersionWithHistory && target.IsLaterState}
+	if archive.mixesWithoutDesignerID, err = store.ListMixesWithoutDesignerID(store.GetDirectory(storeStaging), owner); err != nil {
+		return result, err
+	}
 	if err := result.repairAndInstallIdentity(staging, home, owner, archive, target); err != nil {
 		return result, err
 	}

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -25,11 +26,12 @@ const (
 	minVersionWithHistory = 3
 )
 
-// archiveInfo holds what shows that a home is a later state of an archive.
+// archiveInfo holds what the merge of an identity needs of the rest of its archive.
 type archiveInfo struct {
 	digest string
 	// isContinuedByStore is true if the archive predates the history, and the home's store has its mixes and its newest ledger entry.
-	isContinuedByStore bool
+	isContinuedByStore     bool
+	mixesWithoutDesignerID []*apiv1.MixSpec
 }
 
 // backupHistory is the contents of backup-history.json.

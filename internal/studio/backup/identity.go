@@ -206,6 +206,15 @@ func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo,
 	if err := errors.Join(err, account.RestoreWithoutTokens(staging, home, hasKeptKey || isInHistory)); err != nil {
 		return err
 	}
+	mixIDsByName := map[string][]string{}
+	for _, spec := range archive.mixesWithoutDesignerID {
+		if name := spec.GetRequest().GetDesigner(); spec.GetRequester() == existing.GetIdentity().Name {
+			mixIDsByName[name] = append(mixIDsByName[name], spec.GetRequest().GetId())
+		}
+	}
+	if err := account.AddRestoredPredecessorMixes(staging, home, mixIDsByName); err != nil {
+		return err
+	}
 	return sealing.MergeKeyrings(staging, home) // This is last, because it changes the result of HasCommonKey.
 }
 

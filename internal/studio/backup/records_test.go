@@ -105,6 +105,7 @@ func TestRestoreMergesTwoRecordsOfAMix(t *testing.T) {
 		}, complete},
 		{complete, &storepb.MixRecord{Mix: live, Generator: &apiv1.GeneratorInfo{Version: 2}, Disclosure: deltas}, complete},
 		{complete, unverified, complete},
+		{complete, &storepb.MixRecord{Mix: newMix(apiv1.MixState_MIX_STATE_FAILED, 5)}, complete},
 		{&storepb.MixRecord{Mix: live, OwnStyles: complete.GetOwnStyles()}, unverified, unverified},
 		{&storepb.MixRecord{Mix: ended, Generator: generator}, unverified, &storepb.MixRecord{Mix: ended, Generator: unverified.GetGenerator()}},
 		{

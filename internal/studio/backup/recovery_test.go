@@ -335,6 +335,19 @@ func TestRestoredAccountOwnsItsMixesAndNotItsSuccessors(t *testing.T) {
 	require.False(t, restored.HasRequested(&apiv1.MixRequest{Id: "later", Designer: designer.Name}))
 }
 
+func TestRestoredAccountOwnsItsMixesAlthoughItsRemovalIsRecorded(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
+	designer := addDesigner(t, home)
+	image := copyHome(t, home)
+	accounts, workspaces := openWorkspaces(t, home)
+	require.NoError(t, accounts.RemoveAccount(designer.Name, []string{"own"}, workspaces.RemoveWorkspace))
+	restoreHome(t, archiveHome(t, home), image)
+	restoreHome(t, archiveHome(t, image), rejoined)
+	accounts, _ = openWorkspaces(t, rejoined)
+	require.True(t, accounts.ListAccounts()[1].HasRequested(&apiv1.MixRequest{Id: "own", Designer: designer.Name}))
+}
+
 func TestBackupWithoutSealingKeysReplacesOnlyALostKey(t *testing.T) {
 	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	var archive bytes.Buffer
@@ -361,5 +374,21 @@ func TestBackupHasTheCopyOfAMissingRecordOfTheStyles(t *testing.T) {
 	restoreHome(t, archiveHome(t, home), restoredHome)
 	for _, name := range names {
 		require.FileExists(t, getIdentityPath(restoredHome, name))
+	}
+}
+
+func TestAccountOwnsNoRestoredMixOfAnotherAccountOfItsName(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
+	request := &apiv1.MixRequest{Id: "own", Designer: addDesigner(t, home).Name, Cohort: []*apiv1.Share{{Studio: "studio-a"}}}
+	require.Equal(t, request.GetDesigner(), addDesigner(t, rejoined).Name)
+	archive := archiveStore(t, home, func(records *store.Store) {
+		spec := &apiv1.MixSpec{Number: 7, Request: request}
+		require.NoError(t, records.PutMix(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: spec}}))
+	})
+	for restoredHome, expected := range map[string]bool{home: true, rejoined: false} {
+		restoreHome(t, archive, restoredHome)
+		accounts, _ := openWorkspaces(t, restoredHome)
+		require.Equal(t, expected, accounts.ListAccounts()[1].HasRequested(request))
 	}
 }

@@ -113,13 +113,21 @@ func (s *Store) mergeMix(archived *storepb.MixRecord, isLaterState bool) error {
 	return s.PutMix(merged)
 }
 
-// isStatusSuperseded reports whether archived has a later status than existing. Two final ones differ if a coordinator was restored.
+// isStatusSuperseded reports whether archived has a later status than existing. Two final ones differ if a coordinator was restored,
+// which fails the mixes that succeeded after its backup.
 func isStatusSuperseded(existing, archived *storepb.MixRecord) bool {
 	existingStatus, archivedStatus := existing.GetMix().GetStatus(), archived.GetMix().GetStatus()
 	if isFinal := archivedStatus.GetState().IsFinal(); isFinal != existingStatus.GetState().IsFinal() {
 		return isFinal
 	}
+	if hasSucceeded := isSuccessState(archivedStatus.GetState()); hasSucceeded != isSuccessState(existingStatus.GetState()) {
+		return hasSucceeded
+	}
 	return archivedStatus.GetVersion() > existingStatus.GetVersion()
+}
+
+func isSuccessState(state apiv1.MixState) bool {
+	return state == apiv1.MixState_MIX_STATE_COMPLETE || state == apiv1.MixState_MIX_STATE_PARTIAL
 }
 
 // isGeneratorSuperseded reports whether archived has a generator, and existing has none, that of an earlier version, or one that was

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -99,6 +100,20 @@ func (s *Store) isLaterState(source *Store) (bool, error) {
 		return cmp.Or(err, ErrStop)
 	})
 	return isLater, err
+}
+
+// ListMixesWithoutDesignerID returns the specs of the mixes in the closed store of owner in directory whose requests identify their
+// account only by name, as those of a release do.
+func ListMixesWithoutDesignerID(directory, owner string) (specs []*apiv1.MixSpec, err error) {
+	err = useClosedStore(directory, owner, func(records *Store) error {
+		return records.VisitMixes(func(record *storepb.MixRecord) error {
+			if spec := record.GetMix().GetSpec(); spec.GetRequest().GetDesignerId() == "" {
+				specs = append(specs, spec)
+			}
+			return nil
+		})
+	})
+	return specs, err
 }
 
 // ChangeOwner gives the extracted store of owner in directory, and its generators, to newOwner. It is not safe against a crash.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +21,10 @@ import (
 
 var storedNamePattern = regexp.MustCompile(
 	"^" + directoryName + `/[0-9a-z]+/(` + indexFile + `|[0-9a-f]{32}(` + regexp.QuoteMeta(thumbnailSuffix) + `)?)$`)
+
+// changeMutex is locked shared by each change of a workspace's directory, and exclusively while a backup compares an index with the
+// files. A first upload precedes its index, and a removal deletes the index and the files in any order.
+var changeMutex sync.RWMutex
 
 // IsStoredName reports whether name, a path with forward slashes relative to a home, is that of an index, a file or a thumbnail.
 func IsStoredName(name string) bool { return storedNamePattern.MatchString(name) }
@@ -41,10 +46,14 @@ func VisitStoredFiles(home string, visit func(name string, content []byte) error
 }
 
 func (s *Store) visitAccountFiles(accountID string, visit func(name string, content []byte) error, reportOmission func(error)) error {
-	index, err := s.readStoredIndex(accountID)
-	if err != nil {
-		indexErr := err
+	changeMutex.Lock()
+	index, indexErr := s.readStoredIndex(accountID)
+	var err error
+	if indexErr != nil {
 		index.Files, err = s.listStoredFiles(accountID)
+	}
+	changeMutex.Unlock()
+	if indexErr != nil {
 		if len(index.GetFiles()) == 0 {
 			indexErr = ignoreNotExist(indexErr)
 		}
@@ -60,7 +69,10 @@ func (s *Store) visitAccountFiles(accountID string, visit func(name string, cont
 		content, err := s.readIntactFile(accountID, file)
 		if err != nil {
 			// The designer may have removed the file since the index was read.
-			if current, _ := s.readStoredIndex(accountID); !errors.Is(err, fs.ErrNotExist) || hasFile(current, file.GetId()) {
+			changeMutex.Lock()
+			current, _ := s.readStoredIndex(accountID)
+			changeMutex.Unlock()
+			if !errors.Is(err, fs.ErrNotExist) || hasFile(current, file.GetId()) {
 				reportOmission(fmt.Errorf("kept file %q: %w", file.GetName(), err))
 			}
 			continue

@@ -143,6 +143,8 @@ func (s *Store) updateIndex(accountID string, update func(*apiv1.Workspace) erro
 	if s.removedAccounts[accountID] {
 		return nil, apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID, "the account has been removed")
 	}
+	changeMutex.RLock()
+	defer changeMutex.RUnlock()
 	if err := os.Mkdir(s.getPath(accountID, ""), 0o700); !errors.Is(err, fs.ErrExist) {
 		if err := errors.Join(err, atomicfile.SyncDirectory(s.directory)); err != nil {
 			return nil, err
@@ -197,5 +199,7 @@ func (s *Store) RemoveWorkspace(accountID string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.removedAccounts[accountID] = true
+	changeMutex.RLock()
+	defer changeMutex.RUnlock()
 	return atomicfile.RemoveAll(s.getPath(accountID, ""))
 }
