@@ -147,3 +147,20 @@ func TestWarmStartEndsWithThePairsOfAPartnersParentStyle(t *testing.T) {
 	})
 	require.Empty(t, getWarmStart("third"))
 }
+
+func TestUsesOfAStyleThatIsDefinedDuringAPauseListItsHolders(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member, directory := studios[0], studios[1], t.TempDir()
+	writeStyle(t, directory, 1, dataset.MinPairCount)
+	member.config.Data = styles.DirectorySource(directory)
+	startAgents(studios...)
+	requester.createMix("coats", "b")
+	requester.requireFinalState("coats", stateComplete)
+	_, err := member.agent.compute.SetLimits(&apiv1.ComputeLimits{IsPaused: new(true)})
+	require.NoError(t, err)
+	callAgent(member, member.api.DefineStyle, &apiv1.DefineStyleRequest{Name: "anna", Subdirectories: []string{"photos/000000.png"}})
+	uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Style: new("Anna")})
+	require.Len(t, uses.GetMixes(), 1)
+	require.Len(t, uses.GetHolders(), 2)
+	require.Equal(t, "anna", uses.GetHolders()[1].GetStyle())
+}

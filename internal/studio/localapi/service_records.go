@@ -27,8 +27,19 @@ const ledgerBatchSize = 1024
 func (s *agentService) ListUses(
 	ctx context.Context, request *connect.Request[apiv1.ListUsesRequest],
 ) (*connect.Response[apiv1.ListUsesResponse], error) {
-	successors := s.compute.Styles.FindSuccessors()
-	isSelected, err := s.newRevisionFilter(ctx, request.Msg, successors)
+	var style *string
+	if request.Msg.Style != nil {
+		name, err := s.resolveRecordedStyle(request.Msg.GetStyle())
+		if err != nil {
+			return nil, err
+		}
+		style = &name
+	}
+	successors, err := s.compute.Styles.FindExpectedSuccessors(ctx, style)
+	if err != nil {
+		return nil, err
+	}
+	isSelected, err := s.newRevisionFilter(ctx, request.Msg.GetPaths(), style, successors)
 	if err != nil {
 		return nil, err
 	}
@@ -58,36 +69,33 @@ func (s *agentService) ListUses(
 	return buildResponse(response, err)
 }
 
-// newRevisionFilter selects the revisions that request asks about. An unknown revision may hold any pair of its style.
+// newRevisionFilter selects the revisions with pairs at paths and in style, which may be nil. An unknown revision may hold any
+// pair of its style.
 func (s *Server) newRevisionFilter(
-	ctx context.Context, request *apiv1.ListUsesRequest, successors styles.Successors,
+	ctx context.Context, paths []string, style *string, successors styles.Successors,
 ) (func(*storepb.StyleRevision) bool, error) {
 	var revisions map[string][]uint64
-	if paths := request.GetPaths(); len(paths) > 0 {
+	if len(paths) > 0 {
 		var err error
 		if revisions, err = s.compute.Styles.ListRevisionsWithPairs(ctx, paths); err != nil {
 			return nil, err
 		}
 	}
-	style, err := s.resolveRecordedStyle(request.GetStyle(), successors)
-	if err != nil {
-		return nil, err
-	}
 	return func(used *storepb.StyleRevision) bool {
 		candidates := revisions[used.GetStyle()]
 		hasPair := revisions == nil || slices.Contains(candidates, used.GetRevision()) ||
 			(used.GetRevision() == 0 && (len(candidates) > 0 || used.GetStyle() == ""))
-		return hasPair && (request.Style == nil || used.GetStyle() == style ||
-			slices.Contains(successors.ListStyles(used.GetStyle(), used.GetRevision()), style))
+		return hasPair && (style == nil || used.GetStyle() == *style ||
+			slices.Contains(successors.ListStyles(used.GetStyle(), used.GetRevision()), *style))
 	}, nil
 }
 
 // resolveRecordedStyle extends resolveStyle to the removed styles that a style history or a mix record names.
-func (s *Server) resolveRecordedStyle(name string, successors styles.Successors) (string, error) {
+func (s *Server) resolveRecordedStyle(name string) (string, error) {
 	if name == "" || slices.Contains(s.listStyleNames(), name) {
 		return name, nil
 	}
-	recordedNames := successors.ListSourceStyles()
+	recordedNames := s.compute.Styles.FindSuccessors().ListSourceStyles()
 	err := s.store.VisitMixes(func(record *storepb.MixRecord) error {
 		for _, used := range s.listUsedRevisions(record, nil) {
 			recordedNames = append(recordedNames, used.GetStyle())

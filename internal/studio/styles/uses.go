@@ -131,8 +131,45 @@ func (l *Library) ListUncertainRevisions() map[string][]uint64 {
 
 // FindSuccessors compares every revision with the latest one of each style that is in the data set. An edited pair also
 // stands for its earlier versions.
-func (l *Library) FindSuccessors() Successors {
-	histories, successors := l.listHistories(), Successors{}
+func (l *Library) FindSuccessors() Successors { return l.computeSuccessors(l.listHistories()) }
+
+// FindExpectedSuccessors is FindSuccessors with the pairs that await an import, which a pause can delay for days. It identifies
+// them by their paths. Only for hashedStyle, which may be nil, does it also read the files at new paths, as that can take minutes.
+func (l *Library) FindExpectedSuccessors(ctx context.Context, hashedStyle *string) (Successors, error) {
+	histories, pendingStyles := map[string]*history{}, map[string]*dataset.Style{}
+	l.mutex.Lock()
+	for name, target := range l.styles {
+		histories[name] = target.history
+		if listed, isListed := target.snapshot.(*dataset.Style); isListed && target.hasChanged() {
+			pendingStyles[name] = listed
+		}
+	}
+	l.mutex.Unlock()
+	idsByPath, latestEntries := map[string][]uint64{}, map[string][]dataset.Entry{}
+	for name, content := range histories {
+		for id, photoPaths := range content.listLatestPairs() {
+			for _, photoPath := range photoPaths {
+				idsByPath[photoPath] = append(idsByPath[photoPath], id)
+				latestEntries[name] = append(latestEntries[name], dataset.Entry{ID: id, Path: photoPath})
+			}
+		}
+	}
+	for name, listed := range pendingStyles {
+		isHashed := hashedStyle != nil && *hashedStyle == name
+		entries, err := listed.ListExpectedEntries(ctx, idsByPath, isHashed)
+		if err != nil {
+			return nil, err
+		}
+		if !isHashed {
+			entries = append(entries, latestEntries[name]...) // They may only have been renamed.
+		}
+		histories[name] = histories[name].addRevision(entries).addFileDigests(entries)
+	}
+	return l.computeSuccessors(histories), nil
+}
+
+func (l *Library) computeSuccessors(histories map[string]*history) Successors {
+	successors := Successors{}
 	presentPairs, isPresent := l.listPresentPairs(histories)
 	links, idsByStyle := findPredecessors(histories, isPresent), map[string]map[uint64]bool{}
 	for name, pairs := range presentPairs {

@@ -113,3 +113,33 @@ func TestRevisionOfAPairThatIsEditedAndMovedBetweenTwoImportsIsUncertain(t *test
 		}
 	})
 }
+
+func TestExpectedSuccessorsCoverStylesThatAwaitTheirFirstImport(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "client", "secret")
+		f.writeDirectory(".", "moved", "other")
+		f.restartLibrary()
+		revision := f.GetRevision("")
+		listSuccessors := func(hashedStyle *string) []string {
+			successors, err := f.FindExpectedSuccessors(t.Context(), hashedStyle)
+			require.NoError(t, err)
+			return successors.ListStyles("", revision)
+		}
+		f.setPaused(true)
+		f.writeDefinition("anna.txt", "client")
+		f.writeDirectory("styles/ben", "", "unused")
+		f.writeDirectory("styles/maria", "", "unrelated")
+		for _, side := range []string{"photos", "sketches"} {
+			f.renameFile(side+"/moved", "styles/ben/"+side+"/moved")
+		}
+		for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
+			observeChange()
+			require.ElementsMatch(t, []string{"", "anna"}, listSuccessors(nil))
+			require.ElementsMatch(t, []string{"", "anna"}, listSuccessors(new("maria")))
+			require.ElementsMatch(t, []string{"", "anna", "ben"}, listSuccessors(new("ben")))
+		}
+		f.setPaused(false)
+		f.advanceToNextScan()
+		require.ElementsMatch(t, []string{"", "anna", "ben"}, f.FindSuccessors().ListStyles("", revision))
+	})
+}
