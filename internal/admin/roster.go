@@ -48,7 +48,8 @@ func restoreRevocationList(home string, credentials *pki.Credentials) {
 	}
 }
 
-// storeRoster keeps the newest roster of each cluster, because a restore may not have applied that of the replaced one.
+// storeRoster keeps the newest roster of each history, because a restore may not have applied that of the replaced one. It also
+// keeps one whose removals the new roster does not show.
 func (c *Client) storeRoster(roster *apiv1.Roster) error {
 	c.rosterMutex.Lock()
 	defer c.rosterMutex.Unlock()
@@ -59,13 +60,13 @@ func (c *Client) storeRoster(roster *apiv1.Roster) error {
 	case errors.Is(err, backup.ErrNewerRoster):
 		return err
 	case err != nil:
-	case !stored.GetPosition().Includes(roster.GetPosition()) && !roster.GetPosition().Includes(stored.GetPosition()):
+	case roster.Compare(stored) < 0 && includesRoster(stored, roster) || roster.Compare(stored) == 0 && roster.HasSameContents(stored):
+		return nil
+	case !includesRoster(roster, stored) || lacksRemoval(roster, stored):
 		name := fmt.Sprintf("restore-%d-%d.roster", stored.GetRestoreCount(), cmp.Or(stored.GetRestoreUnixMs(), stored.GetUnixMs()))
 		if err := atomicfile.Rename(path, filepath.Join(filepath.Dir(path), name)); err != nil {
 			return err
 		}
-	case roster.Compare(stored) < 0 || roster.Compare(stored) == 0 && roster.HasSameContents(stored):
-		return nil
 	}
 	if err == nil {
 		if err := c.recordFormerNodes(stored, roster); err != nil {

@@ -57,10 +57,17 @@ func mergeRosters(
 					conflicts = append(conflicts, other.Id)
 				}
 			}
-			removalUnixMs := head.Histories[other.Id].GetRemovalUnixMs()
-			if other.IsRemoved && (backup.Histories[other.Id].GetRemovalUnixMs() == 0 || // Version 1 has no histories.
-				other.SharingRevision > backupRevisions[other.Id]) {
-				removalUnixMs = cmp.Or(removalUnixMs, head.UnixMs)
+		}
+	}
+	for _, roster := range rosters {
+		// Version 1 has no histories, so a head does not show a removal that a readmission has followed.
+		if !slices.Contains(heads, roster) && (roster.FormatVersion >= 2 || !includesRoster(roster, backup)) {
+			continue
+		}
+		for _, other := range roster.Studios {
+			removalUnixMs := roster.Histories[other.Id].GetRemovalUnixMs()
+			if other.IsRemoved && (backup.Histories[other.Id].GetRemovalUnixMs() == 0 || other.SharingRevision > backupRevisions[other.Id]) {
+				removalUnixMs = cmp.Or(removalUnixMs, roster.UnixMs)
 			}
 			if removalUnixMs > backup.Histories[other.Id].GetRemovalUnixMs() {
 				history := merged.GetOrAddHistory(other.Id)
@@ -92,19 +99,61 @@ func listNewestPositions(rosters []*apiv1.Roster) (newest []*apiv1.RosterPositio
 	return newest
 }
 
-// selectHeads returns the newest roster of each cluster, newest cluster first, without those that a restore has applied.
+// selectHeads returns the newest roster of each history, newest cluster first, without those that a restore has applied.
 func selectHeads(rosters []*apiv1.Roster) (heads []*apiv1.Roster) {
-	var applied []*apiv1.RosterPosition
-	for _, roster := range slices.SortedFunc(slices.Values(rosters), func(left, right *apiv1.Roster) int {
+	sorted := slices.SortedFunc(slices.Values(rosters), func(left, right *apiv1.Roster) int {
 		return cmp.Or(right.GetPosition().Compare(left.GetPosition()),
 			cmp.Compare(right.FormatVersion, left.FormatVersion), cmp.Compare(right.UnixMs, left.UnixMs))
-	}) {
-		if !isIncluded(roster.GetPosition(), applied) {
+	})
+	for index, roster := range sorted {
+		if !slices.ContainsFunc(sorted[:index], func(later *apiv1.Roster) bool {
+			return includesRoster(later, roster) || isIncluded(roster.GetPosition(), later.MergedRosters) && !lacksRemoval(later, roster)
+		}) {
 			heads = append(heads, roster)
 		}
-		applied = append(append(applied, roster.GetPosition()), roster.MergedRosters...)
 	}
 	return heads
+}
+
+// includesRoster reports whether later is earlier or follows it in the same history. The positions do not suffice, because a
+// recovery by an earlier release rolls the counters back and keeps the cluster's identity.
+func includesRoster(later, earlier *apiv1.Roster) bool {
+	laterStudios := indexStudios(later)
+	return later.GetPosition().Includes(earlier.GetPosition()) && (later.FormatVersion < 2 || !lacksRemoval(later, earlier)) &&
+		!slices.ContainsFunc(earlier.Studios, func(studio *apiv1.Studio) bool {
+			return !canFollow(laterStudios[studio.Id], later.Histories[studio.Id], studio)
+		})
+}
+
+// canFollow reports whether one history can lead from earlier to later. Each join and each consent raises the revision, so only
+// a revocation or a removal changes a studio without that. laterHistory is nil in a roster of version 1.
+func canFollow(later *apiv1.Studio, laterHistory *apiv1.StudioHistory, earlier *apiv1.Studio) bool {
+	hasOtherKey := len(later.GetKeyFingerprint()) > 0 && !bytes.Equal(later.KeyFingerprint, earlier.KeyFingerprint)
+	if later.GetSharingRevision() > earlier.SharingRevision {
+		hasJoinedOnce := len(laterHistory.GetKeyFingerprints()) == 1
+		return !hasOtherKey || !hasJoinedOnce || earlier.SharingRevision == 0
+	}
+	return later.GetSharingRevision() == earlier.SharingRevision && !hasOtherKey &&
+		(later.GetIsRemoved() || !earlier.IsRemoved && proto.Equal(later.GetSharing(), earlier.Sharing))
+}
+
+// lacksRemoval reports whether earlier shows a removal of a studio of which later shows none.
+func lacksRemoval(later, earlier *apiv1.Roster) bool {
+	hasRemoval := func(roster *apiv1.Roster, studio *apiv1.Studio) bool {
+		return studio.GetIsRemoved() || roster.Histories[studio.GetId()].GetRemovalUnixMs() != 0
+	}
+	laterStudios := indexStudios(later)
+	return slices.ContainsFunc(earlier.Studios, func(studio *apiv1.Studio) bool {
+		return hasRemoval(earlier, studio) && !hasRemoval(later, laterStudios[studio.Id])
+	})
+}
+
+func indexStudios(roster *apiv1.Roster) map[string]*apiv1.Studio {
+	studios := map[string]*apiv1.Studio{}
+	for _, studio := range roster.Studios {
+		studios[studio.Id] = studio
+	}
+	return studios
 }
 
 func isIncluded(position *apiv1.RosterPosition, others []*apiv1.RosterPosition) bool {
@@ -172,10 +221,7 @@ func restrictStudio(latest, other *apiv1.Studio, isConsentLater bool) (isConflic
 // administrator could not undo: removals, which delete heads, and wider consents. It returns the studios of those removals. No
 // head is served meanwhile, because a new authority revokes every studio.
 func discardUntrustedChanges(merged, backup *apiv1.Roster) (removedStudios []string) {
-	stored := map[string]*apiv1.Studio{}
-	for _, studio := range backup.Studios {
-		stored[studio.Id] = studio
-	}
+	stored := indexStudios(backup)
 	for _, latest := range merged.Studios {
 		trusted, history := stored[latest.Id], merged.GetOrAddHistory(latest.Id)
 		if trusted == nil || hasNeverJoined(trusted) || trusted.IsRemoved { // The backup has none of its heads.

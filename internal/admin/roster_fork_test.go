@@ -1,0 +1,94 @@
+package admin
+
+import (
+	"maps"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
+)
+
+// newVersion2Roster returns a roster of the original cluster, whose studio has joined with keys, last at joinUnixMs.
+func newVersion2Roster(auditEventCount uint64, studio *apiv1.Studio, joinUnixMs int64, keys ...string) *apiv1.Roster {
+	roster := &apiv1.Roster{FormatVersion: 2, AuditEventCount: auditEventCount, UnixMs: 200, Studios: []*apiv1.Studio{studio}}
+	history := roster.GetOrAddHistory("a")
+	history.JoinUnixMs = joinUnixMs
+	for _, key := range keys {
+		history.KeyFingerprints = append(history.KeyFingerprints, []byte(key))
+	}
+	return roster
+}
+
+// storeRosters returns the rosters that a home holds after it has received rosters in this order.
+func storeRosters(t *testing.T, rosters ...*apiv1.Roster) []*apiv1.Roster {
+	client := &Client{home: t.TempDir(), credentials: pkitest.NewAuthority(t).IssueStudio("a")}
+	require.NoError(t, os.MkdirAll(pki.GetIdentityDirectory(client.home), 0o700))
+	for _, roster := range rosters {
+		require.NoError(t, client.storeRoster(roster))
+	}
+	stored, failures := backup.ReadRosters(pki.GetIdentityDirectory(client.home), client.home)
+	require.Empty(t, failures)
+	return slices.Collect(maps.Values(stored))
+}
+
+// A recovery by release 178d49d has lost the change, and the recovered cluster has the same identity.
+func TestRestoreKeepsTheRestrictionsOfAHistoryThatAnEarlierReleaseLost(t *testing.T) {
+	removed := &apiv1.Studio{Id: "a", IsRemoved: true, SharingRevision: 1}
+	for name, test := range map[string]struct {
+		lost      *apiv1.Studio
+		recovered *apiv1.Roster
+	}{
+		"removal":                      {removed, newVersion2Roster(9, newTestStudio("old", 1), 10, "old")},
+		"removal, with equal counters": {removed, newVersion2Roster(4, newTestStudio("old", 1), 10, "old")},
+		"removal, with lower counters": {removed, newVersion2Roster(3, newTestStudio("old", 1), 10, "old")},
+		"removal, and a later consent": {removed, newVersion2Roster(9, newTestStudio("old", 2), 10, "old")},
+		"removal, before the upgrade":  {removed, newVersion1Roster(0, 0, 9, newTestStudio("old", 1))},
+		"revocation":                   {newTestStudio("", 1), newVersion2Roster(9, newTestStudio("old", 1), 10, "old")},
+		"revocation, and a consent":    {newTestStudio("", 1), newVersion2Roster(9, newTestStudio("old", 2), 10, "old")},
+		"replaced key":                 {newTestStudio("new", 2), newVersion2Roster(9, newTestStudio("old", 1), 10, "old")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rosters := storeRosters(t, newVersion1Roster(0, 0, 4, test.lost), test.recovered)
+			merged, _ := mergeRosters(newVersion2Roster(2, newTestStudio("old", 1), 10, "old"), rosters, 0, 1, 300)
+			require.Empty(t, merged.Studios[0].KeyFingerprint)
+			require.Equal(t, test.lost.IsRemoved, merged.Studios[0].IsRemoved)
+			require.Equal(t, test.lost.IsRemoved, merged.Histories["a"].GetRemovalUnixMs() != 0)
+		})
+	}
+}
+
+func TestRestoreKeepsALostRemovalThatALaterClusterClaimsToInclude(t *testing.T) {
+	lost := newVersion1Roster(0, 0, 4, &apiv1.Studio{Id: "a", IsRemoved: true, SharingRevision: 1})
+	recovered := newVersion2Roster(9, newTestStudio("old", 1), 10, "old")
+	restored := newVersion2Roster(10, newTestStudio("old", 1), 10, "old")
+	restored.RestoreCount, restored.RestoreUnixMs, restored.MergedRosters = 1, 150, []*apiv1.RosterPosition{recovered.GetPosition()}
+	merged, _ := mergeRosters(restored, []*apiv1.Roster{lost, recovered}, 0, 2, 300)
+	require.True(t, merged.Studios[0].IsRemoved)
+}
+
+func TestRestoreRepeatsTheRemovalOfAStudioThatANodeOfAnEarlierReleaseReadmitted(t *testing.T) {
+	removal := newVersion1Roster(0, 0, 3, &apiv1.Studio{Id: "a", IsRemoved: true, SharingRevision: 1})
+	rosters := storeRosters(t, removal, newVersion1Roster(0, 0, 5, newTestStudio("old", 2)))
+	merged, conflicts := mergeRosters(newVersion2Roster(2, newTestStudio("old", 1), 10, "old"), rosters, 0, 1, 300)
+	require.Empty(t, conflicts)
+	require.Equal(t, "old", string(merged.Studios[0].KeyFingerprint))
+	require.False(t, merged.Studios[0].IsRemoved)
+	require.Equal(t, removal.UnixMs, merged.Histories["a"].GetRemovalUnixMs())
+}
+
+func TestHomeKeepsOneRosterOfOneHistory(t *testing.T) {
+	removed := newVersion2Roster(7, &apiv1.Studio{Id: "a", IsRemoved: true, SharingRevision: 2}, 0, "old", "new")
+	readmitted := newVersion2Roster(9, newTestStudio("new", 3), 150, "old", "new", "new")
+	removed.Histories["a"].RemovalUnixMs, readmitted.Histories["a"].RemovalUnixMs = 120, 120
+	rosters := storeRosters(t, newVersion1Roster(0, 0, 1, &apiv1.Studio{Id: "a"}), newVersion2Roster(2, newTestStudio("old", 1), 10, "old"),
+		newVersion1Roster(0, 0, 3, newTestStudio("", 1)), newVersion2Roster(5, newTestStudio("new", 2), 110, "old", "new"),
+		removed, readmitted, removed)
+	require.Len(t, rosters, 1)
+	require.Equal(t, readmitted.AuditEventCount, rosters[0].AuditEventCount)
+}
