@@ -6,12 +6,26 @@ load4/02, found by an independent tester (a model).
 
 **Cause.** Until the first copy of the coordinator's list, every new final record counted as history, whose events the lost store had emitted.
 
-**Fix.** A store records when it replaced another. A mix that ended later is no history.
+**First fix (13b8791).** A store recorded when it replaced another, and a mix that ended later was no history. That compared two clocks, and missed
+the mixes that ended between the loss and the replacement, and between a join and the first connection. On the real programs, none of four drops
+had an event, after two losses of `state/`, a restore and a join.
 
-**Test.** `TestMixThatEndedAfterARestoreIsAnEventButAnEarlierOneIsNot`.
+**Fix.** An end is history only with evidence that an earlier store has recorded it (`mixes/ended_mixes.go`):
 
-**Left.** A mix that ends between the loss of a store and its replacement still has no event. By the code, nor does one that ends between a join
-and the agent's first connection: a new home cannot tell it from a mix of the studio's earlier home.
+- It is in the home's log `ended-mixes-1`, which is outside `state/`.
+- It is a success of the studio's own mix, or the end of a local one. Only the agent causes those.
+- It precedes the studio's latest work in the coordinator's list. The agent was connected then, and copies the list at each connection.
 
-**Cost.** One optional record in the store. The time of the coordinator's latest tick is compared with the studio's clock, so a mix that ended within their difference of the
-restore can have its event twice or not at all.
+All four drops then had their event. The stored time of 13b8791, which no release has written, is gone.
+
+**The same kind.** A studio that was removed after it had sent its head claims no drop, because the mix may have completed with it. When it had joined
+again and learned that it was dropped, its record was already final, so no event followed. It does now, when the mix has ended.
+
+**Rejected.** Emitting every event again in a new home: a hook would receive two years of failures. The certificate's time as that of the join: it misses
+the mixes that ended while the studio had no machine.
+
+**Cost.** A new file with 24 bytes per ended mix. A new store reads the coordinator's list twice. A new home repeats the events of the mixes that ended after the
+studio's latest work, because nothing records whether the lost home emitted them.
+
+**Test.** `ended_mixes_test.go` in `internal/studio`. `TestMixThatEndedAfterARestoreIsAnEventButAnEarlierOneIsNot` required that a mix which ended while no agent
+ran has no event, which is this bug. `TestNewStoreHasAnEventForExactlyTheMixesThatEndedAfterTheLostOne` replaces it, and also requires that a reported one has none.

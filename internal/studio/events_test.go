@@ -8,7 +8,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -117,41 +116,4 @@ func TestFailedWriteOfARequestIsNotBlamedOnTheCoordinator(t *testing.T) {
 	_, err := requester.api.CreateMix(requester.ctx, connect.NewRequest(request))
 	require.Equal(t, connect.CodeInternal, connect.CodeOf(err), err)
 	require.NotContains(t, err.Error(), "did not answer")
-}
-
-func TestMixThatEndedAfterARestoreIsAnEventButAnEarlierOneIsNot(t *testing.T) {
-	_, studios := enrollStudios(t, 3)
-	requester, restored := studios[0], studios[1]
-	startAgents(studios...)
-	var archive bytes.Buffer
-	require.NoError(t, backup.WriteArchive(&archive, restored.config.Home, restored.agent.store))
-	restored.stopAgent()
-	finishMix := func(id string) *apiv1.Mix {
-		requester.createMix(id, "b", "c")
-		callAgent(requester, requester.api.FinishMix, &apiv1.FinishMixRequest{Mix: id, WithoutStudios: []string{"b"}})
-		return requester.requireFinalState(id, statePartial).GetMix()
-	}
-	finishMix("earlier")
-	restored.config.Home = t.TempDir()
-	_, err := backup.RestoreArchive(&archive, restored.config.Home)
-	require.NoError(t, err)
-	restoreUnixMs, mixCount := time.Now().UnixMilli(), 0
-	// The end of a mix has the time of the coordinator's latest tick.
-	coordinatortest.WaitUntil(t, "a tick has followed the restore", func() bool {
-		mixCount++
-		id := fmt.Sprint("without-b-", mixCount)
-		requester.createMix(id, "c")
-		return requester.requireFinalState(id, stateComplete).GetMix().GetStatus().GetEndedUnixMs() > restoreUnixMs
-	})
-	later := finishMix("later")
-	restored.startAgent()
-	restored.waitForHistory()
-	var numbers []uint64
-	require.NoError(t, restored.agent.store.VisitEvents(0, math.MaxInt64, func(event *storepb.Event) error {
-		if event.GetEvent().GetKind() == "studio_dropped" {
-			numbers = append(numbers, event.GetEvent().GetMix())
-		}
-		return nil
-	}))
-	require.Equal(t, []uint64{later.GetSpec().GetNumber()}, numbers)
 }

@@ -128,6 +128,8 @@ func (d *Detector) hasSentUpload(record *storepb.MixRecord) bool {
 func (d *Detector) classifyChange(previous, current *storepb.MixRecord, isHistory bool) string {
 	state, member, previousMember := current.GetMix().GetStatus().GetState(), d.getOwnMember(current), d.getOwnMember(previous)
 	switch {
+	case mixes.IsOutcomeUnknown(previous, d.studio) && previousMember.IsActive() && !member.IsActive() && !current.GetIsVetoed():
+		return kindStudioDropped
 	case previous.GetMix().GetStatus().GetState().IsFinal() || current.GetIsVetoed() || !previousMember.IsActive():
 		return ""
 	case (needsApproval(member) && state.IsFinal()) || (needsApproval(cmp.Or(previousMember, member)) && !member.IsActive()):

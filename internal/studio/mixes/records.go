@@ -106,7 +106,7 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	if mix != nil {
 		// The client has merged only the statuses of this process.
 		record, latest = proto.CloneOf(mix.record), proto.CloneOf(latest)
-		latest.Status = client.MergeStatus(mix.getStatus(), latest.GetStatus())
+		latest.Status = mix.keepLoggedSuccess(client.MergeStatus(mix.getStatus(), latest.GetStatus()))
 		mix.markUnrecordedUploads(record, latest.GetStatus())
 		mix.cancel()
 		delete(r.liveMixes, number)
@@ -213,14 +213,18 @@ func (r *Runner) HasSucceededSince(number uint64, successCount int) bool {
 
 // putRecord stores record together with the events of its change.
 func (r *Runner) putRecord(previous, record *storepb.MixRecord) error {
-	isHistory := false
-	if previous == nil {
-		var err error
-		if isHistory, err = r.store.MayHaveLostEvents(record.GetMix().GetStatus().GetEndedUnixMs()); err != nil {
-			return err
-		}
+	isCopied, err := r.store.HasCopiedHistory()
+	if err != nil {
+		return err
 	}
-	return r.store.PutMix(record, r.config.OnChange(previous, record, isHistory)...)
+	events := r.config.OnChange(previous, record, previous == nil && !isCopied && r.isKnownToEarlierStore(record.GetMix()))
+	if err = r.store.PutMix(record, events...); err == nil && !isCopied && len(events) > 0 {
+		err = r.store.Sync() // After a crash, the end log would mark the lost events as emitted.
+	}
+	if err == nil {
+		r.logEnd(record)
+	}
+	return err
 }
 
 // UpdateRecord applies update to a copy of an existing record, and saves it unless update fails.

@@ -33,7 +33,7 @@ type Config struct {
 	// NewCodec is the function NewCodec, except in a load test.
 	NewCodec func(plan *model.Layout) Codec
 	// OnChange receives each change of a record, and returns the events to store with it. previous is nil for a new record, which
-	// isHistory marks as possibly one that a lost state directory held. OnChange must not block or call the runner.
+	// isHistory marks as one whose end a lost state directory held. OnChange must not block or call the runner.
 	OnChange func(previous, current *storepb.MixRecord, isHistory bool) []*storepb.Event
 
 	Instance *Instance
@@ -83,6 +83,10 @@ type Runner struct {
 	progressWriteCount uint64
 	// unloggedVersions holds the versions that SyncProgress has yet to append to the version log.
 	unloggedVersions map[mixKey]uint32
+	// loggedEnds holds the final state of each mix in the end log.
+	loggedEnds map[mixKey]uint32
+	// earlierConnectionUnixMs is a time of the coordinator at or after which the agent of an earlier store was connected, or 0.
+	earlierConnectionUnixMs int64
 	// successOrdinals numbers, from 1, the mixes with partners whose success this process has recorded.
 	successOrdinals map[uint64]int
 	// hasSynchronized stays set once isConnected has been.
@@ -98,6 +102,9 @@ func Open(config Config) (*Runner, error) {
 		historyTrigger: make(chan struct{}, 1), recoveryTrigger: make(chan struct{}, 1), pauseTrigger: make(chan struct{}, 1),
 		liveMixes: map[uint64]*liveMix{}, watchers: map[*Watcher]struct{}{}, restartSession: func() {},
 		unloggedVersions: map[mixKey]uint32{}, successOrdinals: map[uint64]int{},
+	}
+	if err := runner.loadEndLog(); err != nil {
+		return nil, err
 	}
 	if err := errors.Join(runner.loadOwnerDecisions(), runner.loadOwnStyles(), runner.loadDeletions()); err != nil {
 		return nil, err

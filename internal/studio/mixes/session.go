@@ -137,6 +137,9 @@ func (r *Runner) runHistoryLoop(ctx context.Context) error {
 // outcome has yet to replace its final record, because no later session asks for it.
 func (r *Runner) CopyMixList(ctx context.Context) error {
 	cursor, err := r.store.GetListCursor()
+	if err == nil {
+		err = r.findEarlierConnection(ctx, cursor)
+	}
 	maxStoredCursor := uint64(math.MaxUint64)
 	for err == nil {
 		var page []*apiv1.Mix
@@ -166,5 +169,5 @@ func (r *Runner) CopyMixList(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.store.MarkHistoryCopied()
+	return r.markHistoryCopied()
 }

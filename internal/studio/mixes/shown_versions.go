@@ -42,9 +42,13 @@ func encodeVersions(versions map[mixKey]uint32) (encoded []byte) {
 	return encoded
 }
 
-// compactVersionLog returns the highest version of each mix. It rewrites the log without the superseded, damaged and truncated entries.
 func compactVersionLog(home string) (map[mixKey]uint32, error) {
-	encoded, err := os.ReadFile(getVersionLogPath(home))
+	return compactLog(getVersionLogPath(home))
+}
+
+// compactLog returns the highest value of each mix. It rewrites the log without the superseded, damaged and truncated entries.
+func compactLog(path string) (map[mixKey]uint32, error) {
+	encoded, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -59,7 +63,7 @@ func compactVersionLog(home string) (map[mixKey]uint32, error) {
 	if err == nil && len(encoded) == len(versions)*versionEntryBytes {
 		return versions, nil
 	}
-	return versions, atomicfile.WriteFile(getVersionLogPath(home), encodeVersions(versions))
+	return versions, atomicfile.WriteFile(path, encodeVersions(versions))
 }
 
 // appendVersionLog returns once versions are durable.

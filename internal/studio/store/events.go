@@ -16,7 +16,6 @@ var (
 	reportedConditionKey = makeTextKey(prefixEventState, "condition")
 	hookStateKey         = makeTextKey(prefixEventState, "hook")
 	historyCopiedKey     = makeTextKey(prefixEventState, "history")
-	replacementTimeKey   = makeTextKey(prefixEventState, "replacement")
 	approvalsImportedKey = makeTextKey(prefixEventState, "approvals")
 )
 
@@ -47,21 +46,9 @@ func (s *Store) RaiseEventSequence(sequence uint64) error {
 }
 
 // SkipLostEventSequences makes the next event's sequence number exceed those of a store that this one replaces. It uses the time
-// in milliseconds, because a studio has far fewer than 1,000 events per second. It stores that time for MayHaveLostEvents.
+// in milliseconds, because a studio has far fewer than 1,000 events per second.
 func (s *Store) SkipLostEventSequences() error {
-	unixMs := uint64(max(0, time.Now().UnixMilli()))
-	return errors.Join(s.RaiseEventSequence(unixMs), s.putNumber(replacementTimeKey, unixMs))
-}
-
-// MayHaveLostEvents reports whether a store that this one replaces may have had the events of a mix that this one lacks and that
-// ended at endedUnixMs.
-func (s *Store) MayHaveLostEvents(endedUnixMs int64) (bool, error) {
-	hasCopiedHistory, err := s.HasCopiedHistory()
-	if hasCopiedHistory || err != nil {
-		return false, err
-	}
-	replacementUnixMs, err := s.getNumber(replacementTimeKey)
-	return replacementUnixMs == 0 || endedUnixMs <= int64(replacementUnixMs), err
+	return s.RaiseEventSequence(uint64(max(0, time.Now().UnixMilli())))
 }
 
 // IsNew reports whether Open has created the database.

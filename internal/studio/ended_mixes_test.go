@@ -1,0 +1,135 @@
+package studio
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// finishMixWithoutB requires that the agent of b is stopped, and that of c runs.
+func (s *testStudio) finishMixWithoutB(id string) *apiv1.Mix {
+	s.createMix(id, "b", "c")
+	callAgent(s, s.api.FinishMix, &apiv1.FinishMixRequest{Mix: id, WithoutStudios: []string{"b"}})
+	return s.requireFinalState(id, statePartial).GetMix()
+}
+
+// listMixEvents returns the numbers of the mixes that have events, by kind.
+func (s *testStudio) listMixEvents() map[string][]uint64 {
+	s.waitForHistory()
+	numbers := map[string][]uint64{}
+	require.NoError(s.t, s.agent.store.VisitEvents(0, math.MaxInt64, func(stored *storepb.Event) error {
+		if event := stored.GetEvent(); event.GetMix() != 0 {
+			numbers[event.GetKind()] = append(numbers[event.GetKind()], event.GetMix())
+		}
+		return nil
+	}))
+	return numbers
+}
+
+func TestNewStoreHasAnEventForExactlyTheMixesThatEndedAfterTheLostOne(t *testing.T) {
+	for _, replacement := range []string{"restart", "restore", "join"} {
+		t.Run(replacement, func(t *testing.T) {
+			cluster, studios := enrollStudios(t, 3)
+			requester, member := studios[0], studios[1]
+			startAgents(studios...)
+			var archive bytes.Buffer
+			require.NoError(t, backup.WriteArchive(&archive, member.config.Home, member.agent.store))
+			member.stopAgent()
+			reported := requester.finishMixWithoutB("reported")
+			startAgents(member)
+			member.waitForEvent("studio_dropped")
+			// A new home has only the coordinator's list as evidence. Its times are those of ticks.
+			mixCount := 0
+			coordinatortest.WaitUntil(t, "the member has worked after the drop", func() bool {
+				mixCount++
+				id := fmt.Sprint("own-", mixCount)
+				member.createMix(id, "c")
+				return member.requireFinalState(id, stateComplete).GetMix().GetStatus().GetEndedUnixMs() > reported.GetStatus().GetEndedUnixMs()
+			})
+			studios[2].stopAgent()
+			own := member.createMix("cancelled", "c").GetMix().GetSpec().GetNumber()
+			member.removeState()
+			credentials := member.agent.credentials
+			lost := coordinatortest.Studio{Config: client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS()}}
+			_, err := lost.NewClient(t).CancelMix(member.ctx, own)
+			require.NoError(t, err)
+			startAgents(studios[2])
+			dropped := []uint64{requester.finishMixWithoutB("after-loss").GetSpec().GetNumber()}
+			switch replacement {
+			case "restore":
+				member.config.Home = t.TempDir()
+				_, err := backup.RestoreArchive(&archive, member.config.Home)
+				require.NoError(t, err)
+			case "join":
+				member.config.Home = cluster.EnrollStudio("b").Home
+			}
+			dropped = append(dropped, requester.finishMixWithoutB("after-replacement").GetSpec().GetNumber())
+			member.startAgent()
+			require.Equal(t, map[string][]uint64{"studio_dropped": dropped, "mix_cancelled": {own}}, member.listMixEvents())
+		})
+	}
+}
+
+func TestMixThatEndedBeforeTheFirstConnectionOfAStudioIsAnEvent(t *testing.T) {
+	_, studios := enrollStudios(t, 3)
+	startAgents(studios[0], studios[2])
+	number := studios[0].finishMixWithoutB("coats").GetSpec().GetNumber()
+	studios[1].startAgent()
+	require.Equal(t, map[string][]uint64{"studio_dropped": {number}}, studios[1].listMixEvents())
+}
+
+func TestStudioThatLeftAfterItsHeadReportsTheDropOfTheRealOutcome(t *testing.T) {
+	_, studios := enrollStudios(t, 3)
+	requester, member := studios[0], studios[1]
+	blocker := requester.blockGenerators()
+	startAgents(studios...)
+	mix := requester.createMix("coats", "b", "c")
+	blocker.waitUntilReached(t)
+	require.NoError(t, member.agent.mixes.EndLiveMixes(mixes.ReasonLeftConsortium))
+	member.stopAgent()
+	request := &apiv1.DropMembersRequest{Mix: mix.GetMix().GetSpec().GetNumber(), Studios: []string{"b"}, Reason: "left the consortium"}
+	_, err := requester.agent.client.DropMembers(requester.ctx, request)
+	require.NoError(t, err)
+	callAgent(requester, requester.api.CancelMix, &apiv1.MixSelector{Mix: "coats"})
+	member.startAgent()
+	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
+	require.Equal(t, []uint64{request.GetMix()}, member.listMixEvents()["studio_dropped"])
+}
+
+func TestSuccessOutlivesTheStoreAndARestoreOfTheCluster(t *testing.T) {
+	for name, isRestored := range map[string]bool{"without-backup": false, "with-older-backup": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, studios := enrollStudios(t, 2)
+			requester := studios[0]
+			startAgents(requester)
+			requester.createMix("coats", "b")
+			restoreCluster := backUpCluster(t, cluster)
+			var archive bytes.Buffer
+			require.NoError(t, backup.WriteArchive(&archive, requester.config.Home, requester.agent.store))
+			startAgents(studios[1])
+			requester.requireFinalState("coats", stateComplete)
+			requester.stopAgent()
+			restoreCluster()
+			require.NoError(t, os.RemoveAll(store.GetDirectory(requester.config.Home)))
+			if isRestored {
+				_, err := backup.RestoreArchive(&archive, requester.config.Home)
+				require.NoError(t, err)
+			}
+			requester.startAgent()
+			requester.requireFinalState("coats", stateComplete)
+			requester.requireGenerator("coats", "a", "b")
+		})
+	}
+}

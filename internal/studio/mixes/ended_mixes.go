@@ -1,0 +1,114 @@
+package mixes
+
+// This file tells a new store which ends of mixes an earlier store has recorded, so that each other end has its event. A home has a
+// log of them outside the state directory. A new home has only the evidence of the coordinator's list.
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// getEndLogPath ends with the format version. The entries are those of the version log, with the final state instead of the version.
+func getEndLogPath(home string) string { return filepath.Join(home, "ended-mixes-1") }
+
+// loadEndLog also logs the stored ends that the log lacks, as after an upgrade, a restore or a power loss.
+func (r *Runner) loadEndLog() (err error) {
+	if r.loggedEnds, err = compactLog(getEndLogPath(r.config.Home)); err != nil {
+		return err
+	}
+	return r.store.VisitMixes(func(record *storepb.MixRecord) error {
+		r.logEnd(record)
+		return nil
+	})
+}
+
+// logEnd appends the first known outcome of a mix with partners. It does not sync: an entry is needed only if the store is lost too.
+// The caller holds the mutex.
+func (r *Runner) logEnd(record *storepb.MixRecord) {
+	spec, state := record.GetMix().GetSpec(), record.GetMix().GetStatus().GetState()
+	key := getMixKey(spec)
+	if !state.IsFinal() || IsLocal(spec) || IsOutcomeUnknown(record, r.studio) || r.loggedEnds[key] != 0 {
+		return
+	}
+	r.loggedEnds[key] = uint32(state)
+	file, err := os.OpenFile(getEndLogPath(r.config.Home), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err == nil {
+		_, err = file.Write(encodeVersions(map[mixKey]uint32{key: uint32(state)}))
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		r.logger.Warn("cannot log the end of a mix; the next start repeats that", "mix", spec.GetNumber(), "error", err)
+	}
+}
+
+// isKnownToEarlierStore reports whether a store that this one replaces has recorded the end of mix. Only the requester's agent
+// completes a mix. The caller holds the mutex.
+func (r *Runner) isKnownToEarlierStore(mix *apiv1.Mix) bool {
+	spec, status := mix.GetSpec(), mix.GetStatus()
+	return IsLocal(spec) || (r.isRequester(spec) && HasSucceeded(status)) || r.loggedEnds[getMixKey(spec)] != 0 ||
+		status.GetEndedUnixMs() < r.earlierConnectionUnixMs
+}
+
+// findEarlierConnection sets earlierConnectionUnixMs from the ended mixes that the store lacks, unless it has copied the list.
+func (r *Runner) findEarlierConnection(ctx context.Context, cursor uint64) error {
+	if isCopied, err := r.store.HasCopiedHistory(); isCopied || err != nil {
+		return err
+	}
+	for {
+		page, err := r.client.ListMixes(ctx, cursor)
+		if len(page) == 0 || err != nil {
+			return err
+		}
+		for _, mix := range page {
+			cursor = mix.GetSpec().GetNumber()
+			if record, err := r.store.GetMix(cursor); err != nil {
+				return err
+			} else if record == nil && mix.GetStatus().GetState().IsFinal() {
+				r.mutex.Lock()
+				r.earlierConnectionUnixMs = max(r.earlierConnectionUnixMs, r.getConnectionUnixMs(mix))
+				r.mutex.Unlock()
+			}
+		}
+	}
+}
+
+// getConnectionUnixMs returns a time of the coordinator at or after which the studio's agent has worked on mix, or 0.
+func (r *Runner) getConnectionUnixMs(mix *apiv1.Mix) int64 {
+	spec, status := mix.GetSpec(), mix.GetStatus()
+	switch index := spec.FindMember(r.studio); {
+	case r.isRequester(spec) && HasSucceeded(status):
+		return status.GetEndedUnixMs()
+	case r.isRequester(spec), index >= 0 && index < len(status.GetMembers()) && status.GetMembers()[index].GetContributionCount() > 0:
+		return spec.GetCreatedUnixMs()
+	}
+	return 0
+}
+
+// markHistoryCopied is durable before the next change of a record, which putRecord relies on.
+func (r *Runner) markHistoryCopied() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isCopied, err := r.store.HasCopiedHistory(); isCopied || err != nil {
+		return err
+	}
+	return errors.Join(r.store.MarkHistoryCopied(), r.store.Sync())
+}
+
+// keepLoggedSuccess returns the final status of m, which is ended unless a lost store had recorded the success of the generator that
+// m has. A coordinator that was restored from before that success fails the mix.
+func (m *liveMix) keepLoggedSuccess(ended *apiv1.MixStatus) *apiv1.MixStatus {
+	logged := proto.CloneOf(m.getStatus())
+	logged.State = apiv1.MixState(m.runner.loggedEnds[getMixKey(m.spec)])
+	if HasSucceeded(ended) || !HasSucceeded(logged) || !isGeneratorCurrent(m.record.GetGenerator(), logged) {
+		return ended
+	}
+	logged.EndedUnixMs, logged.IsDeleted = ended.GetEndedUnixMs(), ended.GetIsDeleted()
+	return logged
+}
