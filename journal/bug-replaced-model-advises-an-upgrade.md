@@ -7,5 +7,5 @@ A lead of an independent tester (a model), reproduced on the real binary.
 - **Cause.** One text served built-in and external models.
 - **Fix.** An external model has its own reason, which names the commands. The agent does not replace the model by itself, because the owner
   has consented to the tensors of the earlier one.
-- **Test.** `TestMixOfAReplacedExternalModelAdvisesEnablingItAgain`.
+- **Test.** `TestEnablingAReplacedExternalModelAgainResumesItsMix`. The first advice was wrong: see bug-advice-to-disable-fails-mix.md.
 - **Cost.** None.

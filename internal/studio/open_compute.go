@@ -25,6 +25,7 @@ func (a *Agent) openCompute() (err error) {
 			a.consent.RequestPublication()
 		},
 		OnModelDisabled: func(name string) error { return a.mixes.LeaveModelMixes(name) },
+		OnModelReplaced: func(name string) error { return a.mixes.LeaveReplacedModelMixes(name) },
 	}
 	if a.config.SlotCount != 0 {
 		config.Limits.SlotCount = new(uint32(a.config.SlotCount))

@@ -13,7 +13,7 @@ import (
 )
 
 // The requester has enabled a model whose registration a recovery has lost.
-func TestMixOfAReplacedExternalModelAdvisesEnablingItAgain(t *testing.T) {
+func TestEnablingAReplacedExternalModelAgainResumesItsMix(t *testing.T) {
 	_, studios := enrollStudios(t, 2, newTestModel(t, testModelName, time.Hour), newTestModel(t, externalModelName, time.Hour))
 	requester := studios[0]
 	require.NoError(t, external.WriteModel(requester.config.Home, newTestModel(t, externalModelName, time.Minute)))
@@ -27,5 +27,31 @@ func TestMixOfAReplacedExternalModelAdvisesEnablingItAgain(t *testing.T) {
 		reason = callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix().GetStatus().GetMembers()[0].GetPauseReason()
 		return strings.Contains(reason, "model")
 	})
-	require.Contains(t, reason, "studio model disable")
+	require.Contains(t, reason, "`sketchmix studio model enable`")
+	require.NotContains(t, reason, "disable")
+
+	enabled := callAgent(requester, requester.api.EnableModel, &apiv1.ModelSelector{Name: externalModelName})
+	require.EqualValues(t, time.Hour.Milliseconds(), enabled.GetManifest().GetRoundTimeoutMs())
+	defer attachExternalTrainers(studios...)()
+	requester.requireFinalState("coats", stateComplete)
+	stored, err := external.ReadModels(requester.config.Home)
+	require.NoError(t, err)
+	require.EqualValues(t, time.Hour.Milliseconds(), stored[0].GetManifest().GetRoundTimeoutMs())
+}
+
+func TestReplacingAModelLeavesTheMixesThatHaveItsEarlierWeights(t *testing.T) {
+	requester, member := startExternalMix(t)
+	defer attachExternalTrainers(requester)()
+	member.completeExternalTask("")
+	require.NoError(t, member.agent.mixes.LeaveReplacedModelMixes(externalModelName))
+	status := requester.requireFinalState("coats", stateFailed).GetMix().GetStatus()
+	require.Contains(t, status.GetMembers()[1].GetDropReason(), "new registration")
+}
+
+func TestEnablingAnEnabledModelNeedsNoCoordinator(t *testing.T) {
+	cluster, studios := enrollStudios(t, 1, newTestModel(t, testModelName, time.Hour), newTestModel(t, externalModelName, time.Hour))
+	startAgents(studios...)
+	callAgent(studios[0], studios[0].api.EnableModel, &apiv1.ModelSelector{Name: externalModelName})
+	cluster.StopNode("node-1")
+	callAgent(studios[0], studios[0].api.EnableModel, &apiv1.ModelSelector{Name: externalModelName})
 }

@@ -21,13 +21,16 @@ import (
 var ErrModelDiffers = errors.New("it differs from the coordinator's; install the consortium's release of sketchmix")
 
 // ErrExternalModelDiffers is ErrModelDiffers for an external model. A restore or a recovery can free a model's name.
-var ErrExternalModelDiffers = errors.New("it was registered again; run `sketchmix studio model disable`, and enable it again")
+var ErrExternalModelDiffers = errors.New("it was registered again; run `sketchmix studio model enable` again")
 
 // catalog holds the enabled models. A manifest comes from the coordinator only when the owner enables it, so the coordinator
 // cannot choose which tensors leave the studio.
 type catalog struct {
 	findExtraModel func(name string) (training.Model, bool)
 	observer       client.Observer
+
+	// differingLayouts holds, by name, each external model's layout from which the model of a mix has differed.
+	differingLayouts sync.Map
 
 	mutex   sync.Mutex // guards entries
 	entries map[string]catalogEntry
@@ -139,6 +142,7 @@ func (c *catalog) FindMixLayout(spec *apiv1.MixSpec) (*model.Layout, error) {
 	}
 	if !bytes.Equal(model.HashGenesis(spec.GetNumber(), spec.GetRequest(), layout.GetDigest()), spec.GetGenesisHash()) {
 		if c.findEntry(name).external != nil {
+			c.differingLayouts.Store(name, layout)
 			return nil, fmt.Errorf("model %q: %w", name, ErrExternalModelDiffers)
 		}
 		return nil, fmt.Errorf("model %q: %w", name, ErrModelDiffers)

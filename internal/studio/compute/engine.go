@@ -62,10 +62,12 @@ type Config struct {
 	OnChange func()
 	// OnModelDisabled aborts the model's training and uploads before it returns.
 	OnModelDisabled func(name string) error
+	// OnModelReplaced is OnModelDisabled for only those mixes that have the model's earlier weights.
+	OnModelReplaced func(name string) error
 }
 
 // Engine is a studio's compute. It is safe for concurrent use, and holds no lock that its methods for mixes take while it
-// calls OnChange or OnModelDisabled.
+// calls OnChange, OnModelDisabled or OnModelReplaced.
 type Engine struct {
 	*catalog
 	*dispatcher

@@ -1,6 +1,7 @@
 package compute
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -50,13 +51,14 @@ func (e *Engine) refuseBuiltInModel(name string) error {
 	return nil
 }
 
-// EnableModel is the only call in which the agent takes a model from the coordinator. It keeps that copy, and leaves any
-// mix whose model differs from it.
+// EnableModel is the only call in which the agent takes a model from the coordinator. It keeps that copy, and pauses any
+// mix whose model differs from it. After such a mix it downloads the model again, and replaces the copy if that has changed.
 func (e *Engine) EnableModel(name string, downloadModel func() (*apiv1.Model, error)) (*apiv1.LocalModel, error) {
 	e.modelMutex.Lock()
 	defer e.modelMutex.Unlock()
-	if trainer, err := e.findExternalTrainer(name); err == nil {
-		return trainer.DescribeModel(), nil
+	enabled := e.findEntry(name)
+	if differing, _ := e.differingLayouts.Load(name); enabled.external != nil && differing != enabled.layout {
+		return enabled.external.DescribeModel(), nil
 	}
 	if err := e.refuseBuiltInModel(name); err != nil {
 		return nil, err
@@ -65,11 +67,22 @@ func (e *Engine) EnableModel(name string, downloadModel func() (*apiv1.Model, er
 	if err != nil {
 		return nil, err
 	}
-	if _, err := model.NewLayout(definition); err != nil {
+	layout, err := model.NewLayout(definition)
+	if err != nil {
 		return nil, err
 	}
 	if received := definition.GetManifest().GetName(); received != name {
 		return nil, fmt.Errorf("the coordinator served model %q, expected %q", received, name)
+	}
+	if enabled.external != nil {
+		if bytes.Equal(layout.GetDigest(), enabled.layout.GetDigest()) {
+			return enabled.external.DescribeModel(), nil
+		}
+		// The mixes of the earlier copy end durably first, so that none continues with the new one after a crash.
+		e.removeExternalModel(name)
+		if err := e.config.OnModelReplaced(name); err != nil {
+			return nil, err
+		}
 	}
 	if err := external.WriteModel(e.config.Home, definition); err != nil {
 		return nil, err

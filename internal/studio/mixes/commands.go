@@ -89,13 +89,23 @@ func IsOutcomeUnknown(record *storepb.MixRecord, studio string) bool {
 
 // LeaveModelMixes makes the studio leave, permanently, the live mixes of a model that its owner has disabled.
 func (r *Runner) LeaveModelMixes(modelName string) error {
+	return r.leaveMixes(reasonModelDisabled, func(mix *liveMix) bool { return mix.getModelName() == modelName })
+}
+
+// LeaveReplacedModelMixes leaves the live mixes that have opened the copy of a model that its owner replaces. The others wait
+// for the new copy.
+func (r *Runner) LeaveReplacedModelMixes(modelName string) error {
+	return r.leaveMixes(reasonModelOutdated, func(mix *liveMix) bool { return mix.getModelName() == modelName && mix.plan != nil })
+}
+
+func (r *Runner) leaveMixes(reason string, isSelected func(*liveMix) bool) error {
 	defer r.EnforceOwnerDecisions()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.updateOwnerDecisions(func(decisions ownerDecisions) {
 		for _, mix := range r.liveMixes {
-			if mix.getModelName() == modelName {
-				decisions.addDeparture(mix.spec, reasonModelDisabled)
+			if isSelected(mix) {
+				decisions.addDeparture(mix.spec, reason)
 			}
 		}
 	})

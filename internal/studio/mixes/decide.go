@@ -14,11 +14,12 @@ import (
 const (
 	reasonVetoed          = "its owner vetoed the mix"
 	reasonModelDisabled   = "its owner disabled the model"
+	reasonModelOutdated   = "its owner enabled a new registration of the model"
 	reasonUnsealed        = "it sends the head of a built-in model only sealed to the requester"
 	reasonInvalidHead     = "its head is untrained, or the requester cannot decrypt or decode it"
 	reasonModelNotEnabled = "the model is not enabled there; see `sketchmix studio model enable`"
 	reasonModelDiffers    = "its model differs from the coordinator's; it needs the consortium's release of sketchmix"
-	reasonModelReplaced   = "the model was registered again; its owner must run `sketchmix studio model disable`, and enable it again"
+	reasonModelReplaced   = "the model was registered again; its owner must run `sketchmix studio model enable` again"
 	reasonKeyMissing      = "it lacks the key with which it requested the mix; restore a backup or request the mix again"
 	reasonInvalidVersion  = "it received a version that does not verify"
 	reasonWorkFailed      = "its training fails and is being retried; its agent's log has the error"
