@@ -9,9 +9,13 @@ import (
 )
 
 func (s *agentService) UpdateLimits(
-	_ context.Context, request *connect.Request[apiv1.ComputeLimits],
+	ctx context.Context, request *connect.Request[apiv1.ComputeLimits],
 ) (*connect.Response[apiv1.ComputeLimits], error) {
-	return buildResponse(s.compute.SetLimits(request.Msg))
+	limits, err := s.compute.SetLimits(request.Msg)
+	if err == nil && request.Msg.IsPaused != nil { // The other limits concern only this machine.
+		err = s.checkInForce(ctx, confirmationTimeout)
+	}
+	return buildResponse(limits, err)
 }
 
 func (s *agentService) ListModels(
@@ -32,11 +36,11 @@ func (s *agentService) EnableModel(
 	}))
 }
 
-func (s *agentService) DisableModel(_ context.Context, request *connect.Request[apiv1.ModelSelector]) (*emptyResponse, error) {
+func (s *agentService) DisableModel(ctx context.Context, request *connect.Request[apiv1.ModelSelector]) (*emptyResponse, error) {
 	if err := s.compute.DisableModel(request.Msg.GetName()); err != nil {
 		return nil, err
 	}
-	return buildResponse(&apiv1.EmptyResponse{}, s.checkInForce())
+	return buildResponse(&apiv1.EmptyResponse{}, s.checkInForce(ctx, confirmationTimeout))
 }
 
 func (s *agentService) AddWorker(

@@ -3,12 +3,16 @@ package localapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -16,21 +20,33 @@ import (
 
 const (
 	confirmationTimeout = consent.ConfirmationTimeout
+	// recheckTimeout is the timeout of checkInForce in a call that has already waited for the coordinator.
+	recheckTimeout = time.Second
 	// maxSharedStudioCount keeps a consent within what the coordinator accepts.
 	maxSharedStudioCount = 1000
 )
 
 // checkInForce fails while another agent may act for the studio, because that one lacks the decisions that this home has stored.
-func (s *Server) checkInForce() error {
-	const message = "the change is saved in this home, but is not in force for the studio: %s"
-	if s.mixes.IsTentativelyFenced() {
-		return apiv1.NewInvalidRequest(message, "the coordinator still counts another process as its agent, as for some seconds "+
-			"after a reboot; repeat the change when this agent is connected")
+// The session's state can be outdated, so it counts only if the coordinator does not answer within timeout.
+func (s *Server) checkInForce(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var refusal string
+	switch _, err := s.client.GetSharing(ctx); {
+	case err == nil, rpc.FindDetail[*apiv1.LeaveResponse](err) != nil: // No agent acts for a removed studio.
+	case errors.Is(err, client.ErrNotAuthorized), errors.Is(err, client.ErrWrongAuthority):
+		refusal = err.Error()
+	case s.mixes.IsTentativelyFenced():
+		refusal = "it still counts another process as the agent, as for some seconds after a reboot; repeat the change when this " +
+			"agent is connected"
+	default:
+		refusal = s.mixes.GetSessionRefusal()
 	}
-	if s.mixes.IsFenced() {
-		return apiv1.NewInvalidRequest(message, apiv1.NewFencedRefusal(s.studio).GetMessage())
+	if refusal == "" {
+		return nil
 	}
-	return nil
+	return apiv1.NewInvalidRequest("the change is saved and enforced in this home, but is not in force for the studio if another "+
+		"agent acts for it; the coordinator has refused this one: %s", refusal)
 }
 
 func validateSharing(sharing *apiv1.Sharing) error {
@@ -79,7 +95,7 @@ func (s *agentService) SetSharing(
 		return nil, fmt.Errorf("the sharing is saved and in force, but the style's import may still wait: %w", err)
 	}
 	if response.IsConfirmed, err = opened.WaitForConfirmation(ctx); !response.IsConfirmed {
-		err = cmp.Or(s.checkInForce(), err)
+		err = cmp.Or(s.checkInForce(ctx, recheckTimeout), err)
 	}
 	return buildResponse(response, err)
 }
@@ -109,10 +125,15 @@ func (s *agentService) UpdatePolicy(
 		descriptions[style] = text
 	}
 	request.Msg.StyleDescriptions = descriptions
-	if err := s.consent.UpdatePolicy(ctx, request.Msg); err != nil {
-		return nil, err
+	err := s.consent.UpdatePolicy(ctx, request.Msg)
+	switch {
+	case err != nil:
+	case request.Msg.ForbidsUnsharedRequests != nil:
+		err = s.checkInForce(ctx, recheckTimeout)
+	case request.Msg.Description != nil || len(descriptions) > 0:
+		err = s.checkInForce(ctx, confirmationTimeout)
 	}
-	return buildResponse(s.consent.GetPolicy(), s.checkInForce())
+	return buildResponse(s.consent.GetPolicy(), err)
 }
 
 func (s *agentService) ApproveMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {
@@ -138,11 +159,11 @@ func (s *agentService) VetoMix(ctx context.Context, request *selectorRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	dropCtx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	response, err := s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) })
+	response, err := s.changeMix(dropCtx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) })
 	if hasErrorCode(err, codeOutcomeUnknown) {
-		if err := s.checkInForce(); err != nil {
+		if err := s.checkInForce(ctx, recheckTimeout); err != nil {
 			return nil, err
 		}
 		return buildResponse(s.readView(getCaller(ctx), getMixNumber(record)))
@@ -165,7 +186,7 @@ func (s *agentService) Leave(
 	}
 	holders, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeOutcomeUnknown, s.client.Leave)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(s.checkInForce(ctx, recheckTimeout), err)
 	}
 	if err := s.mixes.EndLiveMixes(mixes.ReasonLeftConsortium); err != nil {
 		return nil, err

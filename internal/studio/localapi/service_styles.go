@@ -145,7 +145,11 @@ func (s *agentService) ListStyles(ctx context.Context, _ *connect.Request[apiv1.
 	return connect.NewResponse(response), nil
 }
 
-func (s *Server) buildStylesResponse(err error) (*stylesResponse, error) {
+// buildStylesResponse answers a change of the styles that has ended with err.
+func (s *Server) buildStylesResponse(ctx context.Context, err error) (*stylesResponse, error) {
+	if err == nil {
+		err = s.checkInForce(ctx, confirmationTimeout)
+	}
 	return buildResponse(&apiv1.ListStylesResponse{Styles: s.listStyles()}, err)
 }
 
@@ -170,7 +174,7 @@ func (s *Server) definePrivateStyle(ctx context.Context, name string, paths []st
 func (s *agentService) DefineStyle(
 	ctx context.Context, request *connect.Request[apiv1.DefineStyleRequest],
 ) (*stylesResponse, error) {
-	return s.buildStylesResponse(s.definePrivateStyle(ctx, request.Msg.GetName(), request.Msg.GetSubdirectories()))
+	return s.buildStylesResponse(ctx, s.definePrivateStyle(ctx, request.Msg.GetName(), request.Msg.GetSubdirectories()))
 }
 
 // SplitStyle groups all pairs, and gives each group the name of the sample's group with which it shares the most pairs.
@@ -209,7 +213,7 @@ func (s *agentService) SplitStyle(
 	for name, paths := range pathsByName {
 		err = cmp.Or(err, s.definePrivateStyle(ctx, name, paths))
 	}
-	return s.buildStylesResponse(err)
+	return s.buildStylesResponse(ctx, err)
 }
 
 // assignGroups returns the photos of the complete groups by the names of the shown ones, except for the name "". It fails
@@ -264,7 +268,7 @@ func (s *agentService) ReleasePairs(
 	if len(request.Msg.GetPaths()) == 0 {
 		return nil, apiv1.NewInvalidRequest("paths is empty, expected at least one photo or directory of photos")
 	}
-	return s.buildStylesResponse(s.compute.Styles.ReleasePairs(ctx, request.Msg.GetPaths()))
+	return s.buildStylesResponse(ctx, s.compute.Styles.ReleasePairs(ctx, request.Msg.GetPaths()))
 }
 
 func (s *agentService) RemoveStyle(
@@ -284,8 +288,5 @@ func (s *agentService) RemoveStyle(
 	if err := s.compute.Styles.RemoveStyle(ctx, style); err != nil {
 		return nil, err
 	}
-	if err := s.consent.MakeStylePrivate(style); err != nil {
-		return nil, err
-	}
-	return s.buildStylesResponse(s.checkInForce())
+	return s.buildStylesResponse(ctx, s.consent.MakeStylePrivate(style))
 }

@@ -29,6 +29,13 @@ func (r *Runner) GetSessionStatus() SessionStatus {
 	}
 }
 
+// GetSessionRefusal returns why the coordinator has refused the session, or "". Only a synchronized session resets it.
+func (r *Runner) GetSessionRefusal() string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.sessionProblem
+}
+
 // IsFenced reports whether the coordinator has refused the session because another agent acts as the studio.
 func (r *Runner) IsFenced() bool {
 	return r.GetSessionStatus().Problem == apiv1.NewFencedRefusal(r.studio).GetMessage()
