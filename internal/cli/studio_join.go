@@ -112,9 +112,11 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 		if err := storePublishedRevisions(ctx, command, request.Home, config); err != nil {
 			return err
 		}
+		if err := consent.AdoptEnrollment(ctx, request.Home, credentials, config); err != nil {
+			return err
+		}
 		return endRestoredTokens(command, request.Home)
 	}
-	hadRevision := consent.HasRevision(request.Home)
 	credentials, err := enrollment.Join(ctx, request)
 	if err == nil && request.AcceptsNewAuthority {
 		err = backup.AdoptStoredConsortiumID(request.Home, credentials)
@@ -126,9 +128,6 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 		if err := storeApprovalSetting(ctx, request, credentials); err != nil {
 			return err
 		}
-	} else if !hadRevision {
-		// After a failure, the agent refuses a wider consent until its first connection.
-		_ = adoptCoordinatorRevision(ctx, request, credentials)
 	}
 	return printJoinResult(command, credentials)
 }

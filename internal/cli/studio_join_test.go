@@ -189,3 +189,28 @@ func TestHomeThatReplacesALostOneSharesOtherPairsOnlyAfterANewDecision(t *testin
 	owner.requireSuccess("studio", "share", "all")
 	waitForStyleState("has 2 distinct sketches")
 }
+
+func TestJoinInAnOutdatedHomeDiscardsEarlierChoicesAndKeepsLaterOnes(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	studio, administrator := cluster.EnrollStudio("studio-a"), testHome{t, cluster.GetHome(admin.AdminHomeName)}
+	owner := testHome{t, studio.Home}
+	joinStudio := func() string {
+		return owner.requireSuccess("studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "all")
+	}
+	shareStyle := func(style string) {
+		sharing := pki.ReadSharing(owner.path)
+		consent.ReplaceStyle(sharing, style, &apiv1.Sharing{IsSharedWithAll: true})
+		require.NoError(t, consent.StoreSharing(owner.path, studio.Credentials, sharing))
+	}
+	shareStyle("coats")
+	require.Contains(t, joinStudio(), "Style coats is still shared")
+	require.NoError(t, cluster.EnrollStudio("studio-a").NewClient(t).SetSharing(t.Context(), &apiv1.Sharing{}))
+	require.NotContains(t, joinStudio(), "still shared")
+	shareStyle("flats")
+	owner.startAgent("--data", t.TempDir())
+	coordinatortest.WaitUntil(t, "the coordinator has confirmed the consent", func() bool {
+		_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(owner.path), consent.PendingSharingFile))
+		return os.IsNotExist(err)
+	})
+	require.Equal(t, []string{"", "flats"}, consent.ListStyleNames(pki.ReadSharing(owner.path)))
+}

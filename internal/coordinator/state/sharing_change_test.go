@@ -22,3 +22,17 @@ func TestChangeIDIsStoredFromLevel3UntilTheNextEnrollment(t *testing.T) {
 	f.requireApplied(newEnroll("a", "second invitation", "second key"))
 	require.Zero(t, f.machine.GetSharingChangeID("a"))
 }
+
+func TestEnrollmentCountsARemovalAsARevisionFromLevel3(t *testing.T) {
+	for level, expectedIncrease := range map[uint32]uint64{2: 1, 3: 2} {
+		f := newFixture(t, 1, 1)
+		for next := uint32(2); next <= level; next++ {
+			f.requireApplied(newRaiseLevel(next))
+		}
+		revision := f.machine.GetStudio("a").GetSharingRevision()
+		f.requireApplied(newRemove("a"))
+		f.requireApplied(newInvite("a", "second invitation"))
+		f.requireApplied(newEnroll("a", "second invitation", "second key"))
+		require.Equal(t, revision+expectedIncrease, f.machine.GetStudio("a").GetSharingRevision())
+	}
+}

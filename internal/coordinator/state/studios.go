@@ -83,6 +83,9 @@ func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) 
 	if err := t.setSharing(invited, t.mergeEnrolledSharing(invited, enrollment.Sharing)); err != nil {
 		return err
 	}
+	if invited.Studio.IsRemoved && t.HasLevel3() {
+		invited.Studio.SharingRevision++ // The removal was a change of the consent too, which ends a home's unconfirmed choices.
+	}
 	invited.Invitation, invited.RedeemedFingerprint = nil, enrollment.InvitationFingerprint
 	t.registerKey(invited, enrollment.KeyFingerprint)
 	return nil

@@ -210,12 +210,10 @@ func StoreSharing(home string, credentials *pki.Credentials, sharing *apiv1.Shar
 }
 
 // MergeEnrolledSharing returns the consent of a home that held one and has enrolled a new key. enrolled is the coordinator's
-// answer, whose list for the default style the owner has just stated. It widens nothing else.
+// answer, whose list for the default style the owner has just stated. Only the choices that AdoptEnrollment has
+// left pending widen anything else.
 func MergeEnrolledSharing(home string, held, enrolled *apiv1.Sharing) (*apiv1.Sharing, error) {
 	pending, err := readChoices(home, held)
-	if err == nil {
-		err = recordSentSharing(home, enrolled, 0)
-	}
 	if err != nil {
 		return nil, err
 	}

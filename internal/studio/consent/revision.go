@@ -4,6 +4,8 @@ package consent
 // the pending choices, as in a home from a disk image, so those choices no longer count.
 
 import (
+	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,6 +15,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
@@ -30,8 +33,8 @@ const (
 type revisionRecord struct {
 	FormatVersion int    `json:"format_version"`
 	Revision      uint64 `json:"revision"`
-	// SentDigests identifies the consents that this home may have stored as Revision+1.
-	SentDigests []string `json:"sent_digests,omitempty"`
+	// Digest identifies the consent of Revision, or is empty if that is unknown.
+	Digest string `json:"digest,omitempty"`
 	// ChangeID is the change ID of Revision, and SentChangeIDs holds those of this home's requests for Revision+1.
 	ChangeID      uint64   `json:"change_id,omitempty"`
 	SentChangeIDs []uint64 `json:"sent_change_ids,omitempty"`
@@ -69,33 +72,54 @@ func computeDigest(sharing *apiv1.Sharing) string {
 	return fmt.Sprintf("%x", sha256.Sum256(encoded))
 }
 
-// recordSentSharing marks sharing as this home's own change, if the coordinator has it at the next revision. changeID is 0 for
-// an enrollment.
-func recordSentSharing(home string, sharing *apiv1.Sharing, changeID uint64) error {
+// recordSentChange marks changeID as this home's own change, if the coordinator has it at the next revision.
+func recordSentChange(home string, changeID uint64) error {
 	record, err := readRevision(home)
 	if err != nil {
 		return err
-	}
-	if digest := computeDigest(sharing); !slices.Contains(record.SentDigests, digest) {
-		record.SentDigests = append(record.SentDigests, digest)
 	}
 	record.SentChangeIDs = append(record.SentChangeIDs, changeID)
 	record.SentChangeIDs = record.SentChangeIDs[max(0, len(record.SentChangeIDs)-maxSentChangeCount):]
 	return writeRevision(home, record)
 }
 
-// hasForeignChange uses the change ID where remote has one, because another home may have stored an equal consent.
-func (r revisionRecord) hasForeignChange(remote *apiv1.GetSharingResponse) bool {
-	switch changeID := remote.GetChangeId(); {
-	case remote.GetRevision() == r.Revision:
-		return changeID != 0 && changeID != r.ChangeID
-	case remote.GetRevision() != r.Revision+1:
-		// A lower revision follows a restore of the cluster, after which another home may have changed the consent too.
-		return true
-	case changeID != 0:
-		return !slices.Contains(r.SentChangeIDs, changeID)
+func newRevisionRecord(remote *apiv1.GetSharingResponse) revisionRecord {
+	return revisionRecord{Revision: remote.GetRevision(), ChangeID: remote.GetChangeId(), Digest: computeDigest(remote.GetSharing())}
+}
+
+// hasForeignChange counts a change without an ID as foreign, because another home may have stored an equal consent.
+func (r revisionRecord) hasForeignChange(remote revisionRecord) bool {
+	// After a restore of the cluster, the revision can be lower, and another home can raise it to the recorded one.
+	if remote.Revision == r.Revision {
+		return (remote.ChangeID != 0 && remote.ChangeID != r.ChangeID) || (r.Digest != "" && remote.Digest != r.Digest)
 	}
-	return !slices.Contains(r.SentDigests, computeDigest(remote.GetSharing()))
+	return remote.Revision != r.Revision+1 || remote.ChangeID == 0 || !slices.Contains(r.SentChangeIDs, remote.ChangeID)
+}
+
+// AdoptEnrollment records the revision after the enrollment of credentials, so that the following choices in home count as later.
+// Unless the enrollment is the only change that home has missed, it first discards the pending choices. It must precede
+// MergeEnrolledSharing, and does nothing if home already has the key. config is that of a client with credentials.
+func AdoptEnrollment(ctx context.Context, home string, credentials *pki.Credentials, config client.Config) error {
+	if held, err := pki.OpenCredentials(home); err == nil && bytes.Equal(held.GetIdentity().PublicKey, credentials.GetIdentity().PublicKey) {
+		return nil
+	}
+	coordinator, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer coordinator.Close()
+	remote, err := coordinator.GetSharing(ctx)
+	if err != nil {
+		return fmt.Errorf("cannot read the studio's consent; run the command again with the same token: %w", err)
+	}
+	record, err := readRevision(home)
+	if err == nil && remote.GetRevision() != record.Revision+1 {
+		err = retainChoices(home, pki.ReadSharing(home), choices{})
+	}
+	if err != nil {
+		return err
+	}
+	return writeRevision(home, newRevisionRecord(remote))
 }
 
 // AdoptRevision records remote in home, whose consent is held, so that a following StoreSharing counts as the later decision.
@@ -106,13 +130,14 @@ func AdoptRevision(home string, held *apiv1.Sharing, remote *apiv1.GetSharingRes
 // adoptRevision records the revision of remote. After a foreign change, it first discards the pending choices that open lacks.
 func adoptRevision(home string, held *apiv1.Sharing, remote *apiv1.GetSharingResponse, open choices) error {
 	record, err := readRevision(home)
-	if err == nil && record.hasForeignChange(remote) {
+	next := newRevisionRecord(remote)
+	if err == nil && record.hasForeignChange(next) {
 		err = retainChoices(home, held, open)
 	}
-	if err != nil || (record.Revision == remote.GetRevision() && record.ChangeID == remote.GetChangeId() && HasRevision(home)) {
+	if err != nil || (record.Revision == next.Revision && record.ChangeID == next.ChangeID && record.Digest == next.Digest) {
 		return err
 	}
-	return writeRevision(home, revisionRecord{Revision: remote.GetRevision(), ChangeID: remote.GetChangeId()})
+	return writeRevision(home, next)
 }
 
 // retainChoices keeps only the pending choices that are in retained.

@@ -100,7 +100,7 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 		}},
 		"lost-request": {false, func(f *revisionFixture) {
 			f.shareStyle("flats")
-			require.NoError(f.t, recordSentSharing(f.config.Home, f.GetState().Sharing, 2))
+			require.NoError(f.t, recordSentChange(f.config.Home, 2))
 			f.withdrawInOtherHome()
 			f.reopenRegistry(f.config)
 		}},
@@ -118,7 +118,7 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 		}},
 		"lost-reply": {true, func(f *revisionFixture) {
 			f.shareStyle("coats")
-			require.NoError(f.t, recordSentSharing(f.config.Home, f.GetState().Sharing, 2))
+			require.NoError(f.t, recordSentChange(f.config.Home, 2))
 			require.NoError(f.t, f.config.Client.SetSharingAtRevision(f.t.Context(), f.GetState().Sharing, firstRevision, 2))
 			f.shareStyle("flats")
 			f.reopenRegistry(f.config)
@@ -134,7 +134,7 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 			f.withdrawInOtherHome()
 		}},
 		"lost-request-equal-to-withdrawal": {false, func(f *revisionFixture) {
-			require.NoError(f.t, recordSentSharing(f.config.Home, f.GetState().Sharing, 2))
+			require.NoError(f.t, recordSentChange(f.config.Home, 2))
 			f.shareStyle("flats")
 			f.withdrawInOtherHome()
 		}},
@@ -142,6 +142,18 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 			require.NoError(f.t, writeRevision(f.config.Home, revisionRecord{Revision: firstRevision + 1, ChangeID: 2}))
 			f.shareStyle("flats")
 			f.withdrawInOtherHome()
+		}},
+		"lost-request-equal-to-no-id": {false, func(f *revisionFixture) {
+			withdrawn := f.GetState().Sharing
+			require.NoError(f.t, recordSentChange(f.config.Home, 2))
+			f.shareStyle("flats")
+			require.NoError(f.t, f.config.Client.SetSharingAtRevision(f.t.Context(), withdrawn, firstRevision, 0))
+		}},
+		"same-revision-without-id": {false, func(f *revisionFixture) {
+			lost := &apiv1.GetSharingResponse{Revision: firstRevision + 1, Sharing: f.GetState().Sharing}
+			require.NoError(f.t, AdoptRevision(f.config.Home, f.GetState().Sharing, lost))
+			f.shareStyle("flats")
+			require.NoError(f.t, f.config.Client.SetSharingAtRevision(f.t.Context(), &apiv1.Sharing{}, firstRevision, 0))
 		}},
 		"expired-call": {false, func(f *revisionFixture) {
 			f.reopenRegistry(f.config)
@@ -203,10 +215,11 @@ func TestKnownBugImageReplacesTheOnlyRecordOfAWithdrawal(t *testing.T) {
 	knownbug.ExpectFailure(t, "review2-backup/03", violation)
 }
 
-func TestKnownBugChangeWithoutAnIDIsTakenForAnEqualLostRequest(t *testing.T) {
+func TestKnownBugEqualChangeWithoutAnIDAfterARestoreIsNotDetected(t *testing.T) {
 	fixture := newRevisionFixture(t, coordinatortest.StartCluster(t, 1), "studio-a")
 	withdrawn := fixture.GetState().Sharing
-	require.NoError(t, recordSentSharing(fixture.config.Home, withdrawn, 2))
+	// The restored cluster lacks this revision.
+	require.NoError(t, writeRevision(fixture.config.Home, revisionRecord{Revision: firstRevision + 1, Digest: computeDigest(withdrawn)}))
 	fixture.shareStyle("flats")
 	require.NoError(t, fixture.config.Client.SetSharingAtRevision(t.Context(), withdrawn, firstRevision, 0))
 	fixture.synchronizeInNewSession()

@@ -147,13 +147,13 @@ func (r *Registry) narrowConsent(response *apiv1.GetSharingResponse) error {
 // sendSharing replaces the coordinator's consent if that still has baseRevision.
 func (r *Registry) sendSharing(ctx context.Context, sharing *apiv1.Sharing, baseRevision uint64) error {
 	changeID := rand.Uint64() | 1
-	if err := recordSentSharing(r.config.Home, sharing, changeID); err != nil {
+	if err := recordSentChange(r.config.Home, changeID); err != nil {
 		return err
 	}
 	if err := r.config.Client.SetSharingAtRevision(ctx, sharing, baseRevision, changeID); err != nil {
 		return err
 	}
-	return writeRevision(r.config.Home, revisionRecord{Revision: baseRevision + 1, ChangeID: changeID})
+	return writeRevision(r.config.Home, revisionRecord{Revision: baseRevision + 1, ChangeID: changeID, Digest: computeDigest(sharing)})
 }
 
 // pushConsent sends the consent until the coordinator has the latest one. revision is the one with which it was compared.
