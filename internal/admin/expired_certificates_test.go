@@ -131,3 +131,23 @@ func TestRemovalDoesNotCountANodeWithAnExpiredCertificate(t *testing.T) {
 	cluster.StopNode("node-3")
 	require.NoError(t, cluster.Admin.RemoveNode(ctx, "node-3"))
 }
+
+func TestRevocationOfAFormerNodeKeepsTheQuorumOfExpiredNodes(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+	coordinatortest.WaitUntil(t, "the cluster is healthy at feature level 3", func() bool {
+		overview, _ := cluster.Admin.GetOverview(ctx)
+		return overview.GetFeatureLevel() >= 3 && cluster.Admin.GetClusterStatus(ctx).IsHealthy()
+	})
+	for _, node := range cluster.Nodes {
+		expireCertificate(t, cluster, node.Name)
+	}
+	require.NoError(t, cluster.Admin.RevokeCertificate(ctx, pki.RoleNode, "former"))
+	for _, node := range cluster.Nodes {
+		coordinatortest.WaitUntil(t, "the node has adopted the list", func() bool {
+			credentials, err := pki.OpenCredentials(cluster.GetHome(node.Name))
+			return err == nil && len(credentials.GetRevocationList().Entries) > 0
+		})
+	}
+	require.NoError(t, cluster.Admin.RevokeCertificate(ctx, pki.RoleMonitor, "monitor"))
+}

@@ -55,7 +55,7 @@ func (c *Credentials) InstallRevocationList(signed []byte) error {
 		return nil
 	}
 	list, err := c.VerifyRevocationList(signed)
-	if err != nil || !c.revocations.adoptList(list) {
+	if err != nil || !c.revocations.adoptList(list, c.loadKeyPair()) {
 		return err
 	}
 	c.mutex.Lock()
@@ -64,7 +64,8 @@ func (c *Credentials) InstallRevocationList(signed []byte) error {
 	return c.writeRevocationList(home)
 }
 
-func (s *revocationState) adoptList(list RevocationList) (isAdopted bool) {
+// adoptList takes the key pair of the process as own, which is nil only for credentials that have no sockets.
+func (s *revocationState) adoptList(list RevocationList, own *tls.Certificate) (isAdopted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	union, signedLists := uniteLists(append(slices.Clip(s.signedLists), list))
@@ -74,7 +75,9 @@ func (s *revocationState) adoptList(list RevocationList) (isAdopted bool) {
 	isNodeEntry := func(entry Revocation) bool { return entry.Role == RoleNode }
 	if union.RestoreSequence != s.list.RestoreSequence || slices.ContainsFunc(s.list.listMissingEntries(union), isNodeEntry) {
 		for socket := range s.sockets {
-			_ = socket.Conn.Close()
+			if !socket.mustStayOpen(union, own) {
+				_ = socket.Conn.Close()
+			}
 		}
 	}
 	for cancel, peer := range s.watchers {
@@ -195,7 +198,7 @@ func (c *Credentials) ExchangeRevocationList(
 }
 
 // CloseOnNodeRevocation returns a wrapper of socket that is closed when c learns that any node is revoked. The
-// handshake of the next connection then checks the peer against the new list.
+// handshake of the next connection then checks the peer against the new list. See mustStayOpen for the exception.
 func (c *Credentials) CloseOnNodeRevocation(socket net.Conn) net.Conn {
 	state := &c.revocations
 	wrapper := &revocableSocket{Conn: socket, state: state}
@@ -211,6 +214,21 @@ func (c *Credentials) CloseOnNodeRevocation(socket net.Conn) net.Conn {
 type revocableSocket struct {
 	net.Conn
 	state *revocationState
+	// peer is nil until SetPeerCertificate. state.mutex guards it.
+	peer *x509.Certificate
+}
+
+// SetPeerCertificate records the certificate that the handshake on s has verified.
+func (s *revocableSocket) SetPeerCertificate(peer *x509.Certificate) {
+	s.state.mutex.Lock()
+	defer s.state.mutex.Unlock()
+	s.peer = peer
+}
+
+// mustStayOpen reports that list does not cover the peer, and that an expired certificate would fail the next handshake.
+func (s *revocableSocket) mustStayOpen(list RevocationList, own *tls.Certificate) bool {
+	now := time.Now()
+	return s.peer != nil && list.CheckIdentity(parseIdentity(s.peer)) == nil && (now.After(own.Leaf.NotAfter) || now.After(s.peer.NotAfter))
 }
 
 func (s *revocableSocket) Close() error {

@@ -95,3 +95,19 @@ func TestEncryptedStreamOpensOnlyWithTheAuthorityOrItsWriter(t *testing.T) {
 		require.Equal(t, "plain text", string(decrypted))
 	}
 }
+
+func TestNodeRevocationKeepsOnlyTheConnectionOfAnExpiredPeerThatItDoesNotCover(t *testing.T) {
+	f := newFixture(t)
+	openSocket := func(name string, lifetime time.Duration) (far net.Conn) {
+		near, far := net.Pipe()
+		socket := f.node.CloseOnNodeRevocation(near).(*revocableSocket)
+		t.Cleanup(func() { _ = socket.Close() })
+		socket.SetPeerCertificate(f.issueWithParent(t, newTemplate(RoleNode, name, lifetime), f.authority.root).loadKeyPair().Leaf)
+		return far
+	}
+	expired, revoked, valid := openSocket("node-2", -time.Hour), openSocket("node-3", -time.Hour), openSocket("node-4", time.Hour)
+	require.NoError(t, f.node.InstallRevocationList(signRevocations(t, f.authority, RevocationList{}, RoleNode, "node-3").Signed))
+	require.NoError(t, expired.SetDeadline(time.Time{}))
+	require.ErrorIs(t, revoked.SetDeadline(time.Time{}), io.ErrClosedPipe)
+	require.ErrorIs(t, valid.SetDeadline(time.Time{}), io.ErrClosedPipe, "the next handshake spreads the list")
+}

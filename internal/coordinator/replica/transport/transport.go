@@ -10,6 +10,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -214,6 +215,10 @@ func (t *Transport) authenticatePeer(ctx context.Context, connection *peerConnec
 	state := connection.socket.GetTLS().ConnectionState()
 	if len(state.PeerCertificates) == 0 {
 		return "", errors.New("the peer presented no certificate")
+	}
+	// A revocation decides by this certificate whether it closes the socket.
+	if revocable, isRevocable := connection.plain.(interface{ SetPeerCertificate(*x509.Certificate) }); isRevocable {
+		revocable.SetPeerCertificate(state.PeerCertificates[0])
 	}
 	return t.config.GetPeerName(state)
 }
