@@ -62,22 +62,48 @@ func matchConsortium(home string, existing, archived *pki.Credentials) error {
 	return nil
 }
 
-// adoptStoreOwner returns the owner of the extracted store in storeStaging, which was owner. If home has a store and the same studio
-// and authority, the backup takes its consortium ID: a home that joined after the authority was replaced does not know the first one.
+// adoptStoreOwner returns the owner of the extracted store in storeStaging, which was owner. The backup takes the consortium ID of
+// home if that is another ID of its consortium: a home that joined after the authority was replaced does not know the first one.
 func adoptStoreOwner(staging, storeStaging, home, owner string) (string, error) {
-	archived, archivedErr := pki.OpenCredentials(staging)
-	existing, existingErr := pki.OpenCredentials(home)
-	isSameStudio := archivedErr == nil && existingErr == nil &&
-		existing.GetIdentity().Name == archived.GetIdentity().Name && existing.GetAuthorityID() == archived.GetAuthorityID()
-	if !isSameStudio || existing.GetConsortiumID() == archived.GetConsortiumID() {
-		return owner, nil
+	archived, err := pki.OpenCredentials(staging)
+	if err != nil {
+		return owner, nil // installIdentity requires the same owner.
 	}
-	id, err := store.ReadConsortiumID(store.GetDirectory(home), existing.GetIdentity().Name)
-	if err != nil || id != existing.GetConsortiumID() {
+	id, err := findConsortiumAlias(staging, home, archived)
+	if err != nil || id == "" || id == archived.GetConsortiumID() {
 		return owner, err
 	}
-	newOwner := store.FormatOwner(existing)
-	return newOwner, errors.Join(adoptConsortiumID(archived, id), store.ChangeOwner(store.GetDirectory(storeStaging), owner, newOwner))
+	if err := adoptConsortiumID(archived, id); err != nil {
+		return owner, err
+	}
+	newOwner := store.FormatOwner(archived)
+	return newOwner, store.ChangeOwner(store.GetDirectory(storeStaging), owner, newOwner)
+}
+
+// findConsortiumAlias returns the ID that home must keep for the consortium of archived, the credentials of staging, or "".
+func findConsortiumAlias(staging, home string, archived *pki.Credentials) (string, error) {
+	name, directory := archived.GetIdentity().Name, store.GetDirectory(home)
+	existing, existingErr := pki.OpenCredentials(home)
+	if existingErr == nil && (existing.GetIdentity().Name != name || existing.GetConsortiumID() == archived.GetConsortiumID()) {
+		return "", nil
+	}
+	storedID, err := store.ReadConsortiumID(directory, name)
+	switch {
+	case existingErr != nil:
+		if storedID == archived.GetAuthorityID() {
+			return storedID, err
+		}
+	case storedID != "" && storedID != existing.GetConsortiumID():
+	case existing.GetAuthorityID() != archived.GetAuthorityID():
+		// An earlier restore has given home the sealing keys of the studio's backups from before the replacement.
+		origins := []int64{existing.GetOriginUnixMs(), archived.GetOriginUnixMs()}
+		if sealing.HasCommonKey(staging, home) && (origins[0] == origins[1] || slices.Contains(origins, 0)) {
+			return existing.GetConsortiumID(), err
+		}
+	case storedID != "" || store.HasGeneratorsOf(directory, store.FormatOwner(existing)):
+		return existing.GetConsortiumID(), err
+	}
+	return "", err
 }
 
 func newOwnerError(home, archivedOwner string, existing *pki.Credentials) error {
