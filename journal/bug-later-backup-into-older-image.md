@@ -10,11 +10,14 @@ operator4/09 and operator4/04, found by an independent tester (a model).
   workers, models and consents, and the write counts of the memberships are ignored. An intersection is safe in either order. A home without
   a common key has issued everything itself. Every restore records the digests of the models, limits and descriptions as the base of a
   three-way merge.
-- **Releases.** Their backups are in no history. A store with their mixes and their newest ledger entry, at its full size, counts as later.
+- **Releases.** Their backups are in no history. At first, a store with their mixes and their newest ledger entry counted as later. That kept the
+  ended tokens of an older `identity/` beside a current `state/`. A release records no order of two tokens, so the intersection now applies. The store
+  still orders a confirmed consent: the coordinator has its restrictions, and a needless one would end live mixes.
 - **Rejected.** Refusing the restore: the owner would start the image with its old access, or lose what the home has gained. Letting the backup
   win: a lost history looks the same, and ended access would return. Timestamps: an image that has run has later ones.
-- **Cost.** The tokens, workers, models and sharing that a home has gained end if the order is unknown, also after the loss of the history, or of the
-  store for a release's backup. An account that the backup has removed stays listed without a token, because a restore deletes no workspace. An image
-  keeps its limits and descriptions. For a release's backup, an older `identity/` beside a current `state/` counts as later.
-- **Test.** `TestLaterBackupEndsTheAccessOfAnOlderImage`, `TestLedgerOrdersABackupThatPredatesTheHistory`,
-  `TestLaterBackupReplacesRestoredSettingsBeforeAndAfterAJoin`.
+- **Cost.** The tokens, workers, models and sharing that a home has gained end if the order is unknown, also after the loss of the history, and at the
+  first restore of a release's backup. An account that the backup has removed stays listed without a token, because a restore deletes no workspace. An image
+  keeps its limits and descriptions.
+- **Test.** `TestLaterBackupEndsTheAccessOfAnOlderImage`, `TestLaterBackupReplacesRestoredSettingsBeforeAndAfterAJoin`,
+  `TestBackupThatPredatesTheHistoryEndsTheAccessOfAnOlderIdentity`. `TestLedgerOrdersABackupThatPredatesTheHistory` required that the store keeps a model,
+  which was that bug. `TestLedgerOrdersOnlyTheConfirmedConsentOfABackupThatPredatesTheHistory` requires the same order of the consent.

@@ -30,6 +30,7 @@ const (
 type archiveInfo struct {
 	digest string
 	// isContinuedByStore is true if the archive predates the history, and the home's store has its mixes and its newest ledger entry.
+	// That does not order the identities. It orders only a confirmed consent, whose later restrictions the coordinator has.
 	isContinuedByStore     bool
 	mixesWithoutDesignerID []*apiv1.MixSpec
 }

@@ -202,9 +202,8 @@ func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo,
 	}
 	// An unrelated home has issued all its tokens and enabled all its models itself, so the backup's machine has ended none of them.
 	isRelated, isInHistory := hasKeptKey || sealing.HasCommonKey(staging, home), slices.Contains(history.ArchiveDigests, archive.digest)
-	isLaterState := isInHistory || (isRelated && archive.isContinuedByStore)
 	// SettingsSource is the archive if an interrupted call has passed the steps that depend on the order.
-	r.IsOrderUnknown = isRelated && !isLaterState && history.SettingsSource != archive.digest
+	r.IsOrderUnknown = isRelated && !isInHistory && history.SettingsSource != archive.digest
 	err = mergeStyleRecords(staging, home, r.IsOrderUnknown)
 	// These files describe the restored mixes. The tokens and workers of a lost machine must not be restored.
 	for _, pattern := range []string{"deleted-mixes.json", "mix-decisions.json", "own-styles.json", "revisions-*.json"} {
@@ -216,13 +215,13 @@ func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo,
 	// A join may have taken the coordinator's consent, whatever the store has. Its list for the default style is the owner's latest.
 	if profile, readErr := readArchivedProfile(staging); readErr == nil && !hasKeptKey && !isInHistory {
 		err = errors.Join(err, consent.RestrictSharing(home, existing, profile.Sharing))
-	} else if readErr == nil && !isLaterState {
+	} else if readErr == nil && !isInHistory && (!archive.isContinuedByStore || hasPendingSharing(staging)) {
 		err = errors.Join(err, consent.RestrictAllSharing(home, existing, profile.Sharing))
 	}
 	if r.IsOrderUnknown {
 		err = errors.Join(err, account.EndTokensAbsentFrom(staging, home), workerport.RevokeWorkersAbsentFrom(staging, home))
 	}
-	if err == nil && !isLaterState && history.SettingsSource != archive.digest {
+	if err == nil && !isInHistory && history.SettingsSource != archive.digest {
 		err = mergeSettings(staging, home, archive.digest, history, isRelated)
 	}
 	// The agent never deletes these, so a missing one is lost.

@@ -16,6 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
@@ -107,18 +108,57 @@ func setArchiveVersion2(t *testing.T, archive []byte) []byte {
 	return output.Bytes()
 }
 
-func TestLedgerOrdersABackupThatPredatesTheHistory(t *testing.T) {
+func TestLedgerOrdersOnlyTheConfirmedConsentOfABackupThatPredatesTheHistory(t *testing.T) {
+	studio := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
+	useStore(t, studio.Home, func(records *store.Store) { putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 10}) })
+	image := copyHome(t, studio.Home)
+	setFlatsShared(t, studio.Credentials, false)
+	writeArchive := func() []byte {
+		return setArchiveVersion2(t, archiveStore(t, studio.Home, func(records *store.Store) {
+			putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 20})
+		}))
+	}
+	confirmed := writeArchive()
+	continued := copyHome(t, studio.Home)
+	writeFile(t, getIdentityPath(studio.Home, consent.PendingSharingFile), "")
+	isSharedAfterRestore := func(archive []byte, original string) bool {
+		home := copyHome(t, original)
+		credentials, err := pki.OpenCredentials(home)
+		require.NoError(t, err)
+		setFlatsShared(t, credentials, true)
+		restoreHome(t, archive, home)
+		return !consent.IsPrivate(pki.ReadSharing(home), "flats")
+	}
+	require.True(t, isSharedAfterRestore(confirmed, continued))
+	require.False(t, isSharedAfterRestore(confirmed, image))
+	require.False(t, isSharedAfterRestore(writeArchive(), continued))
+}
+
+func TestBackupThatPredatesTheHistoryEndsTheAccessOfAnOlderIdentity(t *testing.T) {
 	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
-	useStore(t, home, func(records *store.Store) { putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 10}) })
-	image := copyHome(t, home)
+	createKeyring(t, home)
+	accounts, _ := openWorkspaces(t, home)
+	endedToken, err := accounts.AddAccount(account.Account{Name: "reset"})
+	require.NoError(t, err)
+	keptToken, err := accounts.AddAccount(account.Account{Name: "kept"})
+	require.NoError(t, err)
+	writeFile(t, getIdentityPath(home, "61.model"), "")
+	withoutStore, withCurrentStore := copyHome(t, home), copyHome(t, home)
+	_, err = accounts.ResetToken("reset")
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(getIdentityPath(home, "61.model")))
 	archive := setArchiveVersion2(t, archiveStore(t, home, func(records *store.Store) {
 		putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 20})
 	}))
-	for restoredHome, isLater := range map[string]bool{home: true, image: false} {
-		writeFile(t, getIdentityPath(restoredHome, "61.model"), "")
-		restoreHome(t, archive, restoredHome)
-		_, err := os.Stat(getIdentityPath(restoredHome, "61.model"))
-		require.Equal(t, isLater, err == nil)
+	require.NoError(t, os.Rename(pki.GetStateDirectory(home), pki.GetStateDirectory(withCurrentStore)))
+	for _, older := range []string{withoutStore, withCurrentStore} {
+		restoreHome(t, archive, older)
+		require.NoFileExists(t, getIdentityPath(older, "61.model"))
+		accounts, _ = openWorkspaces(t, older)
+		_, err = accounts.Authenticate(endedToken)
+		require.Error(t, err)
+		_, err = accounts.Authenticate(keptToken)
+		require.NoError(t, err)
 	}
 }
 

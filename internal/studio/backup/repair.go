@@ -95,10 +95,16 @@ func adaptArchivedProfile(home string, archived *pki.Credentials, isStoreKept bo
 	return archived.UpdateProfile(func(profile *pki.Profile) { profile.ConsortiumID = consortiumID })
 }
 
+// hasPendingSharing reports whether the consent of home may have a change that the coordinator has not confirmed.
+func hasPendingSharing(home string) bool {
+	_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(home), consent.PendingSharingFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // withdrawUnknownConsent makes archived share nothing if the lost profile of home had a change that the coordinator has not
 // confirmed, which may have been any restriction. Otherwise the agent intersects the consent with the coordinator's, which is the latest.
 func withdrawUnknownConsent(home string, archived *pki.Credentials) (isWithdrawn bool, err error) {
-	if _, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(home), consent.PendingSharingFile)); errors.Is(err, fs.ErrNotExist) {
+	if !hasPendingSharing(home) {
 		return false, nil
 	}
 	return true, archived.UpdateProfile(func(profile *pki.Profile) {
