@@ -17,6 +17,8 @@ unmerged-ledgers
 - **Rejected.** Merging into the extracted store and replacing the home's: it needs a second crash-safe rename, and loses the events and the
   training state. Keeping either record of a number that two mixes use: it would hide the other's disclosure, so that restore is refused.
 - **Cost.** The restore opens the home's database, and so migrates or rebuilds it. The next start reads the coordinator's whole list. An entry
-  that an earlier release deleted after the backup returns, which overstates the total. An ID that both stores use names the home's mix.
+  that an earlier release deleted after the backup returns, which overstates the total (release-ledger-deletion, open). That release left no tombstone,
+  so the store equals one that has lost the entry by damage, and omitting it would understate what left the studio. See
+  `TestKnownBugRestoreReturnsALedgerEntryThatAReleaseDeleted`. An ID that both stores use names the home's mix.
 - **Test.** `backup/records_test.go`. The last assertion of `TestRestoreKeepsTheLaterRecordsOfAStore` required the refusal, and now requires
   the name and both entries.

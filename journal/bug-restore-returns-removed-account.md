@@ -11,7 +11,8 @@ A lead of an independent tester (a model).
 - **Rejected.** Taking every missing account of a home that continues the backup as removed: a lost `accounts.json` looks the same.
   Removing an account of the home because a later backup records its removal: a restore deletes no workspace.
 - **Cost.** A restore no longer undoes a mistaken removal in the same home. A removal by an earlier release left no record, so that account
-  still returns, without a token.
+  still returns, without a token (release-account-removal, open): the home equals an image from before the account was added. See
+  `TestKnownBugRestoreReturnsAnAccountThatAReleaseRemoved`.
 - **Test.** `TestRestoreReturnsNeitherARemovedAccountNorItsWorkspace`. `TestRestoredAccountOwnsItsMixesAndNotItsSuccessors` relied on the
   return of a removed account. It now restores into a home that has joined again, with the same assertions.
 - **Checked later.** In that home nothing records the mix as a removed account's, so the first assertion no longer covered `owned_mixes`.

@@ -109,8 +109,8 @@ type RestoreResult struct {
 	IsOrderUnknown bool
 }
 
-// RestoreArchive restores an archive into home, and merges its records into a store that home has. It replaces no intact
-// file: if the studio has enrolled again in home, that identity is kept. A failure while the archive is read leaves home unchanged.
+// RestoreArchive restores an archive into home, and merges it with the identity and the store that home has.
+// If the studio has enrolled again in home, that identity is kept. A failure while the archive is read leaves home unchanged.
 func RestoreArchive(input io.Reader, home string) (result RestoreResult, err error) {
 	lock, err := store.Lock(store.GetDirectory(home))
 	if err != nil {

@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+)
+
+func TestKnownBugRestoreReturnsALedgerEntryThatAReleaseDeleted(t *testing.T) {
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	overhead, abortedUpload := &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 10}, &apiv1.LedgerEntry{UnixMs: 2, SizeBytes: 20, Mix: 7}
+	archive := setArchiveVersion2(t, archiveStore(t, home, func(records *store.Store) { putLedgerEntries(t, records, overhead, abortedUpload) }))
+	// A deletion by 178d49d leaves no tombstone.
+	require.NoError(t, os.RemoveAll(store.GetDirectory(home)))
+	useStore(t, home, func(records *store.Store) { putLedgerEntries(t, records, overhead) })
+	restoreHome(t, archive, home)
+	var violation error
+	if sizes := readLedger(t, home); !slices.Equal(sizes, []uint64{10}) {
+		violation = fmt.Errorf("the ledger has the sizes %v, expected [10]", sizes)
+	}
+	knownbug.ExpectFailure(t, "release-ledger-deletion", violation)
+}
+
+func TestKnownBugRestoreReturnsAnAccountThatAReleaseRemoved(t *testing.T) {
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	addDesigner(t, home)
+	archive := setArchiveVersion2(t, archiveHome(t, home))
+	// A removal by 178d49d leaves no record of the account's ID.
+	writeFile(t, getIdentityPath(home, "accounts.json"), `{"format_version": 1, "accounts": []}`)
+	restoreHome(t, archive, home)
+	var violation error
+	if accounts, _ := openWorkspaces(t, home); len(accounts.ListAccounts()) > 1 {
+		violation = errors.New("the removed account is listed again")
+	}
+	knownbug.ExpectFailure(t, "release-account-removal", violation)
+}
