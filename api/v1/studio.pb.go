@@ -244,8 +244,8 @@ type StyleProfile struct {
 	RequiresApproval bool `protobuf:"varint,4,opt,name=requires_approval,json=requiresApproval,proto3" json:"requires_approval,omitempty"`
 	// The image size in pixels of the built-in model that suits the style's files, or 0 if that is unknown.
 	ImageSize uint32 `protobuf:"varint,5,opt,name=image_size,json=imageSize,proto3" json:"image_size,omitempty"`
-	// Replaces revision for a default style that has too few pairs beside named ones, and so should not be selected.
-	// The coordinator keeps it from feature level 3.
+	// Replaces revision for a style that should not be selected: one without pairs, or a default style that has too few beside
+	// named ones. The coordinator keeps it from feature level 3.
 	UndersizedRevision uint64 `protobuf:"varint,6,opt,name=undersized_revision,json=undersizedRevision,proto3" json:"undersized_revision,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -1,8 +1,12 @@
 package studio
 
 import (
+	"slices"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 func (a *Agent) buildProfile() *apiv1.StudioProfile {
@@ -20,9 +24,18 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 		}
 		// Without a revision, partners do not select a default style that is only the remainder of the named ones.
 		if style.Name == dataset.DefaultStyle && style.PairCount < dataset.MinPairCount && len(statuses) > 1 {
-			published.Revision, published.UndersizedRevision = 0, published.GetRevision()
+			published.Revision = 0
+		}
+		if published.GetRevision() == 0 {
+			published.UndersizedRevision = a.compute.Styles.GetLastKnownRevision(style.Name)
 		}
 		profile.Styles = append(profile.Styles, published)
+	}
+	for _, name := range consent.ListStyleNames(a.consent.GetState().Sharing) {
+		isListed := slices.ContainsFunc(statuses, func(style styles.Status) bool { return style.Name == name })
+		if revision := a.compute.Styles.GetLastKnownRevision(name); !isListed && revision != 0 {
+			profile.Styles = append(profile.Styles, &apiv1.StyleProfile{Style: name, UndersizedRevision: revision})
+		}
 	}
 	return profile
 }

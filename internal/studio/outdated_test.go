@@ -83,3 +83,35 @@ func TestWatchMarksAMixWhosePartnerHasAddedPairsOutdated(t *testing.T) {
 	close(generator.opened)
 	coordinatortest.WaitUntil(t, "a watch marks the mix outdated", func() bool { return requester.watchUntilComplete("coats").GetIsOutdated() })
 }
+
+func TestMixIsOutdatedOnceItsStyleHasNoPairs(t *testing.T) {
+	for name, pattern := range map[string]string{"empty": "styles/anna/*/*", "absent": "styles/anna"} {
+		t.Run(name, func(t *testing.T) {
+			_, studios := enrollStudios(t, 2)
+			requester, member := studios[0], studios[1]
+			directory := member.useDefaultAndNamedStyle()
+			startAgents(studios...)
+			callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Style: "anna", Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+			require.True(t, member.agent.consent.WaitForConfirmation(member.ctx))
+			request := newCreateRequest("coats", "b")
+			request.Weights[0].Style = "anna"
+			selector := getNumberSelector(callAgent(requester, requester.api.CreateMix, request)).GetMix()
+			for _, studio := range studios {
+				require.False(t, studio.requireFinalState(selector, stateComplete).GetIsOutdated())
+			}
+			member.stopAgent()
+			paths, err := filepath.Glob(filepath.Join(directory, pattern))
+			require.NoError(t, err)
+			for _, path := range paths {
+				require.NoError(t, os.RemoveAll(path))
+			}
+			member.startAgent()
+			for _, studio := range studios {
+				studio.waitForMix(selector, "is outdated", (*apiv1.LocalMix).GetIsOutdated)
+			}
+			offered := callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}).GetPartners()[0].GetProfile().GetStyles()
+			require.Len(t, offered, 1)
+			require.Empty(t, offered[0].GetStyle())
+		})
+	}
+}

@@ -124,7 +124,7 @@ func (s *Server) checkPartnerStyles(weights []*apiv1.StudioWeight) error {
 // findCurrentRevision returns the latest revision that a style is known to have had since mixNumber succeeded, or 0.
 func (s *Server) findCurrentRevision(mixNumber uint64, reference apiv1.StyleReference) uint64 {
 	if reference.GetStudio() == s.studio {
-		return s.compute.Styles.GetLatestRevision(reference.GetStyle())
+		return s.compute.Styles.GetLastKnownRevision(reference.GetStyle())
 	}
 	if revisions := s.catalog.getRevisions(); !s.mixes.HasSucceededSince(mixNumber, revisions.successCount) {
 		return revisions.byLabel[apiv1.FormatLabel(reference)]

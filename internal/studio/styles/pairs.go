@@ -77,6 +77,21 @@ func (l *Library) GetLatestRevision(styleName string) uint64 {
 	return 0
 }
 
+// GetLastKnownRevision is GetLatestRevision for the comparison with a mix's revision. A style whose pairs are all gone has the
+// revision of the empty set, and one in a data set that cannot be scanned keeps its last. It is 0 if no pair has been imported.
+func (l *Library) GetLastKnownRevision(styleName string) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch target := l.styles[styleName]; {
+	case target == nil || len(target.history.Changes) == 0:
+		return 0
+	case target.snapshot == nil && l.snapshot != nil:
+		return computeRevision(nil)
+	default:
+		return target.history.Changes[len(target.history.Changes)-1].Revision
+	}
+}
+
 // ReadSamplePairs is ReadSample without the entries, and also serves a style whose import is pending.
 func (l *Library) ReadSamplePairs(ctx context.Context, styleName string, size, count int) (*dataset.Pairs, error) {
 	var listed *dataset.Style
