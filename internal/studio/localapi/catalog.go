@@ -26,9 +26,55 @@ const (
 type partnerCatalog struct {
 	profiles  atomic.Pointer[map[string]*apiv1.StudioProfile]
 	revisions atomic.Pointer[partnerRevisions]
-	// refreshMutex is held during a refresh, and guards expiry.
-	refreshMutex sync.Mutex
-	expiry       time.Time
+	// expiry is used only by the refresh in progress.
+	expiry     time.Time
+	fetchCount atomic.Uint64
+
+	mutex sync.Mutex // guards the fields below
+	// refreshDone is nil unless a refresh is in progress. It is closed when that ends, or has lasted for viewTimeout.
+	refreshDone <-chan struct{}
+	// storedFetchOrdinal is the value of fetchCount with which profiles and revisions were requested.
+	storedFetchOrdinal uint64
+}
+
+// startRefresh runs refresh in a goroutine unless one is in progress. It returns the refreshDone of either.
+func (c *partnerCatalog) startRefresh(refresh func()) (done <-chan struct{}, isStarted bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.refreshDone != nil {
+		return c.refreshDone, false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), viewTimeout)
+	c.refreshDone = ctx.Done()
+	go func() {
+		defer cancel()
+		refresh()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.refreshDone = nil
+	}()
+	return ctx.Done(), true
+}
+
+// waitForRefresh waits for a refresh that starts after its call, because one in progress may precede what the caller has seen.
+// It waits for none that has lasted for viewTimeout, so an unresponsive coordinator does not delay every view.
+func (c *partnerCatalog) waitForRefresh(ctx context.Context, refresh func()) {
+	done, isStarted := c.startRefresh(refresh)
+	if lifecycle.WaitForTrigger(ctx, done) == nil && !isStarted {
+		done, _ = c.startRefresh(refresh)
+		_ = lifecycle.WaitForTrigger(ctx, done)
+	}
+}
+
+// storeFetch ignores a catalogue that was requested before the stored one.
+func (c *partnerCatalog) storeFetch(fetchOrdinal uint64, profiles map[string]*apiv1.StudioProfile, revisions *partnerRevisions) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if fetchOrdinal > c.storedFetchOrdinal {
+		c.storedFetchOrdinal = fetchOrdinal
+		c.revisions.Store(revisions)
+		c.profiles.Store(&profiles)
+	}
 }
 
 // partnerRevisions holds the revisions of one catalogue. Revisions are hashes, so only successCount tells whether those of a mix
@@ -61,7 +107,7 @@ func removeAbsentStyles(profile *apiv1.StudioProfile) {
 }
 
 func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse, error) {
-	successCount := s.mixes.GetSuccessCount()
+	fetchOrdinal, successCount := s.catalog.fetchCount.Add(1), s.mixes.GetSuccessCount()
 	response, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable, s.client.ListPartners)
 	if err == nil {
 		profiles, revisions := map[string]*apiv1.StudioProfile{}, map[string]uint64{}
@@ -73,29 +119,22 @@ func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse,
 			removeAbsentStyles(partner.GetProfile())
 			profiles[partner.GetStudio()] = partner.GetProfile()
 		}
-		s.catalog.revisions.Store(&partnerRevisions{byLabel: revisions, successCount: successCount})
-		s.catalog.profiles.Store(&profiles)
+		s.catalog.storeFetch(fetchOrdinal, profiles, &partnerRevisions{byLabel: revisions, successCount: successCount})
 	}
 	return response, err
 }
 
-// refreshCatalog starts to fetch a catalogue that has expired or precedes the success of a mix, and waits for it up to viewTimeout.
+// refreshCatalog fetches a catalogue that has expired or precedes the success of a mix. It waits up to twice viewTimeout.
 func (s *Server) refreshCatalog(ctx context.Context) {
-	if !s.mixes.GetSessionStatus().IsConnected || !s.catalog.refreshMutex.TryLock() {
+	if !s.mixes.GetSessionStatus().IsConnected {
 		return
 	}
-	refreshed := make(chan struct{})
-	go func() { // It ends with the agent's context, and uses nothing that closing the agent invalidates.
-		defer close(refreshed)
-		defer s.catalog.refreshMutex.Unlock()
+	s.catalog.waitForRefresh(ctx, func() { // It ends with the agent's context, and uses nothing that closing the agent invalidates.
 		if time.Now().After(s.catalog.expiry) || s.catalog.getRevisions().successCount < s.mixes.GetSuccessCount() {
 			response, _ := s.fetchCatalog(s.config.Group.GetContext()) // The previous catalogue stays.
 			s.catalog.expiry = time.Now().Add(time.Duration(proto.Size(response)) * catalogTimePerByte)
 		}
-	}()
-	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
-	defer cancel()
-	_ = lifecycle.WaitForTrigger(ctx, refreshed)
+	})
 }
 
 // matchPartnerStyle returns the catalogue's spelling of a partner's style, if it has one.
