@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -114,9 +115,32 @@ func (s *Server) explainRecovery(record *storepb.MixRecord) string {
 	case record.GetRecoveryError() != "":
 		return fmt.Sprintf("Its generator is not on this machine and cannot be trained again: %s. "+
 			"Restore a backup or request the mix again.", record.GetRecoveryError())
-	default:
-		return "Its generator is not on this machine, and the agent is training it again."
 	}
+	spec := record.GetMix().GetSpec()
+	modelName := spec.GetRequest().GetModel()
+	if _, err := s.compute.FindLayout(modelName); err != nil {
+		return fmt.Sprintf("Its generator is not on this machine, and cannot be trained again while the model %s is not enabled.", modelName)
+	}
+	// Neither a pause nor another style's delay may hide a style that is gone. Its pairs can return, so the agent keeps waiting.
+	var delay compute.Delay
+	for _, style := range mixes.ListStyles(record) {
+		if style.GetStudio() != s.studio {
+			continue
+		}
+		if problem, _ := s.compute.Styles.ExplainDelay("", style.GetStyle()); problem != "" {
+			return fmt.Sprintf("Its generator is not on this machine, and cannot be trained again without the pairs of %s: %s. "+
+				"Restore them or a backup, or request a new mix.", apiv1.FormatLabel(style), strings.ToValidUTF8(problem, "?"))
+		}
+		if !delay.NeedsOwner {
+			delay = s.compute.ExplainDelay(spec.GetNumber(), modelName, style.GetStyle())
+		}
+	}
+	if delay.NeedsOwner {
+		return fmt.Sprintf("Its generator is not on this machine, and cannot be trained again now: %s.", strings.ToValidUTF8(delay.Detail, "?"))
+	} else if s.compute.GetLimits().GetIsPaused() {
+		return "Its generator is not on this machine. The agent trains it again once its owner resumes training."
+	}
+	return "Its generator is not on this machine, and the agent is training it again."
 }
 
 func describeMembers(mix *apiv1.Mix, isSelected func(*apiv1.MemberStatus) bool) string {
