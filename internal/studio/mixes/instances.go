@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -44,9 +43,6 @@ func HasRegisteredInstance(home string) bool {
 	return err == nil
 }
 
-// inodePattern matches the inode in a Unix location.
-var inodePattern = regexp.MustCompile(`^-?\d+:(\d+) on `)
-
 // Instance is one agent process. It is safe for concurrent use.
 type Instance struct {
 	// Numbers is the value of client.Config.Instances.
@@ -57,8 +53,8 @@ type Instance struct {
 	firstRefusalTime time.Time
 }
 
-// IsTentative reports whether a fence is no evidence of a second agent yet. After a reboot or a remount, only the boot ID or the
-// device differs. That is also true of a disk image, so the process is no successor, but the online one is probably dead.
+// IsTentative reports whether a fence is no evidence of a second agent yet. After a reboot, a remount, a move or a restore, the
+// home cannot be told from a copy. So the process is no successor, but the online one is probably dead.
 func (i *Instance) IsTentative() bool { return i.isTentative.Load() }
 
 // recordRefusal ends the tentative period once a dead predecessor would have been found offline.
@@ -84,8 +80,7 @@ func RegisterInstance(home string) (*Instance, error) {
 		next.Instances = append(next.Instances, previous.Instances[:min(len(previous.Instances), maxInstanceCount-1)]...)
 	}
 	instance := &Instance{Numbers: next.Instances}
-	previousInode, inode := inodePattern.FindStringSubmatch(previous.Location), inodePattern.FindStringSubmatch(location)
-	instance.isTentative.Store(len(next.Instances) == 1 && previousInode != nil && inode != nil && previousInode[1] == inode[1])
+	instance.isTentative.Store(len(next.Instances) == 1)
 	return instance, jsonfile.WriteFileWithoutChecksum(path, next)
 }
 

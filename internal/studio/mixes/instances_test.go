@@ -24,7 +24,7 @@ func TestOnlyARestartInTheSameDirectoryIsASuccessor(t *testing.T) {
 	cloned, err := RegisterInstance(home)
 	require.NoError(t, err)
 	require.Len(t, cloned.Numbers, 1)
-	require.False(t, cloned.IsTentative())
+	require.True(t, cloned.IsTentative(), "the original may have stopped")
 }
 
 func TestLastingFenceEndsTheTentativePeriod(t *testing.T) {
