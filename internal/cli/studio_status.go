@@ -25,6 +25,23 @@ func newStudioStatusCommand() *cobra.Command {
 	})
 }
 
+// describePreparation covers the agent's start, but is_ready is also false whenever a style is new or has changed.
+func describePreparation(status *apiv1.AgentStatus) string {
+	for _, style := range status.GetStyles() {
+		if style.GetActivity() != "" {
+			state := fmt.Sprintf("preparing the style %s: its %s", formatStyleName(style.GetName()), style.GetActivity())
+			if !status.GetIsConnected() {
+				state += "; connecting to the coordinator"
+			}
+			return state
+		}
+	}
+	if status.GetIsConnected() {
+		return "reading the data set"
+	}
+	return "connecting to the coordinator"
+}
+
 func printAgentStatus(output io.Writer, status *apiv1.AgentStatus) error {
 	state := "ready"
 	switch {
@@ -33,7 +50,7 @@ func printAgentStatus(output io.Writer, status *apiv1.AgentStatus) error {
 	case status.GetLimits().GetIsPaused():
 		state = "paused"
 	case !status.GetIsReady():
-		state = "starting: importing the data set, one-time training, or connecting to the coordinator"
+		state = describePreparation(status)
 	case !status.GetIsConnected():
 		state = "reconnecting to the coordinator"
 	}
