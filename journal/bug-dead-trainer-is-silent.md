@@ -10,8 +10,7 @@ clients4/02, found by an independent tester (a model).
 that does not verify are problems of their mix after the same time. A model that is not enabled is not: that is the owner's decision, and any
 partner could raise it.
 
-**Test.** `TestMissingTrainerOfALiveMixIsAProblemAfterAMinute`. No test covers the three problems of a mix.
-
-**Left.** The tester once saw a trainer that died before its first `RenewLease` count as attached for at least 100 s. That was not examined.
+**Test.** `TestMissingTrainerOfALiveMixIsAProblemAfterAMinute`, `TestDifferingModelIsAProblemOfItsMix`,
+`TestMissingSealingKeyIsAProblemOfItsMix` and `TestInvalidVersionIsAProblemOfItsMix`.
 
 **Cost.** The minute starts again with the agent.
