@@ -75,7 +75,10 @@ class Lease:
         self.sent_fraction, self.sent_time = 0.0, time.monotonic()
         self.is_cancelled = False
         self.unsent_previews: deque[str] = deque(maxlen=1)
-        threading.Thread(target=self.renew_until_ended, daemon=True).start()
+        # The trainer may hold the GIL from its start, and the agent takes a lease without any renewal as that of a dead trainer.
+        is_sent = threading.Event()
+        threading.Thread(target=self.renew_until_ended, args=(is_sent,), daemon=True).start()
+        is_sent.wait(PROOF_TIMEOUT_S)
 
     def renew_lease(self, preview: str, is_sent: threading.Event) -> bool:
         """Sends the current fraction, and returns whether the lease continues. is_sent is also set if the call fails."""
@@ -95,8 +98,8 @@ class Lease:
         is_sent.set()
         return not response.get("hasEnded")
 
-    def renew_until_ended(self) -> None:
-        while self.renew_lease(self.unsent_previews.pop() if self.unsent_previews else "", threading.Event()):
+    def renew_until_ended(self, is_sent: threading.Event) -> None:
+        while self.renew_lease(self.unsent_previews.pop() if self.unsent_previews else "", is_sent):
             pass
 
     def report_progress(self, completed_fraction: float) -> None:

@@ -52,3 +52,17 @@ def test_each_page_of_pairs_counts_as_progress() -> None:
 
     Slot(Mock(), "model", 16, Mock(call_method=read_page)).read_pairs("", lease)
     assert fractions[0] < fractions[1] < fractions[2] < lease.completed_fraction < 1e-6
+
+
+def test_first_renewal_is_sent_before_the_trainer_can_take_the_gil() -> None:
+    class SlowAgent(UnresponsiveAgent):
+        def call_method(self, method: str, request: Message, *, on_sent: Callable[[], None] = lambda: None) -> Message:
+            self.has_ended.wait(0.1)
+            return super().call_method(method, request, on_sent=on_sent)
+
+    agent = SlowAgent()
+    try:
+        Lease(agent, "lease")
+        assert agent.fractions == [0]
+    finally:
+        agent.has_ended.set()

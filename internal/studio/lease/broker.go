@@ -24,6 +24,9 @@ const (
 	HeartbeatInterval = time.Second
 	// HeartbeatTimeout ends a lease that is not renewed.
 	HeartbeatTimeout = 10 * time.Second
+	// firstHeartbeatTimeout ends the attachment of a slot whose lease has never been renewed. Its executor has probably died
+	// without an open call, which is the only sign of a trainer's death.
+	firstHeartbeatTimeout = 3 * HeartbeatTimeout
 )
 
 // ErrLost is the result of a task whose executor died or stalled.
@@ -89,6 +92,7 @@ func (b *Broker) AcquireLease(ctx context.Context, holder Holder, interrupt, dis
 	case granted := <-b.getOffers(holder.Queue):
 		b.mutex.Lock()
 		granted.holder, granted.disconnected, b.leases[granted.task.Lease.GetId()] = holder, disconnected, granted
+		granted.grantTime = time.Now()
 		b.mutex.Unlock()
 		close(granted.started)
 		return granted.task.Lease
@@ -106,6 +110,7 @@ func (b *Broker) RenewLease(ctx context.Context, holder Holder, request *apiv1.R
 	if held == nil || !sendUnlessEnded(held, held.heartbeats, request.GetProgress()) {
 		return &apiv1.RenewLeaseResponse{HasEnded: true}
 	}
+	held.isRenewed.Store(true)
 	cancelled := held.ctx.Done()
 	if held.isCancellationSent.Load() {
 		cancelled = nil
@@ -145,9 +150,15 @@ func (b *Broker) GetActivity(holder Holder) Activity {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	state := b.getHolderState(holder)
+	liveSlotCount := state.slotCount
+	for _, held := range b.leases {
+		if held.holder == holder && !held.isRenewed.Load() && time.Since(held.grantTime) >= firstHeartbeatTimeout {
+			liveSlotCount--
+		}
+	}
 	return Activity{
 		SlotCount: state.slotCount, Tasks: proto.CloneOf(&state.tasks), LatestRequest: state.latestRequest,
-		IsAttached: state.slotCount > 0 || time.Since(state.lastRelease) < HeartbeatInterval,
+		IsAttached: liveSlotCount > 0 || time.Since(state.lastRelease) < HeartbeatInterval,
 	}
 }
 

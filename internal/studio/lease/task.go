@@ -51,13 +51,15 @@ type outcome struct {
 type lease struct {
 	ctx  context.Context
 	task Task
-	// holder and disconnected are set before started is closed.
+	// holder, grantTime and disconnected are set before started is closed.
 	holder             Holder
+	grantTime          time.Time
 	disconnected       <-chan struct{}
 	started, ended     chan struct{}
 	heartbeats         chan *apiv1.GeneratorResult
 	outcomes           chan outcome
 	isCancellationSent atomic.Bool
+	isRenewed          atomic.Bool
 }
 
 // RunTask waits for an executor and for its report, which is nil if there was none. When ctx ends, the executor is notified
