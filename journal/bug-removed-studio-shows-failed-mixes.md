@@ -8,4 +8,4 @@ A lead of an independent tester (a model).
   record. The list cursor stays below such a mix until it has ended.
 - **Also.** A mix that the coordinator does not know was blamed on a restore, although it may only have expired. The reason names both.
 - **Test.** `TestRemovedStudioReportsItsDropAndLearnsTheOutcomeAfterItRejoins`.
-- **Cost.** This one kind of `failed` record can change its state.
+- **Cost.** This one kind of `failed` record changed its state, which broke a promise: see bug-failed-mix-becomes-partial.md.

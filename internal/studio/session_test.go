@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
@@ -59,7 +59,10 @@ func TestRemovedStudioReportsItsDropAndLearnsTheOutcomeAfterItRejoins(t *testing
 	startAgents(studios[2])
 	requester.requireFinalState("coats", statePartial)
 	startAgents(removed)
-	coordinatortest.WaitUntil(t, "the mix is partial", func() bool {
-		return callAgent(removed, removed.api.GetMix, &apiv1.MixSelector{Mix: selector}).GetMix().GetStatus().GetState() == statePartial
+	mix := removed.waitForMix(selector, "has its outcome", func(mix *apiv1.LocalMix) bool {
+		return !strings.Contains(mix.GetExplanation(), "may have continued")
 	})
+	require.Equal(t, stateFailed, mix.GetMix().GetStatus().GetState(), "an end state is final")
+	require.Contains(t, mix.GetExplanation(), "ended partial for the others")
+	require.Positive(t, mix.GetMix().GetStatus().GetMembers()[2].GetRowCount())
 }

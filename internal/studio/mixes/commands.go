@@ -60,7 +60,7 @@ func (r *Runner) VetoMix(number uint64) (*apiv1.DropMembersRequest, error) {
 const ReasonLeftConsortium = "this studio left the consortium"
 
 // EndLiveMixes durably fails all live mixes, after the studio has left the consortium. Those of other studios continue without
-// it, and their records get the real outcome if it joins again.
+// it, and their records name the real outcome if it joins again.
 func (r *Runner) EndLiveMixes(reason string) error {
 	r.mutex.Lock()
 	err := r.rewindListCursor()

@@ -85,7 +85,7 @@ func mergeDrops(status, other *apiv1.MixStatus) *apiv1.MixStatus {
 }
 
 // trackMix records a mix that is new or has ended, and returns it if it is live. It does not update a live mix's status.
-// A final record never changes its status again, unless IsOutcomeUnknown. The caller holds the mutex.
+// A final record never changes its state again, nor its status unless IsOutcomeUnknown. The caller holds the mutex.
 func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	number, isFinal := latest.GetSpec().GetNumber(), latest.GetStatus().GetState().IsFinal()
 	if err := r.validateMix(latest); err != nil {
@@ -114,7 +114,7 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	} else if stored, err := r.store.GetMix(number); stored != nil && !isSameMix(stored.GetMix().GetSpec(), latest.GetSpec()) {
 		return nil, errNumberReused
 	} else if isFinal && IsOutcomeUnknown(stored, r.studio) && len(stored.Mix.Status.Members) == len(latest.Status.Members) {
-		stored.Mix.Status = client.MergeStatus(stored.GetMix().GetStatus(), latest.GetStatus())
+		stored.Mix.Status = mergeOutcome(stored.GetMix().GetStatus(), latest.GetStatus())
 		return nil, r.saveRecord(stored)
 	} else if latest.GetStatus().GetIsDeleted() && stored != nil && !stored.GetIsDeleted() {
 		stored.Mix.Status.IsDeleted = true // The record is of a backup.
@@ -131,6 +131,17 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 		lifecycle.SendTrigger(r.recoveryTrigger) // After the write, because the recovery loop reads the store without the mutex.
 	}
 	return nil, err
+}
+
+// mergeOutcome returns the final status that the coordinator has reported, with the state of held, which IsOutcomeUnknown accepts.
+// That state is final, so the reason names the other.
+func mergeOutcome(held, reported *apiv1.MixStatus) *apiv1.MixStatus {
+	merged := proto.CloneOf(client.MergeStatus(held, reported))
+	if merged.State != held.State {
+		merged.Reason = fmt.Sprintf("this studio was out of the consortium, and the mix ended %s for the others", merged.State.GetName())
+		merged.State = held.State
+	}
+	return merged
 }
 
 // endLocally ends a mix that the coordinator will report no further state of. The caller holds the mutex.
