@@ -10,13 +10,15 @@ unrelated-authority, a lead of an independent tester (a model).
 - **Fix for a restored consortium.** The time of the first audit event is the consortium's origin. Every later backup has it, also one of an
   earlier release, and no replicated rule changes. A node writes it into each studio certificate. The join sends that of the home's
   certificate, and a cluster with another origin refuses.
-- **Cost.** A consortium that starts again with `cluster init` needs new homes. Its mix numbers would repeat in the old ones. A studio's
+- **Fix for nodes of earlier releases.** They ignore both fields of the request (a lead of another tester, a model). A node now confirms the
+  check in its response. Without that, the join fails and the home keeps its credentials. The old node has redeemed the invitation, but a
+  repetition with the same key is accepted and checked after the upgrade. Nothing that an old node tells a studio shows a restore.
+- **Cost.** `--new-authority` needs upgraded nodes, which the documented order of an upgrade provides. A consortium that starts again with `cluster init` needs new homes. Its mix numbers would repeat in the old ones. A studio's
   certificate has one more extension.
 - **Open.** An unrelated restored consortium passes if either origin is unknown: the home has lost its certificate or has not renewed one of
-  an earlier release, or the cluster comes from a backup without audit events. A legitimate join looks the same. Nodes of earlier releases do
-  not check.
+  an earlier release, or the cluster comes from a backup without audit events. A legitimate join looks the same.
 - **Rejected.** Requiring a studio that the cluster already knows, or a common mix, would refuse a legitimate restore from a backup that
   predates the studio's first join or first mix. Naming the predecessor in the new authority's certificate: a backup does not hold its
   authority, and a restore needs no home that could name it.
-- **Test.** `TestNewAuthorityIsRefusedByAConsortiumThatWasNeverRestored`, `TestNewAuthorityAcceptsOnlyTheHomesOfTheRestoredConsortium`, and the
+- **Test.** `TestNewAuthorityNeedsANodeThatChecksTheRestore`, `TestNewAuthorityIsRefusedByAConsortiumThatWasNeverRestored`, `TestNewAuthorityAcceptsOnlyTheHomesOfTheRestoredConsortium`, and the
   expected failure `TestKnownBugNewAuthorityAcceptsAnUnrelatedConsortiumWithoutAnOrigin`.

@@ -140,8 +140,10 @@ type CertificateResponse struct {
 	Sharing *Sharing `protobuf:"bytes,3,opt,name=sharing,proto3" json:"sharing,omitempty"`
 	// The studios in that consent that were never invited, or were removed.
 	UnknownStudios []string `protobuf:"bytes,4,rep,name=unknown_studios,json=unknownStudios,proto3" json:"unknown_studios,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node has checked EnrollRequest.requires_restored_cluster. One of an earlier release ignores that field.
+	HasCheckedRestore bool `protobuf:"varint,5,opt,name=has_checked_restore,json=hasCheckedRestore,proto3" json:"has_checked_restore,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CertificateResponse) Reset() {
@@ -202,6 +204,13 @@ func (x *CertificateResponse) GetUnknownStudios() []string {
 	return nil
 }
 
+func (x *CertificateResponse) GetHasCheckedRestore() bool {
+	if x != nil {
+		return x.HasCheckedRestore
+	}
+	return false
+}
+
 var File_api_v1_identity_proto protoreflect.FileDescriptor
 
 const file_api_v1_identity_proto_rawDesc = "" +
@@ -213,12 +222,13 @@ const file_api_v1_identity_proto_rawDesc = "" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12:\n" +
 	"\x19requires_restored_cluster\x18\x03 \x01(\bR\x17requiresRestoredCluster\x12$\n" +
 	"\x0eorigin_unix_ms\x18\x04 \x01(\x03R\foriginUnixMs\"\x19\n" +
-	"\x17RenewCertificateRequest\"\xac\x01\n" +
+	"\x17RenewCertificateRequest\"\xdc\x01\n" +
 	"\x13CertificateResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x03(\fR\x05chain\x12%\n" +
 	"\x0enode_addresses\x18\x02 \x03(\tR\rnodeAddresses\x12/\n" +
 	"\asharing\x18\x03 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12'\n" +
-	"\x0funknown_studios\x18\x04 \x03(\tR\x0eunknownStudios2\xb9\x01\n" +
+	"\x0funknown_studios\x18\x04 \x03(\tR\x0eunknownStudios\x12.\n" +
+	"\x13has_checked_restore\x18\x05 \x01(\bR\x11hasCheckedRestore2\xb9\x01\n" +
 	"\x0fIdentityService\x12H\n" +
 	"\x06Enroll\x12\x1b.sketchmix.v1.EnrollRequest\x1a!.sketchmix.v1.CertificateResponse\x12\\\n" +
 	"\x10RenewCertificate\x12%.sketchmix.v1.RenewCertificateRequest\x1a!.sketchmix.v1.CertificateResponseB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"

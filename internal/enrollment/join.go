@@ -148,12 +148,16 @@ func enrollKey(
 		originUnixMs = previous.GetOriginUnixMs()
 	}
 	pool := nodepool.New(config, request.Dial, func() []string { return token.Addresses })
-	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.Enroll, &apiv1.EnrollRequest{
+	enrollRequest := &apiv1.EnrollRequest{
 		PublicKey: publicKey, Sharing: request.Sharing, OriginUnixMs: originUnixMs,
 		RequiresRestoredCluster: request.AcceptsNewAuthority && consortiumID != "" && consortiumID != token.GetAuthorityID(),
-	})
+	}
+	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.Enroll, enrollRequest)
 	if err != nil {
 		return nil, nil, err
+	} else if enrollRequest.RequiresRestoredCluster && !response.GetHasCheckedRestore() {
+		return nil, nil, errors.New("the token's nodes run an earlier release, which cannot confirm that this home's mixes are of their " +
+			"consortium: repeat the command with the same token after their upgrade, or join with another --home")
 	}
 	credentials, err := pki.NewCredentials(response.GetChain(), key)
 	return credentials, response, err

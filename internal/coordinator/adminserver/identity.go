@@ -48,7 +48,11 @@ func (s *Server) enrollStudio(
 		&statepb.Command{Studio: caller.Name, Operation: &statepb.Command_Enroll{Enroll: enroll}}); err != nil {
 		return nil, err
 	}
-	return s.certifyStudio(ctx, caller.Name, request.GetPublicKey())
+	response, err := s.certifyStudio(ctx, caller.Name, request.GetPublicKey())
+	if err == nil {
+		response.HasCheckedRestore = request.GetRequiresRestoredCluster()
+	}
+	return response, err
 }
 
 // RenewCertificate implements IdentityService.
