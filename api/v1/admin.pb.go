@@ -1887,8 +1887,10 @@ type AcceptRecoveryRequest struct {
 	EndedAccesses []*EndedAccess `protobuf:"bytes,6,rep,name=ended_accesses,json=endedAccesses,proto3" json:"ended_accesses,omitempty"`
 	// The home's rosters that a node of release 178d49d has produced. They have no histories, and so yield no ended_accesses.
 	Version1Rosters []*Roster `protobuf:"bytes,7,rep,name=version1_rosters,json=version1Rosters,proto3" json:"version1_rosters,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// By studio ID, the union of all rosters of the home. Only style_holders is set.
+	StyleHolders  map[string]*StudioHistory `protobuf:"bytes,8,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcceptRecoveryRequest) Reset() {
@@ -1959,6 +1961,13 @@ func (x *AcceptRecoveryRequest) GetEndedAccesses() []*EndedAccess {
 func (x *AcceptRecoveryRequest) GetVersion1Rosters() []*Roster {
 	if x != nil {
 		return x.Version1Rosters
+	}
+	return nil
+}
+
+func (x *AcceptRecoveryRequest) GetStyleHolders() map[string]*StudioHistory {
+	if x != nil {
+		return x.StyleHolders
 	}
 	return nil
 }
@@ -2592,14 +2601,18 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x19\n" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12!\n" +
 	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\x12 \n" +
-	"\vdegradation\x18\x05 \x01(\tR\vdegradation\"\xaf\x02\n" +
+	"\vdegradation\x18\x05 \x01(\tR\vdegradation\"\xe9\x03\n" +
 	"\x15AcceptRecoveryRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12&\n" +
 	"\x0flast_mix_number\x18\x02 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x03 \x01(\x04R\x0fauditEventCount\x12%\n" +
 	"\x0erollback_count\x18\x04 \x01(\rR\rrollbackCount\x12@\n" +
 	"\x0eended_accesses\x18\x06 \x03(\v2\x19.sketchmix.v1.EndedAccessR\rendedAccesses\x12?\n" +
-	"\x10version1_rosters\x18\a \x03(\v2\x14.sketchmix.v1.RosterR\x0fversion1RostersJ\x04\b\x05\x10\x06\"\xd7\x01\n" +
+	"\x10version1_rosters\x18\a \x03(\v2\x14.sketchmix.v1.RosterR\x0fversion1Rosters\x12Z\n" +
+	"\rstyle_holders\x18\b \x03(\v25.sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntryR\fstyleHolders\x1a\\\n" +
+	"\x11StyleHoldersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01J\x04\b\x05\x10\x06\"\xd7\x01\n" +
 	"\vEndedAccess\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12)\n" +
 	"\x10key_fingerprints\x18\x02 \x03(\fR\x0fkeyFingerprints\x12&\n" +
@@ -2672,7 +2685,7 @@ func file_api_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_api_v1_admin_proto_goTypes = []any{
 	(AuditAction)(0),                   // 0: sketchmix.v1.AuditAction
 	(*GetRosterRequest)(nil),           // 1: sketchmix.v1.GetRosterRequest
@@ -2715,88 +2728,91 @@ var file_api_v1_admin_proto_goTypes = []any{
 	(*GetBackupResponse)(nil),          // 38: sketchmix.v1.GetBackupResponse
 	nil,                                // 39: sketchmix.v1.Roster.HistoriesEntry
 	nil,                                // 40: sketchmix.v1.Overview.EndedMixCountsEntry
-	(*Studio)(nil),                     // 41: sketchmix.v1.Studio
-	(*Settings)(nil),                   // 42: sketchmix.v1.Settings
-	(*Mix)(nil),                        // 43: sketchmix.v1.Mix
-	(*Manifest)(nil),                   // 44: sketchmix.v1.Manifest
-	(*Receipt)(nil),                    // 45: sketchmix.v1.Receipt
-	(*Model)(nil),                      // 46: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 47: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 48: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 49: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 50: sketchmix.v1.ListMixesResponse
+	nil,                                // 41: sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntry
+	(*Studio)(nil),                     // 42: sketchmix.v1.Studio
+	(*Settings)(nil),                   // 43: sketchmix.v1.Settings
+	(*Mix)(nil),                        // 44: sketchmix.v1.Mix
+	(*Manifest)(nil),                   // 45: sketchmix.v1.Manifest
+	(*Receipt)(nil),                    // 46: sketchmix.v1.Receipt
+	(*Model)(nil),                      // 47: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 48: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 49: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 50: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 51: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
-	41, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
+	42, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
 	3,  // 1: sketchmix.v1.Roster.merged_rosters:type_name -> sketchmix.v1.RosterPosition
 	39, // 2: sketchmix.v1.Roster.histories:type_name -> sketchmix.v1.Roster.HistoriesEntry
 	24, // 3: sketchmix.v1.Roster.members:type_name -> sketchmix.v1.NodeAddress
 	5,  // 4: sketchmix.v1.Roster.address_changes:type_name -> sketchmix.v1.NodeAddressChange
 	24, // 5: sketchmix.v1.NodeAddressChange.from:type_name -> sketchmix.v1.NodeAddress
 	24, // 6: sketchmix.v1.NodeAddressChange.to:type_name -> sketchmix.v1.NodeAddress
-	42, // 7: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
+	43, // 7: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
 	0,  // 8: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
-	42, // 9: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
+	43, // 9: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
 	16, // 10: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
-	41, // 11: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
-	43, // 12: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
+	42, // 11: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
+	44, // 12: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
 	40, // 13: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
-	42, // 14: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
-	44, // 15: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
+	43, // 14: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
+	45, // 15: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
 	24, // 16: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	43, // 17: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
-	44, // 18: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	45, // 19: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	44, // 17: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
+	45, // 18: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	46, // 19: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
 	24, // 20: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
 	26, // 21: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
 	27, // 22: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
 	29, // 23: sketchmix.v1.AcceptRecoveryRequest.ended_accesses:type_name -> sketchmix.v1.EndedAccess
 	2,  // 24: sketchmix.v1.AcceptRecoveryRequest.version1_rosters:type_name -> sketchmix.v1.Roster
-	24, // 25: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	4,  // 26: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
-	8,  // 27: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
-	11, // 28: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	13, // 29: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	13, // 30: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	10, // 31: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	46, // 32: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	19, // 33: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	47, // 34: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	48, // 35: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	17, // 36: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
-	23, // 37: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	32, // 38: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	33, // 39: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	28, // 40: sketchmix.v1.AdminService.AcceptRecovery:input_type -> sketchmix.v1.AcceptRecoveryRequest
-	30, // 41: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
-	35, // 42: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	37, // 43: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 44: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
-	6,  // 45: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
-	9,  // 46: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
-	12, // 47: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	14, // 48: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	49, // 49: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	42, // 50: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	15, // 51: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	20, // 52: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	50, // 53: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	22, // 54: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	18, // 55: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	25, // 56: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	34, // 57: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	34, // 58: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	31, // 59: sketchmix.v1.AdminService.AcceptRecovery:output_type -> sketchmix.v1.RecoveryResponse
-	31, // 60: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.RecoveryResponse
-	36, // 61: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	38, // 62: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	2,  // 63: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
-	7,  // 64: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
-	46, // [46:65] is the sub-list for method output_type
-	27, // [27:46] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	41, // 25: sketchmix.v1.AcceptRecoveryRequest.style_holders:type_name -> sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntry
+	24, // 26: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	4,  // 27: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
+	4,  // 28: sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntry.value:type_name -> sketchmix.v1.StudioHistory
+	8,  // 29: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
+	11, // 30: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	13, // 31: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	13, // 32: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	10, // 33: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
+	47, // 34: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	19, // 35: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	48, // 36: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	49, // 37: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	17, // 38: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	23, // 39: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	32, // 40: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	33, // 41: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	28, // 42: sketchmix.v1.AdminService.AcceptRecovery:input_type -> sketchmix.v1.AcceptRecoveryRequest
+	30, // 43: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
+	35, // 44: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	37, // 45: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 46: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
+	6,  // 47: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
+	9,  // 48: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	12, // 49: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	14, // 50: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	50, // 51: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	43, // 52: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	15, // 53: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	20, // 54: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	51, // 55: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	22, // 56: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	18, // 57: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	25, // 58: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	34, // 59: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	34, // 60: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	31, // 61: sketchmix.v1.AdminService.AcceptRecovery:output_type -> sketchmix.v1.RecoveryResponse
+	31, // 62: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.RecoveryResponse
+	36, // 63: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	38, // 64: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	2,  // 65: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
+	7,  // 66: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
+	48, // [48:67] is the sub-list for method output_type
+	29, // [29:48] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }
@@ -2814,7 +2830,7 @@ func file_api_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_admin_proto_rawDesc), len(file_api_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

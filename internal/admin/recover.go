@@ -256,7 +256,7 @@ func (c *Client) buildAcceptance(plan *RecoveryPlan) (*apiv1.AcceptRecoveryReque
 			ownRosters = append(ownRosters, roster)
 		}
 	}
-	request.EndedAccesses = listEndedAccesses(ownRosters)
+	request.EndedAccesses, request.StyleHolders = listEndedAccesses(ownRosters), uniteStyleHolders(ownRosters)
 	request.Version1Rosters = slices.DeleteFunc(selectHeads(ownRosters), func(head *apiv1.Roster) bool { return head.FormatVersion >= 2 })
 	return request, errors.Join(err, readErr, rostersErr)
 }

@@ -98,8 +98,9 @@ func (c *Client) recordFormerNodes(previous, latest *apiv1.Roster) error {
 	return nil
 }
 
-// IsRestored reports whether a restore created the cluster, according to the last roster that the home has stored.
-func (c *Client) IsRestored() bool {
+// IsRestoredOrRolledBack reports whether a restore or a recovery that warned has created the cluster, according to the last roster
+// that the home has stored.
+func (c *Client) IsRestoredOrRolledBack() bool {
 	roster, _ := backup.ReadRoster(getRosterPath(c.home), c.home)
-	return roster.GetRestoreCount() > 0 || c.credentials.GetRevocationList().RestoreCount > 0
+	return roster.GetRestoreCount() > 0 || roster.GetRestoreUnixMs() != 0 || c.credentials.GetRevocationList().RestoreCount > 0
 }

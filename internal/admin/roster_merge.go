@@ -24,15 +24,11 @@ func mergeRosters(
 	rosters := append([]*apiv1.Roster{backup}, others...)
 	merged = &apiv1.Roster{
 		FormatVersion: apiv1.RosterFormatVersion, RestoreCount: restoreCount, RestoreUnixMs: unixMs, UnixMs: unixMs,
-		MergedRosters: listNewestPositions(rosters),
+		MergedRosters: listNewestPositions(rosters), Histories: uniteStyleHolders(rosters),
 	}
 	for _, roster := range rosters {
 		usedNumber = max(usedNumber, roster.LastMixNumber)
 		merged.AuditEventCount = max(merged.AuditEventCount, roster.AuditEventCount)
-		for studioID, history := range roster.Histories {
-			united := merged.GetOrAddHistory(studioID)
-			united.StyleHolders = sortUnique(united.StyleHolders, history.GetStyleHolders())
-		}
 	}
 	merged.LastMixNumber = state.ComputeRestoredMixNumber(slices.MaxFunc(rosters, (*apiv1.Roster).Compare), usedNumber,
 		restoreCount, unixMs)
@@ -79,6 +75,18 @@ func mergeRosters(
 		merged.Studios = append(merged.Studios, studios[studioID])
 	}
 	return merged, sortUnique(conflicts)
+}
+
+// uniteStyleHolders returns histories by studio ID, in which only the style holders are set.
+func uniteStyleHolders(rosters []*apiv1.Roster) map[string]*apiv1.StudioHistory {
+	united := new(apiv1.Roster)
+	for _, roster := range rosters {
+		for studioID, history := range roster.Histories {
+			holders := &united.GetOrAddHistory(studioID).StyleHolders
+			*holders = sortUnique(*holders, history.GetStyleHolders())
+		}
+	}
+	return united.Histories
 }
 
 // listNewestPositions returns the newest position in each cluster that rosters come from or stand for, oldest cluster first.

@@ -80,9 +80,9 @@ Requesters that have received its style keep it. The command lists them.`,
 			fmt.Fprintf(command.OutOrStdout(), "Removed %s and deleted its style heads. "+
 				"Studios that already hold its style: %s.\n",
 				arguments[0], cmp.Or(strings.Join(response.GetStyleHolders(), ", "), "none"))
-			if adminClient.IsRestored() {
-				fmt.Fprintln(command.OutOrStdout(), "The cluster was restored, so this list lacks any studio that received the style "+
-					"between the newest roster and the restore. The owner's `sketchmix studio uses` includes those.")
+			if adminClient.IsRestoredOrRolledBack() {
+				fmt.Fprintln(command.OutOrStdout(), "The cluster was restored or recovered, so this list lacks any studio that received "+
+					"the style between the newest roster and the loss. The owner's `sketchmix studio uses` includes those.")
 			}
 			return nil
 		})

@@ -115,9 +115,13 @@ func (t *transaction) adoptMergedRoster(merged *apiv1.Roster) {
 			&statepb.RevocationList{Sequence: merged.RevocationSequence, SignedList: merged.RevocationList})
 	}
 	for _, member := range merged.Studios {
-		for _, holder := range merged.Histories[member.Id].GetStyleHolders() {
-			t.batch.Set(newKey(styleHolderPrefix).addName(member.Id).addName(holder), marker)
-		}
+		t.addStyleHolders(member.Id, merged.Histories[member.Id].GetStyleHolders())
+	}
+}
+
+func (t *transaction) addStyleHolders(studioID string, holders []string) {
+	for _, holder := range holders {
+		t.batch.Set(newKey(styleHolderPrefix).addName(studioID).addName(holder), marker)
 	}
 }
 

@@ -38,6 +38,11 @@ func BuildLostHistory(request *apiv1.AcceptRecoveryRequest, committed *apiv1.Ros
 			addVersion1Roster(lost, roster, committed)
 		}
 	}
+	for _, studioID := range slices.Sorted(maps.Keys(request.GetStyleHolders())) {
+		if holders := request.StyleHolders[studioID].GetStyleHolders(); len(holders) > 0 {
+			lost.StyleHolders = append(lost.StyleHolders, &statepb.LostStyleHolders{Studio: studioID, Holders: holders})
+		}
+	}
 	return lost
 }
 
@@ -105,6 +110,9 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 		}
 	}
 	t.recordError(t.skipLostAuditEvents(lost))
+	for _, member := range lost.GetStyleHolders() {
+		t.addStyleHolders(member.Studio, member.Holders)
+	}
 	t.recordError(t.repeatLostRemovals(lost.GetRemovals()))
 	for _, ended := range lost.GetEndedKeys() {
 		if member := t.studios[ended.Id]; member.isEnrolled() && bytes.Equal(member.Studio.KeyFingerprint, ended.KeyFingerprint) {

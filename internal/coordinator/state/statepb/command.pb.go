@@ -735,7 +735,8 @@ type LostHistory struct {
 	// Each is repeated, unless the log holds it or a later one.
 	Removals []*LostRemoval `protobuf:"bytes,8,rep,name=removals,proto3" json:"removals,omitempty"`
 	// Only id and key_fingerprint, which may be empty, are set. A studio that has any other key is revoked.
-	LatestKeys    []*v1.Studio `protobuf:"bytes,9,rep,name=latest_keys,json=latestKeys,proto3" json:"latest_keys,omitempty"`
+	LatestKeys    []*v1.Studio        `protobuf:"bytes,9,rep,name=latest_keys,json=latestKeys,proto3" json:"latest_keys,omitempty"`
+	StyleHolders  []*LostStyleHolders `protobuf:"bytes,10,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -833,6 +834,66 @@ func (x *LostHistory) GetLatestKeys() []*v1.Studio {
 	return nil
 }
 
+func (x *LostHistory) GetStyleHolders() []*LostStyleHolders {
+	if x != nil {
+		return x.StyleHolders
+	}
+	return nil
+}
+
+// LostStyleHolders are the requesters that have received a head of studio, as far as the administrator's home has seen.
+type LostStyleHolders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Studio        string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	Holders       []string               `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostStyleHolders) Reset() {
+	*x = LostStyleHolders{}
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostStyleHolders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostStyleHolders) ProtoMessage() {}
+
+func (x *LostStyleHolders) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostStyleHolders.ProtoReflect.Descriptor instead.
+func (*LostStyleHolders) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LostStyleHolders) GetStudio() string {
+	if x != nil {
+		return x.Studio
+	}
+	return ""
+}
+
+func (x *LostStyleHolders) GetHolders() []string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 // LostRemoval is a removal or a departure of a studio that the administrator's home has seen.
 type LostRemoval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -844,7 +905,7 @@ type LostRemoval struct {
 
 func (x *LostRemoval) Reset() {
 	*x = LostRemoval{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +917,7 @@ func (x *LostRemoval) String() string {
 func (*LostRemoval) ProtoMessage() {}
 
 func (x *LostRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +930,7 @@ func (x *LostRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRemoval.ProtoReflect.Descriptor instead.
 func (*LostRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LostRemoval) GetStudio() string {
@@ -898,7 +959,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +971,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +984,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Presence) GetNode() string {
@@ -955,7 +1016,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1028,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1041,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Heartbeat) GetStudio() string {
@@ -1024,7 +1085,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1097,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1110,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Invite) GetInvitationFingerprint() []byte {
@@ -1087,7 +1148,7 @@ type Enroll struct {
 
 func (x *Enroll) Reset() {
 	*x = Enroll{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1160,7 @@ func (x *Enroll) String() string {
 func (*Enroll) ProtoMessage() {}
 
 func (x *Enroll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1173,7 @@ func (x *Enroll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enroll.ProtoReflect.Descriptor instead.
 func (*Enroll) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Enroll) GetInvitationFingerprint() []byte {
@@ -1152,7 +1213,7 @@ type RevokeStudio struct {
 
 func (x *RevokeStudio) Reset() {
 	*x = RevokeStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1225,7 @@ func (x *RevokeStudio) String() string {
 func (*RevokeStudio) ProtoMessage() {}
 
 func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1238,7 @@ func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStudio.ProtoReflect.Descriptor instead.
 func (*RevokeStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{10}
 }
 
 // RemoveStudio revokes the studio, drops it from every live mix, and deletes its rows.
@@ -1190,7 +1251,7 @@ type RemoveStudio struct {
 
 func (x *RemoveStudio) Reset() {
 	*x = RemoveStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1263,7 @@ func (x *RemoveStudio) String() string {
 func (*RemoveStudio) ProtoMessage() {}
 
 func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1276,7 @@ func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStudio.ProtoReflect.Descriptor instead.
 func (*RemoveStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveStudio) GetIsRequestedByStudio() bool {
@@ -1242,7 +1303,7 @@ type StartEpoch struct {
 
 func (x *StartEpoch) Reset() {
 	*x = StartEpoch{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1315,7 @@ func (x *StartEpoch) String() string {
 func (*StartEpoch) ProtoMessage() {}
 
 func (x *StartEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1328,7 @@ func (x *StartEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEpoch.ProtoReflect.Descriptor instead.
 func (*StartEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StartEpoch) GetUnixMs() int64 {
@@ -1308,7 +1369,7 @@ type RaiseLevel struct {
 
 func (x *RaiseLevel) Reset() {
 	*x = RaiseLevel{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1381,7 @@ func (x *RaiseLevel) String() string {
 func (*RaiseLevel) ProtoMessage() {}
 
 func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1394,7 @@ func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
 func (*RaiseLevel) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaiseLevel) GetLevel() uint32 {
@@ -1353,7 +1414,7 @@ type RetireModel struct {
 
 func (x *RetireModel) Reset() {
 	*x = RetireModel{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1426,7 @@ func (x *RetireModel) String() string {
 func (*RetireModel) ProtoMessage() {}
 
 func (x *RetireModel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1439,7 @@ func (x *RetireModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireModel.ProtoReflect.Descriptor instead.
 func (*RetireModel) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetireModel) GetName() string {
@@ -1401,7 +1462,7 @@ type ClaimInstance struct {
 
 func (x *ClaimInstance) Reset() {
 	*x = ClaimInstance{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1474,7 @@ func (x *ClaimInstance) String() string {
 func (*ClaimInstance) ProtoMessage() {}
 
 func (x *ClaimInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1487,7 @@ func (x *ClaimInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimInstance.ProtoReflect.Descriptor instead.
 func (*ClaimInstance) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClaimInstance) GetPredecessors() []uint64 {
@@ -1456,7 +1517,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1529,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1542,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevocationList) GetSequence() uint64 {
@@ -1516,7 +1577,7 @@ type ClientEpoch struct {
 
 func (x *ClientEpoch) Reset() {
 	*x = ClientEpoch{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1589,7 @@ func (x *ClientEpoch) String() string {
 func (*ClientEpoch) ProtoMessage() {}
 
 func (x *ClientEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1602,7 @@ func (x *ClientEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEpoch.ProtoReflect.Descriptor instead.
 func (*ClientEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClientEpoch) GetToken() uint64 {
@@ -1572,7 +1633,7 @@ type ModelPiece struct {
 
 func (x *ModelPiece) Reset() {
 	*x = ModelPiece{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1645,7 @@ func (x *ModelPiece) String() string {
 func (*ModelPiece) ProtoMessage() {}
 
 func (x *ModelPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1658,7 @@ func (x *ModelPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelPiece.ProtoReflect.Descriptor instead.
 func (*ModelPiece) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ModelPiece) GetDigest() []byte {
@@ -1693,7 +1754,7 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fmonotonic_ms\x18\x02 \x01(\x04R\vmonotonicMs\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12B\n" +
-	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\xbb\x04\n" +
+	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\x86\x05\n" +
 	"\vLostHistory\x12&\n" +
 	"\x0flast_mix_number\x18\x01 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x02 \x01(\x04R\x0fauditEventCount\x12%\n" +
@@ -1705,10 +1766,15 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x16committed_change_count\x18\a \x01(\x04H\x02R\x14committedChangeCount\x88\x01\x01\x12;\n" +
 	"\bremovals\x18\b \x03(\v2\x1f.sketchmix.state.v1.LostRemovalR\bremovals\x125\n" +
 	"\vlatest_keys\x18\t \x03(\v2\x14.sketchmix.v1.StudioR\n" +
-	"latestKeysB\x17\n" +
+	"latestKeys\x12I\n" +
+	"\rstyle_holders\x18\n" +
+	" \x03(\v2$.sketchmix.state.v1.LostStyleHoldersR\fstyleHoldersB\x17\n" +
 	"\x15_committed_mix_numberB\x1e\n" +
 	"\x1c_committed_audit_event_countB\x19\n" +
-	"\x17_committed_change_count\">\n" +
+	"\x17_committed_change_count\"D\n" +
+	"\x10LostStyleHolders\x12\x16\n" +
+	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x18\n" +
+	"\aholders\x18\x02 \x03(\tR\aholders\">\n" +
 	"\vLostRemoval\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"]\n" +
@@ -1779,82 +1845,84 @@ func file_internal_coordinator_state_statepb_command_proto_rawDescGZIP() []byte 
 	return file_internal_coordinator_state_statepb_command_proto_rawDescData
 }
 
-var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*Command)(nil),               // 0: sketchmix.state.v1.Command
 	(*Upload)(nil),                // 1: sketchmix.state.v1.Upload
 	(*Tick)(nil),                  // 2: sketchmix.state.v1.Tick
 	(*LostHistory)(nil),           // 3: sketchmix.state.v1.LostHistory
-	(*LostRemoval)(nil),           // 4: sketchmix.state.v1.LostRemoval
-	(*Presence)(nil),              // 5: sketchmix.state.v1.Presence
-	(*Heartbeat)(nil),             // 6: sketchmix.state.v1.Heartbeat
-	(*Invite)(nil),                // 7: sketchmix.state.v1.Invite
-	(*Enroll)(nil),                // 8: sketchmix.state.v1.Enroll
-	(*RevokeStudio)(nil),          // 9: sketchmix.state.v1.RevokeStudio
-	(*RemoveStudio)(nil),          // 10: sketchmix.state.v1.RemoveStudio
-	(*StartEpoch)(nil),            // 11: sketchmix.state.v1.StartEpoch
-	(*RaiseLevel)(nil),            // 12: sketchmix.state.v1.RaiseLevel
-	(*RetireModel)(nil),           // 13: sketchmix.state.v1.RetireModel
-	(*ClaimInstance)(nil),         // 14: sketchmix.state.v1.ClaimInstance
-	(*RevocationList)(nil),        // 15: sketchmix.state.v1.RevocationList
-	(*ClientEpoch)(nil),           // 16: sketchmix.state.v1.ClientEpoch
-	(*ModelPiece)(nil),            // 17: sketchmix.state.v1.ModelPiece
-	(*v1.Offer)(nil),              // 18: sketchmix.v1.Offer
-	(*v1.Skip)(nil),               // 19: sketchmix.v1.Skip
-	(*v1.MixRequest)(nil),         // 20: sketchmix.v1.MixRequest
-	(*v1.MixReference)(nil),       // 21: sketchmix.v1.MixReference
-	(*v1.DropMembersRequest)(nil), // 22: sketchmix.v1.DropMembersRequest
-	(*v1.CompleteMixRequest)(nil), // 23: sketchmix.v1.CompleteMixRequest
-	(*v1.SetSharingRequest)(nil),  // 24: sketchmix.v1.SetSharingRequest
-	(*v1.Model)(nil),              // 25: sketchmix.v1.Model
-	(*v1.Settings)(nil),           // 26: sketchmix.v1.Settings
-	(*v1.StudioProfile)(nil),      // 27: sketchmix.v1.StudioProfile
-	(*v1.PauseMixesRequest)(nil),  // 28: sketchmix.v1.PauseMixesRequest
-	(*v1.DeltaHeader)(nil),        // 29: sketchmix.v1.DeltaHeader
-	(*v1.Studio)(nil),             // 30: sketchmix.v1.Studio
-	(*v1.Sharing)(nil),            // 31: sketchmix.v1.Sharing
+	(*LostStyleHolders)(nil),      // 4: sketchmix.state.v1.LostStyleHolders
+	(*LostRemoval)(nil),           // 5: sketchmix.state.v1.LostRemoval
+	(*Presence)(nil),              // 6: sketchmix.state.v1.Presence
+	(*Heartbeat)(nil),             // 7: sketchmix.state.v1.Heartbeat
+	(*Invite)(nil),                // 8: sketchmix.state.v1.Invite
+	(*Enroll)(nil),                // 9: sketchmix.state.v1.Enroll
+	(*RevokeStudio)(nil),          // 10: sketchmix.state.v1.RevokeStudio
+	(*RemoveStudio)(nil),          // 11: sketchmix.state.v1.RemoveStudio
+	(*StartEpoch)(nil),            // 12: sketchmix.state.v1.StartEpoch
+	(*RaiseLevel)(nil),            // 13: sketchmix.state.v1.RaiseLevel
+	(*RetireModel)(nil),           // 14: sketchmix.state.v1.RetireModel
+	(*ClaimInstance)(nil),         // 15: sketchmix.state.v1.ClaimInstance
+	(*RevocationList)(nil),        // 16: sketchmix.state.v1.RevocationList
+	(*ClientEpoch)(nil),           // 17: sketchmix.state.v1.ClientEpoch
+	(*ModelPiece)(nil),            // 18: sketchmix.state.v1.ModelPiece
+	(*v1.Offer)(nil),              // 19: sketchmix.v1.Offer
+	(*v1.Skip)(nil),               // 20: sketchmix.v1.Skip
+	(*v1.MixRequest)(nil),         // 21: sketchmix.v1.MixRequest
+	(*v1.MixReference)(nil),       // 22: sketchmix.v1.MixReference
+	(*v1.DropMembersRequest)(nil), // 23: sketchmix.v1.DropMembersRequest
+	(*v1.CompleteMixRequest)(nil), // 24: sketchmix.v1.CompleteMixRequest
+	(*v1.SetSharingRequest)(nil),  // 25: sketchmix.v1.SetSharingRequest
+	(*v1.Model)(nil),              // 26: sketchmix.v1.Model
+	(*v1.Settings)(nil),           // 27: sketchmix.v1.Settings
+	(*v1.StudioProfile)(nil),      // 28: sketchmix.v1.StudioProfile
+	(*v1.PauseMixesRequest)(nil),  // 29: sketchmix.v1.PauseMixesRequest
+	(*v1.DeltaHeader)(nil),        // 30: sketchmix.v1.DeltaHeader
+	(*v1.Studio)(nil),             // 31: sketchmix.v1.Studio
+	(*v1.Sharing)(nil),            // 32: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
-	16, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
+	17, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
 	1,  // 1: sketchmix.state.v1.Command.upload:type_name -> sketchmix.state.v1.Upload
-	18, // 2: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
-	18, // 3: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
-	19, // 4: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
+	19, // 2: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
+	19, // 3: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
+	20, // 4: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
 	2,  // 5: sketchmix.state.v1.Command.tick:type_name -> sketchmix.state.v1.Tick
-	5,  // 6: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
-	20, // 7: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
-	21, // 8: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
-	22, // 9: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
-	21, // 10: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
-	23, // 11: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
-	24, // 12: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
-	7,  // 13: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
-	8,  // 14: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
-	9,  // 15: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
-	10, // 16: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
-	25, // 17: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
-	26, // 18: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
-	11, // 19: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
-	12, // 20: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
-	13, // 21: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
-	14, // 22: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
-	27, // 23: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
-	28, // 24: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
-	21, // 25: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
-	15, // 26: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
-	17, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
-	29, // 28: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	6,  // 6: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
+	21, // 7: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
+	22, // 8: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
+	23, // 9: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
+	22, // 10: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
+	24, // 11: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
+	25, // 12: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
+	8,  // 13: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
+	9,  // 14: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
+	10, // 15: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
+	11, // 16: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
+	26, // 17: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
+	27, // 18: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
+	12, // 19: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
+	13, // 20: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
+	14, // 21: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
+	15, // 22: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
+	28, // 23: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
+	29, // 24: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
+	22, // 25: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
+	16, // 26: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
+	18, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
+	30, // 28: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
 	3,  // 29: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
-	30, // 30: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
-	4,  // 31: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
-	30, // 32: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
-	6,  // 33: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	31, // 34: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	31, // 30: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
+	5,  // 31: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
+	31, // 32: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
+	4,  // 33: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
+	7,  // 34: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	32, // 35: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
@@ -1892,16 +1960,16 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_ModelPiece)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[6].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_state_statepb_command_proto_rawDesc), len(file_internal_coordinator_state_statepb_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
