@@ -40,7 +40,7 @@ func (e *Engine) listStyleProblems(neededStyles []string) (problems []Problem) {
 		statuses := e.Styles.ListStyles()
 		for _, status := range statuses {
 			// A default style whose pairs have all moved to named styles is a problem only while a mix needs it.
-			if status.Name != dataset.DefaultStyle || status.PairCount > 0 || len(statuses) == 1 {
+			if status.Name != dataset.DefaultStyle || status.HasFiles || len(statuses) == 1 {
 				// Only the import and the one-time training show whether a style can train.
 				_, importProgress := e.Styles.ExplainDelay("", status.Name)
 				isPending[status.Name] = importProgress.Stage != "" || (status.Revision == 0 && status.Progress.Stage != "")

@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"hash/maphash"
 	"maps"
 	"slices"
 )
@@ -54,16 +55,17 @@ func findPredecessors(histories map[string]*history, isPresent map[uint64][]stri
 	return found
 }
 
-// linkCommonFiles links each pair to those that had its photo or its sketch and are in no style now, wherever they were.
+// linkCommonFiles links each pair to those that are in no style now and had its sketch, or its photo in the same style. Two styles
+// often have sketches of the same photos, so a common photo shows no edit between them.
 func (p predecessors) linkCommonFiles(histories map[string]*history, isPresent map[uint64][]string) {
-	digestsByID := map[uint64][2]uint64{}
-	for _, content := range histories {
-		maps.Copy(digestsByID, content.FileDigests)
-	}
-	for id, digests := range digestsByID {
-		for _, digest := range digests {
-			if p[id] = append(p[id], digest); isPresent[id] == nil {
-				p[digest] = append(p[digest], id)
+	seed := maphash.MakeSeed()
+	for name, content := range histories {
+		styleKey := maphash.String(seed, name)
+		for id, digests := range content.FileDigests {
+			for _, key := range []uint64{digests[0] ^ styleKey, digests[1]} {
+				if p[id] = append(p[id], key); isPresent[id] == nil {
+					p[key] = append(p[key], id)
+				}
 			}
 		}
 	}

@@ -40,3 +40,14 @@ func TestUsesFollowAPairWithOneEditedFileThatIsMovedBetweenTwoImports(t *testing
 		})
 	}
 }
+
+func TestOnlyACommonSketchLinksPairsOfTwoStyles(t *testing.T) {
+	const deletedID, otherID, photoDigest, sketchDigest, otherDigest = 1, 2, 10, 11, 12
+	for otherDigests, expected := range map[[2]uint64]bool{{photoDigest, otherDigest}: false, {otherDigest, sketchDigest}: true} {
+		links := findPredecessors(map[string]*history{
+			"":    {FileDigests: map[uint64][2]uint64{deletedID: {photoDigest, sketchDigest}}},
+			"ben": {FileDigests: map[uint64][2]uint64{otherID: otherDigests}},
+		}, map[uint64][]string{otherID: {"styles/ben/photos/coat.png"}})
+		require.Equal(t, expected, links.expandIDs([]uint64{otherID})[deletedID], "digests %v", otherDigests)
+	}
+}

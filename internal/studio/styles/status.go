@@ -16,6 +16,8 @@ import (
 type Status struct {
 	Name                           string
 	PairCount, DistinctSketchCount int
+	// HasFiles is whether the latest scan found a pair, which an import may have skipped or not reached.
+	HasFiles bool
 	// Revision is the revision that a new mix of DefaultModel uses. It is 0 while no base is valid.
 	Revision uint64
 	// DefaultModel is empty until a scan has found a pair.
@@ -64,6 +66,7 @@ func (l *Library) ListStyles() (statuses []Status) {
 func (l *Library) describeStyle(target *style) Status {
 	status := Status{Name: target.name, Problem: l.findDataProblem(target), Progress: target.importing.progress}
 	status.ImageSize, status.DefaultModel = target.imageSize, target.defaultModel
+	status.HasFiles = target.snapshot != nil && target.snapshot.GetPairCount() > 0
 	if l.snapshot != nil {
 		status.Holds = l.snapshot.holds[target.name]
 	}

@@ -170,3 +170,30 @@ func TestTypedShareThatDoesNotFitBlocksTheMix(t *testing.T) {
 	page.Click("button", "Start mixing")
 	page.WaitForText(".mix-row", "29%")
 }
+
+func TestMixStartsWithEveryTypedShare(t *testing.T) {
+	t.Parallel()
+	const lagosSelector, seoulSelector = "[aria-label='Percentage of lagos']", "[aria-label='Percentage of seoul']"
+	t.Run("refused-share-fits-later", func(t *testing.T) {
+		t.Parallel()
+		page := openNewMix(t)
+		page.TypeInto(lagosSelector, "70"+kb.Enter)
+		page.TypeInto(seoulSelector, "40"+kb.Enter)
+		page.TypeInto(lagosSelector, "50")
+		page.Click("button", "Start mixing")
+		page.WaitForText(".mix-row", "50%")
+		page.WaitForText(".mix-row", "40%")
+	})
+	t.Run("sum-above-100", func(t *testing.T) {
+		t.Parallel()
+		page := openNewMix(t)
+		page.TypeInto(".new-mix .share input", "20"+kb.Enter)
+		page.TypeInto(lagosSelector, "50"+kb.Enter)
+		page.TypeInto(seoulSelector, "45")
+		page.Click("button", "Start mixing")
+		page.WaitForText(".new-mix .error", "must be 30 beside the typed shares, not “45”")
+		page.TypeInto(lagosSelector, "35")
+		page.Click("button", "Start mixing")
+		page.WaitForText(".mix-row", "45%")
+	})
+}

@@ -44,12 +44,11 @@ export function setShare(styles, target, share, minShare, getProportion = (style
   });
 }
 
-/** Returns the percentage, to one decimal, that setShare would give target. It changes no style. */
-function computeFittingPercentage(styles, target, share, minShare) {
-  const copies = styles.map((style) => ({ ...style }));
-  const copy = copies[styles.indexOf(target)];
-  setShare(copies, copy, share, minShare);
-  return Math.round(1000 * copy.weight) / 10;
+/** Returns the weights that setShare would give styles if those in fixedStyles were locked too. It changes no style. */
+function computeWeights(styles, fixedStyles, target, share, minShare, proportions = styles.map((style) => style.weight)) {
+  const copies = styles.map((style) => ({ ...style, isLocked: style.isLocked || fixedStyles.has(style) }));
+  setShare(copies, copies[styles.indexOf(target)], share, minShare, (copy) => proportions[copies.indexOf(copy)]);
+  return copies.map((copy) => copy.weight);
 }
 
 /** Returns each style's percentage. They sum to 100. A locked one has a decimal, and the others only if the rest has one. */
@@ -81,20 +80,54 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
   // The weights before the current slider was first moved, so that moving it to its maximum and back loses nothing.
   let reference = {};
 
+  // A typed share changes no other typed one, and a refused text stays in its field. A slider or a lock ends both.
+  const typedStyles = new Set();
+  const refusedTexts = new Map();
+
+  function clearTypedShares() {
+    typedStyles.clear();
+    refusedTexts.clear();
+  }
+
   function changeShare(target, percentage) {
-    if (reference.target !== target) reference = { target, weights: new Map(styles.map((style) => [style, style.weight])) };
-    setShare(styles, target, percentage / 100, minShare, (style) => reference.weights.get(style));
-    renderShares();
-    onChange();
+    if (reference.target !== target) reference = { target, weights: styles.map((style) => style.weight) };
+    computeWeights(styles, typedStyles, target, percentage / 100, minShare, reference.weights)
+      .forEach((weight, position) => (styles[position].weight = weight));
+  }
+
+  /** Gives style the share in text, or marks its field as invalid. */
+  function applyTypedShare(style, text) {
+    const position = styles.indexOf(style);
+    const percentage = parsePercentage(text);
+    const refuseText = (expected) => {
+      refusedTexts.set(style, text);
+      sliders[position].share.setCustomValidity(`The share of ${style.label} must be ${expected}, not “${text}”.`);
+    };
+    typedStyles.delete(style);
+    if (Number.isNaN(percentage) || percentage > 100) return refuseText("a number from 0 to 100");
+    const [minPercentage, maxPercentage] = [0, 1]
+      .map((share) => Math.round(1000 * computeWeights(styles, typedStyles, style, share, minShare)[position]) / 10);
+    const others = styles.filter((other) => other !== style);
+    if (percentage < minPercentage || percentage > maxPercentage) {
+      const range = minPercentage === maxPercentage ? minPercentage : `from ${minPercentage} to ${maxPercentage}`;
+      if (others.some((other) => typedStyles.has(other) && !other.isLocked)) return refuseText(`${range} beside the typed shares`);
+      return refuseText(others.some((other) => other.isLocked) ? `${range} beside the locked shares` : range);
+    }
+    // A typed share is meant exactly, so it is locked while two others can still move.
+    style.isLocked ||= others.filter((other) => !other.isLocked).length >= 2;
+    changeShare(style, percentage);
+    typedStyles.add(style);
+    refusedTexts.delete(style);
   }
 
   function renderShares() {
     const shares = computeShownShares(styles);
     styles.forEach((style, position) => {
       const slider = sliders[position];
-      slider.input.value = slider.share.value = shares.get(style);
-      slider.share.setCustomValidity("");
-      slider.input.ariaValueText = `${slider.share.value}%`;
+      slider.input.value = shares.get(style);
+      slider.share.value = refusedTexts.get(style) ?? shares.get(style);
+      if (!refusedTexts.has(style)) slider.share.setCustomValidity("");
+      slider.input.ariaValueText = `${shares.get(style)}%`;
       slider.lock.ariaPressed = String(Boolean(style.isLocked));
     });
     renderBlendBar(bar, styles);
@@ -108,27 +141,27 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
     slider.lock.ariaLabel = slider.lock.title = `Keep the share of ${style.label} while the others change`;
     slider.lock.hidden = styles.length < 3;
     slider.input.disabled = slider.share.disabled = styles.length === 1;
-    slider.input.addEventListener("input", () => changeShare(style, slider.input.valueAsNumber));
+    slider.input.addEventListener("input", () => {
+      clearTypedShares();
+      changeShare(style, slider.input.valueAsNumber);
+      renderShares();
+      onChange();
+    });
     slider.share.addEventListener("change", () => {
-      const text = slider.share.value;
-      if (!text) return renderShares();
-      const percentage = parsePercentage(text);
-      const refuseText = (expected) => {
-        slider.share.setCustomValidity(`The share of ${style.label} must be ${expected}, not “${text}”.`);
-        showToast(slider.share.validationMessage);
-      };
-      if (Number.isNaN(percentage) || percentage > 100) return refuseText("a number from 0 to 100");
-      const [minPercentage, maxPercentage] = [0, 1].map((share) => computeFittingPercentage(styles, style, share, minShare));
-      if (percentage < minPercentage || percentage > maxPercentage) {
-        const range = minPercentage === maxPercentage ? minPercentage : `from ${minPercentage} to ${maxPercentage}`;
-        return refuseText(styles.some((other) => other !== style && other.isLocked) ? `${range} beside the locked shares` : range);
+      if (!slider.share.value) {
+        typedStyles.delete(style);
+        refusedTexts.delete(style);
+        return renderShares();
       }
-      // A typed share is meant exactly, so it is locked while two others can still move.
-      style.isLocked ||= styles.filter((other) => other !== style && !other.isLocked).length >= 2;
-      changeShare(style, percentage);
+      applyTypedShare(style, slider.share.value);
+      if (refusedTexts.has(style)) return showToast(slider.share.validationMessage);
+      refusedTexts.forEach((text, other) => applyTypedShare(other, text));
+      renderShares();
+      onChange();
     });
     slider.lock.addEventListener("click", () => {
       style.isLocked = !style.isLocked;
+      clearTypedShares();
       reference = {};
       renderShares();
     });
