@@ -35,7 +35,8 @@ func TestHolderIsListedUnderTheStyleThatHasThePairsNow(t *testing.T) {
 	}
 }
 
-func TestUsesNameTheMixOfAPairThatWasEditedAndMovedAsUncertain(t *testing.T) {
+// editAndMoveUsedPair replaces the files of editedSides in one pair that a mix has used, and renames that pair to moved.png.
+func editAndMoveUsedPair(t *testing.T, editedSides ...string) (*testStudio, uint64) {
 	_, studios := enrollStudios(t, 2)
 	requester, member, directory, editDirectory := studios[0], studios[1], t.TempDir(), t.TempDir()
 	writeStyle(t, directory, 1, dataset.MinPairCount)
@@ -46,11 +47,27 @@ func TestUsesNameTheMixOfAPairThatWasEditedAndMovedAsUncertain(t *testing.T) {
 	number := requester.requireFinalState("coats", stateComplete).GetMix().GetSpec().GetNumber()
 	member.stopAgent()
 	for _, side := range []string{"photos", "sketches"} {
+		require.NoError(t, os.Rename(filepath.Join(directory, side, "000000.png"), filepath.Join(directory, side, "moved.png")))
+	}
+	for _, side := range editedSides {
 		require.NoError(t, os.Rename(filepath.Join(editDirectory, side, "000000.png"), filepath.Join(directory, side, "moved.png")))
-		require.NoError(t, os.Remove(filepath.Join(directory, side, "000000.png")))
 	}
 	startAgents(member)
 	coordinatortest.WaitUntil(t, "the pairs are imported", func() bool { return member.agent.compute.Styles.GetRevision("") != 0 })
+	return member, number
+}
+
+func TestUsesListTheMixOfAMovedPairWithAnEditedSketchUnderBothPaths(t *testing.T) {
+	member, _ := editAndMoveUsedPair(t, "sketches")
+	for _, path := range []string{"photos/moved.png", "photos/000000.png"} {
+		uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Paths: []string{path}})
+		require.Len(t, uses.GetMixes(), 1, path)
+		require.Empty(t, uses.GetUncertainMixNumbers(), path)
+	}
+}
+
+func TestUsesNameTheMixOfAPairThatWasEditedAndMovedAsUncertain(t *testing.T) {
+	member, number := editAndMoveUsedPair(t, "photos", "sketches")
 	uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Paths: []string{"photos/moved.png"}})
 	require.Equal(t, []uint64{number}, uses.GetUncertainMixNumbers())
 	uses = callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Paths: []string{"photos/000000.png"}})

@@ -165,6 +165,10 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 			f.reopenRegistry(f.config)
 			f.beginSharing("flats").deadline = time.Now().Add(time.Hour)
 		}},
+		"open-call-after-cluster-restore": {true, func(f *revisionFixture) {
+			require.NoError(f.t, writeRevision(f.config.Home, revisionRecord{Revision: 9}))
+			f.beginSharing("flats").deadline = time.Now().Add(time.Hour)
+		}},
 		"offline-choice-without-other-home": {true, func(f *revisionFixture) {
 			f.reopenRegistry(f.config)
 			f.beginSharing("flats").EndChange()
@@ -179,6 +183,21 @@ func TestPendingChoiceCountsUnlessAForeignChangeMayBeLater(t *testing.T) {
 			require.Equal(t, test.isSharingExpected, !IsPrivate(remote.GetSharing(), "flats"))
 			require.Equal(t, test.isSharingExpected, !IsPrivate(fixture.GetState().Sharing, "flats"))
 		})
+	}
+}
+
+func TestOpenCallOfAnOutdatedHomeWidensOnlyItsOwnStyle(t *testing.T) {
+	fixture := newRevisionFixture(t, coordinatortest.StartCluster(t, 1), "studio-a")
+	require.NoError(t, fixture.config.Client.SetSharing(t.Context(), &apiv1.Sharing{RequiresApproval: true}))
+	fixture.reopenRegistry(fixture.config)
+	fixture.beginSharing("flats").deadline = time.Now().Add(time.Hour)
+	fixture.synchronizeInNewSession()
+	remote, err := fixture.config.Client.GetSharing(t.Context())
+	require.NoError(t, err)
+	for _, sharing := range []*apiv1.Sharing{remote.GetSharing(), fixture.GetState().Sharing} {
+		require.True(t, IsPrivate(sharing, ""))
+		require.True(t, sharing.GetRequiresApproval())
+		require.False(t, IsPrivate(sharing, "flats"))
 	}
 }
 

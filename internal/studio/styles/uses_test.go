@@ -111,6 +111,7 @@ func TestRevisionOfAPairThatIsEditedAndMovedBetweenTwoImportsIsUncertain(t *test
 			require.Equal(t, revisions, f.listRevisions("client")[""])
 			require.Equal(t, revisions, f.ListUncertainRevisions()[""])
 		}
+		require.Subset(t, f.listRevisions("renamed")[""], revisions)
 	})
 }
 
