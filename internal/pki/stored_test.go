@@ -1,6 +1,10 @@
 package pki
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"net/url"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,4 +17,13 @@ func TestStoredProfileVersion2KeepsItsRestore(t *testing.T) {
 	require.Equal(t, "node-4", profile.Nodes[0].Name)
 	require.NotEmpty(t, profile.ReplacedAddresses)
 	require.NotZero(t, profile.RestoreTime)
+}
+
+func TestStoredCertificateURIHasTheOrigin(t *testing.T) {
+	stored, err := os.ReadFile("../compatibility/upgrade/testdata/identity/8c66fc6/rejoined/certificate-uri.txt")
+	require.NoError(t, err)
+	uri, err := url.Parse(string(stored))
+	require.NoError(t, err)
+	credentials := &Credentials{keyPair: &tls.Certificate{Leaf: &x509.Certificate{URIs: []*url.URL{uri}}}}
+	require.EqualValues(t, int64(1799472743244), credentials.GetOriginUnixMs())
 }

@@ -3,6 +3,7 @@
 package upgrade
 
 import (
+	"crypto/tls"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -10,12 +11,15 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
@@ -28,12 +32,12 @@ func TestWriteNewIdentityFixture(t *testing.T) {
 	}
 	binary, outputDirectory := buildCommit(t, *commitFlag), filepath.Join("testdata", "identity", *commitFlag)
 	require.NoDirExists(t, outputDirectory)
+	writeRejoinedHomeFixture(t, binary, filepath.Join(outputDirectory, "rejoined"))
 	c := initCluster(t, binary, 3)
 	c.restartNodes(binary, c.nodes...)
 	c.startAgentWithHeldPair(binary)
 	runCommand(t, c.directory, binary, "studio", "share", "none", "--home", "paris")
-	require.NoError(t, os.WriteFile(c.getPath("passphrase.txt"), []byte("a long passphrase"), 0o600))
-	runCommand(t, c.directory, binary, "studio", "backup", "paris.age", "--passphrase-file", "passphrase.txt", "--home", "paris")
+	c.backUpStudio(binary)
 
 	c.processes["node-2"].Kill()
 	c.processes["node-3"].Kill()
@@ -49,16 +53,96 @@ func TestWriteNewIdentityFixture(t *testing.T) {
 		"--node", "node-4="+c.nodes[0].ClientAddress+":"+peerPort, "--home", admin.AdminHomeName)
 
 	require.NoError(t, os.CopyFS(filepath.Join(outputDirectory, "pairs"), os.DirFS(c.getPath("pairs"))))
-	require.NoError(t, os.Mkdir(pki.GetIdentityDirectory(outputDirectory), 0o755))
 	for name, home := range map[string]string{
 		"profile.json": admin.AdminHomeName, "recoveries.json": admin.AdminHomeName,
 		consent.PendingSharingFile: "paris", "style-membership.json": "paris", "style-definitions.json": "paris",
-		"sharing-revision.json": "paris", "backup-history.json": "paris",
+		"sharing-revision.json": "paris", "backup-history.json": "paris", "revisions-.json": "paris",
 	} {
-		contents, err := os.ReadFile(filepath.Join(pki.GetIdentityDirectory(c.getPath(home)), name))
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(outputDirectory), name), contents, 0o644))
+		copyFile(t, pki.GetIdentityDirectory(c.getPath(home)), pki.GetIdentityDirectory(outputDirectory), name)
 	}
+}
+
+// writeRejoinedHomeFixture kills the agent of a home that has joined in place of a lost one, has merged its backup, has found other
+// pairs than it expects, knows of a cancelled mix, and has sent a change of the consent.
+func writeRejoinedHomeFixture(t *testing.T, binary, outputDirectory string) {
+	c := initCluster(t, binary, 1)
+	c.restartNodes(binary, c.nodes...)
+	ctx, requester := coordinatortest.NewContext(t), c.startClient("lagos", nil)
+	c.startAgentWithHeldPair(binary)
+	c.backUpStudio(binary)
+	c.processes["paris"].Kill()
+
+	invitation, err := c.admin.InviteAgain(ctx, "paris", time.Hour)
+	require.NoError(t, err)
+	runCommand(t, c.directory, binary, "studio", "join", invitation.Token, "--share-with", "all", "--home", "rejoined")
+	runCommand(t, c.directory, binary, "studio", "restore", "paris.age", "--passphrase-file", "passphrase.txt", "--home", "rejoined")
+	require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(c.getPath("rejoined")), "expected-revisions.json"))
+	require.NoError(t, dataset.WritePairs(c.getPath("added"), synthetic.NewStudio(1, 0).RenderPairs(1, 16)))
+	for _, side := range []string{"photos", "sketches"} {
+		require.NoError(t, os.Rename(c.getPath("added/"+side+"/000000.png"), c.getPath("pairs/"+side+"/added.png")))
+	}
+	mix, err := requester.CreateMix(ctx, &apiv1.MixRequest{
+		Id: "cancelled", Model: c.registerModel().GetManifest().GetName(),
+		Cohort: []*apiv1.Share{{Studio: "lagos", WeightPpm: 1}, {Studio: "paris", WeightPpm: 1}},
+	})
+	require.NoError(t, err)
+	_, err = requester.CancelMix(ctx, mix.GetSpec().GetNumber())
+	require.NoError(t, err)
+	home := c.getPath("rejoined")
+	c.restartProcess("rejoined", binary, "studio", "run", "--data", c.getPath("pairs"), "--listen", "127.0.0.1:0")
+	c.waitForStyleList(binary, "rejoined", "does not know which were held back")
+	coordinatortest.WaitUntil(t, "the agent has logged the end of the mix", func() bool {
+		contents, _ := os.ReadFile(filepath.Join(home, "ended-mixes-1"))
+		return len(contents) > 0
+	})
+	c.killAgentDuringChange(binary, "rejoined")
+
+	copyFile(t, home, outputDirectory, "ended-mixes-1")
+	for _, name := range []string{"style-membership.json", "expected-revisions.json", "backup-history.json", "sharing-revision.json"} {
+		copyFile(t, pki.GetIdentityDirectory(home), pki.GetIdentityDirectory(outputDirectory), name)
+	}
+	// A fixture holds no certificate, so it has only the URI with the origin.
+	credentials, err := tls.LoadX509KeyPair(
+		filepath.Join(pki.GetIdentityDirectory(home), "credentials.pem"), filepath.Join(pki.GetIdentityDirectory(home), "credentials.pem"))
+	require.NoError(t, err)
+	require.Len(t, credentials.Leaf.URIs, 1)
+	require.NoError(t, os.WriteFile(filepath.Join(outputDirectory, "certificate-uri.txt"), []byte(credentials.Leaf.URIs[0].String()), 0o644))
+}
+
+// killAgentDuringChange kills the running agent between the record of a request for a change of the consent and its reply.
+func (c *cluster) killAgentDuringChange(binary, homeName string) {
+	hasSentChange := func() bool {
+		contents, _ := os.ReadFile(filepath.Join(pki.GetIdentityDirectory(c.getPath(homeName)), "sharing-revision.json"))
+		return strings.Contains(string(contents), "sent_change_ids")
+	}
+	ctx := coordinatortest.NewContext(c.t)
+	command := exec.CommandContext(ctx, binary, "studio", "share", "all", "--style", "flats", "--home", c.getPath(homeName))
+	require.NoError(c.t, command.Start())
+	for !hasSentChange() {
+		require.NoError(c.t, ctx.Err())
+	}
+	c.processes[homeName].Kill()
+	require.Error(c.t, command.Wait())
+	require.True(c.t, hasSentChange(), "the reply preceded the kill, so write the fixture again")
+}
+
+func copyFile(t *testing.T, sourceDirectory, outputDirectory, name string) {
+	contents, err := os.ReadFile(filepath.Join(sourceDirectory, name))
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(outputDirectory, 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(outputDirectory, name), contents, 0o644))
+}
+
+func (c *cluster) backUpStudio(binary string) {
+	require.NoError(c.t, os.WriteFile(c.getPath("passphrase.txt"), []byte("a long passphrase"), 0o600))
+	runCommand(c.t, c.directory, binary, "studio", "backup", "paris.age", "--passphrase-file", "passphrase.txt", "--home", "paris")
+}
+
+func (c *cluster) waitForStyleList(binary, homeName, expectedText string) {
+	coordinatortest.WaitUntil(c.t, "studio style list prints "+expectedText, func() bool {
+		output, _ := exec.CommandContext(c.t.Context(), binary, "studio", "style", "list", "--home", c.getPath(homeName)).Output()
+		return strings.Contains(string(output), expectedText)
+	})
 }
 
 // startAgentWithHeldPair starts the studio paris, and moves one pair of its private style anna into its shared default style.
@@ -76,15 +160,9 @@ func (c *cluster) startAgentWithHeldPair(binary string) {
 	require.NoError(c.t, os.WriteFile(c.getPath("pairs/styles/flats.txt"), []byte("000001.png\n"), 0o644))
 	c.enrollStudio("paris")
 	c.restartProcess("paris", binary, "studio", "run", "--data", c.getPath("pairs"), "--listen", "127.0.0.1:0")
-	waitForStyleList := func(expectedText string) {
-		coordinatortest.WaitUntil(c.t, "studio style list prints "+expectedText, func() bool {
-			output, _ := exec.CommandContext(c.t.Context(), binary, "studio", "style", "list", "--home", c.getPath("paris")).Output()
-			return strings.Contains(string(output), expectedText)
-		})
-	}
-	waitForStyleList("anna")
+	c.waitForStyleList(binary, "paris", "anna")
 	for _, side := range []string{"photos", "sketches"} {
 		require.NoError(c.t, os.Rename(c.getPath("pairs/styles/anna/"+side+"/000000.png"), c.getPath("pairs/"+side+"/moved.png")))
 	}
-	waitForStyleList("held back")
+	c.waitForStyleList(binary, "paris", "held back")
 }

@@ -97,3 +97,10 @@ func TestStoredHistoryVersion1IsRead(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"02f4e95b3cb2114296af201e6c8bbdc094af9d07178bd371d178c405aaed63ef"}, history.ArchiveDigests)
 }
+
+func TestStoredHistoryHasTheBaseOfItsSettings(t *testing.T) {
+	history, err := readHistory("../../compatibility/upgrade/testdata/identity/8c66fc6/rejoined")
+	require.NoError(t, err)
+	require.Equal(t, []string{history.SettingsSource}, history.ArchiveDigests)
+	require.Contains(t, history.SettingDigests, "descriptions.json")
+}

@@ -24,3 +24,15 @@ func TestStoredRevisionVersion1IsRead(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, stored.Revision)
 }
+
+func TestStoredRevisionsKeepTheirChangeIDsAndDigest(t *testing.T) {
+	const home = "../../compatibility/upgrade/testdata/identity/8c66fc6"
+	confirmed, err := readRevision(home)
+	require.NoError(t, err)
+	remote := &apiv1.GetSharingResponse{Revision: 2, ChangeId: 15216646893117778609, Sharing: &apiv1.Sharing{}}
+	require.Equal(t, remote.GetChangeId(), confirmed.ChangeID)
+	require.Equal(t, newRevisionRecord(remote).Digest, confirmed.Digest)
+	unanswered, err := readRevision(home + "/rejoined")
+	require.NoError(t, err)
+	require.False(t, unanswered.hasForeignChange(revisionRecord{Revision: 3, ChangeID: 13505189671326788757}))
+}

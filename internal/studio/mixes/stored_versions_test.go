@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 func TestStoredVersionLogHasTheUnfinishedMix(t *testing.T) {
@@ -23,4 +25,12 @@ func TestStoredVersionLogHasTheUnfinishedMix(t *testing.T) {
 		versionsByNumber[key.number] = version
 	}
 	require.EqualValues(t, expectedVersion, versionsByNumber[mixNumber])
+}
+
+func TestStoredEndLogHasTheCancelledMix(t *testing.T) {
+	home := t.TempDir()
+	require.NoError(t, os.CopyFS(home, os.DirFS("../../compatibility/upgrade/testdata/identity/8c66fc6/rejoined")))
+	states, err := compactLog(getEndLogPath(home))
+	require.NoError(t, err)
+	require.Equal(t, map[mixKey]uint32{{number: 1, seed: 0xcd96629d22e23631}: uint32(apiv1.MixState_MIX_STATE_CANCELLED)}, states)
 }

@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -37,4 +38,29 @@ func TestStoredDefinitionsVersion2AreRead(t *testing.T) {
 	definitions, err := library.readDefinitions()
 	require.NoError(t, err)
 	require.Equal(t, dataset.Definitions{"flats": {"000001.png"}}, definitions)
+}
+
+func TestStoredHistoryHasTheDigestsOfItsFiles(t *testing.T) {
+	home := t.TempDir()
+	require.NoError(t, os.CopyFS(home, os.DirFS("../../compatibility/upgrade/testdata/identity/8c66fc6")))
+	histories, err := readHistories(home, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	listing, err := dataset.Scan(t.Context(), filepath.Join(home, "pairs"))
+	require.NoError(t, err)
+	entries, err := listing.FindStyle(dataset.DefaultStyle).ListExpectedEntries(t.Context(), nil, true)
+	require.NoError(t, err)
+	require.Equal(t, "photos/000000.png", entries[0].Path)
+	require.Equal(t, map[uint64][2]uint64{entries[0].ID: entries[0].FileDigests}, histories[dataset.DefaultStyle].FileDigests)
+}
+
+func TestStoredRecordsOfARejoinedHomeAreRead(t *testing.T) {
+	home := t.TempDir()
+	require.NoError(t, os.CopyFS(home, os.DirFS("../../compatibility/upgrade/testdata/identity/8c66fc6/rejoined")))
+	stored, err := readMembership(home)
+	require.NoError(t, err)
+	archived := &membership{RecordID: "NRNGFK4FB6ZVJJQ4CNCNSLUQ2U", WriteCount: 2}
+	require.True(t, archived.isEarlierStateOf(stored))
+	library := &Library{config: Config{Home: home, GetSharing: func() *apiv1.Sharing { return &apiv1.Sharing{IsSharedWithAll: true} }}}
+	require.ErrorContains(t, library.checkFirstRevision(dataset.DefaultStyle, 1), "does not know which were held back")
+	require.NoError(t, library.checkFirstRevision(dataset.DefaultStyle, 1270777978))
 }
