@@ -159,8 +159,10 @@ type sideSigns struct {
 	// Markers can vary more than the garments, so it is never the only sign of photos.
 	isVaried bool
 	// lacksPaper is set if the backdrop is too dark for white paper, or differs from pair to pair as isVaried describes. Two
-	// sketchbooks or dim light cause that too, so it only ever refuses a layout.
+	// sketchbooks or dim light cause that too, so it is never the only sign of photos.
 	lacksPaper bool
+	// isDark is set if the mean tone of the garment and its backdrop is darker than any paper.
+	isDark bool
 	// isBare is set for lines with nothing but paper between them. isPale is also set for a white garment with its shading.
 	isBare, isPale bool
 	// isUniform is set if all garments have about one color, on what may be paper. isFlat is set if they have exactly one, with
@@ -170,6 +172,7 @@ type sideSigns struct {
 
 func (s sideSigns) hasStripes() bool      { return s.hasDenseLines && !s.hasOutline }
 func (s sideSigns) hasPlainOutline() bool { return s.hasOutline && !s.hasDenseLines }
+func (s sideSigns) isWash() bool          { return s.hasOutline && !s.isPale }
 
 // measureSideSigns ignores the tone of the paper or backdrop, which can be gray on either side.
 func measureSideSigns(sample [][sideCount]appearance, side int) (signs sideSigns) {
@@ -197,6 +200,7 @@ func measureSideSigns(sample [][sideCount]appearance, side int) (signs sideSigns
 	signs.isVaried = variesMore(appearance.getFill)
 	signs.lacksPaper = variesMore(appearance.getBackdrop) ||
 		getMedian(side, func(a appearance) float64 { return white - a.backdrop.darkness }) < minPaperLuminance
+	signs.isDark = getMedian(side, func(a appearance) float64 { return white - a.darkness }) < minPaperLuminance
 	fillDarkness := getMedian(side, func(a appearance) float64 { return a.fill.darkness })
 	signs.isPale = fillDarkness < maxWhiteDarkness
 	signs.isBare = signs.hasLines && signs.isPale && getMedian(side, appearance.getTonedShare) < maxBareTonedShare
@@ -211,7 +215,7 @@ func measureSideSigns(sample [][sideCount]appearance, side int) (signs sideSigns
 func isPhotoSide(sample [][sideCount]appearance, side int) bool {
 	photo, sketch := measureSideSigns(sample, side), measureSideSigns(sample, sideCount-1-side)
 	switch {
-	case photo.isFlat, isFilledOppositeBareLines(sketch, photo):
+	case photo.isFlat, mayBeFaintDrawings(photo, sketch), isFilledOppositeBareLines(sketch, photo):
 		return false
 	case isFilledOppositeBareLines(photo, sketch):
 		return true
@@ -222,18 +226,28 @@ func isPhotoSide(sample [][sideCount]appearance, side int) bool {
 }
 
 // isProbablePhotoSide reports whether side has a sign of photos that is too weak for isPhotoSide, but confirms an earlier import.
-// That import alone is not enough: release 178d49d took the darker side as the photos, even if only its paper was darker.
+// That import adds no evidence: release 178d49d took the darker side as the photos, even if only its paper was darker.
 func isProbablePhotoSide(sample [][sideCount]appearance, side int) bool {
 	photo, sketch := measureSideSigns(sample, side), measureSideSigns(sample, sideCount-1-side)
 	switch {
-	case sketch.isBare && !photo.isBare, photo.isPale && photo.lacksPaper: // A sketch is not lighter than its paper.
-		return true
+	case photo.isPale: // It can be a drawing on any paper, unless it has no line and its backdrop is dark.
+		return photo.isDark && !photo.hasLines
 	case photo.hasLines && photo.hasOutline:
 		return false
-	case !sketch.isPale && (sketch.hasOutline || (photo.isVaried && sketch.isUniform)): // The sketches are a wash or a painting.
+	case sketch.isBare && !sketch.hasOutline, sketch.isWash(): // A bare outline can be the piping of an overexposed garment.
 		return true
+	case !photo.isVaried || !photo.hasLines || sketch.isColored: // Paintings vary too, but have no seams.
+		return false
+	case sketch.isPale: // It can be white garments, opposite gray shading.
+		return photo.isColored && (photo.lacksPaper || sketch.hasStrongerLines)
 	}
-	return photo.isVaried && photo.hasLines && (photo.lacksPaper || sketch.hasStrongerLines)
+	return photo.lacksPaper || sketch.hasStrongerLines || sketch.isUniform
+}
+
+// mayBeFaintDrawings reports whether photo may be lines on bare paper, a faint outline, or colored pencil opposite gray garments.
+func mayBeFaintDrawings(photo, sketch sideSigns) bool {
+	isColoredPencil := !photo.isFilled && photo.isColored && (photo.isVaried || sketch.isVaried)
+	return photo.isBare || (photo.hasOutline && !photo.hasLines) || isColoredPencil
 }
 
 // isFilledOppositeBareLines reports whether photo has filled garments, and sketch has lines on bare paper of any tone.
@@ -259,16 +273,14 @@ func mayBeSketchesByColor(photo, sketch sideSigns) bool {
 // mayBePaintings reports whether the sides may as well be sketches in one color, opposite white garments with a pattern or piping.
 func mayBePaintings(photo, sketch sideSigns) bool {
 	isWhiteGarment := photo.isPale && !photo.isColored && (!photo.hasLines || photo.hasStripes())
-	isWash := sketch.hasOutline && !sketch.isPale
-	return photo.isUniform && !isWhiteGarment && !isWash && !sketch.isBare
+	return photo.isUniform && !isWhiteGarment && !sketch.isWash() && !sketch.isBare
 }
 
 // mayBeShadedGarments reports whether sketch may as well be garments with seams or a pattern, opposite paintings in several colors
 // or sketches on dark paper. Its lines are neither on bare paper nor the outline of a wash.
 func mayBeShadedGarments(photo, sketch sideSigns) bool {
-	isWash := sketch.hasOutline && !sketch.isPale
 	hasVariedFabrics := photo.isVaried && photo.hasLines && sketch.hasStrongerLines
-	return (photo.isVaried || photo.lacksPaper) && !photo.isPale && !sketch.isBare && !isWash && !hasVariedFabrics
+	return (photo.isVaried || photo.lacksPaper) && !photo.isPale && !sketch.isBare && !sketch.isWash() && !hasVariedFabrics
 }
 
 // isPhotoSideByLines reports whether a sign says that photo is the photos' side and no sign contradicts it. Signs are never outvoted.

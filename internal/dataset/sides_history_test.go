@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -48,6 +49,47 @@ func TestEarlierImportDecidesSidesThatTheContentConfirms(t *testing.T) {
 		requireProblems(t, kept.Warnings, map[string]string{names[photoSide]: "keep the sides of an earlier import"})
 		require.Empty(t, importDirectory(t, directory, kept.swappedIDs).Entries, "the earlier import took line drawings as photos")
 	}
+}
+
+func TestEarlierImportOfSketchesAsPhotosIsNotKept(t *testing.T) {
+	t.Parallel()
+	papers := []color.RGBA{{255, 255, 255, 255}, {215, 205, 180, 255}, {170, 165, 160, 255}, {235, 220, 170, 255}}
+	whiteGarments := repeatImage(drawGarment(255, nil, createFill(235)))
+	for name, series := range map[string][sideCount]imageSeries{
+		"hatching on varying paper": {whiteGarments, tintPaper(repeatImage(drawGarment(255, color.Black, createPattern(8, 0, 1))), papers...)},
+		"markers opposite piping": {
+			repeatImage(drawGarment(250, color.Gray{25}, createFill(250))), repeatImage(drawGarment(255, color.Black, createFill(150))),
+		},
+		"paintings opposite one color": {repeatImage(drawGarment(255, nil, createFill(190))), drawColoredGarment},
+	} {
+		directory := t.TempDir()
+		for index := range minVariationPairCount {
+			writeFile(t, directory, fmt.Sprintf("%s/%d.png", SketchesDirectory, index), encodePNG(t, series[photoSide](index)))
+			writeFile(t, directory, fmt.Sprintf("%s/%d.png", PhotosDirectory, index), encodePNG(t, series[sketchSide](index)))
+		}
+		swappedIDs := ListIDs(importDirectory(t, directory, nil).Entries)
+		require.Len(t, swappedIDs, minVariationPairCount, name)
+		require.NoError(t, os.Rename(filepath.Join(directory, SketchesDirectory), filepath.Join(directory, "trainA")))
+		require.NoError(t, os.Rename(filepath.Join(directory, PhotosDirectory), filepath.Join(directory, "trainB")))
+		index := importDirectory(t, directory, swappedIDs)
+		assert.Empty(t, index.Entries, name)
+		assert.Contains(t, fmt.Sprint(index.Problems), "cannot tell the photos from the sketches", name)
+	}
+}
+
+func TestFaintDrawingsAreNotTakenAsPhotos(t *testing.T) {
+	t.Parallel()
+	drawColoredPencil := func(index int) image.Image {
+		colors := []color.RGBA{{255, 215, 215, 255}, {215, 225, 255, 255}, {215, 245, 215, 255}, {255, 240, 200, 255}}
+		return drawGarment(255, nil, func(int, int) color.Color { return colors[index] })
+	}
+	drawPipedGarment := func(index int) image.Image { return drawGarment(255, color.Black, createFill(uint8(110+35*index))) }
+	assert.NotEqual(t, "swapped", classifySeries(t, drawPipedGarment, drawColoredPencil), "colored pencil")
+	whiteGarments := repeatImage(drawGarment(250, color.Gray{25}, createFill(250)))
+	faintOutlines := tintPaper(repeatImage(drawGarment(255, color.Gray{195}, createFill(255))), color.RGBA{115, 110, 105, 255})
+	assert.NotEqual(t, "swapped", classifySeries(t, whiteGarments, faintOutlines), "a faint outline on dark paper")
+	openSketches := tintPaper(repeatImage(drawOpenSketch(255)), color.RGBA{170, 135, 95, 255})
+	assert.NotEqual(t, "swapped", classifySeries(t, whiteGarments, openSketches), "lines on brown paper")
 }
 
 func TestPaintingsAreNotTakenAsPhotosOfShadedGarments(t *testing.T) {
