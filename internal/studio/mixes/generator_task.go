@@ -15,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -85,6 +86,9 @@ func (r *Runner) openHead(inputs generatorInputs, memberIndex int) (model.Head, 
 // openMembers returns the generator's styles and the row of each. A preview omits the partners without a usable head.
 func (r *Runner) openMembers(inputs generatorInputs) (styles []*apiv1.GeneratorStyle, rows [][]float32, err error) {
 	spec := inputs.record.GetMix().GetSpec()
+	if IsBlendLost(inputs.record) {
+		return nil, nil, headError{r.studio, sealing.ErrKeyMissing}
+	}
 	for i, style := range listGeneratorStyles(inputs.record) {
 		var head model.Head
 		var err error

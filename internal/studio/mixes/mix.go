@@ -178,7 +178,7 @@ func (m *liveMix) collectInputs() mixInputs {
 		inputs.ownerRefusal = reasonVetoed
 	case m.hasKeyChanged():
 		inputs.blockingReason = ReasonKeyChanged
-	case m.memberIndex == 0 && m.spec.IsSealed() && !runner.config.Keyring.CanOpenHeads(m.spec):
+	case m.memberIndex == 0 && m.spec.IsSealed() && (!runner.config.Keyring.CanOpenHeads(m.spec) || IsBlendLost(m.record)):
 		inputs.blockingReason = reasonKeyMissing
 	case m.hasWorkFailed:
 		inputs.delayReason = reasonWorkFailed

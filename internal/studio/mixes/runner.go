@@ -109,6 +109,9 @@ func Open(config Config) (*Runner, error) {
 	if err := errors.Join(runner.loadOwnerDecisions(), runner.loadOwnStyles(), runner.loadDeletions()); err != nil {
 		return nil, err
 	}
+	if err := runner.reconcileRequestedMixes(); err != nil {
+		return nil, err
+	}
 	if err := runner.loadLiveMixes(); err != nil {
 		return nil, err
 	}
