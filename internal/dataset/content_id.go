@@ -116,8 +116,8 @@ func (s *Style) ExcludeNewPairs(paths map[string]bool) {
 	}
 }
 
-// ComputeEntryIDs returns, by path, the Entry.ID that each selected photo's pair has, without decoding it. It covers excluded
-// pairs. If the layout does not name the sides, each file counts as a photo.
+// ComputeEntryIDs returns, by path, the Entry.ID that each selected photo's pair has with either order of its sides, without
+// decoding it. It covers excluded pairs. If the layout does not name the sides, each file counts as a photo.
 func (l *Listing) ComputeEntryIDs(ctx context.Context, isSelected func(photoPath string) bool) (map[string][]uint64, error) {
 	ids := map[string][]uint64{}
 	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
@@ -134,7 +134,7 @@ func (l *Listing) ComputeEntryIDs(ctx context.Context, isSelected func(photoPath
 				return nil, err
 			}
 			var pairIDs []uint64
-			for range orientations {
+			for range sideCount {
 				pairIDs = append(pairIDs, pair.computeID())
 				slices.Reverse(pair.images[:])
 			}

@@ -76,6 +76,24 @@ func listPathKeys(name string) []string {
 	return []string{normalizePath(name), path.Join(PhotosDirectory, normalizePath(name))}
 }
 
+// listNamedSideKeys returns the keys that a line in a layout without named sides has once its files are in the photos and sketches
+// directories.
+func listNamedSideKeys(line string) []string {
+	isUnnamedSide := func(name string) bool {
+		return slices.ContainsFunc(slices.Concat(layouts[1:]...), func(side string) bool { return strings.EqualFold(side, name) })
+	}
+	var root string
+	names := strings.Split(normalizePath(line), "/")
+	if len(names) > 2 && names[0] == StylesDirectory {
+		root, names = path.Join(names[:2]...), names[2:]
+	}
+	var keys []string
+	for ; len(names) > 0 && isUnnamedSide(names[0]); names = names[1:] { // The sides can be nested, as in train/A.
+		keys = append(keys, path.Join(root, PhotosDirectory, path.Join(names[1:]...)), path.Join(root, SketchesDirectory, path.Join(names[1:]...)))
+	}
+	return keys
+}
+
 // PathSet finds which of a list of photos and directories contains a photo.
 type PathSet map[string][]int
 
@@ -195,7 +213,7 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 			if enclosing := l.findEnclosingStyle(lines[line]); enclosing != nil {
 				enclosing.unmatchedDefinition = definitions[owner]
 			}
-			for _, key := range listPathKeys(lines[line]) {
+			for _, key := range append(listPathKeys(lines[line]), listNamedSideKeys(lines[line])...) {
 				for _, enclosingLine := range slices.Concat(unresolved.FindContaining(key)...) {
 					if other := owners[enclosingLine]; other != owner {
 						defined[other].unmatchedDefinition = definitions[owner]

@@ -134,8 +134,9 @@ func describeSides(pair filePair, cause string) Problem {
 	if pair[0].part != wholeImage {
 		remedy = "cut each side-by-side file in two, and put the halves under its name"
 	}
-	return Problem{path.Dir(pair[0].path), fmt.Sprintf("%s; %s in directories named %s and %s",
-		cause, remedy, PhotosDirectory, SketchesDirectory)}
+	return Problem{path.Dir(pair[0].path), fmt.Sprintf("%s; %s in directories named %s and %s, "+
+		"and change the old paths in any file %s/NAME%s at the same time",
+		cause, remedy, PhotosDirectory, SketchesDirectory, StylesDirectory, definitionExtension)}
 }
 
 // listQuotients returns, for each pair, the value of side divided by that of the other side, in ascending order.

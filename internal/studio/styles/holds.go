@@ -221,24 +221,33 @@ func (l *Library) listImportedPaths() map[string]map[string]bool {
 	return importedPaths
 }
 
-// addRenamedPaths adds to importedPaths the present paths of the imported pairs of each style that would otherwise count as
-// replaced. Without a membership, only the hashes of whole files show that they were renamed.
+// addRenamedPaths adds to importedPaths the present paths of each style's imported pairs. Without a membership, only the hashes of
+// whole files show that they were renamed. It reads no file while every imported path has a pair.
 func (l *Library) addRenamedPaths(ctx context.Context, listing *dataset.Listing, importedPaths map[string]map[string]bool) error {
-	for _, name := range inferMembership(l.scanned, importedPaths).listReplacedStyles(l.scanned, importedPaths) {
-		content, isScanned := l.listHistories()[name], map[string]bool{}
-		if content == nil {
-			continue
+	isKnown, isMissing := map[string]bool{}, map[string]bool{}
+	for _, paths := range importedPaths {
+		maps.Copy(isKnown, paths)
+	}
+	maps.Copy(isMissing, isKnown)
+	isUnknown := map[string]bool{}
+	for _, current := range l.scanned {
+		for _, pair := range current.pairs {
+			isUnknown[pair.Paths[0]] = !isImported(isKnown, pair)
+			delete(isMissing, pair.Paths[0])
+			delete(isMissing, pair.Paths[1])
 		}
-		for _, pair := range l.scanned[name].pairs {
-			isScanned[pair.Paths[0]] = true
-		}
-		idsByPath, err := listing.ComputeEntryIDs(ctx, func(photoPath string) bool { return isScanned[photoPath] })
-		if err != nil {
-			return err
-		}
+	}
+	if len(isMissing) == 0 {
+		return nil
+	}
+	idsByPath, err := listing.ComputeEntryIDs(ctx, func(photoPath string) bool { return isUnknown[photoPath] })
+	if err != nil {
+		return err
+	}
+	for name, content := range l.listHistories() {
 		importedPairs := content.listLatestPairs()
 		for photoPath, ids := range idsByPath {
-			if slices.ContainsFunc(ids, func(id uint64) bool { return importedPairs[id] != nil }) {
+			if importedPaths[name] != nil && slices.ContainsFunc(ids, func(id uint64) bool { return importedPairs[id] != nil }) {
 				importedPaths[name][photoPath] = true
 			}
 		}

@@ -199,21 +199,33 @@ func isImported(paths map[string]bool, pair dataset.IdentifiedPair) bool {
 }
 
 // inferMembership returns the first membership of a studio. A pair belongs to the styles that last imported its path. Any
-// other pair of a style around an unmatched line may be a renamed one of that line.
+// other pair of a style around an unmatched line may be a renamed one of that line. If several styles have such a line, it
+// counts as being in two definitions, because it must not take the sharing of the wrong one.
 func inferMembership(scanned map[string]scannedStyle, importedPaths map[string]map[string]bool) *membership {
-	inferred := newMembership()
+	inferred, unmatchedCount := newMembership(), 0
+	for _, current := range scanned {
+		if current.hasUnmatchedLine {
+			unmatchedCount++
+		}
+	}
 	for name, current := range scanned {
 		for _, pair := range current.pairs {
 			if isImported(importedPaths[name], pair) {
 				inferred.addPair(name, pair.ContentID)
 				continue
 			}
+			hasImporter := false
 			for importerName, paths := range importedPaths {
 				if isImported(paths, pair) {
 					inferred.addPair(importerName, pair.ContentID)
+					hasImporter = true
 				}
 			}
-			if current.nestedUnmatchedStyle != "" && len(importedPaths[name]) > 0 {
+			switch {
+			case hasImporter || current.nestedUnmatchedStyle == "" || len(importedPaths[name]) == 0:
+			case unmatchedCount > 1:
+				inferred.addPair(dataset.ConflictStyle, pair.ContentID)
+			default:
 				inferred.addPair(current.nestedUnmatchedStyle, pair.ContentID)
 			}
 		}
