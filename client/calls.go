@@ -92,6 +92,9 @@ func (c *Client) GetMix(ctx context.Context, mix uint64) (*apiv1.Mix, error) {
 func (c *Client) ListMixes(ctx context.Context, afterMix uint64) ([]*apiv1.Mix, error) {
 	requestTime := time.Now()
 	response, err := callUnary(ctx, c, service.ListMixes, &apiv1.ListMixesRequest{AfterMix: afterMix})
+	if err == nil {
+		c.restoreUnixMs.Store(response.GetRestoreUnixMs())
+	}
 	mixes := response.GetMixes()
 	numbers := make([]uint64, len(mixes))
 	for i, mix := range mixes {
@@ -102,6 +105,10 @@ func (c *Client) ListMixes(ctx context.Context, afterMix uint64) ([]*apiv1.Mix, 
 	}
 	return mixes, err
 }
+
+// GetRestoreUnixMs returns when a restore or a recovery that may have lost mixes has created the cluster, according to the last page
+// of ListMixes, or 0.
+func (c *Client) GetRestoreUnixMs() int64 { return c.restoreUnixMs.Load() }
 
 // CancelMix cancels a mix that the studio has requested.
 func (c *Client) CancelMix(ctx context.Context, mix uint64) (*apiv1.Mix, error) {

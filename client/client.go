@@ -54,6 +54,7 @@ type Client struct {
 	backlogMs            atomic.Int64  // -1 until SetBacklog
 	epoch                atomic.Uint64 // see apiv1.EpochHeader
 	featureLevel         atomic.Uint32 // that of the last session
+	restoreUnixMs        atomic.Int64  // that of the last page of ListMixes
 	requests             *requestQueue
 	pending              pendingCalls
 	offerSlots, bodySlot *semaphore.Weighted

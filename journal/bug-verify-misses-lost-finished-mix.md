@@ -13,5 +13,10 @@ The response carries the shortest receipt retention so far, read after the page,
 
 **Cost.** One optional field in the response, and one record per page, which is usually two per connection.
 
-**Limit.** An agent lists only the mixes that it has not listed before. If every member has connected again between a mix's creation and its loss after the end,
-the history holds no evidence. Listing all mixes at each connection would cost the whole retention's records, and was not built.
+**Second fix.** An agent lists only the mixes that it has not listed before, so the history held no evidence if every member had connected again
+between a mix's creation and its loss. The response now names the time of the cluster's latest restore or lossy recovery. An agent that records a
+history lists all its mixes once per process and such time (`TestHistoryShowsTheLossOfAMixThatEveryMemberHadListed`). In a cluster that was ever
+restored, that costs one status per retained mix at each start of a recording agent. Other agents and clusters pay nothing.
+
+**Rejected by reasoning.** Listing all mixes at each connection would cost the whole retention's records at each failover. Listing the last known
+mix again would miss an earlier one that the backup holds as unfinished.

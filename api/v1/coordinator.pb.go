@@ -1481,8 +1481,10 @@ type ListMixesResponse struct {
 	Mixes []*Mix                 `protobuf:"bytes,1,rep,name=mixes,proto3" json:"mixes,omitempty"`
 	// For a studio, as in SessionResponse: no absent mix has expired sooner than this after its end. 0 if the node does not report it.
 	ReceiptRetentionMs uint64 `protobuf:"varint,2,opt,name=receipt_retention_ms,json=receiptRetentionMs,proto3" json:"receipt_retention_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For a studio, when the latest restore, or recovery that may have lost writes, has created this cluster, or 0.
+	RestoreUnixMs int64 `protobuf:"varint,3,opt,name=restore_unix_ms,json=restoreUnixMs,proto3" json:"restore_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMixesResponse) Reset() {
@@ -1525,6 +1527,13 @@ func (x *ListMixesResponse) GetMixes() []*Mix {
 func (x *ListMixesResponse) GetReceiptRetentionMs() uint64 {
 	if x != nil {
 		return x.ReceiptRetentionMs
+	}
+	return 0
+}
+
+func (x *ListMixesResponse) GetRestoreUnixMs() int64 {
+	if x != nil {
+		return x.RestoreUnixMs
 	}
 	return 0
 }
@@ -2416,10 +2425,11 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\vMixResponse\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\"/\n" +
 	"\x10ListMixesRequest\x12\x1b\n" +
-	"\tafter_mix\x18\x01 \x01(\x04R\bafterMix\"n\n" +
+	"\tafter_mix\x18\x01 \x01(\x04R\bafterMix\"\x96\x01\n" +
 	"\x11ListMixesResponse\x12'\n" +
 	"\x05mixes\x18\x01 \x03(\v2\x11.sketchmix.v1.MixR\x05mixes\x120\n" +
-	"\x14receipt_retention_ms\x18\x02 \x01(\x04R\x12receiptRetentionMs\"X\n" +
+	"\x14receipt_retention_ms\x18\x02 \x01(\x04R\x12receiptRetentionMs\x12&\n" +
+	"\x0frestore_unix_ms\x18\x03 \x01(\x03R\rrestoreUnixMs\"X\n" +
 	"\x12DropMembersRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
 	"\astudios\x18\x02 \x03(\tR\astudios\x12\x16\n" +

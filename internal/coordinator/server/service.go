@@ -76,6 +76,9 @@ func (s *service) ListMixes(
 	page, err := serveRead(ctx, s, func(
 		machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListMixesResponse,
 	) (err error) {
+		if response.RestoreUnixMs, err = state.ReadRestoreUnixMs(store); err != nil {
+			return err
+		}
 		response.Mixes, err = machine.ListMixes(store, caller, request.Msg.GetAfterMix(), mixPageSize)
 		return err
 	})

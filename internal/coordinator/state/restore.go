@@ -35,6 +35,12 @@ func (m *Machine) GetRoster(store kv.Reader) (*apiv1.Roster, error) {
 	return roster, cmp.Or(err, restoreErr)
 }
 
+// ReadRestoreUnixMs returns Roster.restore_unix_ms.
+func ReadRestoreUnixMs(store kv.Reader) (int64, error) {
+	lastRestore, err := readRecord[statepb.StartEpoch](store, newKey(lastRestorePrefix))
+	return lastRestore.GetUnixMs(), err
+}
+
 // CheckRestored refuses a studio's state from another authority, unless a restore has created this cluster.
 func (m *Machine) CheckRestored(store kv.Reader) error {
 	// Release 1dd2685 recorded no restore, and continued the mix numbers at its Unix time in milliseconds.

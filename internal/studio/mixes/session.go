@@ -125,12 +125,31 @@ func (r *Runner) HandleDisconnect(cause error) {
 // runHistoryLoop runs after each connection. It records the mixes that the session does not
 // report: those that ended while the agent was away, or before its state directory was lost.
 func (r *Runner) runHistoryLoop(ctx context.Context) error {
+	_, isRecording := r.config.Observer.(client.MixListObserver)
+	var observedRestoreUnixMs int64
 	for lifecycle.WaitForTrigger(ctx, r.historyTrigger) == nil {
-		if err := errors.Join(r.CopyMixList(ctx), r.sendDeletions(ctx)); err != nil && ctx.Err() == nil {
+		err := errors.Join(r.CopyMixList(ctx), r.sendDeletions(ctx))
+		if restoreUnixMs := r.client.GetRestoreUnixMs(); err == nil && isRecording && restoreUnixMs != observedRestoreUnixMs {
+			if err = r.observeAllMixes(ctx); err == nil {
+				observedRestoreUnixMs = restoreUnixMs
+			}
+		}
+		if err != nil && ctx.Err() == nil {
 			r.logger.Warn("cannot synchronize with the coordinator", "error", err)
 		}
 	}
 	return nil
+}
+
+// observeAllMixes shows the observer the whole list, because a restore may have lost or failed mixes below the store's cursor.
+func (r *Runner) observeAllMixes(ctx context.Context) error {
+	for cursor := uint64(0); ; {
+		page, err := r.client.ListMixes(ctx, cursor)
+		if len(page) == 0 || err != nil {
+			return err
+		}
+		cursor = page[len(page)-1].GetSpec().GetNumber()
+	}
 }
 
 // CopyMixList records the mixes of the coordinator's list that are above the store's cursor. That cursor stays below a mix whose
