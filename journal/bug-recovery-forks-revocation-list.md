@@ -21,10 +21,12 @@ node that a replaced cluster adds after a restore would be above that restore. A
 the lost revocations in the homes that know them.
 
 **Tests.** `TestRevocationsOnBothSidesOfARecoveryStayInEffect` and `internal/pki/revocation_fork_test.go`.
+`TestStoredRevocationForksVersion1AreAllEnforced` reads the files of a killed node.
 
 **Cost.** One more file in a home that has seen a fork, and one more certificate per fork in a handshake until the next revocation. A lost entry
 also covers a certificate that was issued under its name after the recovery and before any further revocation. A survivor that the lost
 history has revoked stays revoked for every process that has seen that list.
 
-**Limits.** An agent of 178d49d enforces only the newest list, so it lacks a lost entry until a revocation signs the union. A recovery that
+**Limits.** An agent of 178d49d enforces only the newest list, so it lacks a lost entry until a revocation signs the union or the agent is upgraded,
+which docs/fault-tolerance.md advises. A recovery that
 178d49d performed left no time in the roster: the union applies, but a certificate of a lost generation needs as many revocations as were lost.

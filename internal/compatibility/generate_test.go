@@ -136,6 +136,7 @@ func runConsortiumUntilKilled(t *testing.T, directory string) {
 		return blockingTrainer{trainer, &isBlocking}, err
 	}
 	var agents []*studiotest.Agent
+	var configs []studio.Config
 	for index, id := range studioIDs {
 		config := running.getAgentConfig(directory, index)
 		config.WorkerListenAddress = "127.0.0.1:0"
@@ -147,12 +148,14 @@ func runConsortiumUntilKilled(t *testing.T, directory string) {
 		if config.Observer = recorder; index > 0 {
 			config.Models = []studio.Model{blockingModel}
 		}
-		agents = append(agents, studiotest.StartAgent(t, config))
+		agents, configs = append(agents, studiotest.StartAgent(t, config)), append(configs, config)
 	}
 	requester := agents[0]
 	studiotest.CallMethod(t, requester.AddAccount, &apiv1.Account{Name: "designer"})
 	requester.RequestMix(finishedMixID, "Spring coats", studioIDs[1])
 	requester.RequireFinalState(finishedMixID, apiv1.MixState_MIX_STATE_COMPLETE)
+	agents[1].Stop() // Its next connection records a page that lists the mix.
+	agents[1] = studiotest.StartAgent(t, configs[1])
 	ownStyle := &apiv1.StudioWeight{Studio: studioIDs[0], Style: namedStyle}
 	studiotest.CallMethod(t, requester.CreateMix, &apiv1.CreateLocalMixRequest{Id: localMixID, Weights: []*apiv1.StudioWeight{ownStyle}})
 	requester.RequireFinalState(localMixID, apiv1.MixState_MIX_STATE_COMPLETE)

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"net/url"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,19 @@ func TestStoredCertificateURIHasTheOrigin(t *testing.T) {
 	require.NoError(t, err)
 	credentials := &Credentials{keyPair: &tls.Certificate{Leaf: &x509.Certificate{URIs: []*url.URL{uri}}}}
 	require.EqualValues(t, int64(1799472743244), credentials.GetOriginUnixMs())
+}
+
+func TestStoredRevocationForksVersion1AreAllEnforced(t *testing.T) {
+	const home = "../compatibility/upgrade/testdata/revocations/9419890"
+	encoded, err := os.ReadFile(filepath.Join(home, "authority.der"))
+	require.NoError(t, err)
+	holder := new(Credentials)
+	holder.authority, err = x509.ParseCertificate(encoded)
+	require.NoError(t, err)
+	require.NoError(t, holder.readRevocationList(home))
+	list := holder.GetRevocationList()
+	require.Len(t, list.ListSignedForms(), 2)
+	for name, expected := range map[string]error{"lost": ErrRevoked, "later": ErrRevoked, "other": nil} {
+		require.ErrorIs(t, list.CheckIdentity(Identity{Role: RoleMonitor, Name: name, KeyFingerprint: []byte("key")}), expected, name)
+	}
 }

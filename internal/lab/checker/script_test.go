@@ -40,6 +40,8 @@ type script struct {
 	random       *rand.Rand
 	// featureLevel is that of the next mix.
 	featureLevel uint32
+	// headKey seals the next mix, unless it is empty.
+	headKey []byte
 }
 
 func newTestModel(t testing.TB, trunkSize uint32) *apiv1.Model {
@@ -82,6 +84,7 @@ func newScript(t testing.TB, mixModel *apiv1.Model, budgetBytes uint32) *script 
 
 func (s *script) startMix(number uint64, budgetBytes uint32) {
 	request := &apiv1.MixRequest{Id: "mix", Model: s.layout.GetManifest().GetName(), BudgetBytes: budgetBytes, Designer: "designer"}
+	request.HeadKey = s.headKey
 	s.status = &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_RUNNING}
 	for i := range cohortSize {
 		request.Cohort = append(request.Cohort, &apiv1.Share{Studio: fmt.Sprintf("studio-%d", i), WeightPpm: 250_000})
