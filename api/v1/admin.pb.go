@@ -163,8 +163,10 @@ type Roster struct {
 	AddressChanges []*NodeAddressChange `protobuf:"bytes,15,rep,name=address_changes,json=addressChanges,proto3" json:"address_changes,omitempty"`
 	// The sequence of revocation_list.
 	RevocationSequence uint64 `protobuf:"varint,16,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Further signed lists, which may hold entries that revocation_list lacks.
+	RevocationForks [][]byte `protobuf:"bytes,17,rep,name=revocation_forks,json=revocationForks,proto3" json:"revocation_forks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -307,6 +309,13 @@ func (x *Roster) GetRevocationSequence() uint64 {
 		return x.RevocationSequence
 	}
 	return 0
+}
+
+func (x *Roster) GetRevocationForks() [][]byte {
+	if x != nil {
+		return x.RevocationForks
+	}
+	return nil
 }
 
 // RosterPosition identifies a cluster and one of its rosters.
@@ -2465,7 +2474,7 @@ var File_api_v1_admin_proto protoreflect.FileDescriptor
 const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\x12\n" +
-	"\x10GetRosterRequest\"\xdf\x06\n" +
+	"\x10GetRosterRequest\"\x8a\a\n" +
 	"\x06Roster\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x12&\n" +
 	"\x0flast_mix_number\x18\x02 \x01(\x04R\rlastMixNumber\x12*\n" +
@@ -2483,7 +2492,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x12replaced_addresses\x18\r \x03(\tR\x11replacedAddresses\x12.\n" +
 	"\x13replacement_unix_ms\x18\x0e \x01(\x03R\x11replacementUnixMs\x12H\n" +
 	"\x0faddress_changes\x18\x0f \x03(\v2\x1f.sketchmix.v1.NodeAddressChangeR\x0eaddressChanges\x12/\n" +
-	"\x13revocation_sequence\x18\x10 \x01(\x04R\x12revocationSequence\x1aY\n" +
+	"\x13revocation_sequence\x18\x10 \x01(\x04R\x12revocationSequence\x12)\n" +
+	"\x10revocation_forks\x18\x11 \x03(\fR\x0frevocationForks\x1aY\n" +
 	"\x0eHistoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01J\x06\b\xe8\a\x10\xe9\a\"\xc1\x01\n" +

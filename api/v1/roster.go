@@ -84,3 +84,8 @@ func (x *Roster) GetOrAddHistory(studioID string) *StudioHistory {
 	}
 	return x.Histories[studioID]
 }
+
+// ListSignedForms returns the signed revocation lists whose union is in effect. The first may be empty.
+func (x *Roster) ListSignedForms() [][]byte {
+	return append([][]byte{x.GetRevocationList()}, x.GetRevocationForks()...)
+}

@@ -52,7 +52,7 @@ func IssueCertificate(adminHome, home string, role pki.Role, name string) error 
 		profile.IssuedSubjects = slices.Compact(slices.Sorted(slices.Values(
 			append(slices.Clone(profile.IssuedSubjects), pki.FormatSubject(role, name)))))
 	})
-	if err = errors.Join(err, credentials.InstallRevocationList(issuer.GetRevocationList().Signed)); err != nil {
+	if err = errors.Join(err, credentials.InstallRevocationLists(issuer.GetRevocationList().ListSignedForms())); err != nil {
 		return err
 	}
 	profile := issuer.GetProfile()

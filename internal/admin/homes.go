@@ -108,7 +108,7 @@ func saveAdminHome(authority *pki.Authority, home string, profile pki.Profile) e
 func saveNodeHome(authority *pki.Authority, home, name string, profile pki.Profile, revocations pki.RevocationList) error {
 	credentials, err := authority.IssueNode(name, getHost(profile.Nodes[findNode(profile.Nodes, name)]))
 	if err == nil {
-		err = credentials.InstallRevocationList(revocations.Signed)
+		err = credentials.InstallRevocationLists(revocations.ListSignedForms())
 	}
 	if err != nil {
 		return err

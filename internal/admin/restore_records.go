@@ -176,9 +176,7 @@ func collectStudioKeys(roster *apiv1.Roster) map[string]bool {
 func (r *restoreRecords) addRecord(roster *apiv1.Roster, credentials *pki.Credentials) {
 	r.revocations.RestoreCount = max(r.revocations.RestoreCount, roster.RestoreCount) // A new authority starts without a list.
 	if credentials != nil {
-		if list, err := credentials.VerifyRevocationList(roster.RevocationList); err == nil { // That of a replaced authority is void.
-			r.revocations = r.revocations.MergeList(list)
-		}
+		r.revocations = r.revocations.MergeList(credentials.MergeRevocationLists(roster.ListSignedForms()))
 	}
 	r.addresses = sortUnique(r.addresses, listClientAddresses(decodeNodes(roster.Members)),
 		selectRecent(roster.ReplacedAddresses, time.UnixMilli(roster.ReplacementUnixMs)))

@@ -30,12 +30,12 @@ func (c *Client) refreshRoster(ctx context.Context) (*apiv1.Roster, error) {
 		return nil, err
 	}
 	// A read-only home must not fail the command. The nodes keep both the list and the roster too.
-	_ = c.credentials.InstallRevocationList(roster.GetRevocationList())
+	_ = c.credentials.InstallRevocationLists(roster.ListSignedForms())
 	_ = c.storeRoster(roster)
 	return roster, nil
 }
 
-// restoreRevocationList replaces a lost or damaged list with the newest one in the rosters of home, because the nodes that survive
+// restoreRevocationList replaces a lost or damaged list with the union of those in the rosters of home, because the nodes that survive
 // a loss may have an older one.
 func restoreRevocationList(home string, credentials *pki.Credentials) {
 	if credentials.GetRevocationList().Signed != nil {
@@ -44,7 +44,7 @@ func restoreRevocationList(home string, credentials *pki.Credentials) {
 	rosters, _ := backup.ReadRosters(pki.GetIdentityDirectory(home), home) // A recovery and a restore report an unreadable one.
 	for _, roster := range rosters {
 		// The list of another authority is void, and one that cannot be stored still takes effect.
-		_ = credentials.InstallRevocationList(roster.GetRevocationList())
+		_ = credentials.InstallRevocationLists(roster.ListSignedForms())
 	}
 }
 

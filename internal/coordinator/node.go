@@ -178,6 +178,7 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 	startTask("server", n.server.Run)
 	startTask("backups", n.backups.Run)
 	startTask("revocation", n.watchRevocations)
+	startTask("replicate revocations", n.runRevocationReplication)
 	startTask("announce the restore", n.announceRestore)
 	startTask("heap", n.tuneHeap)
 	startTask("client port", func(context.Context) error { return server.ServeTLS(httpServer, listener) })

@@ -40,13 +40,21 @@ func (n *node) watchRevocations(ctx context.Context) error {
 			replicated, err = state.ReadRevocationList(store)
 			return err
 		})
-		_ = n.credentials.InstallRevocationList(replicated.GetSignedList())
+		_ = n.credentials.InstallRevocationLists(state.ListSignedForms(replicated))
 		if current := n.credentials.GetRevocationList().ListSignedForms(); !slices.EqualFunc(current, checkedLists, bytes.Equal) {
 			if err := checkOwnRevocation(n.credentials); err != nil {
 				return err
 			}
 			checkedLists = current
 		}
+	}
+	return nil
+}
+
+// runRevocationReplication is separate from watchRevocations, because a proposal can wait for a leader.
+func (n *node) runRevocationReplication(ctx context.Context) error {
+	for clock.Sleep(ctx, revocationPollInterval) == nil {
+		_ = n.adminServer.ReplicateRevocations(ctx) // The next iteration repeats a failed proposal.
 	}
 	return nil
 }

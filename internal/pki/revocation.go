@@ -94,6 +94,14 @@ func (l RevocationList) listMissingEntries(other RevocationList) []Revocation {
 	})
 }
 
+// ListMissingSubjects returns FormatSubject of each entry of other that l does not supersede.
+func (l RevocationList) ListMissingSubjects(other RevocationList) (subjects []string) {
+	for _, entry := range l.listMissingEntries(other) {
+		subjects = append(subjects, FormatSubject(entry.Role, entry.Name))
+	}
+	return subjects
+}
+
 // MergeList returns an unsigned list with the entries of l and other that neither supersedes.
 func (l RevocationList) MergeList(other RevocationList) RevocationList {
 	if other.isNewerThan(l) {
@@ -182,4 +190,22 @@ func (c *Credentials) VerifyRevocationList(signed []byte) (RevocationList, error
 		err = json.Unmarshal(encoded, &list)
 	}
 	return list, err
+}
+
+// MergeRevocationLists returns the unsigned union of signedForms, without adopting it. A list of another authority is void.
+func (c *Credentials) MergeRevocationLists(signedForms [][]byte) (merged RevocationList) {
+	for _, signed := range signedForms {
+		if list, err := c.VerifyRevocationList(signed); err == nil {
+			merged = merged.MergeList(list)
+		}
+	}
+	return merged
+}
+
+// InstallRevocationLists calls InstallRevocationList for each of signedForms, also after an error.
+func (c *Credentials) InstallRevocationLists(signedForms [][]byte) (err error) {
+	for _, signed := range signedForms {
+		err = errors.Join(err, c.InstallRevocationList(signed))
+	}
+	return err
 }

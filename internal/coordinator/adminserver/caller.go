@@ -47,11 +47,11 @@ func (s *Server) checkCaller(ctx context.Context) (sequence uint64, err error) {
 		list, err = state.ReadRevocationList(store)
 		return err
 	})
-	_ = s.config.Credentials.InstallRevocationList(list.GetSignedList()) // A list that cannot be stored is still adopted.
+	_ = s.config.Credentials.InstallRevocationLists(state.ListSignedForms(list)) // A list that cannot be stored is still adopted.
 	if refusal := findLostAccess(ctx); refusal != nil {
 		return 0, refusal
 	}
-	return list.GetSequence(), err
+	return state.GetRevocationSequence(list), err
 }
 
 // interruptBody ends a blocked read of the request's body once the caller has lost access. stop must precede the handler's end.

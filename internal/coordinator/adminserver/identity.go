@@ -33,6 +33,9 @@ func (s *Server) enrollStudio(
 		Sharing:               request.GetSharing(),
 		UnixMs:                s.config.Proposer.GetClusterTime().UnixMilli(),
 	}
+	if err := s.ReplicateRevocations(ctx); err != nil { // CheckInviter reads only the audit events.
+		return nil, err
+	}
 	// Anyone can present a self-signed certificate. This read keeps a caller without an invitation out of the log.
 	err := s.readState(ctx, func(machine *state.Machine, store kv.Reader) error {
 		err := cmp.Or(machine.CheckInvitation(caller.Name, enroll), s.auditIndex.CheckInviter(machine, store, caller.Name))

@@ -108,6 +108,7 @@ func (s *Server) GetBackup(
 	writer := bufio.NewWriterSize(backupWriter{stream}, backupChunkBytes)
 	err := s.waitLinearizable(ctx)
 	if err == nil {
+		_ = s.ReplicateRevocations(ctx) // A cluster that cannot commit must still provide a backup.
 		err = s.config.Node.WriteBackup(ctx, writer)
 	}
 	if err == nil {

@@ -37,9 +37,12 @@ func (s *Server) ReadAppliedRoster() (roster *apiv1.Roster, err error) {
 	}
 	credentials := s.config.Credentials
 	// After a restore of roster version 1, the home has a newer list than the replicated state.
-	_ = credentials.InstallRevocationList(roster.RevocationList) // A list that cannot be stored is still adopted.
+	_ = credentials.InstallRevocationLists(roster.ListSignedForms()) // A list that cannot be stored is still adopted.
 	list, profile := credentials.GetRevocationList(), credentials.GetProfile()
 	roster.RevocationList, roster.RevocationSequence = list.Signed, list.Sequence
+	if signedForms := list.ListSignedForms(); len(signedForms) > 0 {
+		roster.RevocationForks = signedForms[1:]
+	}
 	roster.AuthorityId, roster.Members = credentials.GetAuthorityID(), s.listMembers()
 	if len(profile.ReplacedAddresses) > 0 {
 		roster.ReplacedAddresses, roster.ReplacementUnixMs = profile.ReplacedAddresses, profile.RestoreTime.UnixMilli()

@@ -113,6 +113,8 @@ func (t *transaction) applyCommand(command *statepb.Command, result *Result) err
 		return t.addModelPiece(operation.ModelPiece)
 	case *statepb.Command_SetRevocationList:
 		return t.setRevocationList(operation.SetRevocationList)
+	case *statepb.Command_AddRevocationForks:
+		return t.addRevocationForks(operation.AddRevocationForks)
 	case *statepb.Command_Invite:
 		return t.inviteStudio(command.Studio, operation.Invite)
 	case *statepb.Command_Enroll:

@@ -21,7 +21,7 @@ func (m *Machine) GetRoster(store kv.Reader) (*apiv1.Roster, error) {
 	ancestry := new(apiv1.Roster)
 	restoreErr = cmp.Or(restoreErr, proto.Unmarshal(lastRestore.GetRoster(), ancestry))
 	roster := &apiv1.Roster{
-		RestoreUnixMs: lastRestore.GetUnixMs(), MergedRosters: ancestry.MergedRosters,
+		RestoreUnixMs: lastRestore.GetUnixMs(), MergedRosters: ancestry.MergedRosters, RevocationForks: list.GetSignedForks(),
 		LastMixNumber: m.globals.LastMixNumber, AuditEventCount: m.globals.AuditEventCount,
 		UnixMs: m.globals.LastTick.GetUnixMs(), RevocationList: list.GetSignedList(), RestoreCount: lastRestore.GetRestoreCount(),
 	}

@@ -2,6 +2,8 @@ package state
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -11,6 +13,16 @@ import (
 // ReadRevocationList returns nil if no certificate was ever revoked.
 func ReadRevocationList(store kv.Reader) (*statepb.RevocationList, error) {
 	return readRecord[statepb.RevocationList](store, newKey(revocationListPrefix))
+}
+
+// ListSignedForms returns the signed lists whose union is replicated. The first may be empty.
+func ListSignedForms(list *statepb.RevocationList) [][]byte {
+	return append([][]byte{list.GetSignedList()}, list.GetSignedForks()...)
+}
+
+// GetRevocationSequence returns the value of Command.RevocationSequence for list. Each change of list increases it.
+func GetRevocationSequence(list *statepb.RevocationList) uint64 {
+	return list.GetSequence() + uint64(len(list.GetSignedForks()))
 }
 
 // setRevocationList admits one list per sequence, so that concurrent revocations cannot undo each other.
@@ -23,9 +35,35 @@ func (t *transaction) setRevocationList(list *statepb.RevocationList) error {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"the revocation list has sequence %d, expected more than %d; read it again", list.Sequence, current.GetSequence())
 	}
+	list.SignedForks = current.GetSignedForks()
 	t.writeRecord(newKey(revocationListPrefix), list)
 	t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REVOKE_CERTIFICATE, Subject: list.Subject})
 	return nil
+}
+
+func (t *transaction) addRevocationForks(forks *statepb.RevocationForks) error {
+	if !t.HasLevel3() {
+		return apiv1.NewInvalidRequest("add_revocation_forks needs feature level 3")
+	}
+	current, err := ReadRevocationList(t.batch)
+	added := ListUnreplicatedForms(current, forks.SignedLists)
+	if err != nil || len(added) == 0 {
+		return err
+	}
+	list := cmp.Or(current, &statepb.RevocationList{})
+	list.SignedForks = append(list.SignedForks, added...)
+	t.writeRecord(newKey(revocationListPrefix), list)
+	for _, subject := range forks.Subjects {
+		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REVOKE_CERTIFICATE, Subject: subject})
+	}
+	return nil
+}
+
+// ListUnreplicatedForms returns those of signedForms that list does not hold.
+func ListUnreplicatedForms(list *statepb.RevocationList, signedForms [][]byte) [][]byte {
+	return slices.DeleteFunc(slices.Clone(signedForms), func(signed []byte) bool {
+		return slices.ContainsFunc(ListSignedForms(list), func(stored []byte) bool { return bytes.Equal(stored, signed) })
+	})
 }
 
 // checkRevocationSequence keeps a command that was delayed, as on a paused node, from outliving its administrator's certificate.
@@ -34,7 +72,7 @@ func (t *transaction) checkRevocationSequence(command *statepb.Command) error {
 		return nil
 	}
 	current, err := ReadRevocationList(t.batch)
-	if err == nil && current.GetSequence() != *command.RevocationSequence {
+	if err == nil && GetRevocationSequence(current) != *command.RevocationSequence {
 		return newRetryRefusal("a certificate was revoked after the node had checked the administrator")
 	}
 	return err

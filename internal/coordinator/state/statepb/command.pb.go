@@ -35,8 +35,8 @@ type Command struct {
 	DeltaNorm uint64 `protobuf:"varint,29,opt,name=delta_norm,json=deltaNorm,proto3" json:"delta_norm,omitempty"`
 	// The administrator who sent the command, for the audit trail.
 	Administrator string `protobuf:"bytes,40,opt,name=administrator,proto3" json:"administrator,omitempty"`
-	// The sequence of the replicated revocation list against which the node has checked that administrator. From feature
-	// level 3, the command is refused on any other list.
+	// The sequence plus the fork count of the replicated revocation list against which the node has checked the command. From
+	// feature level 3, the command is refused on any other list.
 	RevocationSequence *uint64 `protobuf:"varint,42,opt,name=revocation_sequence,json=revocationSequence,proto3,oneof" json:"revocation_sequence,omitempty"`
 	// From feature level 3, the command is refused if one with a higher epoch of the same client has been applied.
 	Epoch *ClientEpoch `protobuf:"bytes,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -72,6 +72,7 @@ type Command struct {
 	//	*Command_DeleteMix
 	//	*Command_SetRevocationList
 	//	*Command_ModelPiece
+	//	*Command_AddRevocationForks
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -413,6 +414,15 @@ func (x *Command) GetModelPiece() *ModelPiece {
 	return nil
 }
 
+func (x *Command) GetAddRevocationForks() *RevocationForks {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AddRevocationForks); ok {
+			return x.AddRevocationForks
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -528,6 +538,10 @@ type Command_ModelPiece struct {
 	ModelPiece *ModelPiece `protobuf:"bytes,51,opt,name=model_piece,json=modelPiece,proto3,oneof"`
 }
 
+type Command_AddRevocationForks struct {
+	AddRevocationForks *RevocationForks `protobuf:"bytes,53,opt,name=add_revocation_forks,json=addRevocationForks,proto3,oneof"`
+}
+
 func (*Command_Upload) isCommand_Operation() {}
 
 func (*Command_Claim) isCommand_Operation() {}
@@ -581,6 +595,8 @@ func (*Command_DeleteMix) isCommand_Operation() {}
 func (*Command_SetRevocationList) isCommand_Operation() {}
 
 func (*Command_ModelPiece) isCommand_Operation() {}
+
+func (*Command_AddRevocationForks) isCommand_Operation() {}
 
 // Upload is a delta that the proposing node has validated against header.phase of the mix's model.
 type Upload struct {
@@ -1510,7 +1526,9 @@ type RevocationList struct {
 	Sequence   uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	SignedList []byte                 `protobuf:"bytes,2,opt,name=signed_list,json=signedList,proto3" json:"signed_list,omitempty"`
 	// The certificate that this list adds, for the audit trail.
-	Subject       string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	Subject string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Set only in the stored record: the lists of all RevocationForks commands since the latest restore.
+	SignedForks   [][]byte `protobuf:"bytes,4,rep,name=signed_forks,json=signedForks,proto3" json:"signed_forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1566,6 +1584,67 @@ func (x *RevocationList) GetSubject() string {
 	return ""
 }
 
+func (x *RevocationList) GetSignedForks() [][]byte {
+	if x != nil {
+		return x.SignedForks
+	}
+	return nil
+}
+
+// RevocationForks adds signed lists that a node has received in a handshake, such as one that a recovery has lost.
+type RevocationForks struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	SignedLists [][]byte               `protobuf:"bytes,1,rep,name=signed_lists,json=signedLists,proto3" json:"signed_lists,omitempty"`
+	// The certificates that these lists add, for the audit trail.
+	Subjects      []string `protobuf:"bytes,2,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationForks) Reset() {
+	*x = RevocationForks{}
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationForks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationForks) ProtoMessage() {}
+
+func (x *RevocationForks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationForks.ProtoReflect.Descriptor instead.
+func (*RevocationForks) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RevocationForks) GetSignedLists() [][]byte {
+	if x != nil {
+		return x.SignedLists
+	}
+	return nil
+}
+
+func (x *RevocationForks) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
 // ClientEpoch orders the attempts of one client. The client raises the number whenever an attempt ends without an answer.
 type ClientEpoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1577,7 +1656,7 @@ type ClientEpoch struct {
 
 func (x *ClientEpoch) Reset() {
 	*x = ClientEpoch{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1668,7 @@ func (x *ClientEpoch) String() string {
 func (*ClientEpoch) ProtoMessage() {}
 
 func (x *ClientEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1681,7 @@ func (x *ClientEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEpoch.ProtoReflect.Descriptor instead.
 func (*ClientEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClientEpoch) GetToken() uint64 {
@@ -1633,7 +1712,7 @@ type ModelPiece struct {
 
 func (x *ModelPiece) Reset() {
 	*x = ModelPiece{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1724,7 @@ func (x *ModelPiece) String() string {
 func (*ModelPiece) ProtoMessage() {}
 
 func (x *ModelPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1737,7 @@ func (x *ModelPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelPiece.ProtoReflect.Descriptor instead.
 func (*ModelPiece) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ModelPiece) GetDigest() []byte {
@@ -1693,7 +1772,7 @@ var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescr
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xa4\x10\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xfd\x10\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
 	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x12\x1a\n" +
@@ -1742,7 +1821,8 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"delete_mix\x18\x1e \x01(\v2\x1a.sketchmix.v1.MixReferenceH\x00R\tdeleteMix\x12T\n" +
 	"\x13set_revocation_list\x18) \x01(\v2\".sketchmix.state.v1.RevocationListH\x00R\x11setRevocationList\x12A\n" +
 	"\vmodel_piece\x183 \x01(\v2\x1e.sketchmix.state.v1.ModelPieceH\x00R\n" +
-	"modelPieceB\v\n" +
+	"modelPiece\x12W\n" +
+	"\x14add_revocation_forks\x185 \x01(\v2#.sketchmix.state.v1.RevocationForksH\x00R\x12addRevocationForksB\v\n" +
 	"\toperationB\x10\n" +
 	"\x0e_base_revisionB\x16\n" +
 	"\x14_revocation_sequenceJ\x04\b\r\x10\x0e\"m\n" +
@@ -1817,12 +1897,16 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\rClaimInstance\x12\"\n" +
 	"\fpredecessors\x18\x01 \x03(\x06R\fpredecessors\x120\n" +
 	"\x11observed_instance\x18\x02 \x01(\x06H\x00R\x10observedInstance\x88\x01\x01B\x14\n" +
-	"\x12_observed_instance\"g\n" +
+	"\x12_observed_instance\"\x8a\x01\n" +
 	"\x0eRevocationList\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vsigned_list\x18\x02 \x01(\fR\n" +
 	"signedList\x12\x18\n" +
-	"\asubject\x18\x03 \x01(\tR\asubject\";\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\x12!\n" +
+	"\fsigned_forks\x18\x04 \x03(\fR\vsignedForks\"P\n" +
+	"\x0fRevocationForks\x12!\n" +
+	"\fsigned_lists\x18\x01 \x03(\fR\vsignedLists\x12\x1a\n" +
+	"\bsubjects\x18\x02 \x03(\tR\bsubjects\";\n" +
 	"\vClientEpoch\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"g\n" +
@@ -1845,7 +1929,7 @@ func file_internal_coordinator_state_statepb_command_proto_rawDescGZIP() []byte 
 	return file_internal_coordinator_state_statepb_command_proto_rawDescData
 }
 
-var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*Command)(nil),               // 0: sketchmix.state.v1.Command
 	(*Upload)(nil),                // 1: sketchmix.state.v1.Upload
@@ -1864,65 +1948,67 @@ var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*RetireModel)(nil),           // 14: sketchmix.state.v1.RetireModel
 	(*ClaimInstance)(nil),         // 15: sketchmix.state.v1.ClaimInstance
 	(*RevocationList)(nil),        // 16: sketchmix.state.v1.RevocationList
-	(*ClientEpoch)(nil),           // 17: sketchmix.state.v1.ClientEpoch
-	(*ModelPiece)(nil),            // 18: sketchmix.state.v1.ModelPiece
-	(*v1.Offer)(nil),              // 19: sketchmix.v1.Offer
-	(*v1.Skip)(nil),               // 20: sketchmix.v1.Skip
-	(*v1.MixRequest)(nil),         // 21: sketchmix.v1.MixRequest
-	(*v1.MixReference)(nil),       // 22: sketchmix.v1.MixReference
-	(*v1.DropMembersRequest)(nil), // 23: sketchmix.v1.DropMembersRequest
-	(*v1.CompleteMixRequest)(nil), // 24: sketchmix.v1.CompleteMixRequest
-	(*v1.SetSharingRequest)(nil),  // 25: sketchmix.v1.SetSharingRequest
-	(*v1.Model)(nil),              // 26: sketchmix.v1.Model
-	(*v1.Settings)(nil),           // 27: sketchmix.v1.Settings
-	(*v1.StudioProfile)(nil),      // 28: sketchmix.v1.StudioProfile
-	(*v1.PauseMixesRequest)(nil),  // 29: sketchmix.v1.PauseMixesRequest
-	(*v1.DeltaHeader)(nil),        // 30: sketchmix.v1.DeltaHeader
-	(*v1.Studio)(nil),             // 31: sketchmix.v1.Studio
-	(*v1.Sharing)(nil),            // 32: sketchmix.v1.Sharing
+	(*RevocationForks)(nil),       // 17: sketchmix.state.v1.RevocationForks
+	(*ClientEpoch)(nil),           // 18: sketchmix.state.v1.ClientEpoch
+	(*ModelPiece)(nil),            // 19: sketchmix.state.v1.ModelPiece
+	(*v1.Offer)(nil),              // 20: sketchmix.v1.Offer
+	(*v1.Skip)(nil),               // 21: sketchmix.v1.Skip
+	(*v1.MixRequest)(nil),         // 22: sketchmix.v1.MixRequest
+	(*v1.MixReference)(nil),       // 23: sketchmix.v1.MixReference
+	(*v1.DropMembersRequest)(nil), // 24: sketchmix.v1.DropMembersRequest
+	(*v1.CompleteMixRequest)(nil), // 25: sketchmix.v1.CompleteMixRequest
+	(*v1.SetSharingRequest)(nil),  // 26: sketchmix.v1.SetSharingRequest
+	(*v1.Model)(nil),              // 27: sketchmix.v1.Model
+	(*v1.Settings)(nil),           // 28: sketchmix.v1.Settings
+	(*v1.StudioProfile)(nil),      // 29: sketchmix.v1.StudioProfile
+	(*v1.PauseMixesRequest)(nil),  // 30: sketchmix.v1.PauseMixesRequest
+	(*v1.DeltaHeader)(nil),        // 31: sketchmix.v1.DeltaHeader
+	(*v1.Studio)(nil),             // 32: sketchmix.v1.Studio
+	(*v1.Sharing)(nil),            // 33: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
-	17, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
+	18, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
 	1,  // 1: sketchmix.state.v1.Command.upload:type_name -> sketchmix.state.v1.Upload
-	19, // 2: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
-	19, // 3: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
-	20, // 4: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
+	20, // 2: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
+	20, // 3: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
+	21, // 4: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
 	2,  // 5: sketchmix.state.v1.Command.tick:type_name -> sketchmix.state.v1.Tick
 	6,  // 6: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
-	21, // 7: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
-	22, // 8: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
-	23, // 9: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
-	22, // 10: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
-	24, // 11: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
-	25, // 12: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
+	22, // 7: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
+	23, // 8: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
+	24, // 9: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
+	23, // 10: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
+	25, // 11: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
+	26, // 12: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
 	8,  // 13: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
 	9,  // 14: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
 	10, // 15: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
 	11, // 16: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
-	26, // 17: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
-	27, // 18: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
+	27, // 17: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
+	28, // 18: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
 	12, // 19: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
 	13, // 20: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
 	14, // 21: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
 	15, // 22: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
-	28, // 23: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
-	29, // 24: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
-	22, // 25: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
+	29, // 23: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
+	30, // 24: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
+	23, // 25: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
 	16, // 26: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
-	18, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
-	30, // 28: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
-	3,  // 29: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
-	31, // 30: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
-	5,  // 31: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
-	31, // 32: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
-	4,  // 33: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
-	7,  // 34: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	32, // 35: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	19, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
+	17, // 28: sketchmix.state.v1.Command.add_revocation_forks:type_name -> sketchmix.state.v1.RevocationForks
+	31, // 29: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	3,  // 30: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
+	32, // 31: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
+	5,  // 32: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
+	32, // 33: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
+	4,  // 34: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
+	7,  // 35: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	33, // 36: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
@@ -1958,6 +2044,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_DeleteMix)(nil),
 		(*Command_SetRevocationList)(nil),
 		(*Command_ModelPiece)(nil),
+		(*Command_AddRevocationForks)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[7].OneofWrappers = []any{}
@@ -1969,7 +2056,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_state_statepb_command_proto_rawDesc), len(file_internal_coordinator_state_statepb_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
