@@ -1,9 +1,12 @@
 package gan
 
 import (
+	"hash/crc32"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
@@ -25,6 +28,20 @@ func TestEqualHatchesCoincide(t *testing.T) {
 		aligner := newStrokeAligner(make([]uint8, 16*16), 16)
 		first, second := aligner.drawStyle(hatchDrawer{stream: 1}, seed, 24), aligner.drawStyle(hatchDrawer{stream: 2}, seed, 24)
 		require.Equal(t, first[:15], second[:15])
+	}
+}
+
+// test_displacement_rounds_as_that_of_go in clients/python has the same input and checksums.
+func TestDisplacementRoundsAsThePythonClient(t *testing.T) {
+	if runtime.GOARCH != "amd64" {
+		t.Skip("the compiler fuses floating-point operations on this architecture")
+	}
+	for size, expectedChecksum := range map[int]uint32{128: 0x83028453, 256: 0x7E69B60B} {
+		photo := make([]uint8, size*size*3)
+		for index := range photo {
+			photo[index] = uint8(index * index % 251)
+		}
+		assert.Equal(t, expectedChecksum, crc32.ChecksumIEEE(displacePhoto(photo, size, 7)))
 	}
 }
 

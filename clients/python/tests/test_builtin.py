@@ -1,6 +1,7 @@
 """Exported generators draw in PyTorch what they draw in Go."""
 
 import subprocess
+import zlib
 from pathlib import Path
 
 import numpy as np
@@ -8,7 +9,7 @@ import pytest
 import safetensors.torch
 import torch
 
-from sketchmix.builtin import blend, finder, load_generator, network, plane
+from sketchmix.builtin import blend, finder, load_generator, network, plane, strokes
 from sketchmix.builtin.generator import PHOTO_SHAPES
 
 REPOSITORY = Path(__file__).parents[3]
@@ -64,6 +65,14 @@ def test_mask_rounds_as_that_of_go(samples: Path, name: str, size: int) -> None:
     # Elsewhere, Go's compiler fuses scalar operations, or its kernels do not.
     is_exact = torch.backends.cpu.get_cpu_capability() in ("AVX2", "AVX512")
     np.testing.assert_allclose(mask, expected, rtol=0, atol=0 if is_exact else 1e-3)
+
+
+@pytest.mark.parametrize(("size", "expected_checksum"), [(128, 0x83028453), (256, 0x7E69B60B)])
+def test_displacement_rounds_as_that_of_go(size: int, expected_checksum: int) -> None:
+    """TestDisplacementRoundsAsThePythonClient in internal/gan has the same input and checksums."""
+    photo = (torch.arange(size * size * 3).square() % 251).byte().view(size, size, 3)
+    displaced = strokes.displace_photo(photo.permute(2, 0, 1), 7)
+    assert zlib.crc32(displaced.permute(1, 2, 0).numpy().tobytes()) == expected_checksum
 
 
 def test_mask_inside_a_margin_is_that_of_go(samples: Path) -> None:

@@ -56,6 +56,16 @@ def resize_image(image: Tensor, size: int) -> Tensor:
     return image
 
 
+def sample_bilinear(image: Tensor, x: Tensor, y: Tensor) -> Tensor:
+    """Interpolates image at the pixel coordinates x and y, and rounds as Go's Plane.SampleBilinear does."""
+    last_index = image.shape[-1] - 1
+    x, y = x.clamp(0, last_index), y.clamp(0, last_index)
+    left, top = x.long(), y.long()
+    right, bottom = (left + 1).clamp(max=last_index), (top + 1).clamp(max=last_index)
+    upper, lower = (image[..., row, left] + x.frac() * (image[..., row, right] - image[..., row, left]) for row in (top, bottom))
+    return upper + y.frac() * (lower - upper)
+
+
 def compute_luminance(photo: Tensor) -> Tensor:
     return 0.299 * photo[0] + 0.587 * photo[1] + 0.114 * photo[2]
 

@@ -4,7 +4,6 @@ from collections.abc import Callable, Iterator, Sequence
 
 import torch
 from torch import Tensor
-from torch.nn import functional
 
 from sketchmix.builtin import plane
 from sketchmix.builtin.pcg import PCG
@@ -18,9 +17,8 @@ def displace_photo(prepared: Tensor, seed: int) -> Tensor:
     random, size = PCG(seed, 1), prepared.shape[-1]
     offsets = torch.tensor([random.generate_uint64() % 257 / 128 - 1 for _ in range(2 * GRID_SIZE**2)])
     x, y = (MAX_OFFSET * size * plane.resize_image(grid, size) for grid in offsets.view(2, GRID_SIZE, GRID_SIZE))
-    sources = torch.stack([x + torch.arange(size), y + torch.arange(size)[:, None]], -1) * (2 / (size - 1)) - 1
-    values = functional.grid_sample(plane.decode_bytes(prepared)[None], sources[None], "bilinear", "border", True)
-    return plane.encode_bytes(values[0])
+    source_x, source_y = x + torch.arange(size), y + torch.arange(size)[:, None]
+    return plane.encode_bytes(plane.sample_bilinear(plane.decode_bytes(prepared), source_x, source_y))
 
 
 def shift_image(image: Tensor, right: int, down: int) -> Tensor:
