@@ -38,6 +38,15 @@ func TestShownSharesSumTo100BesideALock(t *testing.T) {
 		browsertest.Evaluate[[]string](page, `[...document.querySelectorAll(".share input")].map((input) => input.value)`))
 }
 
+func TestTypedShareKeepsItsDecimalWithoutALock(t *testing.T) {
+	t.Parallel()
+	page := openNewMix(t)
+	page.TypeInto("[aria-label='Percentage of lagos']", "50"+kb.Enter)
+	page.TypeInto("[aria-label='Percentage of seoul']", "12.5"+kb.Enter)
+	require.Equal(t, []string{"37.5", "50", "12.5"},
+		browsertest.Evaluate[[]string](page, `[...document.querySelectorAll(".share input")].map((input) => input.value)`))
+}
+
 func TestTypedShareIsParsedOrBlocksTheMix(t *testing.T) {
 	t.Parallel()
 	const shareSelector = "[aria-label='Percentage of seoul']"

@@ -51,13 +51,14 @@ function computeWeights(styles, fixedStyles, target, share, minShare, proportion
   return copies.map((copy) => copy.weight);
 }
 
-/** Returns each style's percentage. They sum to 100. A locked one has a decimal, and the others only if the rest has one. */
-function computeShownShares(styles) {
-  const groups = [styles.filter((style) => style.isLocked), styles.filter((style) => !style.isLocked)];
+/** Returns each style's percentage. They sum to 100. A locked or typed one has a decimal, and the others only if the rest has one. */
+function computeShownShares(styles, typedStyles) {
+  const isExact = (style) => style.isLocked || typedStyles.has(style);
+  const groups = [styles.filter(isExact), styles.filter((style) => !isExact(style))];
   const weights = groups.map((group) => group.map((style) => style.weight));
   const tenthCounts = computePercentages(weights.map(sumValues), 1000);
   return new Map(groups.flatMap((group, index) => {
-    const tenthsPerUnit = group[0]?.isLocked || tenthCounts[index] % 10 ? 1 : 10;
+    const tenthsPerUnit = index === 0 || tenthCounts[index] % 10 ? 1 : 10;
     return computePercentages(weights[index], tenthCounts[index] / tenthsPerUnit)
       .map((unitCount, position) => [group[position], (unitCount * tenthsPerUnit) / 10]);
   }));
@@ -121,7 +122,7 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
   }
 
   function renderShares() {
-    const shares = computeShownShares(styles);
+    const shares = computeShownShares(styles, typedStyles);
     styles.forEach((style, position) => {
       const slider = sliders[position];
       slider.input.value = shares.get(style);
