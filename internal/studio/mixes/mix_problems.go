@@ -1,6 +1,7 @@
 package mixes
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,25 +25,54 @@ func (m *liveMix) updateProblem(inputs mixInputs) {
 		problem.Source = fmt.Sprint("mix/", m.spec.GetNumber())
 		problem.Message = fmt.Sprintf("this studio cannot train mix %d: %s", m.spec.GetNumber(), reason)
 	case m.runner.compute.IsTrainerMissing(name):
-		problem = compute.Problem{Source: "trainer/" + name, Message: "a mix needs model " + name + ", to which no trainer is attached"}
+		problem = newTrainerProblem(name)
 	}
 	if problem != m.problem {
 		m.problem, m.problemTime = problem, time.Now()
 	}
 }
 
-// ListMixProblems returns the problems that block live mixes, by source. One that has lasted less than minProblemDuration at now is
-// unknown.
+func newTrainerProblem(modelName string) compute.Problem {
+	return compute.Problem{Source: "trainer/" + modelName, Message: "a mix needs model " + modelName + ", to which no trainer is attached"}
+}
+
+// updateRecoveryProblems sets blockedRecoveryTimes. The caller holds the mutex.
+func (r *Runner) updateRecoveryProblems() {
+	startTimes := map[string]time.Time{}
+	r.recoveringMixes.Range(func(number, value any) bool {
+		modelName, _ := value.(string)
+		if _, isBlocked := startTimes[modelName]; isBlocked || !r.compute.IsTrainerMissing(modelName) {
+			return true
+		}
+		// The recovery of a deleted mix still waits for a trainer.
+		mixNumber, _ := number.(uint64)
+		if record, err := r.store.GetMix(mixNumber); err == nil && r.NeedsRecovery(record) {
+			startTimes[modelName] = cmp.Or(r.blockedRecoveryTimes[modelName], time.Now())
+		}
+		return true
+	})
+	r.blockedRecoveryTimes = startTimes
+}
+
+// ListMixProblems returns the problems that block live mixes or the recovery of generators, by source. One that has lasted less than
+// minProblemDuration at now is unknown.
 func (r *Runner) ListMixProblems(now time.Time) (problems []compute.Problem) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	messages := map[string]string{}
-	for _, mix := range r.liveMixes {
-		if source := mix.problem.Source; source != "" && messages[source] == "" {
-			if messages[source] = ""; now.Sub(mix.problemTime) >= minProblemDuration {
-				messages[source] = mix.problem.Message
+	addProblem := func(problem compute.Problem, startTime time.Time) {
+		if source := problem.Source; source != "" && messages[source] == "" {
+			if messages[source] = ""; now.Sub(startTime) >= minProblemDuration {
+				messages[source] = problem.Message
 			}
 		}
+	}
+	for _, mix := range r.liveMixes {
+		addProblem(mix.problem, mix.problemTime)
+	}
+	r.updateRecoveryProblems()
+	for modelName, startTime := range r.blockedRecoveryTimes {
+		addProblem(newTrainerProblem(modelName), startTime)
 	}
 	for _, source := range slices.Sorted(maps.Keys(messages)) {
 		problems = append(problems, compute.Problem{Source: source, Message: messages[source]})

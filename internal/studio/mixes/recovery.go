@@ -56,7 +56,6 @@ func (r *Runner) runScrubLoop(ctx context.Context) error {
 // the coordinator deletes an ended mix's weights after its retention period. Mixes with the same model and own styles run
 // one at a time, so a missing trainer or an unusable style delays no other mix.
 func (r *Runner) runRecoveryLoop(ctx context.Context) error {
-	var startedMixes sync.Map
 	groupMutexes := map[string]*sync.Mutex{}
 	for {
 		err := r.store.VisitMixes(func(record *storepb.MixRecord) error {
@@ -64,12 +63,12 @@ func (r *Runner) runRecoveryLoop(ctx context.Context) error {
 			if !r.NeedsRecovery(record) || record.GetRecoveryError() != "" {
 				return nil
 			}
-			if _, isStarted := startedMixes.LoadOrStore(number, true); !isStarted {
+			if _, isStarted := r.recoveringMixes.LoadOrStore(number, record.GetMix().GetSpec().GetRequest().GetModel()); !isStarted {
 				group := getRecoveryGroup(record)
 				groupMutex := cmp.Or(groupMutexes[group], &sync.Mutex{})
 				groupMutexes[group] = groupMutex
 				r.group.StartGoroutine(func() {
-					defer startedMixes.Delete(number)
+					defer r.recoveringMixes.Delete(number)
 					r.recoverWithRetry(ctx, number, groupMutex)
 				})
 			}

@@ -60,6 +60,8 @@ type Runner struct {
 	logger  *slog.Logger
 	// The triggers wake the loops of the same names.
 	historyTrigger, recoveryTrigger, pauseTrigger chan struct{}
+	// recoveringMixes holds, by number, the model's name of each mix for which recoverWithRetry runs.
+	recoveringMixes sync.Map
 	// generatorMutexes order the writes of each mix's generator file. One is taken before mutex.
 	generatorMutexes [16]sync.Mutex
 
@@ -87,6 +89,8 @@ type Runner struct {
 	loggedEnds map[mixKey]uint32
 	// earlierConnectionUnixMs is a time of the coordinator at or after which the agent of an earlier store was connected, or 0.
 	earlierConnectionUnixMs int64
+	// blockedRecoveryTimes holds, by model, since when a recovery has lacked a trainer.
+	blockedRecoveryTimes map[string]time.Time
 	// successOrdinals numbers, from 1, the mixes with partners whose success this process has recorded.
 	successOrdinals map[uint64]int
 	// hasSynchronized stays set once isConnected has been.
