@@ -277,3 +277,26 @@ func TestRestoreKeepsAGeneratorThatIsLaterThanTheBackup(t *testing.T) {
 	require.EqualValues(t, 5, restored.GetGenerator().GetVersion())
 	require.EqualValues(t, 5, restored.GetMix().GetStatus().GetVersion())
 }
+
+func TestRepeatedIDMeansTheSameMixAfterAMergeAndAnImport(t *testing.T) {
+	putMix := func(number uint64) func(*store.Store) {
+		request := &apiv1.MixRequest{Id: "spring", Cohort: []*apiv1.Share{{Studio: "studio-a"}}}
+		spec := &apiv1.MixSpec{Number: number, CreatedUnixMs: int64(number), Request: request}
+		return func(records *store.Store) {
+			require.NoError(t, records.PutMix(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: spec}}))
+		}
+	}
+	cluster := coordinatortest.StartCluster(t, 1)
+	home, rejoined, moved := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home, t.TempDir()
+	useStore(t, rejoined, putMix(8))
+	restoreHome(t, archiveStore(t, home, putMix(7)), rejoined)
+	merged := archiveStore(t, rejoined, func(*store.Store) {})
+	for _, restoredHome := range []string{rejoined, moved, home} {
+		restoreHome(t, merged, restoredHome)
+		useStore(t, restoredHome, func(records *store.Store) {
+			number, err := records.FindMix("spring")
+			require.NoError(t, err)
+			require.EqualValues(t, 8, number)
+		})
+	}
+}

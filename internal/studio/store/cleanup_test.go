@@ -51,3 +51,18 @@ func TestMixIDNeverMovesToAnotherNumber(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, number)
 }
+
+func TestRepeatedIDMeansTheNewestMixInAnyOrderOfWrites(t *testing.T) {
+	for _, numbers := range [][]uint64{{1, 2, 3, 4}, {4, 3, 2, 1}, {3, 1, 4, 2}} {
+		store := openDiskStore(t, t.TempDir())
+		for _, number := range numbers {
+			record, _, _ := newStoredMix(number)
+			record.Mix.Spec.Request.Id, record.Mix.Spec.CreatedUnixMs = "spring", map[uint64]int64{1: 10, 2: 30, 3: 30, 4: 20}[number]
+			require.NoError(t, store.PutMix(record))
+		}
+		number, err := store.FindMix("spring")
+		require.NoError(t, err)
+		require.EqualValues(t, 2, number, numbers)
+		require.NoError(t, store.Close())
+	}
+}

@@ -28,7 +28,6 @@ func MergeRecords(sourceDirectory, directory, owner string, target RestoreTarget
 		if err != nil {
 			return err
 		}
-		// The order is that of an import, in which the lower of two numbers takes a repeated ID.
 		err = visitMessages(source, makePrefixRange(prefixMix), func(archived *storepb.MixRecord) error {
 			return destination.mergeMix(archived, target.IsLaterState)
 		})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -45,8 +46,7 @@ func (s *Store) PutMix(record *storepb.MixRecord, events ...*storepb.Event) erro
 	return s.removeMixFiles(mix)
 }
 
-// setMix writes record and its indexes. An ID that database holds keeps its number, although a restored coordinator may have
-// given it to a second mix.
+// setMix writes record and its indexes.
 func (s *Store) setMix(database *pebble.DB, writer pebble.Writer, record *storepb.MixRecord) error {
 	spec := record.GetMix().GetSpec()
 	mix := spec.GetNumber()
@@ -54,8 +54,8 @@ func (s *Store) setMix(database *pebble.DB, writer pebble.Writer, record *storep
 	err = errors.Join(err, s.setValue(writer, makeKey(prefixMix, mix), encoded))
 	if spec.FindMember(s.getStudio()) == 0 {
 		key := makeTextKey(prefixID, spec.GetRequest().GetId())
-		number, readErr := readValue(database, key)
-		if err = errors.Join(err, readErr); number == nil && err == nil {
+		takesID, readErr := isPreferredForID(database, key, spec)
+		if err = errors.Join(err, readErr); takesID && err == nil {
 			err = s.setValue(writer, key, binary.AppendUvarint(nil, mix))
 		}
 	}
@@ -63,6 +63,25 @@ func (s *Store) setMix(database *pebble.DB, writer pebble.Writer, record *storep
 		err = errors.Join(err, s.setValue(writer, makeKey(prefixLive, mix), nil))
 	}
 	return err
+}
+
+// isPreferredForID reports whether the index entry idKey must change to the mix of spec. A home that lacked a mix can have used its ID
+// again. The newest mix has the ID, and of equally old ones the lowest number, so a merge, an import and a refilled store agree.
+func isPreferredForID(database *pebble.DB, idKey []byte, spec *apiv1.MixSpec) (bool, error) {
+	encoded, err := readValue(database, idKey)
+	indexedNumber, _ := binary.Uvarint(encoded)
+	if encoded == nil || indexedNumber == spec.GetNumber() {
+		return encoded == nil, err
+	}
+	indexed := &storepb.MixRecord{}
+	if encoded, err = readValue(database, makeKey(prefixMix, indexedNumber)); encoded == nil || err != nil {
+		return false, err // A rebuild writes the index first, and damage may have cost the record.
+	}
+	if err := proto.Unmarshal(encoded, indexed); err != nil {
+		return false, err
+	}
+	order := cmp.Compare(spec.GetCreatedUnixMs(), indexed.GetMix().GetSpec().GetCreatedUnixMs())
+	return cmp.Or(order, cmp.Compare(indexedNumber, spec.GetNumber())) > 0, nil
 }
 
 // A mix of the studio's own styles has no coordinator to number it, and takes its number from this range. A coordinator
