@@ -155,3 +155,26 @@ func TestNewAuthorityRefusesAHomeWithUnreadableCredentials(t *testing.T) {
 	_, err = admin.RestoreWithNewAuthority(home, request)
 	require.NoError(t, err)
 }
+
+func TestRestoreRefusesAHomeWhoseOnlyRestoreCountIsInADamagedList(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.StartCluster(t, 1)
+	home, request := cluster.GetHome(admin.AdminHomeName), newRestoreRequest(cluster, writeClusterBackup(t, cluster))
+	cluster.StopNode("node-1")
+	request.OutputDirectory = t.TempDir()
+	_, err := cluster.Admin.RestoreCluster(coordinatortest.NewContext(t), request)
+	require.NoError(t, err)
+	path := filepath.Join(pki.GetIdentityDirectory(home), "revocations.der")
+	list, err := os.ReadFile(path)
+	require.NoError(t, err)
+	list[len(list)-1] ^= 1
+	require.NoError(t, os.WriteFile(path, list, 0o600))
+	request.OutputDirectory, request.Nodes = t.TempDir(), []pki.Node{cluster.ReserveNode("second")}
+	_, err = admin.RestoreWithNewAuthority(home, request)
+	require.ErrorContains(t, err, "revocations.der")
+	_, err = openAdministrator(t, home).RestoreCluster(coordinatortest.NewContext(t), request)
+	require.ErrorContains(t, err, "revocations.der")
+	require.NoError(t, os.Remove(path))
+	_, err = admin.RestoreWithNewAuthority(home, request)
+	require.NoError(t, err)
+}

@@ -43,6 +43,10 @@ func readRestoreRecords(request RestoreRequest, home string, credentials *pki.Cr
 		return r, fmt.Errorf("restore %s: %w", request.BackupPath, err)
 	}
 	if credentials != nil {
+		if err := credentials.CheckStoredRevocationList(home); err != nil {
+			return r, fmt.Errorf("%w\nthe restore needs that list to skip the mix numbers of earlier restores: replace the file with that of "+
+				"another home of this consortium, or move it away and put the rosters of those restores beside the backup", err)
+		}
 		profile := credentials.GetProfile()
 		r.revocations = credentials.GetRevocationList()
 		r.addresses = sortUnique(r.addresses, credentials.GetAddresses(), selectRecent(profile.ReplacedAddresses, profile.RestoreTime))

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net"
 	"os"
@@ -136,6 +137,21 @@ func (c *Credentials) readRevocationList(home string) error {
 		// A damaged list, or that of a replaced authority, is ignored: the next handshake supplies the current one.
 		certificates, _ := x509.ParseCertificates(encoded)
 		c.installCertificateLists(certificates)
+	}
+	return nil
+}
+
+// CheckStoredRevocationList fails if home has a list that readRevocationList ignores.
+func (c *Credentials) CheckStoredRevocationList(home string) error {
+	path := filepath.Join(GetIdentityDirectory(home), revocationFile)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if _, err := c.VerifyRevocationList(encoded); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }
