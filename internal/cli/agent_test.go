@@ -134,12 +134,14 @@ func TestRejoiningKeepsApprovalAndDeletionsAndSetsTheSharing(t *testing.T) {
 			"all")
 	}
 	require.Contains(t, joinAgain(), "all (after approval)")
-	home.startAgent("--synthetic")
+	stopAgent = home.startAgent("--synthetic")
 	home.waitForOutput("kept", "mix", "list")
 	require.NotContains(t, home.requireSuccess("mix", "list"), "deleted")
 
 	home.requireSuccess("studio", "leave", "a")
+	stopAgent()
 	require.Contains(t, joinAgain(), "all (after approval)")
+	home.startAgent("--synthetic")
 	require.Contains(t, home.requireSuccess("studio", "status"), "all (after approval)")
 	coordinatortest.WaitUntil(t, "the coordinator has confirmed the consent", func() bool {
 		_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(home.path), consent.PendingSharingFile))

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -33,7 +35,8 @@ func newStudioJoinCommand() *cobra.Command {
 		Short: "Join a consortium with the administrator's invitation",
 		Long: "Join a consortium. The studio's key is generated here and is never sent. Only `sketchmix studio backup`\n" +
 			"copies it, into a file that your passphrase encrypts.\n" +
-			"If the command is interrupted, run it again with the same token.\n\n" + sharingNotice,
+			"If the command is interrupted, run it again with the same token before you start the agent.\n" +
+			"In a home that has joined before, stop the agent first. The join ends that home's tokens and workers.\n\n" + sharingNotice,
 		Example: "  sketchmix studio join smx1_... --data ~/drawings --share-with studio-07,studio-19",
 		Args:    cobra.MinimumNArgs(1), // a token that a mail program has wrapped is several arguments
 		RunE:    options.joinConsortium,
@@ -65,10 +68,8 @@ func checkJoinRequest(request enrollment.JoinRequest, argumentCount int) error {
 			return fmt.Errorf("stop the agent before you pass --new-authority: it trusts the old authority until it restarts: %w", err)
 		}
 	}
-	if backup.HasRestoredTokens(request.Home) {
-		if err := store.CheckUnlocked(store.GetDirectory(request.Home)); err != nil {
-			return fmt.Errorf("stop the agent before you join: this home was restored, and the join ends the old machine's tokens: %w", err)
-		}
+	if err := backup.CheckTokensCanEnd(request.Home); err != nil {
+		return err
 	}
 	if request.DataDirectory != "" {
 		if err := dataset.CheckLayout(request.DataDirectory); err != nil {
@@ -109,13 +110,7 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	defer cancel()
 	request.PrepareHome = func(credentials *pki.Credentials, addresses []string) error {
 		config := client.Config{Addresses: addresses, TLS: credentials.GetClientTLS(), Dial: request.Dial}
-		if err := storePublishedRevisions(ctx, command, request.Home, config); err != nil {
-			return err
-		}
-		if err := consent.AdoptEnrollment(ctx, request.Home, credentials, config); err != nil {
-			return err
-		}
-		return endRestoredTokens(command, request.Home)
+		return prepareHomeForKey(ctx, command, credentials, config)
 	}
 	credentials, err := enrollment.Join(ctx, request)
 	if err == nil && request.AcceptsNewAuthority {
@@ -132,11 +127,28 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	return printJoinResult(command, credentials)
 }
 
+// prepareHomeForKey precedes the storing of credentials. A home cannot know that it is not a copy of a lost one, so it is always
+// treated as such a copy: a join succeeds only if no earlier token is valid afterwards.
+func prepareHomeForKey(ctx context.Context, command *cobra.Command, credentials *pki.Credentials, config client.Config) error {
+	home := getHome(command)
+	if held, err := pki.OpenCredentials(home); err == nil && bytes.Equal(held.GetIdentity().PublicKey, credentials.GetIdentity().PublicKey) {
+		if backup.HasTokens(home) {
+			return errors.New("this home has already joined with this token, and keeps its key, tokens and workers; " +
+				"to replace them, as after the loss of a machine, ask the administrator for a new invitation")
+		}
+		return nil // The repeated join has completed the following steps.
+	}
+	if err := storePublishedRevisions(ctx, command, home, config); err != nil {
+		return err
+	}
+	if err := consent.AdoptEnrollment(ctx, home, credentials, config); err != nil {
+		return err
+	}
+	return endRestoredTokens(command, home)
+}
+
 // storePublishedRevisions keeps a home that replaces a lost one from sharing the pairs that were held back there.
 func storePublishedRevisions(ctx context.Context, command *cobra.Command, home string, config client.Config) error {
-	if _, err := pki.OpenCredentials(home); !backup.HasRestoredTokens(home) && (err == nil || styles.HasPairRecords(home)) {
-		return nil
-	}
 	coordinator, err := client.New(config)
 	if err != nil {
 		return err

@@ -135,9 +135,9 @@ func TestNewAuthorityInvalidatesEveryKeyAndKeepsTheStudiosMixes(t *testing.T) {
 	for i, owner := range owners {
 		join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", fmt.Sprintf("studio-%d", i), "--replace"),
 			"--share-with", "all"}
-		owner.requireFailure("pass --new-authority", join...)
 		owner.requireFailure("stop the agent", append(join, "--new-authority")...)
 		stopFuncs[i]()
+		owner.requireFailure("pass --new-authority", join...)
 		owner.requireSuccess(append(join, "--new-authority")...)
 		startAgent(i)
 	}

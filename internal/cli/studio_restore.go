@@ -69,6 +69,8 @@ func restoreStudio(command *cobra.Command, path string) error {
 	notice := "The backup's tokens and workers were not restored. " + newTokenAdvice
 	if result.IsOrderUnknown {
 		restored = "the accounts, mixes, generators, ledger and workspaces, and kept this home's key"
+		notice = "The tokens and workers that both the home and the backup have remain. If the old machine is lost and this home " +
+			"has not joined since, first run `studio join` with a new invitation, which ends them."
 	}
 	if result.IsIdentityRestored {
 		restored = "the key, accounts, mixes, generators, ledger and workspaces"
@@ -117,12 +119,10 @@ func endRestoredTokens(command *cobra.Command, home string) error {
 	if err := backup.RemoveHistoryWithoutProfile(home); err != nil {
 		return err
 	}
-	if !backup.HasRestoredTokens(home) {
-		return nil
-	}
-	if err := backup.EndRestoredTokens(home); err != nil {
+	hasTokens := backup.HasTokens(home)
+	if err := backup.EndRestoredTokens(home); err != nil || !hasTokens {
 		return err
 	}
-	command.PrintErrln("The old machine's tokens and workers have ended. " + newTokenAdvice)
+	command.PrintErrln("The earlier tokens and workers have ended, because a lost machine may have them. " + newTokenAdvice)
 	return nil
 }

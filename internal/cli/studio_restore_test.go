@@ -6,14 +6,18 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
@@ -58,8 +62,66 @@ func TestJoinAfterARestoreEndsTheLostMachinesTokens(t *testing.T) {
 		require.Error(t, err)
 	}
 	newToken := restored.requireSuccess("studio", "account", "reset", "kenji")
-	joinStudio()
+	restored.requireFailure("stop the agent", "studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"),
+		"--share-with", "all")
 	restored.requireSuccess("studio", "account", "list", "--token", newToken)
+}
+
+func TestJoinInADiskImageEndsTheLostMachinesAccessInEveryOrder(t *testing.T) {
+	cluster, data := coordinatortest.StartCluster(t, 1), t.TempDir()
+	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(2, 16)))
+	administrator, lost := testHome{t, cluster.GetHome(admin.AdminHomeName)}, testHome{t, t.TempDir()}
+	firstJoin := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all"}
+	lost.requireSuccess(firstJoin...)
+	stopAgent := lost.startAgent("--data", data, "--worker-listen", "127.0.0.1:0")
+	token := lost.requireSuccess("studio", "account", "add", "kenji", "--role", "owner")
+	lost.requireSuccess("studio", "worker", "add", "desk-3")
+	ownerToken, err := agentclient.ReadOwnerToken(lost.path)
+	require.NoError(t, err)
+	lost.waitForOutput("has 2 distinct sketches", "studio", "style", "list")
+	stopAgent()
+	lost.requireFailure("has already joined with this token", firstJoin...)
+	image := t.TempDir()
+	require.NoError(t, os.CopyFS(image, os.DirFS(lost.path)))
+	records, err := store.Open(vfs.Default, store.GetDirectory(lost.path), readStoreOwner(t, lost.path), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	var archive bytes.Buffer
+	require.NoError(t, errors.Join(backup.WriteArchive(&archive, lost.path, records), records.Close()))
+
+	for _, order := range []string{"join", "restore,join", "join,restore"} {
+		t.Run(order, func(t *testing.T) {
+			// The lost home has last published other pairs than those in data.
+			published := &apiv1.StudioProfile{Styles: []*apiv1.StyleProfile{{Revision: 7}}}
+			require.NoError(t, cluster.EnrollStudio("studio-a").NewClient(t).SetProfile(t.Context(), published))
+			copied := testHome{t, t.TempDir()}
+			require.NoError(t, os.CopyFS(copied.path, os.DirFS(image)))
+			join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "all"}
+			for step := range strings.SplitSeq(order, ",") {
+				if step == "join" {
+					require.Contains(t, copied.requireWarnings(join...), "tokens and workers have ended")
+					require.NotContains(t, copied.requireWarnings(join...), "have ended")
+				} else {
+					_, err := backup.RestoreArchive(bytes.NewReader(archive.Bytes()), copied.path)
+					require.NoError(t, err)
+				}
+			}
+			require.NoFileExists(t, filepath.Join(pki.GetIdentityDirectory(copied.path), "lan.pem"))
+			copied.startAgent("--data", data, "--worker-listen", "127.0.0.1:0")
+			require.NotContains(t, copied.requireSuccess("studio", "worker", "list"), "desk-3")
+			require.Contains(t, copied.requireSuccess("studio", "account", "list"), "kenji")
+			for _, ended := range []string{token, ownerToken} {
+				_, err := copied.executeCommand(t.Context(), "studio", "account", "list", "--token", ended)
+				require.Error(t, err)
+			}
+			copied.waitForOutput("does not know which were held back", "studio", "style", "list")
+		})
+	}
+}
+
+func readStoreOwner(t *testing.T, home string) string {
+	credentials, err := pki.OpenCredentials(home)
+	require.NoError(t, err)
+	return store.FormatOwner(credentials)
 }
 
 func TestRestoredHomeDoesNotJoinWithTheUsedInvitation(t *testing.T) {

@@ -201,7 +201,8 @@ func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo,
 		return err
 	}
 	// An unrelated home has issued all its tokens and enabled all its models itself, so the backup's machine has ended none of them.
-	isRelated, isInHistory := hasKeptKey || sealing.HasCommonKey(staging, home), slices.Contains(history.ArchiveDigests, archive.digest)
+	isRelated := hasKeptKey || sealing.HasCommonKey(staging, home) || hasCommonEnrollmentKey(staging, home)
+	isInHistory := slices.Contains(history.ArchiveDigests, archive.digest)
 	// SettingsSource is the archive if an interrupted call has passed the steps that depend on the order.
 	r.IsOrderUnknown = isRelated && !isInHistory && history.SettingsSource != archive.digest
 	err = mergeStyleRecords(staging, home, r.IsOrderUnknown)

@@ -208,3 +208,16 @@ func TestRepeatedRestoreAfterAJoinKeepsTheLaterStyles(t *testing.T) {
 		requireJSONFile(t, rejoined, styles.DefinitionsFile, definitions)
 	}
 }
+
+func TestImageWithoutASealingKeyThatHasJoinedKeepsNoDisabledModel(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	home := cluster.EnrollStudio("studio-a").Home
+	writeFile(t, getIdentityPath(home, "61.model"), "")
+	image := copyHome(t, home)
+	createKeyring(t, home)
+	require.NoError(t, os.Remove(getIdentityPath(home, "61.model")))
+	archive := archiveHome(t, home)
+	require.NoError(t, os.Rename(getIdentityPath(cluster.EnrollStudio("studio-a").Home, keyFile), getIdentityPath(image, keyFile)))
+	restoreHome(t, archive, image)
+	require.NoFileExists(t, getIdentityPath(image, "61.model"))
+}

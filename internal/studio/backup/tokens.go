@@ -8,16 +8,20 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
 // restoreMarkerFile exists while the tokens of a home are those of the machine that wrote a backup. It holds the digest of that
 // archive, and then a random text, which identifies the later backups of this home.
 const restoreMarkerFile = "restored-tokens-1"
+
+const enrollmentKeyPattern = "enrollment-*.pem"
 
 func getRestoreMarkerPath(home string) string {
 	return filepath.Join(pki.GetIdentityDirectory(home), restoreMarkerFile)
@@ -31,11 +35,22 @@ func markTokensRestored(home, archiveDigest string) error {
 // removeEnrollmentKeys deletes the keys of the joins of the machine that wrote the backup in staging. With one of them, a join with
 // the used invitation would count as a repetition and keep that machine's key.
 func removeEnrollmentKeys(staging string) error {
-	names, err := fs.Glob(os.DirFS(pki.GetIdentityDirectory(staging)), "enrollment-*.pem")
+	names, err := fs.Glob(os.DirFS(pki.GetIdentityDirectory(staging)), enrollmentKeyPattern)
 	for _, name := range names {
 		err = errors.Join(err, os.Remove(filepath.Join(pki.GetIdentityDirectory(staging), name)))
 	}
 	return err
+}
+
+// hasCommonEnrollmentKey reports whether home and the identity in staging descend from the same join. It is the only such evidence
+// in a home of 1dd2685 that has joined again, because that has no sealing key.
+func hasCommonEnrollmentKey(staging, home string) bool {
+	names, _ := fs.Glob(os.DirFS(pki.GetIdentityDirectory(staging)), enrollmentKeyPattern) // The pattern is valid.
+	return slices.ContainsFunc(names, func(name string) bool {
+		archived, archivedErr := os.ReadFile(filepath.Join(pki.GetIdentityDirectory(staging), name))
+		existing, err := os.ReadFile(filepath.Join(pki.GetIdentityDirectory(home), name))
+		return archivedErr == nil && err == nil && bytes.Equal(archived, existing)
+	})
 }
 
 // checkRestoreMarker fails if home has the identity of another backup than the one in staging, unless home has written the latter.
@@ -58,15 +73,46 @@ func HasRestoredTokens(home string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// EndRestoredTokens ends the tokens, sessions, workers and LAN key of home, because the machine that wrote its backup may be lost.
-// It fails if an agent runs in home, which would keep them in memory.
+// HasTokens reports whether an agent has run in home, or a restore has written to it, since the latest EndRestoredTokens.
+func HasTokens(home string) bool {
+	_, err := os.Stat(agentclient.GetOwnerTokenPath(home))
+	return HasRestoredTokens(home) || !errors.Is(err, fs.ErrNotExist)
+}
+
+// CheckTokensCanEnd returns the error that EndRestoredTokens would return because of a running agent.
+func CheckTokensCanEnd(home string) error {
+	if !hasTokenFiles(home) {
+		return nil
+	}
+	if err := store.CheckUnlocked(store.GetDirectory(home)); err != nil {
+		return fmt.Errorf(runningAgentFormat, err)
+	}
+	return nil
+}
+
+const runningAgentFormat = "stop the agent before you join, because the join ends this home's tokens and workers: %w"
+
+// hasTokenFiles is also true if the owner has deleted the built-in owner's token, or if EndRestoredTokens was interrupted.
+func hasTokenFiles(home string) bool {
+	return HasTokens(home) || slices.ContainsFunc([]string{"accounts.json", "workers.json", "lan.pem"}, func(name string) bool {
+		_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(home), name))
+		return !errors.Is(err, fs.ErrNotExist)
+	})
+}
+
+// EndRestoredTokens ends the tokens, sessions, workers and LAN key of home, which a lost machine may have too: home may have been
+// restored from its backup, or from a disk image, which leaves no trace. It fails if an agent runs in home, which would keep them
+// in memory.
 func EndRestoredTokens(home string) error {
+	if !hasTokenFiles(home) {
+		return nil
+	}
 	lock, err := store.Lock(store.GetDirectory(home))
 	if err != nil {
-		return fmt.Errorf("stop the agent before you join: this home was restored, and the join ends the old machine's tokens: %w", err)
+		return fmt.Errorf(runningAgentFormat, err)
 	}
 	defer lock.Close()
-	err = account.EndTokens(home)
+	err = errors.Join(account.EndTokens(home), account.EndOwnerToken(home)) // EndTokens creates a new token of the owner.
 	for _, name := range []string{"workers.json", "lan.pem"} {
 		err = errors.Join(err, atomicfile.RemoveAll(filepath.Join(pki.GetIdentityDirectory(home), name)))
 	}

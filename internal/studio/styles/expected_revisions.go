@@ -1,6 +1,6 @@
 package styles
 
-// A home that replaces a lost one does not know which pairs were held back, or only those at the time of its backup. The coordinator
+// A home that replaces a lost one does not know which pairs were held back, or only those at the time of its copy. The coordinator
 // has the revision of each shared style, which is a hash of its pairs. So such a home shares a style only with exactly those pairs,
 // until the owner shares it again.
 
@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -32,15 +31,7 @@ func getExpectedRevisionsPath(home string) string {
 	return filepath.Join(pki.GetIdentityDirectory(home), "expected-revisions.json")
 }
 
-// HasPairRecords reports whether home has a membership or the history of any style.
-func HasPairRecords(home string) bool {
-	histories, _ := fs.Glob(os.DirFS(pki.GetIdentityDirectory(home)), historyPrefix+"*"+historyExtension) // The pattern is valid.
-	_, recordErr := os.Stat(getMembershipPath(home))
-	_, copyErr := os.Stat(getRecordCopyPath(home, MembershipFile))
-	return len(histories) > 0 || recordErr == nil || copyErr == nil
-}
-
-// StoreExpectedRevisions records in a new or restored home what an earlier one has published. No agent may run in home.
+// StoreExpectedRevisions records in a joining home what an earlier one has published. No agent may run in home.
 func StoreExpectedRevisions(home string, sharing *apiv1.Sharing, published *apiv1.StudioProfile) error {
 	expected := expectedRevisions{expectedRevisionsFormatVersion, map[string]uint64{}}
 	for _, name := range consent.ListStyleNames(sharing) {

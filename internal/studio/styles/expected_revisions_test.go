@@ -17,9 +17,7 @@ import (
 func (f *fixture) replaceHome() {
 	published := &apiv1.StudioProfile{Styles: []*apiv1.StyleProfile{{Revision: f.GetLatestRevision("")}}}
 	f.stopLibrary()
-	require.True(f.t, HasPairRecords(f.home))
 	f.home = f.t.TempDir()
-	require.False(f.t, HasPairRecords(f.home))
 	require.NoError(f.t, StoreExpectedRevisions(f.home, f.getSharing(), published))
 	f.restartLibrary()
 }
