@@ -13,3 +13,6 @@ consent/02 = operator/10 = consent/21 = consent/16. Found by an independent test
   nothing of a studio, so the command passes the merge function.
 - **Test.** `TestJoiningAgainKeepsTheRestrictionsThatTheCoordinatorLacks`, `TestEnrollmentKeepsOnlyPendingChoicesOfNamedStyles`.
 - **Cost.** None. The coordinator's copy stays wider until the agent connects, and the agent refuses such mixes meanwhile.
+- **The tester's script.** Since 7eb587d, `studio share` and `studio policy` on the revoked agent save the change and exit with 1, so
+  the setup of consent/02 fails. A copy that accepts that error passes: nothing is uploaded, and the policy stays. The scripts of
+  consent/16 and consent/21 pass unchanged.
