@@ -154,7 +154,7 @@ func (a *Agent) openMixes() (err error) {
 		return err
 	}
 	a.mixes, err = mixes.Open(mixes.Config{
-		Home: a.config.Home, Studio: a.studio, NewCodec: a.config.NewCodec, Keyring: a.keyring,
+		Home: a.config.Home, Studio: a.studio, NewCodec: a.config.NewCodec, Keyring: a.keyring, Credentials: a.credentials,
 		RetiredModels: retired.ListModelNames(), ConflictCheckInterval: a.config.conflictCheckInterval,
 		Group: a.group, Store: a.store, Ledger: a.ledger, Client: a.client, Compute: a.compute, Consent: a.consent,
 		Observer: a.config.Observer, Logger: a.logger, OnChange: a.detector.RecordMixChange, Instance: a.instance,

@@ -13,6 +13,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -96,6 +97,52 @@ func TestDecisionsOnARefusedAgentFailDuringAnOutage(t *testing.T) {
 	replaced.waitUntilRefused()
 	cluster.StopNode("node-1")
 	replaced.requireDecisionsNotInForce()
+}
+
+func TestDecisionsOnARefusedAgentFailAfterARestartDuringAnOutage(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	replaced, original := studios[0], studios[1]
+	clone := newTestStudio(t, copyDirectory(t, original.config.Home), 7, original.config.Models[0].Definition)
+	startAgents(original)
+	cluster.EnrollStudio("a")
+	replaced.startAgent()
+	clone.startAgent()
+	for _, refused := range []*testStudio{replaced, clone} {
+		refused.waitUntilRefused()
+		refused.stopAgent()
+	}
+	cluster.StopNode("node-1")
+	for _, refused := range []*testStudio{replaced, clone} {
+		refused.startAgent()
+		refused.requireDecisionsNotInForce()
+	}
+}
+
+func TestStoredRefusalEndsWithANewKeyOrASession(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	rejoined, accepted := studios[0], studios[1]
+	startAgents(rejoined)
+	require.NoError(t, cluster.Admin.RevokeStudio(rejoined.ctx, "a"))
+	rejoined.waitUntilRefused()
+	rejoined.stopAgent()
+	invitation, err := cluster.Admin.InviteAgain(rejoined.ctx, "a", time.Hour)
+	require.NoError(t, err)
+	_, err = enrollment.Join(rejoined.ctx, enrollment.JoinRequest{
+		Token: invitation.Token, Home: rejoined.config.Home, Sharing: &apiv1.Sharing{}, MergeSharing: consent.MergeEnrolledSharing,
+	})
+	require.NoError(t, err)
+
+	startAgents(accepted)
+	require.NoError(t, accepted.agent.store.PutSessionRefusal(accepted.agent.credentials.GetIdentity().KeyFingerprint, "outdated"))
+	accepted.stopAgent()
+	startAgents(accepted)
+	accepted.stopAgent()
+
+	cluster.StopNode("node-1")
+	for _, studio := range studios {
+		studio.startAgent()
+		require.NoError(t, studio.pauseTraining())
+	}
 }
 
 func TestDecisionsOnTheActingAgentSucceedDuringAnOutage(t *testing.T) {

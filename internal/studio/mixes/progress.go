@@ -29,11 +29,14 @@ func (r *Runner) GetSessionStatus() SessionStatus {
 	}
 }
 
-// GetSessionRefusal returns why the coordinator has refused the session, or "". Only a synchronized session resets it.
+// GetSessionRefusal returns why the coordinator has refused the session, or "". It outlasts the process: only a synchronized
+// session resets it, and for later processes also a new key.
 func (r *Runner) GetSessionRefusal() string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.sessionProblem
+	stored, err := r.store.GetSessionRefusal(r.config.Credentials.GetIdentity().KeyFingerprint)
+	r.group.StopOnError(err)
+	return cmp.Or(r.sessionProblem, stored)
 }
 
 // IsFenced reports whether the coordinator has refused the session because another agent acts as the studio.

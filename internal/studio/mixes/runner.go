@@ -14,6 +14,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
@@ -35,6 +36,9 @@ type Config struct {
 	// OnChange receives each change of a record, and returns the events to store with it. previous is nil for a new record, which
 	// isHistory marks as one whose end a lost state directory held. OnChange must not block or call the runner.
 	OnChange func(previous, current *storepb.MixRecord, isHistory bool) []*storepb.Event
+
+	// Credentials identify the key that a stored refusal of the session concerns.
+	Credentials *pki.Credentials
 
 	Instance *Instance
 	Group    *lifecycle.Group

@@ -35,13 +35,20 @@ func (r *Runner) runSessionLoop(ctx context.Context) error {
 			r.group.StopOnError(r.EndLiveMixes(ReasonLeftConsortium + " or was removed from it"))
 		}
 		r.mutex.Lock()
-		r.isConnected, r.sessionProblem = false, err.Error()
+		r.isConnected = false
+		r.setSessionProblem(err.Error())
 		r.interruptUploads()
 		r.mutex.Unlock()
 		if clock.Sleep(ctx, sessionRetryInterval) != nil {
 			return nil
 		}
 	}
+}
+
+// setSessionProblem also stores message for the next process, which may get no answer. The caller holds the mutex.
+func (r *Runner) setSessionProblem(message string) {
+	r.sessionProblem = message
+	r.group.StopOnError(r.store.PutSessionRefusal(r.config.Credentials.GetIdentity().KeyFingerprint, message))
 }
 
 // ListKnownMixes implements client.SessionHandler.
@@ -99,7 +106,8 @@ func (r *Runner) HandleSynchronized(unknownMixes []uint64) {
 		}
 	}
 	r.logger.Info("session synchronized", "live_mix_count", len(r.liveMixes))
-	r.isConnected, r.hasSynchronized, r.sessionProblem = true, true, ""
+	r.isConnected, r.hasSynchronized = true, true
+	r.setSessionProblem("")
 	r.config.Instance.isTentative.Store(false)
 	r.config.Consent.BeginSession()
 	lifecycle.SendTrigger(r.historyTrigger)
@@ -117,7 +125,7 @@ func (r *Runner) HandleDisconnect(cause error) {
 		return
 	}
 	if r.config.Instance.recordRefusal(time.Now()); !r.config.Instance.IsTentative() && r.sessionProblem != refusal.GetMessage() {
-		r.sessionProblem = refusal.GetMessage()
+		r.setSessionProblem(refusal.GetMessage())
 		r.logger.Error("another agent acts as this studio, so this one uploads nothing", "error", refusal)
 	}
 }
