@@ -13,11 +13,15 @@ revision, and no removal disappears. A roster that violates this is of another h
 restrictions of both. The home also keeps a version 1 roster whose removal a readmission has followed, and a restore of an earlier backup
 deletes that studio's heads.
 
+**Failed attempt.** The first version took any studio with one recorded join for one that had not joined again. A restore can add a revoked
+studio without a join, so its first one looked like a fork.
+
 **Rejected by reasoning.** Comparing the time of the join with that of the roster: a clock that was set back would remove a readmitted studio.
 
 **Tests.** internal/admin/roster_fork_test.go.
 
 **Cost.** One more roster file per such history.
 
-**Limits.** A lost revocation is not recognized if the studio has joined more than once and has changed its consent since (K9). The running
+**Limits.** A lost revocation is not recognized if the studio has changed its consent since, and has joined more than once or
+belongs to a restored cluster (K9). The running
 cluster does not repeat the lost removal. Only a restore does.

@@ -92,3 +92,13 @@ func TestHomeKeepsOneRosterOfOneHistory(t *testing.T) {
 	require.Len(t, rosters, 1)
 	require.Equal(t, readmitted.AuditEventCount, rosters[0].AuditEventCount)
 }
+
+// The restore has taken the revoked studio from a roster, so its cluster has recorded no earlier join.
+func TestFirstJoinInARestoredClusterIsNoFork(t *testing.T) {
+	joined := newVersion2Roster(6, newTestStudio("new", 2), 200, "new")
+	joined.RestoreCount = 1
+	for _, revoked := range []*apiv1.Roster{newVersion1Roster(1, 0, 4, newTestStudio("", 1)), newVersion2Roster(4, newTestStudio("", 1), 0)} {
+		revoked.RestoreCount = 1
+		require.Len(t, storeRosters(t, revoked, joined), 1)
+	}
+}

@@ -129,17 +129,25 @@ func includesRoster(later, earlier *apiv1.Roster) bool {
 	laterStudios := indexStudios(later)
 	return later.GetPosition().Includes(earlier.GetPosition()) && (later.FormatVersion < 2 || !lacksRemoval(later, earlier)) &&
 		!slices.ContainsFunc(earlier.Studios, func(studio *apiv1.Studio) bool {
-			return !canFollow(laterStudios[studio.Id], later.Histories[studio.Id], studio)
+			joinCount := len(later.Histories[studio.Id].GetKeyFingerprints()) // It is 0 in version 1.
+			return !canFollow(laterStudios[studio.Id], studio, joinCount == 0 || joinCount > countJoins(earlier, studio))
 		})
 }
 
+// countJoins returns a lower bound of the studio's joins that the roster's cluster has recorded. A restore can add a studio without one.
+func countJoins(roster *apiv1.Roster, studio *apiv1.Studio) int {
+	if roster.FormatVersion < 2 && roster.RestoreCount == 0 && studio.SharingRevision > 0 {
+		return 1
+	}
+	return len(roster.Histories[studio.Id].GetKeyFingerprints())
+}
+
 // canFollow reports whether one history can lead from earlier to later. Each join and each consent raises the revision, so only
-// a revocation or a removal changes a studio without that. laterHistory is nil in a roster of version 1.
-func canFollow(later *apiv1.Studio, laterHistory *apiv1.StudioHistory, earlier *apiv1.Studio) bool {
+// a revocation or a removal changes a studio without that.
+func canFollow(later, earlier *apiv1.Studio, mayHaveJoinedSince bool) bool {
 	hasOtherKey := len(later.GetKeyFingerprint()) > 0 && !bytes.Equal(later.KeyFingerprint, earlier.KeyFingerprint)
 	if later.GetSharingRevision() > earlier.SharingRevision {
-		hasJoinedOnce := len(laterHistory.GetKeyFingerprints()) == 1
-		return !hasOtherKey || !hasJoinedOnce || earlier.SharingRevision == 0
+		return !hasOtherKey || mayHaveJoinedSince
 	}
 	return later.GetSharingRevision() == earlier.SharingRevision && !hasOtherKey &&
 		(later.GetIsRemoved() || !earlier.IsRemoved && proto.Equal(later.GetSharing(), earlier.Sharing))
