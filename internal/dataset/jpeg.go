@@ -14,12 +14,19 @@ const (
 	huffmanTableMarker, quantizationMarker   = 0xc4, 0xdb
 	startOfImageMarker, endOfImageMarker     = 0xd8, 0xd9
 	firstRestartMarker, lastRestartMarker    = 0xd0, 0xd7
-	startOfScanMarker                        = 0xda
+	startOfScanMarker, restartIntervalMarker = 0xda, 0xdd
 )
 
-// decodeJPEG also reads a file whose only scan is complete but is not followed by the end marker, as in Samsung's panoramas,
-// and the progressive files that need decodeSplitJPEG.
 func decodeJPEG(file *io.SectionReader) (rowSource, error) {
+	if err := checkZeroRuns(file, decodeUncheckedJPEG); err != nil {
+		return nil, err
+	}
+	return decodeUncheckedJPEG(file)
+}
+
+// decodeUncheckedJPEG also reads a file whose only scan is complete but is not followed by the end marker, as in Samsung's panoramas,
+// and the progressive files that need decodeSplitJPEG.
+func decodeUncheckedJPEG(file *io.SectionReader) (rowSource, error) {
 	decoded, err := wrapDecoder(jpeg.Decode)(file)
 	if err == nil {
 		return decoded, nil

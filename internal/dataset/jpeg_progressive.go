@@ -10,50 +10,90 @@ import (
 	"slices"
 )
 
-// image/jpeg counts the restart interval of a scan that has only the luma in the units of an interleaved scan, which are larger
-// if the chroma is subsampled. In a gray file the two units are equal. So this file splits a progressive JPEG file in two that
-// image/jpeg decodes: a gray file with the scans that have only the luma, and a color file with the others.
+// image/jpeg counts the restart interval of a scan that has one component in the units of an interleaved scan, which are larger
+// if a sampling factor exceeds 1. In a gray file the two units are equal. So this file splits a progressive JPEG file into files that
+// image/jpeg decodes: a gray one with the scans of each such component alone, and a color file with the others.
 
 const (
 	jpegBlockSize = 8
 	// segmentHeaderBytes is the length of a marker and the length field after it.
 	segmentHeaderBytes = 4
 	// The offsets in the payload of a frame header. Each component has an ID, its sampling factors and its quantization table.
-	componentCountOffset, lumaIDOffset, lumaTableOffset = 5, 6, 8
+	componentCountOffset, firstComponentOffset, componentBytes = 5, 6, 3
+	// yCbCrComponentCount is the number of components of a file that can be split.
+	yCbCrComponentCount = 3
+	// unitSampling is the value of the sampling factors 1×1.
+	unitSampling = 0x11
 )
 
 // splitJPEG holds the segments of a progressive file, each scan with its entropy-coded data.
 type splitJPEG struct {
 	// frame is the payload of the frame header, which graySegments lacks.
-	frame                       []byte
-	graySegments, colorSegments []byte
-	// isDCInterleaved is set if the luma's DC coefficients are in colorSegments, and hasSeparateDC if they are in graySegments.
-	isDCInterleaved, hasSeparateDC bool
+	frame         []byte
+	components    [yCbCrComponentCount]splitComponent
+	colorSegments []byte
+	hasColorScan  bool
 	// dcSteps holds the first value of each quantization table, by its ID.
 	dcSteps map[byte]int
+}
+
+// splitComponent has a gray file unless its sampling is unitSampling.
+type splitComponent struct {
+	id, sampling, tableID byte
+	graySegments          []byte
+	// isDCInterleaved is set if the DC coefficients are in colorSegments, and hasSeparateDC if they are in graySegments.
+	isDCInterleaved, hasSeparateDC bool
 }
 
 // decodeSplitJPEG returns nil unless content is a complete progressive YCbCr file.
 func decodeSplitJPEG(content []byte) *image.YCbCr {
 	split := splitProgressiveScans(content)
-	if split == nil || split.isDCInterleaved == split.hasSeparateDC || split.dcSteps[split.frame[lumaTableOffset]] == 0 {
+	if split == nil {
 		return nil
+	}
+	luma := split.components[0]
+	if !split.hasColorScan { // image/jpeg needs a scan to allocate the planes, which the gray files then replace.
+		if slices.ContainsFunc(split.components[:], func(component splitComponent) bool { return !component.hasSeparateDC }) {
+			return nil
+		}
+		size := image.Rect(0, 0, int(binary.BigEndian.Uint16(split.frame[3:])), int(binary.BigEndian.Uint16(split.frame[1:])))
+		split.colorSegments = slices.Concat(split.colorSegments, encodeSegment(restartIntervalMarker, []byte{0, 0}),
+			encodeDCScan(image.NewGray(size), luma.id, white))
 	}
 	color, isColor := decodeSegments(split.colorSegments).(*image.YCbCr)
 	if !isColor {
 		return nil
 	}
-	var dcScan []byte
-	if split.isDCInterleaved {
-		dcScan = encodeDCScan(color, split.frame[lumaIDOffset], split.dcSteps[split.frame[lumaTableOffset]])
+	for index, pixels := range [...][]uint8{color.Y, color.Cb, color.Cr} {
+		component, plane := split.components[index], &image.Gray{Pix: pixels, Stride: color.YStride, Rect: color.Rect}
+		if index > 0 {
+			last := color.COffset(color.Rect.Dx()-1, color.Rect.Dy()-1)
+			plane.Stride, plane.Rect = color.CStride, image.Rect(0, 0, last%color.CStride+1, last/color.CStride+1)
+		}
+		if component.sampling != unitSampling && !component.decodePlane(plane, split.dcSteps[component.tableID]) {
+			return nil
+		}
 	}
-	grayFrame := slices.Concat(split.frame[:componentCountOffset], []byte{1}, split.frame[lumaIDOffset:lumaTableOffset+1])
-	gray, isGray := decodeSegments(encodeSegment(progressiveFrameMarker, grayFrame), dcScan, split.graySegments).(*image.Gray)
-	if !isGray {
-		return nil
-	}
-	color.Y, color.YStride = gray.Pix, gray.Stride
 	return color
+}
+
+// decodePlane overwrites the component's plane of the color file with its gray file, and reports whether that is valid.
+func (c splitComponent) decodePlane(plane *image.Gray, dcStep int) bool {
+	if c.isDCInterleaved == c.hasSeparateDC || dcStep == 0 {
+		return false
+	}
+	var dcScan []byte
+	if c.isDCInterleaved {
+		dcScan = encodeDCScan(plane, c.id, dcStep)
+	}
+	const sampleBits = 8
+	frame := binary.BigEndian.AppendUint16([]byte{sampleBits}, uint16(plane.Rect.Dy()))
+	frame = append(binary.BigEndian.AppendUint16(frame, uint16(plane.Rect.Dx())), 1, c.id, unitSampling, c.tableID)
+	gray, isGray := decodeSegments(encodeSegment(progressiveFrameMarker, frame), dcScan, c.graySegments).(*image.Gray)
+	for y := 0; isGray && y < plane.Rect.Dy(); y++ {
+		copy(plane.Pix[y*plane.Stride:], gray.Pix[y*gray.Stride:][:plane.Rect.Dx()])
+	}
+	return isGray
 }
 
 // decodeSegments returns nil if image/jpeg refuses the file that consists of segments.
@@ -98,13 +138,19 @@ func splitProgressiveScans(content []byte) *splitJPEG {
 
 // addSegment reports whether the segment is valid as far as the split depends on it.
 func (s *splitJPEG) addSegment(marker byte, payload, segment []byte) bool {
-	isGray, isColor := true, true
 	switch marker {
 	case progressiveFrameMarker:
-		if len(payload) <= lumaTableOffset {
+		if s.frame != nil || len(payload) != firstComponentOffset+yCbCrComponentCount*componentBytes {
 			return false
 		}
-		s.frame, isGray = payload, false
+		s.frame, s.colorSegments = payload, append(s.colorSegments, segment...)
+		for index := range s.components {
+			component, fields := &s.components[index], payload[firstComponentOffset+index*componentBytes:]
+			component.id, component.sampling, component.tableID = fields[0], fields[1], fields[2]
+		}
+		return true
+	case startOfScanMarker:
+		return s.frame != nil && s.addScan(payload, segment)
 	case quantizationMarker:
 		const tableLength = jpegBlockSize * jpegBlockSize
 		for len(payload) > tableLength {
@@ -114,24 +160,35 @@ func (s *splitJPEG) addSegment(marker byte, payload, segment []byte) bool {
 			}
 			payload = payload[min(len(payload), 1+valueBytes*tableLength):]
 		}
-	case startOfScanMarker:
-		// The payload is a count, an ID and a selector of tables per component, and then the index of the first coefficient.
-		const firstCoefficientOffset = 3
-		if s.frame == nil || len(payload) <= firstCoefficientOffset {
+	}
+	s.colorSegments = append(s.colorSegments, segment...)
+	for index := range s.components {
+		s.components[index].graySegments = append(s.components[index].graySegments, segment...)
+	}
+	return true
+}
+
+// addScan is addSegment for a scan. Its payload is a count, an ID and a selector of tables per component, and then the index of
+// the first coefficient.
+func (s *splitJPEG) addScan(payload, segment []byte) bool {
+	if len(payload) == 0 || len(payload) <= 1+2*int(payload[0]) {
+		return false
+	}
+	count := int(payload[0])
+	for position := range count {
+		index := slices.IndexFunc(s.components[:], func(component splitComponent) bool { return component.id == payload[1+2*position] })
+		if index < 0 {
 			return false
 		}
-		hasLuma := payload[1] == s.frame[lumaIDOffset] // A scan lists its components in the order of the frame.
-		isGray = hasLuma && payload[0] == 1
-		isColor = !isGray
-		s.isDCInterleaved = s.isDCInterleaved || (hasLuma && isColor)
-		s.hasSeparateDC = s.hasSeparateDC || (isGray && payload[firstCoefficientOffset] == 0)
+		component := &s.components[index]
+		if count == 1 && component.sampling != unitSampling {
+			component.graySegments = append(component.graySegments, segment...)
+			component.hasSeparateDC = component.hasSeparateDC || payload[1+2*count] == 0
+			return true
+		}
+		component.isDCInterleaved = true
 	}
-	if isGray {
-		s.graySegments = append(s.graySegments, segment...)
-	}
-	if isColor {
-		s.colorSegments = append(s.colorSegments, segment...)
-	}
+	s.colorSegments, s.hasColorScan = append(s.colorSegments, segment...), true
 	return true
 }
 
@@ -139,9 +196,9 @@ func encodeSegment(marker byte, payload []byte) []byte {
 	return append(binary.BigEndian.AppendUint16([]byte{0xff, marker}, uint16(2+len(payload))), payload...)
 }
 
-// encodeDCScan returns a Huffman table and a scan with the DC coefficients of the luma of flat, which has no other coefficients.
+// encodeDCScan returns a Huffman table and a scan with the DC coefficients of flat, which has no other coefficients.
 // dcStep is their quantization step.
-func encodeDCScan(flat *image.YCbCr, componentID byte, dcStep int) []byte {
+func encodeDCScan(flat *image.Gray, componentID byte, dcStep int) []byte {
 	// A difference is coded as its bit count in codeLength bits, followed by that many bits.
 	const codeLength, maxCodeLength, symbolCount, levelShift = 4, 16, 12, 128
 	table := make([]byte, 1+maxCodeLength)
@@ -161,7 +218,7 @@ func encodeDCScan(flat *image.YCbCr, componentID byte, dcStep int) []byte {
 	}
 	for y := 0; y < flat.Rect.Dy(); y += jpegBlockSize {
 		for x := 0; x < flat.Rect.Dx(); x += jpegBlockSize {
-			coefficient := int(math.Round((float64(flat.Y[flat.YOffset(x, y)]) - levelShift) * jpegBlockSize / float64(dcStep)))
+			coefficient := int(math.Round((float64(flat.GrayAt(x, y).Y) - levelShift) * jpegBlockSize / float64(dcStep)))
 			difference := coefficient - previous
 			bitCount := bits.Len(uint(max(difference, -difference)))
 			if previous = coefficient; difference < 0 {

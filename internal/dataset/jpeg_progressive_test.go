@@ -26,14 +26,22 @@ func TestSubsampledProgressiveJPEGWithRestartMarkersIsRead(t *testing.T) {
 		}
 		return samples
 	}
-	expected := listSamples(readFixture("baseline"))
-	for _, name := range []string{"restart_rows", "restart_blocks", "restart_separate_dc"} {
+	for name, baselineName := range map[string]string{
+		"restart_rows": "baseline", "restart_blocks": "baseline", "restart_separate_dc": "baseline",
+		"tall_chroma": "tall_chroma_baseline", "tall_chroma_separate_dc": "tall_chroma_baseline",
+	} {
 		content := readFixture(name)
-		require.InDeltaSlice(t, expected, listSamples(content), 1, name)
+		require.InDeltaSlice(t, listSamples(readFixture(baselineName)), listSamples(content), 1, name)
 		for length := range content {
 			for _, damaged := range [][]byte{content[:length], slices.Concat(content[:length], make([]byte, len(content)-length))} {
 				require.Nil(t, decodeSplitJPEG(damaged), "%s with only its first %d bytes", name, length)
 			}
 		}
 	}
+}
+
+func TestProgressiveJPEGWithoutAScanIsRefused(t *testing.T) {
+	t.Parallel()
+	frame := encodeSegment(progressiveFrameMarker, []byte{8, 0, 16, 0, 16, 3, 1, unitSampling, 0, 2, unitSampling, 0, 3, unitSampling, 0})
+	require.Nil(t, decodeSplitJPEG(slices.Concat([]byte{0xff, startOfImageMarker}, frame, []byte{0xff, endOfImageMarker})))
 }

@@ -187,18 +187,19 @@ func (d *tiffDecoder) decodeJPEGBlock(blockIndex int, visible image.Rectangle) e
 			prefix = append(prefix, byte(value))
 		}
 	}
-	openStream := func() io.Reader {
-		return io.MultiReader(bytes.NewReader(prefix),
-			io.NewSectionReader(d.file, d.offsets[blockIndex]+markerBytes, d.byteCounts[blockIndex]))
-	}
-	config, err := jpeg.DecodeConfig(openStream())
+	start := d.offsets[blockIndex] + markerBytes
+	stream := slices.Concat(prefix, readBytes(d.file, start, int(max(0, min(d.byteCounts[blockIndex], d.file.Size()-start)))))
+	config, err := jpeg.DecodeConfig(bytes.NewReader(stream))
 	if err != nil {
 		return err
 	}
 	if config.Width != d.blockWidth || config.Height < visible.Dy() || config.Height > d.blockHeight {
 		return fmt.Errorf("JPEG of %dx%d pixels, expected %dx%d", config.Width, config.Height, d.blockWidth, d.blockHeight)
 	}
-	block, err := jpeg.Decode(openStream())
+	if err := checkZeroRuns(openBytes(stream), wrapDecoder(jpeg.Decode)); err != nil {
+		return err
+	}
+	block, err := jpeg.Decode(bytes.NewReader(stream))
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,11 @@
 """Writes formats/: one 32x24 sketch as saved by encoders other than Go's. Requires Pillow, NumPy, tiffcp,
-ImageMagick, jpegtran, heif-enc and avifenc.
+ImageMagick, cjpeg, jpegtran, heif-enc and avifenc.
 
 Each file PICTURE_* shows the same picture as PICTURE.png. A name that
 contains "lossy" marks an encoding that changes pixel values.
 """
 
+import io
 import struct
 import subprocess
 import zlib
@@ -147,6 +148,21 @@ def write_progressive_files() -> None:
     }.items():
         command = ["jpegtran", *options, "-outfile", directory / f"{name}.jpg", directory / "baseline.jpg"]
         subprocess.run(command, input=separate_scans, check=True)
+    source = io.BytesIO()
+    picture.convert("RGB").save(source, "PPM")
+    baseline = directory / "tall_chroma_baseline.jpg"
+    subprocess.run(["cjpeg", "-sample", "2x2,1x2,1x2", "-outfile", baseline], input=source.getvalue(), check=True)
+    single_scans = b"0: 0 0 0 0; 1: 0 0 0 0; 2: 0 0 0 0; 0: 1 63 0 0; 1: 1 63 0 0; 2: 1 63 0 0;"
+    for name, options in {"tall_chroma": ["-progressive"], "tall_chroma_separate_dc": ["-scans", "/dev/stdin"]}.items():
+        command = ["jpegtran", *options, "-restart", "1", "-outfile", directory / f"{name}.jpg", baseline]
+        subprocess.run(command, input=single_scans, check=True)
+
+
+def write_flat_file() -> None:
+    """Writes a valid file whose flat area is coded as a long run of zeros to progressive/."""
+    page = Image.new("L", (512, 512), 255)
+    page.paste(Image.open(OUTPUT_DIRECTORY / "color.png").convert("L").resize((128, 128)), (384, 384))
+    page.save(OUTPUT_DIRECTORY.with_name("progressive") / "flat_baseline.jpg", quality=95, optimize=True)
 
 
 def write_files() -> None:
@@ -183,6 +199,7 @@ def write_files() -> None:
     write_color_files()
     write_unsupported_files()
     write_progressive_files()
+    write_flat_file()
 
 
 if __name__ == "__main__":
