@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -125,4 +126,23 @@ func TestIssuedHomeHasAForkedRevocation(t *testing.T) {
 	f.Admin.ExchangeRevocationLists(coordinatortest.NewContext(t))
 	require.NoError(t, admin.IssueCertificate(f.GetHome(admin.AdminHomeName), issuedHome, pki.RoleAdmin, "carl"))
 	require.True(t, f.isRevokedIn(issuedHome))
+}
+
+func TestRosterRepairsEitherFileOfAForkedList(t *testing.T) {
+	t.Parallel()
+	f, ctx := newLostRevocationFixture(t, 1), coordinatortest.NewContext(t)
+	f.revokeOthers()
+	f.deliverLostList()
+	f.EnrollStudio("studio-a")
+	adminHome := f.GetHome(admin.AdminHomeName)
+	requireRepair := func(name string) {
+		expected := f.openCredentials(adminHome).GetRevocationList().Entries
+		require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(adminHome), name), []byte{0}, 0o600))
+		require.NotEqual(t, expected, f.openCredentials(adminHome).GetRevocationList().Entries)
+		openAdministrator(t, adminHome)
+		assert.Equal(t, expected, f.openCredentials(adminHome).GetRevocationList().Entries, name)
+	}
+	requireRepair("revocation-forks.der")
+	require.NoError(t, f.Admin.RevokeCertificate(ctx, pki.RoleMonitor, "later")) // It supersedes the stored forks.
+	requireRepair("revocations.der")
 }

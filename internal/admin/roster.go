@@ -35,12 +35,9 @@ func (c *Client) refreshRoster(ctx context.Context) (*apiv1.Roster, error) {
 	return roster, nil
 }
 
-// restoreRevocationList replaces a lost or damaged list with the union of those in the rosters of home, because the nodes that survive
-// a loss may have an older one.
+// restoreRevocationList adopts the lists in the rosters of home, because one of the home's files may be lost or damaged, and the nodes
+// that survive a loss may have an older list.
 func restoreRevocationList(home string, credentials *pki.Credentials) {
-	if credentials.GetRevocationList().Signed != nil {
-		return
-	}
 	rosters, _ := backup.ReadRosters(pki.GetIdentityDirectory(home), home) // A recovery and a restore report an unreadable one.
 	for _, roster := range rosters {
 		// The list of another authority is void, and one that cannot be stored still takes effect.
