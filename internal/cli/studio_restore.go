@@ -99,6 +99,10 @@ func printRepairs(command *cobra.Command, result backup.RestoreResult) {
 	for _, name := range result.UnrepairedFiles {
 		command.PrintErrf("Warning: this home's identity/%s is damaged, and the restore has not repaired it.\n", name)
 	}
+	for _, name := range result.RenamedAccounts {
+		command.PrintErrf("Warning: an account of this home was removed, and the backup has another of its name. The removed one is now "+
+			"%q; delete it and its workspace with `studio account remove`.\n", name)
+	}
 	if result.IsOrderUnknown {
 		command.PrintErrln("Warning: the backup may be later than this home, so the tokens, workers and enabled models that it lacks have " +
 			"ended. Check `studio account list`, `studio worker list`, `studio model list`, `studio style list` and `studio limits`.")

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 	"unicode"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -40,6 +41,8 @@ type Account struct {
 	IsOwner      bool   `json:"is_owner"`
 	TokenHash    []byte `json:"token_hash"`
 	DefaultStyle string `json:"default_style,omitempty"`
+	// DefaultStyleUnixMs orders the changes of DefaultStyle for a restore. It rises with each, whatever the clock shows.
+	DefaultStyleUnixMs int64 `json:"default_style_unix_ms,omitempty"`
 	// ID is empty while the account has its first token, from which GetID derives it.
 	ID string `json:"id,omitempty"`
 	// PredecessorMixes holds the IDs of the mixes that earlier accounts requested under the same name, and without a designer_id.
@@ -84,6 +87,8 @@ type file struct {
 	FormatVersion     int       `json:"format_version"`
 	Accounts          []Account `json:"accounts"`
 	OwnerDefaultStyle string    `json:"owner_default_style,omitempty"`
+	// OwnerDefaultStyleUnixMs is the built-in owner's Account.DefaultStyleUnixMs.
+	OwnerDefaultStyleUnixMs int64 `json:"owner_default_style_unix_ms,omitempty"`
 	// OwnerSessions are valid only while the built-in owner's token has OwnerTokenHash.
 	OwnerSessions  [][]byte `json:"owner_sessions,omitempty"`
 	OwnerTokenHash []byte   `json:"owner_token_hash,omitempty"`
@@ -116,7 +121,10 @@ func Open(home string) (*Registry, error) {
 	if err := jsonfile.ReadAndMigrateFile(path, formatVersion, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	owner := Account{Name: OwnerName, IsOwner: true, TokenHash: agentclient.HashToken(token), DefaultStyle: stored.OwnerDefaultStyle}
+	owner := Account{
+		Name: OwnerName, IsOwner: true, TokenHash: agentclient.HashToken(token),
+		DefaultStyle: stored.OwnerDefaultStyle, DefaultStyleUnixMs: stored.OwnerDefaultStyleUnixMs,
+	}
 	if slices.Equal(stored.OwnerTokenHash, owner.TokenHash) {
 		owner.DurableSessions = stored.OwnerSessions
 	}
@@ -192,7 +200,9 @@ func (a *Account) replaceToken(token string) {
 
 // SetDefaultStyle returns the changed account.
 func (r *Registry) SetDefaultStyle(name, style string) (Account, error) {
-	return r.updateAccount(name, func(changed *Account) { changed.DefaultStyle = style })
+	return r.updateAccount(name, func(changed *Account) {
+		changed.DefaultStyle, changed.DefaultStyleUnixMs = style, max(time.Now().UnixMilli(), changed.DefaultStyleUnixMs+1)
+	})
 }
 
 var errBuiltIn = apiv1.NewInvalidRequest(
@@ -270,7 +280,8 @@ func (r *Registry) storeAccounts(accounts []Account) error {
 	owner := accounts[0]
 	err := jsonfile.WriteFile(r.path, file{
 		FormatVersion: formatVersion, Accounts: accounts[1:], RemovedMixes: r.removedMixes, OwnedMixes: r.ownedMixes,
-		OwnerDefaultStyle: owner.DefaultStyle, OwnerSessions: owner.DurableSessions, OwnerTokenHash: owner.TokenHash,
+		OwnerDefaultStyle: owner.DefaultStyle, OwnerDefaultStyleUnixMs: owner.DefaultStyleUnixMs,
+		OwnerSessions: owner.DurableSessions, OwnerTokenHash: owner.TokenHash,
 	})
 	if err == nil {
 		r.accounts = accounts

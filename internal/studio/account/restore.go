@@ -14,12 +14,13 @@ import (
 )
 
 // RestoreWithoutTokens adds the accounts of sourceHome to home, except those that home has removed. They have no usable token or
-// session until ResetToken is called. An account whose name is in use gets a suffix.
-func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) error {
+// session until ResetToken is called. An account whose name is in use gets a suffix, unless the holder of that name has a recorded
+// removal. That holder then gets one, and renamedAccounts has its new name.
+func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) (renamedAccounts []string, err error) {
 	source, sourceErr := Open(sourceHome)
 	destination, err := Open(home)
 	if err := errors.Join(sourceErr, err); err != nil {
-		return err
+		return nil, err
 	}
 	// In a home that has kept its key, an empty style is the owner's choice.
 	if !hasKeptKey {
@@ -34,9 +35,17 @@ func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) error {
 	}
 	for _, restored := range source.accounts {
 		restored.ID = restored.GetID()
-		hasSameID := func(other Account) bool { return other.GetID() == restored.ID }
-		if index := slices.IndexFunc(destination.accounts, hasSameID); index >= 0 {
+		index := slices.IndexFunc(destination.accounts, func(other Account) bool { return other.GetID() == restored.ID })
+		if holder := destination.findRemovedHolder(restored); holder != nil &&
+			(index < 0 || destination.accounts[index].Name == formatPlaceholderName(restored.ID)) {
+			holder.Name = fmt.Sprintf("%.24s-removed-%.6s", holder.Name, holder.GetID())
+			renamedAccounts = append(renamedAccounts, holder.Name)
+		}
+		if index >= 0 {
 			existing := &destination.accounts[index]
+			if restored.DefaultStyleUnixMs > existing.DefaultStyleUnixMs {
+				existing.DefaultStyle, existing.DefaultStyleUnixMs = restored.DefaultStyle, restored.DefaultStyleUnixMs
+			}
 			if existing.Name == formatPlaceholderName(restored.ID) && destination.findIndex(restored.Name) < 0 {
 				restored.TokenHash, restored.DurableSessions, restored.IsOwner = existing.TokenHash, existing.DurableSessions, false
 				*existing = restored
@@ -51,7 +60,19 @@ func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) error {
 		restored.replaceToken(rand.Text())
 		destination.accounts = append(destination.accounts, restored)
 	}
-	return destination.storeAccounts(destination.accounts)
+	return renamedAccounts, destination.storeAccounts(destination.accounts)
+}
+
+// findRemovedHolder returns the account that has the name of restored, if its removal is recorded and that of restored is not.
+func (r *Registry) findRemovedHolder(restored Account) *Account {
+	index := r.findIndex(restored.Name)
+	if _, hasRemoval := r.ownedMixes[restored.GetID()]; hasRemoval || index < 0 {
+		return nil
+	}
+	if _, hasRemoval := r.ownedMixes[r.accounts[index].GetID()]; !hasRemoval {
+		return nil
+	}
+	return &r.accounts[index]
 }
 
 // AddRestoredPredecessorMixes keeps the accounts of home that sourceHome, an extracted backup, lacks from owning the mixes that the

@@ -101,6 +101,8 @@ type RestoreResult struct {
 	DamagedFiles []string
 	// RepairedFiles names the home's damaged identity files that were replaced or set aside, and UnrepairedFiles the others.
 	RepairedFiles, UnrepairedFiles []string
+	// RenamedAccounts has the new names of the removed accounts that have given their names to the backup's.
+	RenamedAccounts []string
 	// IsConsentWithdrawn is true if the home shares nothing, because its latest consent is unknown.
 	IsConsentWithdrawn bool
 	// IsConsentRestricted is true if the backup's consent has narrowed the home's.

@@ -229,7 +229,14 @@ func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo,
 	for _, pattern := range []string{"local-mix-*.json", "limits.json"} {
 		err = errors.Join(err, moveMissingFiles(source, destination, pattern))
 	}
-	if err := errors.Join(err, account.RestoreWithoutTokens(staging, home, hasKeptKey || isInHistory)); err != nil {
+	if !isInHistory || !sealing.HasCommonKey(staging, home) {
+		err = errors.Join(err, sealing.InvalidateConflictingPins(staging, home))
+	}
+	renamedAccounts, accountsErr := account.RestoreWithoutTokens(staging, home, hasKeptKey || isInHistory)
+	if accountsErr == nil {
+		r.RenamedAccounts = renamedAccounts
+	}
+	if err := errors.Join(err, accountsErr); err != nil {
 		return err
 	}
 	mixIDsByName := map[string][]string{}
@@ -238,8 +245,11 @@ func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo,
 			mixIDsByName[name] = append(mixIDsByName[name], spec.GetRequest().GetId())
 		}
 	}
-	if err := account.AddRestoredPredecessorMixes(staging, home, mixIDsByName); err != nil {
-		return err
+	// A backup whose accounts.json was damaged or lost lacks every account, so it shows no successor among those of a related home.
+	if _, statErr := os.Stat(filepath.Join(source, "accounts.json")); !isRelated || !errors.Is(statErr, os.ErrNotExist) {
+		if err := account.AddRestoredPredecessorMixes(staging, home, mixIDsByName); err != nil {
+			return err
+		}
 	}
 	return sealing.MergeKeyrings(staging, home) // This is last, because it changes the result of HasCommonKey.
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -136,12 +137,28 @@ func MergeWorkspaces(sourceHome, home string) error {
 	return atomicfile.SyncDirectory(home)
 }
 
+// addRestoredBlend adds blend unless index has it. A named one that differs from that of index may be the later one, so it is added
+// with a suffix.
+func addRestoredBlend(index *apiv1.Workspace, blend *apiv1.SavedBlend) {
+	// maxStemBytes leaves room for the suffix within the local API's limit of 128 bytes.
+	const maxStemBytes = 110
+	stem := strings.ToValidUTF8(blend.GetName()[:min(len(blend.GetName()), maxStemBytes)], "")
+	for copyNumber := 1; ; copyNumber++ {
+		position := slices.IndexFunc(index.GetBlends(), func(other *apiv1.SavedBlend) bool { return isSameBlend(other, blend) })
+		if position < 0 {
+			index.Blends = append(index.Blends, blend)
+		}
+		if position < 0 || blend.GetName() == "" || proto.Equal(index.GetBlends()[position], blend) {
+			return
+		}
+		blend.Name = fmt.Sprintf("%s (restored %d)", stem, copyNumber)
+	}
+}
+
 func (s *Store) moveMissingItems(source *Store, accountID string, index *apiv1.Workspace) error {
 	archived, err := source.readIndex(accountID)
 	for _, blend := range archived.GetBlends() {
-		if !slices.ContainsFunc(index.GetBlends(), func(other *apiv1.SavedBlend) bool { return isSameBlend(other, blend) }) {
-			index.Blends = append(index.Blends, blend)
-		}
+		addRestoredBlend(index, blend)
 	}
 	for _, file := range archived.GetFiles() {
 		if !idPattern.MatchString(file.GetId()) {
