@@ -30,8 +30,17 @@ func IsPrivate(sharing *apiv1.Sharing, style string) bool {
 
 // IsWider reports whether the consent for style allows something that the consent for other does not.
 func IsWider(sharing *apiv1.Sharing, style, other string) bool {
-	own := ExtractStyle(sharing, style)
-	return !IsPrivate(sharing, style) && !proto.Equal(own, intersectSharing(own, ExtractStyle(sharing, other)))
+	return isWiderConsent(ExtractStyle(sharing, style), ExtractStyle(sharing, other))
+}
+
+// IsNarrowed reports whether previous allows something for style that next does not.
+func IsNarrowed(previous, next *apiv1.Sharing, style string) bool {
+	return isWiderConsent(ExtractStyle(previous, style), ExtractStyle(next, style))
+}
+
+// isWiderConsent compares two results of ExtractStyle.
+func isWiderConsent(own, other *apiv1.Sharing) bool {
+	return !IsPrivate(own, "") && !proto.Equal(own, intersectSharing(own, other))
 }
 
 // ReplaceStyle makes replacement the consent for one style of sharing.

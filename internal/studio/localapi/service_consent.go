@@ -70,11 +70,15 @@ func (s *agentService) SetSharing(
 	if err := cmp.Or(err, validateSharing(change.GetSharing()), consent.ValidateDescription(change.GetDescription())); err != nil {
 		return nil, err
 	}
+	var acceptsPairs bool
 	applyChange := func(sharing *apiv1.Sharing) (err error) {
 		if change.GetBaseTag() != "" && change.GetBaseTag() != consent.ComputeTag(sharing, style) {
 			return apiv1.NewAgentError(codeSharingChanged, "someone has changed this style's sharing meanwhile, so nothing was saved")
 		}
+		previous := proto.CloneOf(sharing)
 		consent.ReplaceStyle(sharing, style, change.GetSharing())
+		// Neither a restriction nor an edit of the description is a decision to share the pairs. A private style shares none.
+		acceptsPairs = consent.IsPrivate(sharing, style) || (change.Description == nil && !consent.IsNarrowed(previous, sharing, style))
 		response.EndedMixes, err = s.listForbiddenMixes(ctx, consent.State{Sharing: sharing})
 		return err
 	}
@@ -91,8 +95,11 @@ func (s *agentService) SetSharing(
 		if err := s.consent.UpdatePolicy(ctx, &apiv1.StudioPolicy{StyleDescriptions: descriptions}); err != nil {
 			return nil, fmt.Errorf("the sharing is saved and in force, but the description is not: %w", err)
 		}
-	} else if err := s.compute.Styles.AcceptPairs(style); err != nil { // An edit of the description is no decision on the pairs.
-		return nil, fmt.Errorf("the sharing is saved and in force, but the style's import may still wait: %w", err)
+	}
+	if acceptsPairs {
+		if err := s.compute.Styles.AcceptPairs(style); err != nil {
+			return nil, fmt.Errorf("the sharing is saved and in force, but the style's import may still wait: %w", err)
+		}
 	}
 	if response.IsConfirmed, err = opened.WaitForConfirmation(ctx); !response.IsConfirmed {
 		err = cmp.Or(s.checkInForce(ctx, recheckTimeout), err)
