@@ -168,9 +168,11 @@ type StudioProfile struct {
 	// The public HPKE key that the studio's requests carry as head_key.
 	HeadKey []byte `protobuf:"bytes,3,opt,name=head_key,json=headKey,proto3" json:"head_key,omitempty"`
 	// Another studio sees only the styles that are shared with it.
-	Styles        []*StyleProfile `protobuf:"bytes,4,rep,name=styles,proto3" json:"styles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Styles []*StyleProfile `protobuf:"bytes,4,rep,name=styles,proto3" json:"styles,omitempty"`
+	// A restore of the cluster sets it, also for a studio whose entry the backup lacks. The studio's next SetProfile clears it.
+	PredatesRestore bool `protobuf:"varint,5,opt,name=predates_restore,json=predatesRestore,proto3" json:"predates_restore,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StudioProfile) Reset() {
@@ -229,6 +231,13 @@ func (x *StudioProfile) GetStyles() []*StyleProfile {
 		return x.Styles
 	}
 	return nil
+}
+
+func (x *StudioProfile) GetPredatesRestore() bool {
+	if x != nil {
+		return x.PredatesRestore
+	}
+	return false
 }
 
 // StyleProfile describes one style in the catalogue.
@@ -565,12 +574,13 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x18forbids_private_requests\x18\x05 \x01(\bR\x16forbidsPrivateRequests\"U\n" +
 	"\fStyleSharing\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12/\n" +
-	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"\x98\x01\n" +
+	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"\xc3\x01\n" +
 	"\rStudioProfile\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06models\x18\x02 \x03(\tR\x06models\x12\x19\n" +
 	"\bhead_key\x18\x03 \x01(\fR\aheadKey\x122\n" +
-	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\"\xdf\x01\n" +
+	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\x12)\n" +
+	"\x10predates_restore\x18\x05 \x01(\bR\x0fpredatesRestore\"\xdf\x01\n" +
 	"\fStyleProfile\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1a\n" +

@@ -64,6 +64,20 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 	return nil
 }
 
+// markProfileRestored records that the studio may have published other revisions after the backup. A studio that has never joined
+// has published none.
+func (t *transaction) markProfileRestored(latest *apiv1.Studio) error {
+	profileKey := newKey(profilePrefix).addName(latest.Id)
+	profile, err := readRecord[apiv1.StudioProfile](t.batch, profileKey)
+	if err != nil || (profile == nil && len(latest.KeyFingerprint) == 0 && latest.SharingRevision == 0) {
+		return err
+	}
+	profile = cmp.Or(profile, new(apiv1.StudioProfile))
+	profile.PredatesRestore = true
+	t.writeRecord(profileKey, profile)
+	return nil
+}
+
 // ListPartners returns the catalogue as the viewer may see it.
 func (m *Machine) ListPartners(store kv.Reader, viewer string) (*apiv1.ListPartnersResponse, error) {
 	response := new(apiv1.ListPartnersResponse)

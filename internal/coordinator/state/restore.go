@@ -100,6 +100,9 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 			t.recordError(t.adoptMembership(latest, roster.Histories[latest.Id].GetRemovalUnixMs(), backupIndex.restoreUnixMs))
 		}
 		t.recordError(t.updateRestoredStudio(latest))
+		if isMerged && t.hasLevel2() && !latest.IsRemoved {
+			t.recordError(t.markProfileRestored(latest))
+		}
 	}
 	if epoch.RevokesStudios {
 		for _, studioID := range slices.Sorted(maps.Keys(t.studios)) {

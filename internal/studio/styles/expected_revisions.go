@@ -1,14 +1,15 @@
 package styles
 
 // A home that replaces a lost one does not know which pairs were held back, or only those at the time of its copy. The coordinator
-// has the revision of each shared style, which is a hash of its pairs. So such a home shares a style only with exactly those pairs,
-// until the owner shares it again.
+// has the revision of each shared style, which is a hash of its pairs. So such a home shares a style only with those pairs,
+// until the owner shares it again. A matching import does not end that, because the held pairs may be absent for a while.
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"time"
 
@@ -23,7 +24,7 @@ const expectedRevisionsFormatVersion = 1
 
 type expectedRevisions struct {
 	FormatVersion int `json:"format_version"`
-	// Revisions holds the revision that each style's first import after the join must have. It is 0 if the lost home had published none.
+	// Revisions holds the revision outside of which each style may have no pair. It is 0 if the lost home's is unknown.
 	Revisions map[string]uint64 `json:"revisions"`
 }
 
@@ -37,17 +38,30 @@ func StoreExpectedRevisions(home string, sharing *apiv1.Sharing, published *apiv
 	for _, name := range consent.ListStyleNames(sharing) {
 		expected.Revisions[name] = 0
 	}
-	for _, listed := range published.GetStyles() {
-		expected.Revisions[listed.GetStyle()] = cmp.Or(listed.GetRevision(), listed.GetUndersizedRevision())
-	}
 	if err := atomicfile.CreateDirectory(pki.GetIdentityDirectory(home), 0o700); err != nil {
 		return err
+	}
+	var histories map[string]*history
+	if published.GetPredatesRestore() {
+		var err error
+		if histories, err = readHistories(home, slog.Default()); err != nil {
+			return err
+		}
+	}
+	for _, listed := range published.GetStyles() {
+		revision := cmp.Or(listed.GetRevision(), listed.GetUndersizedRevision())
+		// The lost home may have published another revision after the cluster's backup.
+		if changes := cmp.Or(histories[listed.GetStyle()], &history{}).Changes; published.GetPredatesRestore() &&
+			(len(changes) == 0 || changes[len(changes)-1].Revision != revision) {
+			revision = 0
+		}
+		expected.Revisions[listed.GetStyle()] = revision
 	}
 	return jsonfile.WriteFile(getExpectedRevisionsPath(home), expected)
 }
 
-// removeExpectedRevision removes the style's entry, if it has one, unless check fails for it.
-func (l *Library) removeExpectedRevision(styleName string, check func(expected uint64) error) error {
+// removeExpectedRevision removes the style's entry, if it has one and shouldRemove is true for it.
+func (l *Library) removeExpectedRevision(styleName string, shouldRemove func(expected uint64) bool) error {
 	l.expectedRevisionMutex.Lock()
 	defer l.expectedRevisionMutex.Unlock()
 	path, stored := getExpectedRevisionsPath(l.config.Home), expectedRevisions{}
@@ -57,11 +71,8 @@ func (l *Library) removeExpectedRevision(styleName string, check func(expected u
 		return addRepairAdvice(err, "every pair is in its intended style", path)
 	}
 	expected, isExpected := stored.Revisions[styleName]
-	if !isExpected {
+	if !isExpected || !shouldRemove(expected) {
 		return nil
-	}
-	if err := check(expected); err != nil {
-		return err
 	}
 	if delete(stored.Revisions, styleName); len(stored.Revisions) == 0 {
 		return atomicfile.RemoveAll(path)
@@ -69,27 +80,32 @@ func (l *Library) removeExpectedRevision(styleName string, check func(expected u
 	return jsonfile.WriteFile(path, stored)
 }
 
-// checkFirstRevision fails if the first revision of a shared style after the join may have pairs that a lost home held back.
-func (l *Library) checkFirstRevision(styleName string, number uint64) error {
-	return l.removeExpectedRevision(styleName, func(expected uint64) error {
-		if number == expected || consent.IsPrivate(l.config.GetSharing(), styleName) {
-			return nil
-		}
-		command := "sketchmix studio share all|none|LIST"
-		if styleName != "" {
-			command += " --style " + styleName
-		}
-		return fmt.Errorf("style %s has other pairs than the studio's earlier home last shared, and this home does not know which "+
-			"were held back; check that every file is in its intended style, and run `%s`", formatStyleName(styleName), command)
+// checkFirstRevision fails if a revision of a shared style, before the owner's first decision after the join, may have pairs that a
+// lost home held back. content ends with that revision.
+func (l *Library) checkFirstRevision(styleName string, number uint64, content *history) error {
+	var isBlocked bool
+	err := l.removeExpectedRevision(styleName, func(expected uint64) bool {
+		isPrivate := consent.IsPrivate(l.config.GetSharing(), styleName)
+		isBlocked = !isPrivate && number != expected && !content.hasOnlyPairsOf(expected)
+		return isPrivate
 	})
+	if err != nil || !isBlocked {
+		return err
+	}
+	command := "sketchmix studio share all|none|LIST"
+	if styleName != "" {
+		command += " --style " + styleName
+	}
+	return fmt.Errorf("style %s has other pairs than the studio's earlier home last shared, and this home does not know which were held "+
+		"back; check that every file is in its intended style, and repeat its present sharing with `%s`", formatStyleName(styleName), command)
 }
 
 // AcceptPairs lets a style have other pairs than a lost home last shared, because the owner has stated its sharing again.
 func (l *Library) AcceptPairs(styleName string) error {
 	isBlocked := false
-	err := l.removeExpectedRevision(styleName, func(uint64) error {
+	err := l.removeExpectedRevision(styleName, func(uint64) bool {
 		isBlocked = true
-		return nil
+		return true
 	})
 	l.applyUpdate(func() {
 		if target := l.styles[styleName]; target != nil && isBlocked {

@@ -43,21 +43,47 @@ func TestLossOfBothDirectoriesReleasesNoPairUntilTheOwnerDecides(t *testing.T) {
 				decide(f)
 				f.advanceToNextScan()
 				require.NotZero(t, f.GetRevision(""))
-				require.NoFileExists(t, getExpectedRevisionsPath(f.home))
+				_, err := os.Stat(getExpectedRevisionsPath(f.home))
+				require.Equal(t, name == "delete", err == nil, "only the owner's decision on the sharing ends the check")
 			})
 		})
 	}
 }
 
-func TestNewHomeSharesTheUnchangedPairsAndLaterOnes(t *testing.T) {
+func TestNewHomeSharesOnlyThePublishedPairsUntilTheOwnerDecides(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		revision := f.GetRevision("")
 		f.replaceHome()
 		require.Equal(t, revision, f.GetRevision(""))
-		f.writeDirectory(".", "added", "next")
+		f.removeFiles("photos/000003.png")
 		f.advanceToNextScan()
-		require.NotContains(t, []uint64{0, revision}, f.GetRevision(""))
+		reducedRevision := f.GetRevision("")
+		require.NotContains(t, []uint64{0, revision}, reducedRevision)
+		f.writeDirectory(".", "remounted", "secret")
+		for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
+			observeChange()
+			require.Equal(t, reducedRevision, f.GetLatestRevision(""))
+			require.Contains(t, f.ListStyles()[0].Problem, "does not know which were held back")
+		}
+		require.NoError(t, f.AcceptPairs(""))
+		f.advanceToNextScan()
+		require.NotContains(t, []uint64{0, revision, reducedRevision}, f.GetRevision(""))
+	})
+}
+
+func TestRevisionOfARestoredCatalogueNeedsTheHomesHistory(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		revision := f.GetRevision("")
+		published := &apiv1.StudioProfile{Styles: []*apiv1.StyleProfile{{Revision: revision}}, PredatesRestore: true}
+		for home, expected := range map[string]uint64{f.home: revision, t.TempDir(): 0} {
+			f.stopLibrary()
+			f.home = home
+			require.NoError(t, StoreExpectedRevisions(home, f.getSharing(), published))
+			f.restartLibrary()
+			require.Equal(t, expected, f.GetRevision(""))
+		}
 	})
 }
 
@@ -67,7 +93,7 @@ func TestStoredExpectedRevisionsStillApply(t *testing.T) {
 		require.NoError(t, os.CopyFS(f.home, os.DirFS("testdata/9b7705a")))
 		f.restartLibrary()
 		require.Zero(t, f.GetRevision(""))
-		require.NoError(t, f.checkFirstRevision("", 805367211))
+		require.NoError(t, f.checkFirstRevision("", 805367211, &history{}))
 	})
 }
 

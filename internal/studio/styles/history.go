@@ -93,6 +93,18 @@ func (h *history) listLatestPairs() map[uint64][]string {
 	return pairs
 }
 
+// hasOnlyPairsOf reports whether h has revision, and that has every pair of the latest one.
+func (h *history) hasOnlyPairsOf(revision uint64) bool {
+	index := slices.IndexFunc(h.Changes, func(step change) bool { return step.Revision == revision })
+	pairs := (&history{Changes: h.Changes[:index+1]}).listLatestPairs()
+	for id := range h.listLatestPairs() {
+		if pairs[id] == nil {
+			return false
+		}
+	}
+	return index >= 0
+}
+
 // findRevisions returns, for each revision, whether it has a pair for which isSelected is true.
 func (h *history) findRevisions(isSelected func(id uint64) bool) map[uint64]bool {
 	hasSelected, present := map[uint64]bool{}, map[uint64]bool{}

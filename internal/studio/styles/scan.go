@@ -202,7 +202,7 @@ func (l *Library) importRevision(ctx context.Context, target *style, next *revis
 		next.entriesByID[entry.ID] = entry
 	}
 	if len(next.index.Entries) > 0 {
-		if err := l.checkFirstRevision(target.name, next.number); err != nil {
+		if err := l.checkFirstRevision(target.name, next.number, extended); err != nil {
 			return nil, err
 		}
 	}

@@ -61,6 +61,6 @@ func TestStoredRecordsOfARejoinedHomeAreRead(t *testing.T) {
 	archived := &membership{RecordID: "NRNGFK4FB6ZVJJQ4CNCNSLUQ2U", WriteCount: 2}
 	require.True(t, archived.isEarlierStateOf(stored))
 	library := &Library{config: Config{Home: home, GetSharing: func() *apiv1.Sharing { return &apiv1.Sharing{IsSharedWithAll: true} }}}
-	require.ErrorContains(t, library.checkFirstRevision(dataset.DefaultStyle, 1), "does not know which were held back")
-	require.NoError(t, library.checkFirstRevision(dataset.DefaultStyle, 1270777978))
+	require.ErrorContains(t, library.checkFirstRevision(dataset.DefaultStyle, 1, &history{}), "does not know which were held back")
+	require.NoError(t, library.checkFirstRevision(dataset.DefaultStyle, 1270777978, &history{}))
 }
