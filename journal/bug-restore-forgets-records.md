@@ -24,3 +24,6 @@ log entry carries the result, and the union of all revocation lists.
 
 **Cost.** Roster version 2 and profile version 2. A restore reads the backup once more. If an earlier restore missed a roster, a consent
 that was widened since is narrowed again.
+
+**The script of operator/17** now fails with and without its trigger, because it expects `offline` within seconds of a join. Since f342c45 a join
+opens a session, so the studio is online for 10 s. A copy that waits 20 s before it lists the studios passes, and still fails on 178d49d.
