@@ -35,7 +35,7 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	for _, entry := range append(requested, own) {
 		if entry.GetStudio() != s.studio {
 			entry.Style = s.matchPartnerStyle(entry)
-		} else if entry.Style, err = s.resolveStyle(entry.GetStyle()); err != nil {
+		} else if entry.Style, err = s.resolveStyle(ctx, entry.GetStyle()); err != nil {
 			return nil, err
 		}
 	}
@@ -87,7 +87,9 @@ func (s *Server) selectModel(ctx context.Context, name string, weights []*apiv1.
 	for _, entry := range weights {
 		if entry.GetStudio() == s.studio && (name == "" || s.compute.GetImageSize(name) != 0) {
 			suitable, err := s.compute.Styles.SelectModel(ctx, entry.GetStyle())
-			if err != nil {
+			if err != nil && ctx.Err() != nil {
+				return "", newScanPendingError(ctx.Err())
+			} else if err != nil {
 				return "", apiv1.NewAgentError(codeDataUnusable, "%s cannot train: %v", apiv1.FormatLabel(entry), err)
 			}
 			if name == "" || (isDefault && s.compute.GetImageSize(suitable) < s.compute.GetImageSize(name)) {

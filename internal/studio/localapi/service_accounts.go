@@ -20,7 +20,7 @@ type (
 
 func (s *agentService) AddAccount(ctx context.Context, request *accountRequest) (_ *tokenResponse, err error) {
 	added := account.Account{Name: request.Msg.GetName(), IsOwner: request.Msg.GetRole() == apiv1.AccountRole_ACCOUNT_ROLE_OWNER}
-	if added.DefaultStyle, err = s.resolveStyle(request.Msg.GetDefaultStyle()); err != nil {
+	if added.DefaultStyle, err = s.resolveStyle(ctx, request.Msg.GetDefaultStyle()); err != nil {
 		return nil, err
 	}
 	added.IsPredecessorListPending = !s.tryCopyMixList(ctx)
@@ -97,7 +97,7 @@ func (s *agentService) SetDefaultStyle(ctx context.Context, request *accountRequ
 	if !caller.IsOwner && !strings.EqualFold(name, caller.Name) {
 		return nil, newOwnerError(caller, "change another account")
 	}
-	style, err := s.resolveStyle(request.Msg.GetDefaultStyle())
+	style, err := s.resolveStyle(ctx, request.Msg.GetDefaultStyle())
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func (s *agentService) SetSharing(
 ) (*connect.Response[apiv1.SetLocalSharingResponse], error) {
 	change, response := request.Msg, &apiv1.SetLocalSharingResponse{}
 	// A consent can be withdrawn while the style's files are missing.
-	style, err := s.resolveStyle(change.GetStyle(), consent.ListStyleNames(s.consent.GetState().Sharing)...)
+	style, err := s.resolveStyle(ctx, change.GetStyle(), consent.ListStyleNames(s.consent.GetState().Sharing)...)
 	if err := cmp.Or(err, validateSharing(change.GetSharing()), consent.ValidateDescription(change.GetDescription())); err != nil {
 		return nil, err
 	}
@@ -125,7 +125,7 @@ func (s *agentService) UpdatePolicy(
 ) (*connect.Response[apiv1.StudioPolicy], error) {
 	descriptions := map[string]string{}
 	for name, text := range request.Msg.GetStyleDescriptions() {
-		style, err := s.resolveStyle(name)
+		style, err := s.resolveStyle(ctx, name)
 		if err != nil {
 			return nil, err
 		}

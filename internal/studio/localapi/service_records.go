@@ -27,9 +27,12 @@ const ledgerBatchSize = 1024
 func (s *agentService) ListUses(
 	ctx context.Context, request *connect.Request[apiv1.ListUsesRequest],
 ) (*connect.Response[apiv1.ListUsesResponse], error) {
+	if err := waitForScan(ctx, s.compute.Styles.WaitForFirstScan); err != nil { // A style may await its first import.
+		return nil, err
+	}
 	var style *string
 	if request.Msg.Style != nil {
-		name, err := s.resolveRecordedStyle(request.Msg.GetStyle())
+		name, err := s.resolveRecordedStyle(ctx, request.Msg.GetStyle())
 		if err != nil {
 			return nil, err
 		}
@@ -91,7 +94,7 @@ func (s *Server) newRevisionFilter(
 }
 
 // resolveRecordedStyle extends resolveStyle to the removed styles that a style history or a mix record names.
-func (s *Server) resolveRecordedStyle(name string) (string, error) {
+func (s *Server) resolveRecordedStyle(ctx context.Context, name string) (string, error) {
 	if name == "" || slices.Contains(s.listStyleNames(), name) {
 		return name, nil
 	}
@@ -105,7 +108,7 @@ func (s *Server) resolveRecordedStyle(name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return s.resolveStyle(name, recordedNames...)
+	return s.resolveStyle(ctx, name, recordedNames...)
 }
 
 // hasUnknownPairs reports whether the mix has trained on revisions that its record may not name, because the record predates

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -12,7 +13,6 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan/groups"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// scanTimeout is how long an unknown style's name waits for a scan. Listing 40,000 local files takes a tenth of it.
-	scanTimeout = 2 * time.Second
+	// scanTimeout is how long a call waits for a scan. The first scan of 20,000 new local pairs takes about 2 s.
+	scanTimeout = time.Minute
 	// maxFileProblemCount shows the kind of a style's problems. `dataset check` lists all.
 	maxFileProblemCount = 5
 	// maxHoldCount bounds the held photos and directories that are listed. The next ones appear as those are resolved.
@@ -49,24 +49,41 @@ func (s *Server) listStyleNames() (names []string) {
 }
 
 // resolveStyle returns the style that a person means by name, among the studio's and extraNames.
-func (s *Server) resolveStyle(name string, extraNames ...string) (string, error) {
+func (s *Server) resolveStyle(ctx context.Context, name string, extraNames ...string) (string, error) {
 	if name == "" {
 		return "", nil
 	}
-	ctx, cancel := context.WithTimeout(s.config.Group.GetContext(), scanTimeout)
-	defer cancel()
-	for isFirstAttempt := true; ; isFirstAttempt = false {
-		names := slices.Compact(slices.Sorted(slices.Values(append(s.listStyleNames(), extraNames...))))
-		if style, isFound := apiv1.MatchName(names, name); isFound {
-			return style, nil
-		}
-		if isFirstAttempt {
-			s.compute.Styles.RequestScan() // Its directory may be new.
-		}
-		if clock.Sleep(ctx, scanTimeout/100) != nil {
-			return "", apiv1.NewAgentError(codeStyleUnknown, "this studio has no style named %.80q", name)
-		}
+	matchName := func() (string, bool) {
+		return apiv1.MatchName(slices.Compact(slices.Sorted(slices.Values(append(s.listStyleNames(), extraNames...)))), name)
 	}
+	if style, isFound := matchName(); isFound {
+		return style, nil
+	}
+	if err := waitForScan(ctx, s.compute.Styles.WaitForNewScan); err != nil { // Its directory may be new.
+		return "", err
+	}
+	if style, isFound := matchName(); isFound {
+		return style, nil
+	}
+	if problem := s.compute.Styles.GetScanProblem(); problem != "" {
+		return "", apiv1.NewAgentError(codeDataUnusable, "cannot look for a style named %.80q: %s", name, strings.ToValidUTF8(problem, "?"))
+	}
+	return "", apiv1.NewAgentError(codeStyleUnknown, "this studio has no style named %.80q", name)
+}
+
+// waitForScan calls wait with scanTimeout.
+func waitForScan(ctx context.Context, wait func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
+	defer cancel()
+	if err := wait(ctx); err != nil {
+		return newScanPendingError(err)
+	}
+	return nil
+}
+
+// newScanPendingError is no refusal, because the same request can succeed later. cause is the error of a context.
+func newScanPendingError(cause error) error {
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the agent has not finished the scan of its data directory: %w", cause))
 }
 
 func (s *Server) listStyles() (listed []*apiv1.LocalStyle) {
@@ -160,15 +177,17 @@ func checkNewStyleName(name string, usedNames []string) error {
 	return apiv1.CheckStyleName(name)
 }
 
-// definePrivateStyle first withdraws the consent of any earlier style of that name.
+// definePrivateStyle refuses the name of an existing style, and withdraws the consent of any earlier style of that name.
 func (s *Server) definePrivateStyle(ctx context.Context, name string, paths []string) error {
-	if err := checkNewStyleName(name, s.listStyleNames()); err != nil {
+	if err := apiv1.CheckStyleName(name); err != nil {
 		return err
 	}
-	if err := s.consent.MakeStylePrivate(name); err != nil {
-		return err
-	}
-	return s.compute.Styles.DefineStyle(ctx, name, paths)
+	return s.compute.Styles.DefineNewStyle(ctx, name, paths, func(usedNames []string) error {
+		if err := checkNewStyleName(name, usedNames); err != nil {
+			return err
+		}
+		return s.consent.MakeStylePrivate(name)
+	})
 }
 
 func (s *agentService) DefineStyle(
@@ -181,7 +200,7 @@ func (s *agentService) DefineStyle(
 func (s *agentService) SplitStyle(
 	ctx context.Context, request *connect.Request[apiv1.SplitStyleRequest],
 ) (*stylesResponse, error) {
-	style, err := s.resolveStyle(request.Msg.GetName())
+	style, err := s.resolveStyle(ctx, request.Msg.GetName())
 	if err != nil {
 		return nil, err
 	}
@@ -274,7 +293,7 @@ func (s *agentService) ReleasePairs(
 func (s *agentService) RemoveStyle(
 	ctx context.Context, request *connect.Request[apiv1.RemoveStyleRequest],
 ) (*stylesResponse, error) {
-	style, err := s.resolveStyle(request.Msg.GetName())
+	style, err := s.resolveStyle(ctx, request.Msg.GetName())
 	if err != nil {
 		return nil, err
 	}

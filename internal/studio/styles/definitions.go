@@ -78,9 +78,29 @@ func (l *Library) scanStyles(ctx context.Context) (*Snapshot, error) {
 
 // DefineStyle is dataset.DefineStyleWithDefinitions for the studio's data directory. It returns once the library has the style.
 func (l *Library) DefineStyle(ctx context.Context, name string, paths []string) error {
+	return l.DefineNewStyle(ctx, name, paths, func([]string) error { return nil })
+}
+
+// DefineNewStyle is DefineStyle that calls reserveName with the names of the data set's styles, once paths are known to be valid.
+// It changes nothing if reserveName fails.
+func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []string, reserveName func(usedNames []string) error) error {
 	return l.changeDefinition(ctx, func(directory string) error {
 		definitions, err := l.readDefinitions()
 		if err != nil {
+			return err
+		}
+		listing, err := dataset.ScanWithDefinitions(ctx, directory, definitions, nil)
+		if err != nil {
+			return err
+		}
+		if err := listing.CheckDefinitionPaths(directory, name, paths); err != nil {
+			return err
+		}
+		var usedNames []string
+		for _, listed := range listing.Styles {
+			usedNames = append(usedNames, listed.Name)
+		}
+		if err := reserveName(usedNames); err != nil {
 			return err
 		}
 		isPrivate := func(styleName string) bool { return consent.IsPrivate(l.config.GetSharing(), styleName) }

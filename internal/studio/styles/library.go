@@ -7,6 +7,7 @@
 package styles
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -92,6 +93,9 @@ type style struct {
 	history *history
 	// historyPairCount is the number of pairs of the history's latest revision.
 	historyPairCount int
+	// isListed is whether the latest successful scan found the style. Before the first one, it is that of the earlier process, as
+	// far as the history and the membership show.
+	isListed bool
 	// snapshot and its fingerprint are from the latest scan. snapshot is nil if that scan did not find the style.
 	snapshot    StyleSnapshot
 	fingerprint string
@@ -120,8 +124,13 @@ func Open(config Config) (*Library, error) {
 		changed: make(chan struct{}), styles: map[string]*style{}, waiterCounts: map[baseKey]int{},
 	}
 	histories, err := readHistories(config.Home, config.Logger)
+	recorded, _ := readMembership(config.Home) // The first scan reports the error.
+	hasPairs := cmp.Or(recorded, newMembership()).listStyleNames()
 	for name, stored := range histories {
-		library.getStyle(name).setHistory(stored)
+		target := library.getStyle(name)
+		target.setHistory(stored)
+		// The history of a removed style keeps its last pairs.
+		target.isListed = target.historyPairCount > 0 && (recorded == nil || (hasPairs[name] && !recorded.AbsentStyles[name]))
 	}
 	if _, isDirectory := config.Data.(DirectorySource); isDirectory && err == nil {
 		library.watcher = dataset.NewWatcher()

@@ -42,6 +42,18 @@ type revision struct {
 // RequestScan makes the library scan the data set soon.
 func (l *Library) RequestScan() { lifecycle.SendTrigger(l.scanTrigger) }
 
+// WaitForNewScan returns once a scan that starts after the call has ended. It delays no upload.
+func (l *Library) WaitForNewScan(ctx context.Context) error {
+	scanNumber := l.startedScanCount.Load() + 1
+	l.RequestScan()
+	return l.waitUntil(ctx, func() bool { return l.finishedScanCount >= scanNumber })
+}
+
+// WaitForFirstScan returns once the first scan of this process has ended.
+func (l *Library) WaitForFirstScan(ctx context.Context) error {
+	return l.waitUntil(ctx, func() bool { return l.finishedScanCount > 0 })
+}
+
 func (l *Library) getMinScanInterval() time.Duration {
 	return min(minScanInterval, l.config.MaxScanInterval)
 }
@@ -138,6 +150,9 @@ func (l *Library) applyScan(snapshot *Snapshot, fingerprints map[string]string, 
 		l.getStyle(name)
 	}
 	for name, target := range l.styles {
+		if err == nil {
+			target.isListed = scanned[name] != nil
+		}
 		if target.fingerprint != fingerprints[name] {
 			target.snapshot, target.fingerprint, target.importing.retryTime = scanned[name], fingerprints[name], time.Time{}
 			target.verifyRevision()

@@ -45,12 +45,13 @@ func (p Progress) Describe() string {
 	return text
 }
 
-// ListStyles returns the styles of the latest scan by name. If there are none, it returns the default style with the cause.
+// ListStyles returns the styles of the latest successful scan by name. Before the first one, those are the imported styles of the
+// earlier process. If there are none, it returns the default style with the cause.
 func (l *Library) ListStyles() (statuses []Status) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, target := range l.listStyles() {
-		if target.snapshot != nil || (l.snapshot == nil && target.revision != nil) {
+		if target.isListed {
 			statuses = append(statuses, l.describeStyle(target))
 		}
 	}

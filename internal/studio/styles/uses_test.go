@@ -144,3 +144,24 @@ func TestExpectedSuccessorsCoverStylesThatAwaitTheirFirstImport(t *testing.T) {
 		require.ElementsMatch(t, []string{"", "anna", "ben"}, f.FindSuccessors().ListStyles("", revision))
 	})
 }
+
+func TestStylesAndSuccessorsSurviveARestartWithoutTheDataDirectory(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "client", "secret")
+		f.writeDirectory(".", "season", "other")
+		f.restartLibrary()
+		revision := f.GetRevision("")
+		f.writeDefinition("anna.txt", "client")
+		f.writeDefinition("removed.txt", "season")
+		f.advanceToNextScan()
+		require.NoError(t, f.RemoveStyle(t.Context(), "removed"))
+		f.advanceToNextScan()
+		f.removeFiles(".")
+		for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
+			observeChange()
+			require.NotEmpty(t, f.GetScanProblem())
+			require.Len(t, f.ListStyles(), 2)
+			require.ElementsMatch(t, []string{"", "anna"}, f.FindSuccessors().ListStyles("", revision))
+		}
+	})
+}
