@@ -8,5 +8,6 @@ Found by an independent tester (a model). It is a regression of 7b159fc; see bug
 **Cause.** One pair whose ID was in a history with the sides exchanged counted as a changed guess for the whole layout.
 
 **Fix.** A changed guess exchanges nearly all pairs. The layout is refused only if at least half of the pairs that any style's history has were last imported the other way round.
+At first they were counted per style; see bug-definition-swaps-sides.md.
 
 **Test.** `TestCorrectingOneExchangedPairKeepsTheSides`.

@@ -61,6 +61,7 @@ func (l *Listing) IdentifyPairs(ctx context.Context, previous DigestCache) (map[
 			return nil, nil, err
 		}
 		var readablePairs []filePair
+		isUnreadable := map[string]bool{}
 		identified[style.Name] = nil
 		for index, files := range style.pairs {
 			pair, isReadable := IdentifiedPair{}, true
@@ -74,9 +75,13 @@ func (l *Listing) IdentifyPairs(ctx context.Context, previous DigestCache) (map[
 			}
 			if isReadable {
 				identified[style.Name], readablePairs = append(identified[style.Name], pair), append(readablePairs, files)
+			} else {
+				isUnreadable[files[0].path] = true
 			}
 		}
-		style.pairs = readablePairs
+		if style.pairs = readablePairs; len(isUnreadable) > 0 {
+			style.removeLayoutPairs(isUnreadable)
+		}
 	}
 	return identified, current, nil
 }
@@ -123,7 +128,7 @@ func (l *Listing) ComputeEntryIDs(ctx context.Context, isSelected func(photoPath
 	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
 		for _, files := range slices.Concat(style.pairs, style.excludedPairs) {
 			orientations := []filePair{files}
-			if style.hasUnnamedSides {
+			if style.findLayout(files).hasUnnamedSides {
 				orientations = append(orientations, filePair{files[sketchSide], files[photoSide]})
 			}
 			if !slices.ContainsFunc(orientations, func(pair filePair) bool { return isSelected(pair[photoSide].path) }) {

@@ -192,9 +192,9 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 			}
 			first, last := owners[groups[0][0]], owners[groups[0][len(groups[0])-1]]
 			if target := defined[first]; first == last {
-				target.pairs, target.hasUnnamedSides = append(target.pairs, pair), source.hasUnnamedSides
+				target.addPair(pair, source.findLayout(pair))
 			} else {
-				conflicts.pairs, conflicts.hasUnnamedSides = append(conflicts.pairs, pair), source.hasUnnamedSides
+				conflicts.addPair(pair, source.findLayout(pair))
 				target.problems = append(target.problems, Problem{pair[photoSide].path,
 					fmt.Sprintf("the pair is in both %q and %q; remove it from one",
 						definitions[first].path, definitions[last].path)})

@@ -8,7 +8,7 @@ import "context"
 func (s *Style) ListExpectedEntries(ctx context.Context, knownIDs map[string][]uint64, hashesFiles bool) (entries []Entry, err error) {
 	for _, files := range s.pairs {
 		sides := []int{photoSide}
-		if s.hasUnnamedSides {
+		if s.findLayout(files).hasUnnamedSides {
 			sides = append(sides, sketchSide)
 		}
 		previousCount := len(entries)

@@ -80,7 +80,7 @@ func findNestedLayout(directory, name string) []string {
 // scanStyle lists the pairs below root, which is relative to the data set's directory.
 func (w *walker) scanStyle(ctx context.Context, name, root string, subdirectories []string) (*Style, error) {
 	hasNamedSides := strings.EqualFold(path.Base(subdirectories[0]), PhotosDirectory)
-	style := &Style{Name: name, directory: w.root, hasUnnamedSides: !hasNamedSides}
+	style := &Style{Name: name, directory: w.root}
 	var files fileGroup
 	for side, subdirectory := range subdirectories {
 		subdirectory = path.Join(root, subdirectory)
@@ -108,6 +108,7 @@ func (w *walker) scanStyle(ctx context.Context, name, root string, subdirectorie
 		}
 	}
 	style.problems, w.problems = append(style.problems, w.problems...), nil
+	style.layouts = []*sourceLayout{newSourceLayout(style, path.Join(root, subdirectories[0])+"/", !hasNamedSides)}
 	return style, nil
 }
 

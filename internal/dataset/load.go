@@ -23,6 +23,9 @@ type LoadOptions struct {
 	RunParallel func(ctx context.Context, count int, process func(ctx context.Context, index int) error) error
 	// WasImported reports whether an earlier import had the pair with an Entry.ID. It may be nil, and is called concurrently.
 	WasImported func(id uint64) bool
+	// WasSwapped reports whether the pair with id was last imported under swappedID, which is its ID with the sides exchanged. It
+	// may be nil, requires WasImported, and is called concurrently.
+	WasSwapped func(id, swappedID uint64) bool
 }
 
 // Entry is one usable pair.
@@ -51,9 +54,6 @@ type Index struct {
 	ReadErrorCount int
 	// DecodedFileCount is the number of files that were decoded and not taken from the cache.
 	DecodedFileCount int
-
-	// swappedIDs holds the ID that each entry would have with its sides exchanged. It is empty if the layout names the sides.
-	swappedIDs []uint64
 }
 
 // loadedPair holds an image or a failure for each side.
@@ -106,10 +106,6 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 	for position, pair := range pairs {
 		if index.addPair(files[position], pair); pair.isComplete() {
 			distinctSketches[sketchDigests[position]] = true
-			if s.hasUnnamedSides {
-				slices.Reverse(pair.images[:])
-				index.swappedIDs = append(index.swappedIDs, pair.computeID())
-			}
 		}
 	}
 	index.DistinctSketchCount = len(distinctSketches)

@@ -49,9 +49,9 @@ type Style struct {
 	problems []Problem
 	// excludedPairs holds those that ExcludePairs has removed.
 	excludedPairs []filePair
-	// hasUnnamedSides is set if only the content tells which file of a pair is the photo.
-	hasUnnamedSides bool
-	// sampledStyle is set in a result of SelectSample. Its pairs decide the sides.
+	// layouts holds those that the pairs come from, in the order of the pairs. Only a definition has several.
+	layouts []*sourceLayout
+	// sampledStyle is set in a result of SelectSample. Its pairs count as the style's when the sides are decided.
 	sampledStyle *Style
 	// unmatchedDefinition has a line inside this style that matches no pair, or is the zero value. If that line's files were
 	// renamed, they are now among this style's pairs.
@@ -270,12 +270,18 @@ func (s *Style) SelectSample(preferredPaths []string, count int) *Style {
 }
 
 // GetFingerprint returns a string that changes when a pair is added, removed, renamed or rewritten, or a problem changes.
+// It covers all pairs of a layout that does not name the sides, because they decide those.
 func (s *Style) GetFingerprint() string {
 	digest := sha256.New()
 	for _, pair := range s.pairs {
 		for _, file := range pair {
 			key := file.computeVersionKey()
 			digest.Write(key[:])
+		}
+	}
+	for _, layout := range s.layouts {
+		if layout.hasUnnamedSides {
+			digest.Write([]byte(layout.getCachedFingerprint()))
 		}
 	}
 	_, _ = fmt.Fprint(digest, s.problems)

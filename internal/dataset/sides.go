@@ -8,6 +8,7 @@ import (
 	"io"
 	"path"
 	"slices"
+	"sync/atomic"
 )
 
 const (
@@ -15,6 +16,12 @@ const (
 	sideSampleCount = 7
 	// unnamedSideSampleCount is that number if only the content tells photos from sketches.
 	unnamedSideSampleCount = 15
+	// maxComparedPairCount is the number of a layout's imported pairs that show whether its sides have changed.
+	maxComparedPairCount = 128
+	// undecidedSide is the photos' side of a layout whose content is ambiguous.
+	undecidedSide = -1
+	// irrelevantSide is that of a layout in which no pair can be decoded, which Import reports.
+	irrelevantSide = -2
 	// minSideQuotient is the quotient of two photo scores from which the higher one is that of a photo.
 	minSideQuotient = 1.5
 	// maxDissentShare is the share of the sampled pairs that may have the higher score on the other side.
@@ -35,39 +42,88 @@ const (
 	maxWhiteDarkness = 30
 )
 
-// orientPairs returns the pairs with the photos on photoSide. If the layout names the sides, it only warns of a swap. If it does
-// not, and neither the content nor an earlier import decides, it returns no pair and a problem: a wrong guess would treat the
-// sketches as photos, from which uploaded weights are trained.
+// orientPairs returns the pairs with the photos on photoSide. Each layout has its own sides.
 func (s *Style) orientPairs(ctx context.Context, options LoadOptions) (pairs []filePair, problems, warnings []Problem, err error) {
-	sample, err := cmp.Or(s.sampledStyle, s).sampleAppearances(ctx)
-	if err != nil || len(sample) == 0 || len(s.pairs) == 0 {
-		return s.pairs, nil, nil, err
+	for _, layout := range s.layouts {
+		layoutPairs := layout.selectStylePairs(s).pairs
+		if len(layoutPairs) == 0 {
+			continue
+		}
+		decision, err := layout.decideSides(ctx, layout.selectStylePairs(cmp.Or(s.sampledStyle, s)), options)
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		if problems = append(problems, decision.problems...); len(decision.problems) == 0 {
+			pairs, warnings = append(pairs, selectPhotoSide(layoutPairs, decision.side)...), append(warnings, decision.warnings...)
+		}
 	}
-	if !s.hasUnnamedSides {
-		if slices.Min(listQuotients(sample, sketchSide, appearance.getAreaScore)) > minSideQuotient {
-			warnings = []Problem{{path.Dir(s.pairs[0][sketchSide].path),
+	return pairs, problems, warnings, nil
+}
+
+// sideDecision says which side of a layout has the photos. If it has problems, no pair is used.
+type sideDecision struct {
+	side               int
+	problems, warnings []Problem
+}
+
+// decideSides decides for subset, which has one style's pairs of the layout. If the layout names the sides, it only warns of a
+// swap. If it does not, all its pairs decide, and doubt gives a problem: a wrong guess would treat the sketches as photos, from
+// which uploaded weights are trained.
+func (l *sourceLayout) decideSides(ctx context.Context, subset *sourceLayout, options LoadOptions) (decision sideDecision, err error) {
+	if !l.hasUnnamedSides {
+		sample, err := subset.sampleAppearances(ctx)
+		if len(sample) > 0 && slices.Min(listQuotients(sample, sketchSide, appearance.getAreaScore)) > minSideQuotient {
+			decision.warnings = []Problem{{path.Dir(subset.pairs[0][sketchSide].path),
 				"the sketches are darker or more colorful than the photos; check that the two directories are not swapped"}}
 		}
-		return s.pairs, nil, warnings, nil
+		return decision, err
+	}
+	side, isWeak, err := l.guessPhotoSide(ctx, options)
+	if err != nil || side == undecidedSide {
+		return sideDecision{problems: []Problem{describeAmbiguousSides(subset.pairs[0])}}, err
+	} else if side == irrelevantSide {
+		return decision, nil
+	}
+	firstPair := selectPhotoSide(subset.pairs[:1], side)[0]
+	if hasChanged, err := l.hasChangedSides(ctx, side, options); err != nil || hasChanged {
+		return sideDecision{problems: []Problem{describeSides(firstPair,
+			"cannot tell the photos from the sketches, because an earlier import took them the other way round")}}, err
+	}
+	if len(subset.pairs) < len(l.pairs) {
+		if subsetSide, _, err := subset.guessPhotoSide(ctx, options); err != nil || subsetSide == sideCount-1-side {
+			return sideDecision{problems: []Problem{describeSides(firstPair,
+				"cannot tell the photos from the sketches, because this style and the rest of the layout point to opposite sides")}}, err
+		}
+	}
+	if decision.side = side; isWeak {
+		decision.warnings = []Problem{describeSides(firstPair,
+			"the photos and the sketches are hard to tell apart, so they keep the sides of an earlier import")}
+	}
+	return decision, nil
+}
+
+// guessPhotoSide returns undecidedSide if neither the content nor an earlier import decides. isWeak is set if the import did.
+func (l *sourceLayout) guessPhotoSide(ctx context.Context, options LoadOptions) (side int, isWeak bool, err error) {
+	sample, err := l.sampleAppearances(ctx)
+	if err != nil {
+		return undecidedSide, false, err
+	} else if len(sample) == 0 {
+		return irrelevantSide, false, nil
 	}
 	for side := range sideCount {
 		if isPhotoSide(sample, side) {
-			return selectPhotoSide(s.pairs, side), nil, nil, nil
+			return side, false, nil
 		}
 	}
 	for side := range sideCount {
 		if !isProbablePhotoSide(sample, side) {
 			continue
 		}
-		if wasImported, err := cmp.Or(s.sampledStyle, s).hasImportedPair(ctx, side, options); err != nil {
-			return nil, nil, nil, err
-		} else if wasImported {
-			pairs = selectPhotoSide(s.pairs, side)
-			return pairs, nil, []Problem{describeSides(pairs[0], "the photos and the sketches are hard to tell apart, "+
-				"so they keep the sides of an earlier import")}, nil
+		if wasImported, err := l.hasImportedPair(ctx, side, options); err != nil || wasImported {
+			return side, true, err
 		}
 	}
-	return nil, []Problem{describeAmbiguousSides(s.pairs[0])}, nil, nil
+	return undecidedSide, false, nil
 }
 
 // selectPhotoSide returns pairs with the files of side as the photos.
@@ -100,24 +156,38 @@ func (s *Style) hasImportedPair(ctx context.Context, side int, options LoadOptio
 	return false, cmp.Or(err, cmp.Or(readErrors...))
 }
 
-// RefuseChangedSides replaces the entries with a problem if the layout does not name the sides, and earlier imports took at least
-// half of the pairs that they had the other way round. One of the two guesses is wrong, and the content does not say which. Fewer
-// pairs are ones whose files have been exchanged. wasImported is that of LoadOptions. wasSwapped reports whether a pair was last
-// imported under swappedID, which is its ID with the sides exchanged.
-func (i *Index) RefuseChangedSides(wasImported func(id uint64) bool, wasSwapped func(id, swappedID uint64) bool) {
-	var swappedCount, unchangedCount int
-	for index, swappedID := range i.swappedIDs {
-		if id := i.Entries[index].ID; wasSwapped(id, swappedID) {
-			swappedCount++
-		} else if wasImported(id) {
-			unchangedCount++
+// hasChangedSides reports whether earlier imports took at least half of the layout's pairs that they had with the sketch on side.
+// One of the two guesses is wrong, and the content does not say which. Fewer pairs are ones whose files have been exchanged. It
+// omits the pairs that cannot be read, unless those are the majority.
+func (l *sourceLayout) hasChangedSides(ctx context.Context, side int, options LoadOptions) (bool, error) {
+	if options.WasSwapped == nil {
+		return false, nil
+	}
+	var readCount, swappedCount, unchangedCount atomic.Int64
+	errSampleComplete := errors.New("maxComparedPairCount pairs were compared")
+	pairs, readErrors := selectPhotoSide(l.samplePairsByHash(len(l.pairs)), side), make([]error, len(l.pairs))
+	err := options.processPairs(ctx, len(pairs), func(_ context.Context, index int) error {
+		pair, err := hashPair(l.directory, pairs[index])
+		if readErrors[index] = err; err == nil {
+			readCount.Add(1)
+			id := pair.computeID()
+			if slices.Reverse(pair.images[:]); options.WasSwapped(id, pair.computeID()) {
+				swappedCount.Add(1)
+			} else if options.WasImported(id) {
+				unchangedCount.Add(1)
+			}
 		}
+		if swappedCount.Load()+unchangedCount.Load() >= maxComparedPairCount {
+			return errSampleComplete
+		}
+		return nil
+	})
+	if errors.Is(err, errSampleComplete) {
+		err = nil
+	} else if err == nil && 2*int(readCount.Load()) < len(pairs) {
+		err = cmp.Or(readErrors...)
 	}
-	if swappedCount > 0 && swappedCount >= unchangedCount {
-		problem := describeSides(i.Entries[0].files,
-			"cannot tell the photos from the sketches, because an earlier import took them the other way round")
-		*i = Index{Problems: []Problem{problem}, ReadErrorCount: i.ReadErrorCount, DecodedFileCount: i.DecodedFileCount}
-	}
+	return swappedCount.Load() > 0 && swappedCount.Load() >= unchangedCount.Load(), err
 }
 
 func describeAmbiguousSides(pair filePair) Problem {
@@ -306,28 +376,28 @@ func isPhotoSideByLines(photo, sketch sideSigns) bool {
 
 // sampleAppearances omits the pairs that cannot be decoded, which Import reports. If the sides are unnamed and no sampled pair
 // can be decoded, it tries all pairs.
-func (s *Style) sampleAppearances(ctx context.Context) (sample [][sideCount]appearance, err error) {
-	candidates := s.samplePairs(sideSampleCount)
-	if s.hasUnnamedSides {
-		candidates = s.samplePairsByHash(unnamedSideSampleCount)
+func (l *sourceLayout) sampleAppearances(ctx context.Context) (sample [][sideCount]appearance, err error) {
+	candidates := l.samplePairs(sideSampleCount)
+	if l.hasUnnamedSides {
+		candidates = l.samplePairsByHash(unnamedSideSampleCount)
 	}
-	sample, err = s.measureAppearances(ctx, candidates)
-	if err == nil && len(sample) == 0 && s.hasUnnamedSides && len(candidates) < len(s.pairs) {
-		return s.measureAppearances(ctx, s.pairs)
+	sample, err = l.measureAppearances(ctx, candidates)
+	if err == nil && len(sample) == 0 && l.hasUnnamedSides && len(candidates) < len(l.pairs) {
+		return l.measureAppearances(ctx, l.pairs)
 	}
 	return sample, err
 }
 
-func (s *Style) measureAppearances(ctx context.Context, pairs []filePair) (sample [][sideCount]appearance, err error) {
+func (l *sourceLayout) measureAppearances(ctx context.Context, pairs []filePair) (sample [][sideCount]appearance, err error) {
 	for _, pair := range pairs {
 		var appearances [sideCount]appearance
 		isComplete := true
 		for side, file := range pair {
-			err := file.readContent(s.directory, func(content *io.SectionReader) (err error) {
+			err := file.readContent(l.directory, func(content *io.SectionReader) (err error) {
 				appearances[side], err = measureAppearance(ctx, content, file.part)
 				return err
 			})
-			if isReadError(err) && s.hasUnnamedSides {
+			if isReadError(err) && l.hasUnnamedSides {
 				return nil, fmt.Errorf("read %q: %w", file.path, err)
 			}
 			isComplete = isComplete && err == nil

@@ -47,7 +47,7 @@ func TestEarlierImportDecidesSidesThatTheContentConfirms(t *testing.T) {
 		require.Equal(t, correctIDs, ListIDs(kept.Entries))
 		require.Empty(t, kept.Problems)
 		requireProblems(t, kept.Warnings, map[string]string{names[photoSide]: "keep the sides of an earlier import"})
-		require.Empty(t, importDirectory(t, directory, kept.swappedIDs).Entries, "the earlier import took line drawings as photos")
+		require.Empty(t, importDirectory(t, directory, listSwappedIDs(kept.Entries)).Entries, "the earlier import took line drawings as photos")
 	}
 }
 

@@ -206,10 +206,10 @@ func (l *Library) importRevision(ctx context.Context, target *style, next *revis
 	selected := l.measureStyle(target, next.snapshot) // A partner may request a mix during the import.
 	options := l.buildLoadOptions(selected.ImageSize, dataset.GetModelChannelCount(selected.ImageSize),
 		&target.importing, StageImport)
+	options.WasSwapped = l.buildSwapCheck()
 	if next.index, err = next.snapshot.Import(ctx, options); err != nil {
 		return nil, err
 	}
-	l.refuseChangedSides(next.index)
 	extended := previous.addRevision(next.index.Entries).addFileDigests(next.index.Entries)
 	next.number, next.isIntact = computeRevision(dataset.ListIDs(next.index.Entries)), extended.listIntactRevisions()
 	next.defaultModel, next.importTime, next.entriesByID = selected.GetName(), time.Now(), map[uint64]dataset.Entry{}

@@ -1,18 +1,21 @@
 package styles
 
 import (
+	"maps"
 	"slices"
 	"sync"
-
-	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
-// refuseChangedSides applies dataset.Index.RefuseChangedSides with the history of every style, because pairs can change their style.
-func (l *Library) refuseChangedSides(index *dataset.Index) {
+// buildSwapCheck returns a dataset.LoadOptions.WasSwapped that covers the history of every style, because pairs can change their
+// style. It returns nil before the first import, which then reads no file for the check.
+func (l *Library) buildSwapCheck() func(id, swappedID uint64) bool {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(l.listHistories())), func(recorded *history) bool { return len(recorded.Changes) > 0 }) {
+		return nil
+	}
 	getAdditions := sync.OnceValue(l.listAdditionsOfStyles) // Most layouts name their sides, and never need it.
-	index.RefuseChangedSides(l.buildImportCheck(), func(id, swappedID uint64) bool {
+	return func(id, swappedID uint64) bool {
 		return slices.ContainsFunc(getAdditions(), func(additions map[uint64]int) bool { return additions[swappedID] > additions[id] })
-	})
+	}
 }
 
 // buildImportCheck returns a dataset.LoadOptions.WasImported that covers the history of every style.

@@ -78,11 +78,13 @@ func TestAmbiguousSidesKeepThoseOfAnEarlierImport(t *testing.T) {
 		require.NoError(t, os.RemoveAll(f.directory))
 		require.NoError(t, dataset.WritePairs(f.directory, pairs))
 		require.Zero(t, importAs("B", "A").PairCount)
-		named := importAs(dataset.PhotosDirectory, dataset.SketchesDirectory)
+		importAs(dataset.PhotosDirectory, dataset.SketchesDirectory)
+		namedRevision := f.GetLatestRevision(dataset.DefaultStyle)
+		require.NotZero(t, namedRevision)
 		for _, names := range [][2]string{{"B", "A"}, {"trainA", "trainB"}} {
 			kept := importAs(names[0], names[1])
 			require.Equal(t, renamablePairCount, kept.PairCount)
-			require.Equal(t, named.Revision, kept.Revision)
+			require.Equal(t, namedRevision, f.GetLatestRevision(dataset.DefaultStyle))
 		}
 	})
 }
@@ -190,5 +192,27 @@ func TestNamingSwappedSidesBeforeAnUpgradeKeepsTheSharing(t *testing.T) {
 		f.renameFile("styles/anna/trainA", "styles/anna/sketches")
 		f.restartLibrary()
 		require.False(t, consent.IsPrivate(f.getSharing(), "anna"))
+	})
+}
+
+func TestCorrectingAllPairsOfASmallDefinitionKeepsItsSides(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		importAs := f.writeRenamablePairs()
+		exchangeFiles := func(photoDirectory, sketchDirectory string) {
+			f.stopLibrary()
+			f.renameFile(photoDirectory+"/000000.png", "temporary")
+			f.renameFile(sketchDirectory+"/000000.png", photoDirectory+"/000000.png")
+			f.renameFile("temporary", sketchDirectory+"/000000.png")
+		}
+		// The history is that of an agent that took the definition's sketch as its photo.
+		exchangeFiles(dataset.PhotosDirectory, dataset.SketchesDirectory)
+		f.writeDefinition("small.txt", "photos/000000.png")
+		f.restartLibrary()
+		swappedRevision := f.GetLatestRevision("small")
+		require.NotZero(t, swappedRevision)
+		exchangeFiles(dataset.PhotosDirectory, dataset.SketchesDirectory)
+		f.writeDefinition("small.txt", "B/000000.png")
+		require.Equal(t, 1, importAs("B", "A").PairCount)
+		require.NotEqual(t, swappedRevision, f.GetLatestRevision("small"))
 	})
 }
