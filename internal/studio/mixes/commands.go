@@ -138,7 +138,11 @@ func (r *Runner) storeApproval(number uint64, acceptsNewKey bool) (*apiv1.MixSpe
 		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
 			"studio %q has left mix %d: %s", r.studio, number, departure)
 	}
-	if mix.hasKeyChanged() && !acceptsNewKey {
+	if mix.hasKeyChanged() && !acceptsNewKey && !mix.spec.IsSealed() {
+		return nil, apiv1.NewInvalidRequest("mix %d has no key of %s to which the style would be encrypted, so it is not approved; ask its "+
+			"owner whether an earlier release has requested it, and then use `sketchmix studio approve %[1]d --accept-new-key`",
+			number, mix.spec.GetRequester())
+	} else if mix.hasKeyChanged() && !acceptsNewKey {
 		return nil, apiv1.NewInvalidRequest("the key of %s has changed, so mix %d is not approved; ask its owner whether it has joined "+
 			"again, and then use `sketchmix studio approve %[2]d --accept-new-key`", mix.spec.GetRequester(), number)
 	}

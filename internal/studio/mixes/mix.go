@@ -155,10 +155,11 @@ func (m *liveMix) getRoundDuration() time.Duration {
 	return time.Since(m.paceStart) / time.Duration(version-m.paceVersion)
 }
 
-// hasKeyChanged exempts an unsealed mix that the owner has approved, or that the studio had joined before it pinned the
-// requester's key.
+// hasKeyChanged exempts an unsealed mix that the owner has approved, or that the studio had known or joined before it pinned
+// the requester's key.
 func (m *liveMix) hasKeyChanged() bool {
-	isAccepted := m.record.GetDisclosure() >= apiv1.Disclosure_DISCLOSURE_DELTAS || m.runner.decisions.isApproved(m.spec)
+	isAccepted := m.record.GetDisclosure() >= apiv1.Disclosure_DISCLOSURE_DELTAS || m.runner.decisions.isApproved(m.spec) ||
+		m.runner.decisions.predatesPinnedKey(m.spec)
 	return m.memberIndex != 0 && m.runner.config.Keyring.HasKeyChanged(m.spec) && (m.spec.IsSealed() || !isAccepted)
 }
 

@@ -20,6 +20,10 @@ func (m *liveMix) updateProblem(inputs mixInputs) {
 	m.needsTraining = m.getMember().IsActive() && inputs.ownerRefusal == "" && !inputs.hasFinishedUploads()
 	switch reason, name := inputs.blockingReason, m.getModelName(); {
 	case !m.needsTraining || inputs.isApprovalPending || m.getMember().GetNeedsApproval():
+	case reason == ReasonKeyChanged && m.spec.GetFeatureLevel() < 2: // It has no pause_reason, so no event asks for the approval.
+		problem.Source = fmt.Sprint("mix/", m.spec.GetNumber())
+		problem.Message = fmt.Sprintf("mix %d has no key of %s, so it waits for `sketchmix studio approve %[1]d`",
+			m.spec.GetNumber(), m.spec.GetRequester())
 	case reason == ReasonKeyChanged || reason == reasonModelNotEnabled:
 	case reason != "":
 		problem.Source = fmt.Sprint("mix/", m.spec.GetNumber())

@@ -31,6 +31,8 @@ type ownerDecisions struct {
 	Approvals map[string]uint64 `json:"approvals"`
 	// Departures holds the reasons for which the studio has left mixes.
 	Departures map[string]string `json:"departures"`
+	// UnsealedMixes holds the numbers of the mixes without a key that were live before their requester's first key was pinned.
+	UnsealedMixes map[string]uint64 `json:"unsealed_mixes,omitempty"`
 }
 
 func formatDecisionKey(spec *apiv1.MixSpec) string { return hex.EncodeToString(spec.GetGenesisHash()) }
@@ -53,6 +55,25 @@ func (d ownerDecisions) getDeparture(spec *apiv1.MixSpec) string {
 func (d ownerDecisions) isApproved(spec *apiv1.MixSpec) bool {
 	_, isApproved := d.Approvals[formatDecisionKey(spec)]
 	return isApproved
+}
+
+func (d ownerDecisions) predatesPinnedKey(spec *apiv1.MixSpec) bool {
+	_, isRecorded := d.UnsealedMixes[formatDecisionKey(spec)]
+	return isRecorded
+}
+
+// recordUnsealedMixes precedes a head for requester, whose sealing may pin the first key. That key is no change for the live mixes
+// that release 1dd2685 has requested without one.
+func (r *Runner) recordUnsealedMixes(requester string) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.updateOwnerDecisions(func(decisions ownerDecisions) {
+		for _, mix := range r.liveMixes {
+			if spec := mix.spec; spec.GetRequester() == requester && !spec.IsSealed() && !r.config.Keyring.HasKeyChanged(spec) {
+				decisions.UnsealedMixes[formatDecisionKey(spec)] = spec.GetNumber()
+			}
+		}
+	})
 }
 
 func (r *Runner) getOwnerDecisionsPath() string {
@@ -132,12 +153,13 @@ func (r *Runner) listRequestersWithSeveralKeys() (map[string]bool, error) {
 
 // updateOwnerDecisions applies update to a copy of the decisions, and stores the result durably. The caller holds the mutex.
 func (r *Runner) updateOwnerDecisions(update func(ownerDecisions)) error {
-	next := ownerDecisions{ownerDecisionsFormatVersion, map[string]uint64{}, map[string]string{}}
+	next := ownerDecisions{ownerDecisionsFormatVersion, map[string]uint64{}, map[string]string{}, map[string]uint64{}}
 	maps.Copy(next.Approvals, r.decisions.Approvals)
 	maps.Copy(next.Departures, r.decisions.Departures)
+	maps.Copy(next.UnsealedMixes, r.decisions.UnsealedMixes)
 	update(next)
 	if next.FormatVersion == r.decisions.FormatVersion && maps.Equal(next.Approvals, r.decisions.Approvals) &&
-		maps.Equal(next.Departures, r.decisions.Departures) {
+		maps.Equal(next.Departures, r.decisions.Departures) && maps.Equal(next.UnsealedMixes, r.decisions.UnsealedMixes) {
 		return nil
 	}
 	err := jsonfile.WriteFile(r.getOwnerDecisionsPath(), next)

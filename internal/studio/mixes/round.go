@@ -181,6 +181,11 @@ func (m *liveMix) encodePayload(result *compute.Result, residual []float32) (enc
 			return encoded, err
 		}
 	}
+	if !m.runner.config.Keyring.HasPinnedKey(m.spec.GetRequester()) && m.memberIndex != 0 {
+		if err := m.runner.recordUnsealedMixes(m.spec.GetRequester()); err != nil {
+			return encoded, err
+		}
+	}
 	encoded.Payload, err = m.runner.config.Keyring.SealHead(
 		m.spec,
 		m.memberIndex,

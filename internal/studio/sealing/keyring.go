@@ -166,6 +166,11 @@ func (k *Keyring) DeriveAncestryDigest(style string, sources []*apiv1.PairSource
 	return max(1, binary.BigEndian.Uint32(deriveBytes(k.seedSecret, label)))
 }
 
+// HasPinnedKey reports whether a key of requester is pinned.
+func (k *Keyring) HasPinnedKey(requester string) bool {
+	return len(k.file.Load().PinnedKeys[requester]) > 0
+}
+
 // HasKeyChanged reports whether the mix's requester has a pinned key other than the mix's. That includes a mix without a key,
 // with which a coordinator could otherwise obtain an unsealed head.
 func (k *Keyring) HasKeyChanged(spec *apiv1.MixSpec) bool {
