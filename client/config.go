@@ -40,7 +40,7 @@ type Config struct {
 	// for each process. The others, at most 7, are those of the previous processes on the same disk, which it replaces at once.
 	// While another agent is online, calls wait and HandleDisconnect receives a refusal with REFUSAL_CODE_INSTANCE_FENCED.
 	Instances []uint64
-	// IsInstanceTentative, if set, says whether a request has apiv1.TentativeInstanceHeader. Instances then has one value.
+	// IsInstanceTentative, if set, says whether a request has apiv1.TentativeInstanceHeader.
 	IsInstanceTentative func() bool
 }
 

@@ -12,3 +12,4 @@ false-second-agent, a lead of an independent tester (a model).
 - **Tests.** `TestTentativeAgentIsFencedWithoutAConflictAndReplacesADeadOne`, `TestProcessOnAnotherDeviceNumberIsTentativeAndNoSuccessor`,
   `TestLastingFenceEndsTheTentativePeriod`.
 - **Cost.** A running disk image is reported 15 s later. Nodes of earlier releases ignore the header, and record the conflict.
+- **Later.** Three cases remained; see bug-false-second-agent-after-power-loss.md.

@@ -18,7 +18,7 @@ const (
 	MaxFeatureLevel = 3
 	// InstanceHeader names the calling agent process and then its predecessors, as hexadecimal numbers with commas.
 	InstanceHeader = "Sketchmix-Instance"
-	// TentativeInstanceHeader repeats the calling agent process while the online one may be its own dead predecessor. The
+	// TentativeInstanceHeader repeats InstanceHeader while the online process may be a dead predecessor of the caller. The
 	// caller is fenced as usual, but no conflict is recorded.
 	TentativeInstanceHeader = "Sketchmix-Tentative-Instance"
 	// EpochHeader holds a client's random token and its number of unanswered attempts, as hexadecimal numbers with a comma.

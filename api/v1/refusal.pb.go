@@ -168,8 +168,10 @@ type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  RefusalCode            `protobuf:"varint,1,opt,name=code,proto3,enum=sketchmix.v1.RefusalCode" json:"code,omitempty"`
 	// Names the parameters and values.
-	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Message      string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// If a tentative agent is fenced, the time on the coordinator's logical clock at which the studio was last heard. Otherwise 0.
+	LastHeardMs   uint64 `protobuf:"varint,4,opt,name=last_heard_ms,json=lastHeardMs,proto3" json:"last_heard_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,15 +227,23 @@ func (x *Refusal) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+func (x *Refusal) GetLastHeardMs() uint64 {
+	if x != nil {
+		return x.LastHeardMs
+	}
+	return 0
+}
+
 var File_api_v1_refusal_proto protoreflect.FileDescriptor
 
 const file_api_v1_refusal_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/refusal.proto\x12\fsketchmix.v1\"x\n" +
+	"\x14api/v1/refusal.proto\x12\fsketchmix.v1\"\x9c\x01\n" +
 	"\aRefusal\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.sketchmix.v1.RefusalCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs*\x98\a\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\"\n" +
+	"\rlast_heard_ms\x18\x04 \x01(\x04R\vlastHeardMs*\x98\a\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_CODE_INVALID_REQUEST\x10\x01\x12\x1c\n" +

@@ -28,6 +28,7 @@ func (m *Refusal) CloneVT() *Refusal {
 	r.Code = m.Code
 	r.Message = m.Message
 	r.RetryAfterMs = m.RetryAfterMs
+	r.LastHeardMs = m.LastHeardMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -69,6 +70,11 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastHeardMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastHeardMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RetryAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterMs))
 		i--
@@ -104,6 +110,9 @@ func (m *Refusal) SizeVT() (n int) {
 	}
 	if m.RetryAfterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryAfterMs))
+	}
+	if m.LastHeardMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastHeardMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -204,6 +213,25 @@ func (m *Refusal) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetryAfterMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastHeardMs", wireType)
+			}
+			m.LastHeardMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastHeardMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -329,6 +357,25 @@ func (m *Refusal) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetryAfterMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastHeardMs", wireType)
+			}
+			m.LastHeardMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastHeardMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2,17 +2,22 @@ package server
 
 import (
 	"context"
+	"slices"
 	"strconv"
+	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 )
 
-// checkTentativeClaim fences the process of an apiv1.TentativeInstanceHeader while another one is online. It precedes
-// claimInstance, whose proposal would record a conflict.
+// checkTentativeClaim fences the process of an apiv1.TentativeInstanceHeader while one that the header does not name is
+// online. It precedes claimInstance, whose proposal would record a conflict.
 func (s *Server) checkTentativeClaim(ctx context.Context, caller *studio, header string) error {
-	if header == "" || strconv.FormatUint(caller.getInstance(), 16) == header {
+	isNamed := func(instance uint64) bool {
+		return slices.Contains(strings.SplitN(header, ",", apiv1.MaxInstanceCount), strconv.FormatUint(instance, 16))
+	}
+	if header == "" || isNamed(caller.getInstance()) {
 		return nil
 	}
 	if !s.CanServe() {
@@ -22,8 +27,10 @@ func (s *Server) checkTentativeClaim(ctx context.Context, caller *studio, header
 	defer cancel()
 	return s.viewLinearizable(ctx, func(machine *state.Machine, _ kv.Reader) error {
 		acting := machine.GetInstance(caller.id)
-		if acting != 0 && strconv.FormatUint(acting, 16) != header && machine.GetStudio(caller.id).GetIsOnline() {
-			return apiv1.NewFencedRefusal(caller.id)
+		if acting != 0 && !isNamed(acting) && machine.GetStudio(caller.id).GetIsOnline() {
+			refusal := apiv1.NewFencedRefusal(caller.id)
+			refusal.LastHeardMs = machine.GetLastHeardMs(caller.id)
+			return refusal
 		}
 		return nil
 	})

@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 func TestTentativeAgentIsFencedWithoutAConflictAndReplacesADeadOne(t *testing.T) {
@@ -23,6 +24,27 @@ func TestTentativeAgentIsFencedWithoutAConflictAndReplacesADeadOne(t *testing.T)
 	cluster.waitUntil(rebooted.wasFenced)
 	original.Close()
 	cluster.waitUntil(func() bool { return rebooted.getSynchronizationCount() > 0 })
+	require.Zero(t, cluster.getStudioRecord(original.id).GetInstanceConflictUnixMs())
+}
+
+func TestTentativeAgentLearnsWhenTheActingOneWasHeardAndReplacesItsPredecessor(t *testing.T) {
+	t.Parallel()
+	cluster, mix := startMix(t, 1, 2, smallDeltaBytes)
+	original := mix.cohort[0]
+	original.startClient(client.Config{Instances: []uint64{1}})
+	mix.runRounds(1, 1)
+	rawClient := original.newRawClient(cluster.findNode(true))
+	callTentatively := func(instances string) error {
+		request := connect.NewRequest(&apiv1.GetSharingRequest{})
+		request.Header().Set(apiv1.InstanceHeader, instances)
+		request.Header().Set(apiv1.TentativeInstanceHeader, instances)
+		_, err := rawClient.GetSharing(cluster.ctx, request)
+		return err
+	}
+	getLastHeardMs := func() uint64 { return rpc.FindDetail[*apiv1.Refusal](callTentatively("3,2")).GetLastHeardMs() }
+	firstHeardMs := getLastHeardMs()
+	cluster.waitUntil(func() bool { return getLastHeardMs() > firstHeardMs })
+	require.NoError(t, callTentatively("4,1"))
 	require.Zero(t, cluster.getStudioRecord(original.id).GetInstanceConflictUnixMs())
 }
 

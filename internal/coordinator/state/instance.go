@@ -17,6 +17,14 @@ func (m *Machine) GetInstance(studioID string) uint64 {
 	return 0
 }
 
+// GetLastHeardMs returns the logical time at which the studio was last heard, or 0.
+func (m *Machine) GetLastHeardMs(studioID string) uint64 {
+	if found := m.studios[studioID]; found != nil {
+		return found.LastHeardMs
+	}
+	return 0
+}
+
 // GetKeyPrefix returns the Command.key_prefix of a key's fingerprint.
 func GetKeyPrefix(fingerprint []byte) uint64 {
 	var prefix [8]byte

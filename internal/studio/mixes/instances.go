@@ -21,6 +21,8 @@ const (
 	// DefaultConflictCheckInterval is several times a fenced agent's delay between two attempts, and exceeds the time for which
 	// an agent that is no successor waits for a stopped predecessor.
 	DefaultConflictCheckInterval = 15 * time.Second
+	// minHeardIntervalMs exceeds the delay after which the last heartbeat of a dead agent is recorded.
+	minHeardIntervalMs = 5000
 
 	conflictProblem = "another agent tries to act as this studio, from a copy or a backup of its home, and takes over whenever " +
 		"this one is offline; stop it, or ask the administrator for a new invitation and join again"
@@ -49,17 +51,22 @@ type Instance struct {
 	Numbers []uint64
 
 	isTentative atomic.Bool
-	// firstRefusalTime is guarded by the runner's mutex.
+	// firstRefusalTime and firstHeardMs, which is the first apiv1.Refusal.LastHeardMs, are guarded by the runner's mutex.
 	firstRefusalTime time.Time
+	firstHeardMs     uint64
 }
 
 // IsTentative reports whether a fence is no evidence of a second agent yet. After a reboot, a remount, a move or a restore, the
-// home cannot be told from a copy. So the process is no successor, but the online one is probably dead.
+// home cannot be told from a copy. So the process is no successor, but the online one is probably dead. That also holds for
+// its own successors until one has connected, so every process begins as tentative.
 func (i *Instance) IsTentative() bool { return i.isTentative.Load() }
 
-// recordRefusal ends the tentative period once a dead predecessor would have been found offline.
-func (i *Instance) recordRefusal(now time.Time) {
-	if i.firstRefusalTime = cmp.Or(i.firstRefusalTime, now); now.Sub(i.firstRefusalTime) >= DefaultConflictCheckInterval {
+// recordRefusal ends the tentative period once the fence has lasted, and the acting agent has been heard meanwhile. lastHeardMs is
+// that of the apiv1.Refusal. Nodes of earlier releases send 0, and only the duration counts then.
+func (i *Instance) recordRefusal(now time.Time, lastHeardMs uint64) {
+	i.firstRefusalTime, i.firstHeardMs = cmp.Or(i.firstRefusalTime, now), cmp.Or(i.firstHeardMs, lastHeardMs)
+	wasHeard := lastHeardMs == 0 || lastHeardMs >= i.firstHeardMs+minHeardIntervalMs
+	if wasHeard && now.Sub(i.firstRefusalTime) >= DefaultConflictCheckInterval {
 		i.isTentative.Store(false)
 	}
 }
@@ -80,7 +87,7 @@ func RegisterInstance(home string) (*Instance, error) {
 		next.Instances = append(next.Instances, previous.Instances[:min(len(previous.Instances), maxInstanceCount-1)]...)
 	}
 	instance := &Instance{Numbers: next.Instances}
-	instance.isTentative.Store(len(next.Instances) == 1)
+	instance.isTentative.Store(true)
 	return instance, jsonfile.WriteFileWithoutChecksum(path, next)
 }
 

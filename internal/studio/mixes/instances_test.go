@@ -17,7 +17,7 @@ func TestOnlyARestartInTheSameDirectoryIsASuccessor(t *testing.T) {
 	restarted, err := RegisterInstance(home)
 	require.NoError(t, err)
 	require.Equal(t, first.Numbers, restarted.Numbers[1:])
-	require.False(t, restarted.IsTentative())
+	require.True(t, restarted.IsTentative(), "its predecessor may not have connected")
 
 	require.NoError(t, os.Rename(home, home+".original"))
 	require.NoError(t, os.CopyFS(home, os.DirFS(home+".original")))
@@ -30,9 +30,19 @@ func TestOnlyARestartInTheSameDirectoryIsASuccessor(t *testing.T) {
 func TestLastingFenceEndsTheTentativePeriod(t *testing.T) {
 	instance, now := &Instance{}, time.Now()
 	instance.isTentative.Store(true)
-	instance.recordRefusal(now)
+	instance.recordRefusal(now, 0)
 	require.True(t, instance.IsTentative())
-	instance.recordRefusal(now.Add(DefaultConflictCheckInterval))
+	instance.recordRefusal(now.Add(DefaultConflictCheckInterval), 0)
+	require.False(t, instance.IsTentative())
+}
+
+func TestTentativePeriodLastsUntilTheActingAgentIsHeard(t *testing.T) {
+	instance, now := &Instance{}, time.Now()
+	instance.isTentative.Store(true)
+	instance.recordRefusal(now, 1000)
+	instance.recordRefusal(now.Add(time.Hour), 2000)
+	require.True(t, instance.IsTentative(), "the last heartbeat of a dead agent can be recorded late")
+	instance.recordRefusal(now.Add(time.Hour), 1000+minHeardIntervalMs)
 	require.False(t, instance.IsTentative())
 }
 
@@ -49,6 +59,6 @@ func TestTentativeProcessIsFencedOnlyAfterARefusal(t *testing.T) {
 	runner := &Runner{config: Config{Instance: &Instance{}}}
 	runner.config.Instance.isTentative.Store(true)
 	require.False(t, runner.IsTentativelyFenced())
-	runner.config.Instance.recordRefusal(time.Now())
+	runner.config.Instance.recordRefusal(time.Now(), 0)
 	require.True(t, runner.IsTentativelyFenced())
 }

@@ -124,7 +124,8 @@ func (r *Runner) HandleDisconnect(cause error) {
 	if refusal.GetCode() != apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED {
 		return
 	}
-	if r.config.Instance.recordRefusal(time.Now()); !r.config.Instance.IsTentative() && r.sessionProblem != refusal.GetMessage() {
+	r.config.Instance.recordRefusal(time.Now(), refusal.GetLastHeardMs())
+	if !r.config.Instance.IsTentative() && r.sessionProblem != refusal.GetMessage() {
 		r.setSessionProblem(refusal.GetMessage())
 		r.logger.Error("another agent acts as this studio, so this one uploads nothing", "error", refusal)
 	}
