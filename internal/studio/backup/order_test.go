@@ -144,6 +144,8 @@ func TestBackupThatPredatesTheHistoryEndsTheAccessOfAnOlderIdentity(t *testing.T
 	require.NoError(t, err)
 	writeFile(t, getIdentityPath(home, "61.model"), "")
 	withoutStore, withCurrentStore := copyHome(t, home), copyHome(t, home)
+	useStore(t, home, func(records *store.Store) { putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 10}) })
+	withOlderStore := copyHome(t, home)
 	_, err = accounts.ResetToken("reset")
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(getIdentityPath(home, "61.model")))
@@ -151,7 +153,7 @@ func TestBackupThatPredatesTheHistoryEndsTheAccessOfAnOlderIdentity(t *testing.T
 		putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 20})
 	}))
 	require.NoError(t, os.Rename(pki.GetStateDirectory(home), pki.GetStateDirectory(withCurrentStore)))
-	for _, older := range []string{withoutStore, withCurrentStore} {
+	for _, older := range []string{withoutStore, withOlderStore, withCurrentStore} {
 		restoreHome(t, archive, older)
 		require.NoFileExists(t, getIdentityPath(older, "61.model"))
 		accounts, _ = openWorkspaces(t, older)
