@@ -11,8 +11,8 @@ operator4/09 and operator4/04, found by an independent tester (a model).
   a common key has issued everything itself. Every restore records the digests of the models, limits and descriptions as the base of a
   three-way merge.
 - **Releases.** Their backups are in no history. At first, a store with their mixes and their newest ledger entry counted as later. That kept the
-  ended tokens of an older `identity/` beside a current `state/`. A release records no order of two tokens, so the intersection now applies. The store
-  still orders a confirmed consent: the coordinator has its restrictions, and a needless one would end live mixes.
+  ended tokens of an older `identity/` beside a current `state/`. A release records no order of two tokens, so the intersection now applies. An
+  exception for the consent lost a withdrawal: see bug-release-backup-loses-unconfirmed-withdrawal.md.
 - **Rejected.** Refusing the restore: the owner would start the image with its old access, or lose what the home has gained. Letting the backup
   win: a lost history looks the same, and ended access would return. Timestamps: an image that has run has later ones.
 - **Cost.** The tokens, workers, models and sharing that a home has gained end if the order is unknown, also after the loss of the history, and at the
@@ -20,4 +20,4 @@ operator4/09 and operator4/04, found by an independent tester (a model).
   keeps its limits and descriptions.
 - **Test.** `TestLaterBackupEndsTheAccessOfAnOlderImage`, `TestLaterBackupReplacesRestoredSettingsBeforeAndAfterAJoin`,
   `TestBackupThatPredatesTheHistoryEndsTheAccessOfAnOlderIdentity`. `TestLedgerOrdersABackupThatPredatesTheHistory` required that the store keeps a model,
-  which was that bug. `TestLedgerOrdersOnlyTheConfirmedConsentOfABackupThatPredatesTheHistory` requires the same order of the consent.
+  which was that bug.

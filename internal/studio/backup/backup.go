@@ -156,7 +156,7 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	if result.DamagedFiles, err = renameDamagedFiles(staging); err != nil {
 		return result, err
 	}
-	archive := archiveInfo{digest: archiveDigest, isContinuedByStore: header.GetFormatVersion() < minVersionWithHistory && target.IsLaterState}
+	archive := archiveInfo{digest: archiveDigest}
 	if archive.mixesWithoutDesignerID, err = store.ListMixesWithoutDesignerID(store.GetDirectory(storeStaging), owner); err != nil {
 		return result, err
 	}

@@ -20,18 +20,11 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
-const (
-	historyFormatVersion = 1
-	// minVersionWithHistory is the first format version of an archive whose writer has added it to its history.
-	minVersionWithHistory = 3
-)
+const historyFormatVersion = 1
 
 // archiveInfo holds what the merge of an identity needs of the rest of its archive.
 type archiveInfo struct {
-	digest string
-	// isContinuedByStore is true if the archive predates the history, and the home's store has its mixes and its newest ledger entry.
-	// That does not order the identities. It orders only a confirmed consent, whose later restrictions the coordinator has.
-	isContinuedByStore     bool
+	digest                 string
 	mixesWithoutDesignerID []*apiv1.MixSpec
 }
 

@@ -216,7 +216,7 @@ func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo,
 	// A join may have taken the coordinator's consent, whatever the store has. Its list for the default style is the owner's latest.
 	if profile, readErr := readArchivedProfile(staging); readErr == nil && !hasKeptKey && !isInHistory {
 		err = errors.Join(err, consent.RestrictSharing(home, existing, profile.Sharing))
-	} else if readErr == nil && !isInHistory && (!archive.isContinuedByStore || hasPendingSharing(staging)) {
+	} else if readErr == nil && !isInHistory {
 		err = errors.Join(err, consent.RestrictAllSharing(home, existing, profile.Sharing))
 	}
 	if r.IsOrderUnknown {

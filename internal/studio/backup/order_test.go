@@ -108,30 +108,30 @@ func setArchiveVersion2(t *testing.T, archive []byte) []byte {
 	return output.Bytes()
 }
 
-func TestLedgerOrdersOnlyTheConfirmedConsentOfABackupThatPredatesTheHistory(t *testing.T) {
+// A release's backup does not record whether the coordinator has confirmed its consent, and the ledger does not grow in an outage.
+func TestBackupThatPredatesTheHistoryRestrictsTheConsentWhateverTheLedgerHas(t *testing.T) {
 	studio := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
+	setFlatsShared(t, studio.Credentials, true)
 	useStore(t, studio.Home, func(records *store.Store) { putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 10}) })
-	image := copyHome(t, studio.Home)
+	withOlderLedger := copyHome(t, studio.Home)
+	putNewestEntry := func(records *store.Store) { putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 20}) }
+	useStore(t, studio.Home, putNewestEntry)
+	withCurrentLedger := copyHome(t, studio.Home)
 	setFlatsShared(t, studio.Credentials, false)
-	writeArchive := func() []byte {
-		return setArchiveVersion2(t, archiveStore(t, studio.Home, func(records *store.Store) {
-			putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 20})
-		}))
-	}
-	confirmed := writeArchive()
-	continued := copyHome(t, studio.Home)
-	writeFile(t, getIdentityPath(studio.Home, consent.PendingSharingFile), "")
-	isSharedAfterRestore := func(archive []byte, original string) bool {
-		home := copyHome(t, original)
-		credentials, err := pki.OpenCredentials(home)
+	require.NoFileExists(t, getIdentityPath(studio.Home, consent.PendingSharingFile))
+	archive := setArchiveVersion2(t, archiveStore(t, studio.Home, putNewestEntry))
+	for _, image := range []string{withOlderLedger, withCurrentLedger} {
+		require.False(t, consent.IsPrivate(pki.ReadSharing(image), "flats"))
+		restoreHome(t, archive, image)
+		require.True(t, consent.IsPrivate(pki.ReadSharing(image), "flats"))
+
+		// The home is now a later state of the backup.
+		credentials, err := pki.OpenCredentials(image)
 		require.NoError(t, err)
 		setFlatsShared(t, credentials, true)
-		restoreHome(t, archive, home)
-		return !consent.IsPrivate(pki.ReadSharing(home), "flats")
+		restoreHome(t, archive, image)
+		require.False(t, consent.IsPrivate(pki.ReadSharing(image), "flats"))
 	}
-	require.True(t, isSharedAfterRestore(confirmed, continued))
-	require.False(t, isSharedAfterRestore(confirmed, image))
-	require.False(t, isSharedAfterRestore(writeArchive(), continued))
 }
 
 func TestBackupThatPredatesTheHistoryEndsTheAccessOfAnOlderIdentity(t *testing.T) {
