@@ -244,15 +244,45 @@ func (l *Library) addRenamedPaths(ctx context.Context, listing *dataset.Listing,
 	if err != nil {
 		return err
 	}
+	findDefinitions := listing.NewDefinitionFinder()
 	for name, content := range l.listHistories() {
 		importedPairs := content.listLatestPairs()
 		for photoPath, ids := range idsByPath {
-			if importedPaths[name] != nil && slices.ContainsFunc(ids, func(id uint64) bool { return importedPairs[id] != nil }) {
-				importedPaths[name][photoPath] = true
+			var earlierPaths, definitionNames []string
+			for _, id := range ids {
+				earlierPaths = append(earlierPaths, importedPairs[id]...)
 			}
+			if len(earlierPaths) == 0 {
+				continue
+			}
+			for _, candidate := range append(earlierPaths, photoPath) {
+				definitionNames = append(definitionNames, findDefinitions(candidate)...)
+			}
+			ownerName := l.selectRenamedPairStyle(name, definitionNames)
+			if importedPaths[ownerName] == nil {
+				importedPaths[ownerName] = map[string]bool{}
+			}
+			importedPaths[ownerName][photoPath] = true
 		}
 	}
 	return nil
+}
+
+// selectRenamedPairStyle returns the style of a renamed pair that importerName has imported, and whose earlier or present path is in
+// the definitions definitionNames. That import may predate a definition, as after a pause.
+func (l *Library) selectRenamedPairStyle(importerName string, definitionNames []string) string {
+	sharing, selectedName := l.config.GetSharing(), importerName
+	for _, name := range definitionNames {
+		switch {
+		case name == importerName || name == selectedName:
+		case !l.scanned[name].hasUnmatchedLine && !consent.IsWider(sharing, importerName, name):
+		case selectedName != importerName || consent.IsWider(sharing, name, importerName):
+			return dataset.ConflictStyle
+		default:
+			selectedName = name
+		}
+	}
+	return selectedName
 }
 
 // describeHolds lists a style's held photos, or their directory if the style uses no pair in or below it.

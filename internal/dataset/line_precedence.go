@@ -1,0 +1,56 @@
+package dataset
+
+import (
+	"maps"
+	"math"
+	"path"
+	"slices"
+	"strings"
+)
+
+// findContainingFiles is FindContaining for the files of one pair. Paths of equal depth form one group, whatever their side, and so
+// do the files' own paths, which come first. Each group is sorted.
+func (s PathSet) findContainingFiles(filePaths ...string) (groups [][]int) {
+	indexesByDepth := map[int][]int{}
+	for _, filePath := range filePaths {
+		for key, depth := normalizePath(filePath), math.MaxInt; key != "."; key, depth = path.Dir(key), strings.Count(key, "/") {
+			if len(s[key]) > 0 {
+				indexesByDepth[depth] = append(indexesByDepth[depth], s[key]...)
+			}
+		}
+	}
+	for _, depth := range slices.Backward(slices.Sorted(maps.Keys(indexesByDepth))) {
+		slices.Sort(indexesByDepth[depth])
+		groups = append(groups, slices.Compact(indexesByDepth[depth]))
+	}
+	return groups
+}
+
+// NewDefinitionFinder returns a function that lists the definitions with the longest line that contains photoPath, whether or not
+// that file exists. A path or a line in a layout without named sides equals the same one below the photos directory.
+func (l *Listing) NewDefinitionFinder() func(photoPath string) (styleNames []string) {
+	set := PathSet{}
+	for index, entry := range l.definitions {
+		for _, line := range entry.prefixes {
+			for _, key := range append(listPathKeys(line), listNamedSideKeys(line)...) {
+				set[key] = append(set[key], index)
+			}
+		}
+	}
+	return func(photoPath string) (styleNames []string) {
+		key := "/" + normalizePath(photoPath)
+		keys := append([]string{key, strings.Replace(key, "/"+PhotosDirectory+"/", "/"+SketchesDirectory+"/", 1)}, listNamedSideKeys(photoPath)...)
+		groups := set.findContainingFiles(keys[len(keys)-sideCount:]...)
+		if len(groups) == 0 {
+			return nil
+		}
+		for _, index := range groups[0] {
+			if entry := l.definitions[index]; entry.isValid {
+				styleNames = append(styleNames, entry.name)
+			} else {
+				styleNames = append(styleNames, ConflictStyle)
+			}
+		}
+		return styleNames
+	}
+}
