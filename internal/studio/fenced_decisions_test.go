@@ -2,6 +2,7 @@ package studio
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -157,10 +158,36 @@ func TestDecisionsOfARemovedStudioSucceedUntilAnotherHomeJoins(t *testing.T) {
 	removed := studios[0]
 	startAgents(removed)
 	callAgent(removed, removed.api.Leave, &apiv1.LeaveRequest{})
-	removed.waitUntilRefused()
+	removed.waitUntilRemoved()
 	coordinatortest.WaitUntil(t, "a pause succeeds", func() bool { return removed.pauseTraining() == nil })
 	cluster.EnrollStudio("a")
 	require.ErrorContains(t, removed.pauseTraining(), notInForceMessage)
+}
+
+func (s *testStudio) waitUntilRemoved() {
+	coordinatortest.WaitUntil(s.t, "the session reports the removal", func() bool {
+		return strings.Contains(s.agent.mixes.GetSessionStatus().Problem, "was removed")
+	})
+}
+
+func TestDecisionsOfARemovedStudioSucceedDuringAnOutageUnlessAnotherHomeHasJoined(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	removed, replaced := studios[0], studios[1]
+	startAgents(studios...)
+	for _, studio := range studios {
+		callAgent(studio, studio.api.Leave, &apiv1.LeaveRequest{})
+		studio.waitUntilRemoved()
+	}
+	replaced.stopAgent()
+	cluster.EnrollStudio("b")
+	replaced.startAgent()
+	coordinatortest.WaitUntil(t, "the key is refused", func() bool { return replaced.agent.mixes.GetSessionStatus().Problem != "" })
+	cluster.StopNode("node-1")
+	require.NoError(t, removed.pauseTraining())
+	require.ErrorContains(t, replaced.pauseTraining(), notInForceMessage)
+	removed.stopAgent()
+	removed.startAgent()
+	removed.requireDecisionsInForce()
 }
 
 func TestDecisionOnAStartingCloneFailsUntilThatAgentActs(t *testing.T) {

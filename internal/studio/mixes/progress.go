@@ -30,13 +30,13 @@ func (r *Runner) GetSessionStatus() SessionStatus {
 }
 
 // GetSessionRefusal returns why the coordinator has refused the session, or "". It outlasts the process: only a synchronized
-// session resets it, and for later processes also a new key.
+// session resets it, and for later processes also a new key. It is "" after a removal, because no agent then acts for the studio.
 func (r *Runner) GetSessionRefusal() string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	stored, err := r.store.GetSessionRefusal(r.config.Credentials.GetIdentity().KeyFingerprint)
 	r.group.StopOnError(err)
-	return cmp.Or(r.sessionProblem, stored)
+	return cmp.Or(r.sessionRefusal, stored)
 }
 
 // IsFenced reports whether the coordinator has refused the session because another agent acts as the studio.

@@ -100,6 +100,8 @@ type Runner struct {
 	// hasSynchronized stays set once isConnected has been.
 	isConnected, hasSynchronized    bool
 	sessionProblem, conflictProblem string
+	// sessionRefusal is sessionProblem, unless that is the studio's removal.
+	sessionRefusal string
 }
 
 // Open restores the stored mixes. None of them works before Run.

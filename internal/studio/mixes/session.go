@@ -31,12 +31,13 @@ func (r *Runner) runSessionLoop(ctx context.Context) error {
 			continue
 		}
 		r.logger.Error("the coordinator refuses the session", "error", err)
-		if rpc.FindDetail[*apiv1.LeaveResponse](err) != nil {
+		isRemoval := rpc.FindDetail[*apiv1.LeaveResponse](err) != nil
+		if isRemoval {
 			r.group.StopOnError(r.EndLiveMixes(ReasonLeftConsortium + " or was removed from it"))
 		}
 		r.mutex.Lock()
 		r.isConnected = false
-		r.setSessionProblem(err.Error())
+		r.setSessionProblem(err.Error(), isRemoval)
 		r.interruptUploads()
 		r.mutex.Unlock()
 		if clock.Sleep(ctx, sessionRetryInterval) != nil {
@@ -45,10 +46,13 @@ func (r *Runner) runSessionLoop(ctx context.Context) error {
 	}
 }
 
-// setSessionProblem also stores message for the next process, which may get no answer. The caller holds the mutex.
-func (r *Runner) setSessionProblem(message string) {
-	r.sessionProblem = message
-	r.group.StopOnError(r.store.PutSessionRefusal(r.config.Credentials.GetIdentity().KeyFingerprint, message))
+// setSessionProblem also stores the result of GetSessionRefusal for the next process, which may get no answer. The caller holds the mutex.
+func (r *Runner) setSessionProblem(message string, isRemoval bool) {
+	r.sessionProblem, r.sessionRefusal = message, message
+	if isRemoval {
+		r.sessionRefusal = ""
+	}
+	r.group.StopOnError(r.store.PutSessionRefusal(r.config.Credentials.GetIdentity().KeyFingerprint, r.sessionRefusal))
 }
 
 // ListKnownMixes implements client.SessionHandler.
@@ -107,7 +111,7 @@ func (r *Runner) HandleSynchronized(unknownMixes []uint64) {
 	}
 	r.logger.Info("session synchronized", "live_mix_count", len(r.liveMixes))
 	r.isConnected, r.hasSynchronized = true, true
-	r.setSessionProblem("")
+	r.setSessionProblem("", false)
 	r.config.Instance.isTentative.Store(false)
 	r.config.Consent.BeginSession()
 	lifecycle.SendTrigger(r.historyTrigger)
@@ -126,7 +130,7 @@ func (r *Runner) HandleDisconnect(cause error) {
 	}
 	r.config.Instance.recordRefusal(time.Now(), refusal.GetLastHeardMs())
 	if !r.config.Instance.IsTentative() && r.sessionProblem != refusal.GetMessage() {
-		r.setSessionProblem(refusal.GetMessage())
+		r.setSessionProblem(refusal.GetMessage(), false)
 		r.logger.Error("another agent acts as this studio, so this one uploads nothing", "error", refusal)
 	}
 }
