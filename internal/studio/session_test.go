@@ -1,17 +1,21 @@
 package studio
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 )
 
 func TestMalformedEventsDoNotEndTheAgent(t *testing.T) {
@@ -65,4 +69,41 @@ func TestRemovedStudioReportsItsDropAndLearnsTheOutcomeAfterItRejoins(t *testing
 	require.Equal(t, stateFailed, mix.GetMix().GetStatus().GetState(), "an end state is final")
 	require.Contains(t, mix.GetExplanation(), "ended partial for the others")
 	require.Positive(t, mix.GetMix().GetStatus().GetMembers()[2].GetRowCount())
+}
+
+func TestMixThatFailedAtARemovedStudioStaysFailedAfterTheLossOfItsStore(t *testing.T) {
+	for _, replacement := range []string{"restart", "restore"} {
+		t.Run(replacement, func(t *testing.T) {
+			_, studios := enrollStudios(t, 3)
+			requester, member := studios[0], studios[1]
+			blocker := member.blockRounds(1)
+			startAgents(requester, member)
+			mix := requester.createMix("coats", "b", "c")
+			selector := getNumberSelector(mix)
+			blocker.waitUntilReached(t)
+			var archive bytes.Buffer
+			require.NoError(t, backup.WriteArchive(&archive, member.config.Home, member.agent.store))
+			require.NoError(t, member.agent.mixes.EndLiveMixes(mixes.ReasonLeftConsortium))
+			request := &apiv1.DropMembersRequest{Mix: mix.GetMix().GetSpec().GetNumber(), Studios: []string{"b"}, Reason: "left the consortium"}
+			_, err := requester.agent.client.DropMembers(requester.ctx, request)
+			require.NoError(t, err)
+			requireFailedInNewStore := func(explanation string) {
+				member.removeState()
+				if replacement == "restore" {
+					_, err := backup.RestoreArchive(bytes.NewReader(archive.Bytes()), member.config.Home)
+					require.NoError(t, err)
+				}
+				startAgents(member)
+				require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
+				view := callAgent(member, member.api.GetMix, selector)
+				assert.Equal(t, stateFailed, view.GetMix().GetStatus().GetState())
+				assert.Contains(t, view.GetExplanation(), explanation)
+			}
+			requireFailedInNewStore("may have continued")
+			startAgents(studios[2])
+			requester.requireFinalState("coats", statePartial)
+			requireFailedInNewStore("ended partial for the others")
+			requireFailedInNewStore("ended partial for the others") // The lost store had the outcome.
+		})
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +19,14 @@ import (
 
 // getEndLogPath ends with the format version. The entries are those of the version log, with the final state instead of the version.
 func getEndLogPath(home string) string { return filepath.Join(home, "ended-mixes-1") }
+
+// These values replace the state in the entry of a mix that EndLiveMixes has failed. They are below every final state, and the
+// highest entry of a mix counts.
+const (
+	loggedUnknownOutcome = 1
+	// loggedOtherOutcome follows loggedUnknownOutcome if the mix has not failed for the other studios.
+	loggedOtherOutcome = 2
+)
 
 // loadEndLog also logs the stored ends that the log lacks, as after an upgrade, a restore or a power loss.
 func (r *Runner) loadEndLog() (err error) {
@@ -29,18 +39,23 @@ func (r *Runner) loadEndLog() (err error) {
 	})
 }
 
-// logEnd appends the first known outcome of a mix with partners. It does not sync: an entry is needed only if the store is lost too.
-// The caller holds the mutex.
+// logEnd appends the end of a mix with partners, until its outcome is known. It does not sync: an entry is needed only if the store is
+// lost too. The caller holds the mutex.
 func (r *Runner) logEnd(record *storepb.MixRecord) {
 	spec, state := record.GetMix().GetSpec(), record.GetMix().GetStatus().GetState()
-	key := getMixKey(spec)
-	if !state.IsFinal() || IsLocal(spec) || IsOutcomeUnknown(record, r.studio) || r.loggedEnds[key] != 0 {
+	key, value := getMixKey(spec), uint32(state)
+	if IsOutcomeUnknown(record, r.studio) {
+		value = loggedUnknownOutcome
+	} else if !r.isRequester(spec) && strings.HasPrefix(record.GetMix().GetStatus().GetReason(), reasonOutOfConsortium) {
+		value = loggedOtherOutcome
+	}
+	if !state.IsFinal() || IsLocal(spec) || r.loggedEnds[key] == value || r.loggedEnds[key] > loggedUnknownOutcome {
 		return
 	}
-	r.loggedEnds[key] = uint32(state)
+	r.loggedEnds[key] = value
 	file, err := os.OpenFile(getEndLogPath(r.config.Home), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err == nil {
-		_, err = file.Write(encodeVersions(map[mixKey]uint32{key: uint32(state)}))
+		_, err = file.Write(encodeVersions(map[mixKey]uint32{key: value}))
 		err = errors.Join(err, file.Close())
 	}
 	if err != nil {
@@ -52,7 +67,7 @@ func (r *Runner) logEnd(record *storepb.MixRecord) {
 // completes a mix. The caller holds the mutex.
 func (r *Runner) isKnownToEarlierStore(mix *apiv1.Mix) bool {
 	spec, status := mix.GetSpec(), mix.GetStatus()
-	return IsLocal(spec) || (r.isRequester(spec) && HasSucceeded(status)) || r.loggedEnds[getMixKey(spec)] != 0 ||
+	return IsLocal(spec) || (r.isRequester(spec) && HasSucceeded(status)) || r.loggedEnds[getMixKey(spec)] > loggedUnknownOutcome ||
 		status.GetEndedUnixMs() < r.earlierConnectionUnixMs
 }
 
@@ -111,4 +126,21 @@ func (m *liveMix) keepLoggedSuccess(ended *apiv1.MixStatus) *apiv1.MixStatus {
 	}
 	logged.EndedUnixMs, logged.IsDeleted = ended.GetEndedUnixMs(), ended.GetIsDeleted()
 	return logged
+}
+
+// hasLoggedRemoval reports whether EndLiveMixes has failed another studio's mix in this home. The caller holds the mutex.
+func (r *Runner) hasLoggedRemoval(spec *apiv1.MixSpec) bool {
+	value := r.loggedEnds[getMixKey(spec)]
+	return value == loggedUnknownOutcome || value == loggedOtherOutcome
+}
+
+// keepLoggedFailure returns reported as the lost store would have it, which has recorded the failure that hasLoggedRemoval reports.
+func keepLoggedFailure(reported *apiv1.Mix) *apiv1.Mix {
+	mix := proto.CloneOf(reported)
+	if status := mix.Status; status.State.IsFinal() {
+		setFailedState(status)
+	} else {
+		status.State, status.Reason, status.EndedUnixMs = apiv1.MixState_MIX_STATE_FAILED, reasonLeftOrRemoved, time.Now().UnixMilli()
+	}
+	return mix
 }

@@ -18,7 +18,10 @@ import (
 const (
 	reasonUnknownMix = "the coordinator has no record of this mix: it ended while this agent was offline and has expired, " +
 		"or the coordinator was restored from an older backup"
-	reasonReplacedMix = "the coordinator has another mix under this number; it was probably restored from an older backup"
+	reasonReplacedMix   = "the coordinator has another mix under this number; it was probably restored from an older backup"
+	reasonLeftOrRemoved = ReasonLeftConsortium + " or was removed from it"
+	// reasonOutOfConsortium begins the reason of a mix that EndLiveMixes has failed, and that has ended otherwise for the others.
+	reasonOutOfConsortium = "this studio was out of the consortium"
 )
 
 // errMalformedMix precedes any change of a record, so the agent can continue without that state.
@@ -95,7 +98,8 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	if mix != nil && !isSameMix(mix.spec, latest.GetSpec()) {
 		return nil, cmp.Or(r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reasonReplacedMix), errNumberReused)
 	}
-	if mix != nil && !isFinal {
+	hasFailed := r.hasLoggedRemoval(latest.GetSpec())
+	if mix != nil && !isFinal && !hasFailed {
 		return mix, nil
 	}
 	record := &storepb.MixRecord{}
@@ -122,8 +126,9 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	} else if stored != nil || err != nil {
 		return nil, err
 	}
-	record.Mix = latest
-	if !isFinal {
+	if record.Mix = latest; hasFailed {
+		record.Mix = keepLoggedFailure(latest)
+	} else if !isFinal {
 		return r.addLiveMix(record), r.saveRecord(record)
 	}
 	err := r.saveRecord(record)
@@ -137,11 +142,16 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 // That state is final, so the reason names the other.
 func mergeOutcome(held, reported *apiv1.MixStatus) *apiv1.MixStatus {
 	merged := proto.CloneOf(client.MergeStatus(held, reported))
-	if merged.State != held.State {
-		merged.Reason = fmt.Sprintf("this studio was out of the consortium, and the mix ended %s for the others", merged.State.GetName())
-		merged.State = held.State
-	}
+	setFailedState(merged)
 	return merged
+}
+
+// setFailedState changes a final status of the coordinator into that of a studio whose EndLiveMixes has failed the mix.
+func setFailedState(status *apiv1.MixStatus) {
+	if status.State != apiv1.MixState_MIX_STATE_FAILED {
+		status.Reason = fmt.Sprintf("%s, and the mix ended %s for the others", reasonOutOfConsortium, status.State.GetName())
+		status.State = apiv1.MixState_MIX_STATE_FAILED
+	}
 }
 
 // endLocally ends a mix that the coordinator will report no further state of. The caller holds the mutex.

@@ -33,7 +33,7 @@ func (r *Runner) runSessionLoop(ctx context.Context) error {
 		r.logger.Error("the coordinator refuses the session", "error", err)
 		isRemoval := rpc.FindDetail[*apiv1.LeaveResponse](err) != nil
 		if isRemoval {
-			r.group.StopOnError(r.EndLiveMixes(ReasonLeftConsortium + " or was removed from it"))
+			r.group.StopOnError(r.EndLiveMixes(reasonLeftOrRemoved))
 		}
 		r.mutex.Lock()
 		r.isConnected = false
