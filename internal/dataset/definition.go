@@ -167,7 +167,7 @@ func (s PathSet) FindContaining(filePath string) (groups [][]int) {
 }
 
 func (s PathSet) findContainingPair(pair filePair) [][]int {
-	return append(s.FindContaining(pair[photoSide].path), s.FindContaining(pair[sketchSide].path)...)
+	return s.findContainingFiles(pair[photoSide].path, pair[sketchSide].path)
 }
 
 // applyDefinitions moves each pair to the definition with the longest line that contains it.
@@ -183,6 +183,10 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 		lines, owners = append(lines, entry.prefixes...), append(owners, slices.Repeat([]int{index}, len(entry.prefixes))...)
 	}
 	set, isMatched := ResolvePaths(lines, l.listPaths())
+	var unresolved PathSet
+	if slices.Contains(isMatched, false) {
+		unresolved = l.AddCounterparts(NewPathSet(lines))
+	}
 	conflicts := &Style{Name: ConflictStyle, directory: directory}
 	for _, source := range l.Styles {
 		source.pairs = slices.DeleteFunc(source.pairs, func(pair filePair) bool {
@@ -205,7 +209,6 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 	if len(conflicts.pairs) > 0 {
 		l.invalidStyles = append(l.invalidStyles, conflicts)
 	}
-	unresolved := NewPathSet(lines)
 	for line, owner := range owners {
 		if !isMatched[line] {
 			problem := Problem{definitions[owner].path, fmt.Sprintf("line %q matches no pair; correct or remove it", lines[line])}
@@ -285,16 +288,19 @@ func DefineStyleWithDefinitions(
 	}
 	// After a crash at this point, the pairs of equal lines are in two definitions and therefore in no style.
 	set, taken := NewPathSet(lines), Definitions{}
+	resolved = listing.AddCounterparts(resolved)
 	for _, other := range listing.definitions {
 		if foldName(other.name) == foldName(name) {
 			continue
 		}
 		isTaken := map[string]bool{}
 		otherKeys, _ := ResolvePaths(other.prefixes, listing.listPaths())
-		for key, indexes := range otherKeys {
+		for key, indexes := range listing.AddCounterparts(otherKeys) {
 			isPhoto := slices.Contains(imageExtensions, path.Ext(key))
 			for _, index := range indexes {
-				isTaken[other.prefixes[index]] = len(resolved.FindContaining(key)) > 0 && (isPhoto || !isPrivate(other.name))
+				if len(resolved[key]) > 0 || (len(resolved.FindContaining(key)) > 0 && (isPhoto || !isPrivate(other.name))) {
+					isTaken[other.prefixes[index]] = true
+				}
 			}
 		}
 		var remaining []string

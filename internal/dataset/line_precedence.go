@@ -26,6 +26,28 @@ func (s PathSet) findContainingFiles(filePaths ...string) (groups [][]int) {
 	return groups
 }
 
+// AddCounterparts returns a set in which each file or directory of one side also stands for the corresponding one of the other side.
+func (l *Listing) AddCounterparts(set PathSet) PathSet {
+	extended, isVisited := maps.Clone(set), map[[sideCount]string]bool{}
+	addKeys := func(first, second string) {
+		if keys := [sideCount]string{first, second}; first != second && len(set[first])+len(set[second]) > 0 && !isVisited[keys] {
+			isVisited[keys] = true
+			extended[first], extended[second] = slices.Concat(extended[first], set[second]), slices.Concat(extended[second], set[first])
+		}
+	}
+	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
+		for _, pair := range style.pairs {
+			first, second := normalizePath(pair[photoSide].path), normalizePath(pair[sketchSide].path)
+			addKeys(first, second)
+			firstNames, secondNames := strings.Split(first, "/"), strings.Split(second, "/")
+			for depth := 1; depth < min(len(firstNames), len(secondNames)); depth++ {
+				addKeys(path.Join(firstNames[:depth]...), path.Join(secondNames[:depth]...))
+			}
+		}
+	}
+	return extended
+}
+
 // NewDefinitionFinder returns a function that lists the definitions with the longest line that contains photoPath, whether or not
 // that file exists. A path or a line in a layout without named sides equals the same one below the photos directory.
 func (l *Listing) NewDefinitionFinder() func(photoPath string) (styleNames []string) {

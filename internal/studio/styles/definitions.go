@@ -145,12 +145,13 @@ func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 			return err
 		}
 		var listed dataset.Definitions
+		current := dataset.NewPathSet(definitions[name])
 		listing, scanErr := dataset.Scan(ctx, directory)
 		if scanErr == nil {
-			listed = listing.ListDefinitions()
+			listed, current = listing.ListDefinitions(), listing.AddCounterparts(current)
 		}
 		return l.updateMembership(func(next *membership) error {
-			originNames, err := returnTakenLines(directory, name, next.TakenLines[name], definitions, listed)
+			originNames, err := returnTakenLines(directory, name, current, next.TakenLines[name], definitions, listed)
 			if err != nil {
 				return err
 			}
@@ -178,13 +179,14 @@ func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 	})
 }
 
-// returnTakenLines gives the taken lines that the style still has back to their definitions, in stored and in their files, whose
-// lines are listed. It returns the styles with a line that has been edited since, and whose pairs the style may still have.
-func returnTakenLines(directory, name string, taken, stored, listed dataset.Definitions) (originNames []string, err error) {
+// returnTakenLines gives the taken lines that the style still has, in current, back to their definitions, in stored and in their files,
+// whose lines are listed. It returns the styles with a line that has been edited since, and whose pairs the style may still have.
+func returnTakenLines(
+	directory, name string, current dataset.PathSet, taken, stored, listed dataset.Definitions,
+) (originNames []string, err error) {
 	if stored[name] == nil {
 		return nil, nil
 	}
-	current := dataset.NewPathSet(stored[name])
 	for originName, lines := range taken {
 		returned := slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return !current.ContainsLine(line) })
 		if len(returned) < len(lines) {

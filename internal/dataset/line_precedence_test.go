@@ -1,0 +1,67 @@
+package dataset
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// countPairsByStyle omits the styles without a pair.
+func countPairsByStyle(t *testing.T, directory string) map[string]int {
+	pairsByStyle, _, err := scanListing(t, directory).IdentifyPairs(t.Context(), nil)
+	require.NoError(t, err)
+	counts := map[string]int{}
+	for name, pairs := range pairsByStyle {
+		if len(pairs) > 0 {
+			counts[name] = len(pairs)
+		}
+	}
+	return counts
+}
+
+func TestLongestLineWinsOnEitherSide(t *testing.T) {
+	for name, test := range map[string]struct {
+		files                  []string
+		seasonLine, clientLine string
+		expectedStyle          string
+	}{
+		"suffixes":        {[]string{"train/s/a_A.png", "train/s/a_B.png"}, "train/s", "train/s/a_B.png", "client"},
+		"directories":     {[]string{"trainA/s/c/a.png", "trainB/s/c/a.png"}, "trainA/s", "trainB/s/c", "client"},
+		"named sides":     {[]string{"photos/s/c/a.png", "sketches/s/c/a.png"}, "s", "sketches/s/c", "client"},
+		"unsorted sketch": {[]string{"photos/s/c/a.png", "sketches/a.png"}, "s/c", "sketches/a.png", "client"},
+		"side by side":    {[]string{"train/s/a.png"}, "train/s", "train/s/a.png", "client"},
+		"equal lines":     {[]string{"trainA/s/a.png", "trainB/s/a.png"}, "trainA/s", "trainB/s", ConflictStyle},
+	} {
+		marks := map[string]uint8{}
+		for _, filePath := range test.files {
+			marks[filePath] = 1
+		}
+		directory := writeMarkedFiles(t, marks)
+		writeFile(t, directory, "styles/season.txt", []byte(test.seasonLine))
+		writeFile(t, directory, "styles/client.txt", []byte(test.clientLine))
+		require.Equal(t, map[string]int{test.expectedStyle: 1}, countPairsByStyle(t, directory), name)
+	}
+}
+
+func TestNewDefinitionTakesTheLinesOfTheOtherSide(t *testing.T) {
+	for _, test := range []struct {
+		line               string
+		isPrivate, isTaken bool
+	}{
+		{"sketches/s", true, true}, {"sketches/s/c", false, true}, {"sketches/s/c/a.png", true, true}, {"sketches/s/c", true, false},
+	} {
+		directory := writeMarkedPairs(t, map[string]uint8{"%s/s/c/a.png": 1})
+		writeFile(t, directory, "styles/old.txt", []byte(test.line))
+		_, err := DefineStyleWithDefinitions(t.Context(), directory, "new", []string{"s"}, nil, func(string) bool { return test.isPrivate })
+		require.NoError(t, err)
+		expectedStyle := map[bool]string{true: "new", false: "old"}[test.isTaken]
+		require.Equal(t, map[string]int{expectedStyle: 1}, countPairsByStyle(t, directory), test)
+	}
+}
+
+func TestUnmatchedLineIsInsideADefinitionOfTheOtherSide(t *testing.T) {
+	directory := writeMarkedFiles(t, map[string]uint8{"trainA/s/renamed/a.png": 1, "trainB/s/renamed/a.png": 1})
+	writeFile(t, directory, "styles/season.txt", []byte("trainA/s"))
+	writeFile(t, directory, "styles/client.txt", []byte("trainB/s/c"))
+	require.Equal(t, "client", scanListing(t, directory).FindStyle("season").GetNestedUnmatchedStyle())
+}

@@ -1,0 +1,20 @@
+package styles
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRemovedStyleReturnsTheLinesOfTheOtherSide(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "client", "secret")
+		f.writeDefinition("client.txt", "sketches/client")
+		f.restartLibrary()
+		require.NoError(t, f.DefineStyle(t.Context(), "next", []string{"photos/client"}))
+		f.requireSeeds("next", "secret")
+		require.NoError(t, f.RemoveStyle(t.Context(), "next"))
+		f.requireSeeds("client", "secret")
+		f.requireSeeds("")
+	})
+}
