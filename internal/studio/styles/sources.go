@@ -68,6 +68,9 @@ func (l *Library) validateSources(styleName string, sources []*apiv1.PairSource)
 			result = sourcesUnknown
 		case origin == nil || origin.snapshot == nil:
 			return sourcesInvalid
+		case !origin.isVerified && origin.name != styleName && origin.importing.problem != "":
+			// The parent's import may fail until the owner acts, so the style is trained again without that parent.
+			return sourcesInvalid
 		case !origin.isVerified:
 			result = sourcesUnknown
 		case !origin.revision.isIntact[source.GetRevision()]:
