@@ -60,20 +60,46 @@ func StoreExpectedRevisions(home string, sharing *apiv1.Sharing, published *apiv
 	return jsonfile.WriteFile(getExpectedRevisionsPath(home), expected)
 }
 
+// readExpectedRevisions returns no entries if home has no such file.
+func readExpectedRevisions(home string) (stored expectedRevisions, err error) {
+	path := getExpectedRevisionsPath(home)
+	if err := jsonfile.ReadFile(path, expectedRevisionsFormatVersion, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return stored, addRepairAdvice(err, "every pair is in its intended style", path)
+	}
+	return stored, nil
+}
+
+// ListUnmatchedRevisions returns the expected revision of each style whose history does not end within it. The profile must keep
+// these, because the next join trusts it: the home's own revision is none yet, or one of a copy that may have held pairs.
+// If the expected revisions are unreadable, every style has 0.
+func (l *Library) ListUnmatchedRevisions() map[string]uint64 {
+	stored, err := readExpectedRevisions(l.config.Home)
+	if err != nil {
+		stored.Revisions = map[string]uint64{}
+	}
+	for name, content := range l.listHistories() {
+		if expected, isExpected := stored.Revisions[name]; err != nil {
+			stored.Revisions[name] = 0
+		} else if isExpected && content.hasOnlyPairsOf(expected) {
+			delete(stored.Revisions, name)
+		}
+	}
+	return stored.Revisions
+}
+
 // removeExpectedRevision removes the style's entry, if it has one and shouldRemove is true for it.
 func (l *Library) removeExpectedRevision(styleName string, shouldRemove func(expected uint64) bool) error {
 	l.expectedRevisionMutex.Lock()
 	defer l.expectedRevisionMutex.Unlock()
-	path, stored := getExpectedRevisionsPath(l.config.Home), expectedRevisions{}
-	if err := jsonfile.ReadFile(path, expectedRevisionsFormatVersion, &stored); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return addRepairAdvice(err, "every pair is in its intended style", path)
+	stored, err := readExpectedRevisions(l.config.Home)
+	if err != nil {
+		return err
 	}
 	expected, isExpected := stored.Revisions[styleName]
 	if !isExpected || !shouldRemove(expected) {
 		return nil
 	}
+	path := getExpectedRevisionsPath(l.config.Home)
 	if delete(stored.Revisions, styleName); len(stored.Revisions) == 0 {
 		return atomicfile.RemoveAll(path)
 	}

@@ -136,3 +136,12 @@ func TestKnownBugOlderBackupWithoutAJoinReleasesHeldPairs(t *testing.T) {
 		knownbug.ExpectFailure(t, "lost-holds", violation)
 	})
 }
+
+func TestUnreadableExpectedRevisionsMatchNoStyle(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		require.Empty(t, f.ListUnmatchedRevisions())
+		require.NoError(t, os.WriteFile(getExpectedRevisionsPath(f.home), []byte("{"), 0o600))
+		require.Equal(t, map[string]uint64{"": 0}, f.ListUnmatchedRevisions())
+	})
+}

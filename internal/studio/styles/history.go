@@ -95,6 +95,9 @@ func (h *history) listLatestPairs() map[uint64][]string {
 
 // hasOnlyPairsOf reports whether h has revision, and that has every pair of the latest one.
 func (h *history) hasOnlyPairsOf(revision uint64) bool {
+	if len(h.Changes) > 0 && h.Changes[len(h.Changes)-1].Revision == revision {
+		return true // The usual case needs no comparison of the pairs.
+	}
 	index := slices.IndexFunc(h.Changes, func(step change) bool { return step.Revision == revision })
 	pairs := (&history{Changes: h.Changes[:index+1]}).listLatestPairs()
 	for id := range h.listLatestPairs() {
