@@ -20,7 +20,8 @@ atomic with the mix's record.
 **Test.** `TestEventOfADurableChangeOutlastsAPowerLoss`, `TestConditionIsComparedAcrossRestarts`,
 `TestMixThatEndedWhileTheAgentWasStoppedIsAnEventButHistoryIsNot`, `TestHookReceivesTheEventsThatARestartInterrupted`,
 `TestEventsAreKeptUntilTheHookHasReceivedThem`, `TestDamagedBitCostsAtMostItsEvent`, `TestFilesOfFormatVersion1AreImported`. The
-script of agent/11 damaged the old file, so it was rerun with the bit flipped in the store.
+script of agent/11 damaged the old file, so it was rerun with the bit flipped in the store. A copy that flips it in whichever of the
+two exists passes after 669826f, and fails on 178d49d.
 
 **Cost.** Two new key prefixes in the store's version 3, and one fsync per delivered event. A problem that lasts across a
 restart is no longer reported again unless its text differs.

@@ -16,3 +16,5 @@ consent/02 = operator/10 = consent/21 = consent/16. Found by an independent test
 - **The tester's script.** Since 7eb587d, `studio share` and `studio policy` on the revoked agent save the change and exit with 1, so
   the setup of consent/02 fails. A copy that accepts that error passes: nothing is uploaded, and the policy stays. The scripts of
   consent/16 and consent/21 pass unchanged.
+  The setup of operator/10 fails for the same reason. Its copy accepts that error and also requires that the partner's mix is refused,
+  not only that it stays incomplete. It passes, and fails in both cases on 178d49d.

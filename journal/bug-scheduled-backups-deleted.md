@@ -19,3 +19,4 @@ asserted the deletion.
 
 Both finders' scripts wait for exactly feature level 2, so copies that accept a higher one were run. An independent tester (a model) found
 them as strict, and both still fail on 178d49d.
+Such copies pass again after 669826f, and fail on 178d49d.
