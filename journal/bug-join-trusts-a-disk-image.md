@@ -17,8 +17,8 @@ operator5/03, 07 and 08 and clients5/02, found by two independent testers (model
 - **Cost.** A home that was never copied pays too, after a revocation, a removal or a new authority. Its owner must stop the agent, issue
   the tokens and workers again, and repeat `studio share` for a style whose pairs differ from the coordinator's record. A script that repeats a
   finished join fails once the agent has run. A damaged `accounts.json` stops the join until it is restored or moved away.
-- **Limits.** An agent that starts in the copy before the join acts as the studio, which is the known issue lost-holds. A copy from
-  before the agent's first start, or one without `credentials.pem` or `owner-token`, can still repeat its join with the used invitation.
+- **Limits.** An agent that starts in the copy before the join acts as the studio, which is the known issue lost-holds.
+  For a copy that repeats its join, see bug-copy-repeats-its-join.md.
 - **Tests.** `TestJoinInADiskImageEndsTheLostMachinesAccessInEveryOrder` and `TestImageWithoutASealingKeyThatHasJoinedKeepsNoDisabledModel`.
   `TestJoinAfterARestoreEndsTheLostMachinesTokens` required a second join to keep the tokens, and now requires its refusal beside the
   agent. Two other tests now stop the agent before a join. The testers' five cases fail before the fix and pass after it.

@@ -18,8 +18,9 @@ had an event, after two losses of `state/`, a restore and a join.
 
 All four drops then had their event. The stored time of 13b8791, which no release has written, is gone.
 
-**The same kind.** A studio that was removed after it had sent its head claims no drop, because the mix may have completed with it. When it had joined
+**The same kind (load5/07, found by another independent tester, a model).** A studio that was removed after it had sent its head claims no drop, because the mix may have completed with it. When it had joined
 again and learned that it was dropped, its record was already final, so no event followed. It does now, when the mix has ended.
+That tester's case, with the agent stopped for the join, fails on 9419890 and passes on 88001e3, which includes this fix (6e5d76e).
 
 **Rejected.** Emitting every event again in a new home: a hook would receive two years of failures. The certificate's time as that of the join: it misses
 the mixes that ended while the studio had no machine.

@@ -55,7 +55,7 @@ func newStudioJoinCommand() *cobra.Command {
 	return command
 }
 
-// checkJoinRequest finds the invalid arguments that would otherwise consume the invitation.
+// checkJoinRequest finds the invalid arguments and unreadable files that would otherwise consume the invitation.
 func checkJoinRequest(request enrollment.JoinRequest, argumentCount int) error {
 	if _, err := pki.ParseToken(request.Token); err != nil && argumentCount > 1 {
 		return fmt.Errorf("%w; the %d arguments were read as one token, so check that a list or path with spaces is in quotes",
@@ -68,7 +68,7 @@ func checkJoinRequest(request enrollment.JoinRequest, argumentCount int) error {
 			return fmt.Errorf("stop the agent before you pass --new-authority: it trusts the old authority until it restarts: %w", err)
 		}
 	}
-	if err := backup.CheckTokensCanEnd(request.Home); err != nil {
+	if err := errors.Join(backup.CheckTokensCanEnd(request.Home), consent.CheckEnrollmentFiles(request.Home)); err != nil {
 		return err
 	}
 	if request.DataDirectory != "" {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
@@ -21,6 +22,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
@@ -56,15 +58,67 @@ func TestJoinAfterARestoreEndsTheLostMachinesTokens(t *testing.T) {
 		require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(lost.path), name))
 		require.NoFileExists(t, filepath.Join(pki.GetIdentityDirectory(restored.path), name))
 	}
-	restored.startAgent("--data", t.TempDir())
+	stopAgent = restored.startAgent("--data", t.TempDir())
 	for _, ended := range []string{token, ownerToken} {
 		_, err := restored.executeCommand(t.Context(), "studio", "account", "list", "--token", ended)
 		require.Error(t, err)
 	}
 	newToken := restored.requireSuccess("studio", "account", "reset", "kenji")
-	restored.requireFailure("stop the agent", "studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"),
-		"--share-with", "all")
+	join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "all"}
+	restored.requireFailure("stop the agent", join...)
 	restored.requireSuccess("studio", "account", "list", "--token", newToken)
+	requireEnrolledKey(t, restored.path)
+	stopAgent()
+	testHome{t, t.TempDir()}.requireSuccess(join...) // Another key cannot redeem a used invitation.
+}
+
+// requireEnrolledKey requires that the coordinator accepts the key of home.
+func requireEnrolledKey(t *testing.T, home string) {
+	credentials, err := pki.OpenCredentials(home)
+	require.NoError(t, err)
+	studio := coordinatortest.Studio{Config: client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS()}}
+	_, err = studio.NewClient(t).GetSharing(coordinatortest.NewContext(t))
+	require.NoError(t, err)
+}
+
+func TestJoinRefusesAnUnreadableFileBeforeItUsesTheInvitation(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	administrator := testHome{t, cluster.GetHome(admin.AdminHomeName)}
+	const newerFormat = `{"format_version": 99}`
+	for _, file := range []struct{ name, content string }{
+		{"accounts.json", "{"}, {"accounts.json", newerFormat}, {"sharing-revision.json", newerFormat}, {consent.PendingSharingFile, newerFormat},
+	} {
+		t.Run(file.name, func(t *testing.T) {
+			owner := testHome{t, cluster.EnrollStudio("studio-a").Home}
+			workersPath := filepath.Join(pki.GetIdentityDirectory(owner.path), "workers.json")
+			require.NoError(t, os.WriteFile(workersPath, []byte("{}"), 0o600))
+			require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(owner.path), file.name), []byte(file.content), 0o600))
+			join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "all"}
+			owner.requireFailure(file.name, join...)
+			requireEnrolledKey(t, owner.path)
+			require.FileExists(t, workersPath)
+			testHome{t, t.TempDir()}.requireSuccess(join...)
+		})
+	}
+}
+
+func TestCopyOfAHomeCannotRepeatItsJoinOnceTheAgentHasConnected(t *testing.T) {
+	administrator := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}
+	lost, copied := testHome{t, t.TempDir()}, testHome{t, t.TempDir()}
+	join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all"}
+	lost.requireSuccess(join...)
+	require.NoError(t, os.CopyFS(copied.path, os.DirFS(lost.path)))
+	copied.requireSuccess(join...)
+	stopAgent := lost.startAgent("--data", t.TempDir())
+	coordinatortest.WaitUntil(t, "the agent has connected", func() bool {
+		return strings.Contains(administrator.requireSuccess("admin", "studio", "list"), "online")
+	})
+	stopAgent()
+	copied.requireFailure("has already joined with this token", join...)
+	require.NoError(t, os.Remove(filepath.Join(pki.GetIdentityDirectory(copied.path), "credentials.pem")))
+	copied.requireFailure("has already joined with this token", join...)
+	requireEnrolledKey(t, lost.path)
+	copied.requireSuccess("studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "all")
 }
 
 func TestJoinInADiskImageEndsTheLostMachinesAccessInEveryOrder(t *testing.T) {

@@ -38,7 +38,8 @@ func (s *Server) enrollStudio(
 	}
 	// Anyone can present a self-signed certificate. This read keeps a caller without an invitation out of the log.
 	err := s.readState(ctx, func(machine *state.Machine, store kv.Reader) error {
-		err := cmp.Or(machine.CheckInvitation(caller.Name, enroll), s.auditIndex.CheckInviter(machine, store, caller.Name))
+		err := cmp.Or(machine.CheckInvitation(caller.Name, enroll), machine.CheckRepeatedEnrollment(caller.Name, enroll),
+			s.auditIndex.CheckInviter(machine, store, caller.Name))
 		if err == nil && request.GetRequiresRestoredCluster() {
 			return cmp.Or(machine.CheckRestored(store), state.CheckOrigin(store, request.GetOriginUnixMs()))
 		}

@@ -72,6 +72,17 @@ func (m *Machine) CheckInvitation(studioID string, enrollment *statepb.Enroll) e
 	return nil
 }
 
+// CheckRepeatedEnrollment refuses the repetition of an enrollment whose key an agent has used. The caller may be a copy of a lost
+// home, whose owner expects a new key. It is no rule of Apply, where a repetition has no effect.
+func (m *Machine) CheckRepeatedEnrollment(studioID string, enrollment *statepb.Enroll) error {
+	if invited := m.studios[studioID]; invited.hasRedeemed(enrollment) && invited.Instance != 0 {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID,
+			"studio %q has already joined with this token, and its agent has connected; to replace its key, as after the loss of a "+
+				"machine, ask the administrator for a new invitation", studioID)
+	}
+	return nil
+}
+
 func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) error {
 	invited := t.studios[studioID]
 	if err := t.CheckInvitation(studioID, enrollment); err != nil || invited.hasRedeemed(enrollment) {

@@ -79,13 +79,19 @@ func HasTokens(home string) bool {
 	return HasRestoredTokens(home) || !errors.Is(err, fs.ErrNotExist)
 }
 
-// CheckTokensCanEnd returns the error that EndRestoredTokens would return because of a running agent.
+// CheckTokensCanEnd returns the error that EndRestoredTokens would return because of a running agent or an unreadable account file.
 func CheckTokensCanEnd(home string) error {
 	if !hasTokenFiles(home) {
 		return nil
 	}
 	if err := store.CheckUnlocked(store.GetDirectory(home)); err != nil {
 		return fmt.Errorf(runningAgentFormat, err)
+	}
+	switch err := checkIdentityFile(home, "accounts.json"); {
+	case isDamageError(err):
+		return fmt.Errorf("%w\nthe join needs that file to end this home's tokens: repair it with `sketchmix studio restore`, or move it away", err)
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
 	}
 	return nil
 }

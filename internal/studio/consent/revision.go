@@ -122,6 +122,13 @@ func AdoptEnrollment(ctx context.Context, home string, credentials *pki.Credenti
 	return writeRevision(home, newRevisionRecord(remote))
 }
 
+// CheckEnrollmentFiles fails if AdoptEnrollment or MergeEnrolledSharing cannot read a file of home.
+func CheckEnrollmentFiles(home string) error {
+	_, revisionErr := readRevision(home)
+	_, err := readChoices(home, pki.ReadSharing(home))
+	return errors.Join(revisionErr, err)
+}
+
 // AdoptRevision records remote in home, whose consent is held, so that a following StoreSharing counts as the later decision.
 func AdoptRevision(home string, held *apiv1.Sharing, remote *apiv1.GetSharingResponse) error {
 	return adoptRevision(home, held, remote, choices{})
