@@ -328,8 +328,10 @@ type RosterPosition struct {
 	UnixMs      int64  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// It distinguishes the clusters whose restore_unix_ms is 0.
 	LastMixNumber uint64 `protobuf:"varint,5,opt,name=last_mix_number,json=lastMixNumber,proto3" json:"last_mix_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In merged_rosters: a restore has replaced the authority of that cluster and of all earlier ones.
+	HasReplacedAuthority bool `protobuf:"varint,6,opt,name=has_replaced_authority,json=hasReplacedAuthority,proto3" json:"has_replaced_authority,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RosterPosition) Reset() {
@@ -395,6 +397,13 @@ func (x *RosterPosition) GetLastMixNumber() uint64 {
 		return x.LastMixNumber
 	}
 	return 0
+}
+
+func (x *RosterPosition) GetHasReplacedAuthority() bool {
+	if x != nil {
+		return x.HasReplacedAuthority
+	}
+	return false
 }
 
 // StudioHistory is what a studio's present key and consent do not show.
@@ -2496,13 +2505,14 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x10revocation_forks\x18\x11 \x03(\fR\x0frevocationForks\x1aY\n" +
 	"\x0eHistoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01J\x06\b\xe8\a\x10\xe9\a\"\xc1\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01J\x06\b\xe8\a\x10\xe9\a\"\xf7\x01\n" +
 	"\x0eRosterPosition\x12#\n" +
 	"\rrestore_count\x18\x01 \x01(\rR\frestoreCount\x12&\n" +
 	"\x0frestore_unix_ms\x18\x02 \x01(\x03R\rrestoreUnixMs\x12!\n" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12&\n" +
-	"\x0flast_mix_number\x18\x05 \x01(\x04R\rlastMixNumber\"\xa9\x01\n" +
+	"\x0flast_mix_number\x18\x05 \x01(\x04R\rlastMixNumber\x124\n" +
+	"\x16has_replaced_authority\x18\x06 \x01(\bR\x14hasReplacedAuthority\"\xa9\x01\n" +
 	"\rStudioHistory\x12&\n" +
 	"\x0fremoval_unix_ms\x18\x01 \x01(\x03R\rremovalUnixMs\x12 \n" +
 	"\fjoin_unix_ms\x18\x02 \x01(\x03R\n" +

@@ -170,8 +170,12 @@ func (p restorePlan) createHomes(administrator string, commit func(pki.Profile) 
 	roster, conflicts := mergeRosters(p.records.backup, p.records.rosters, p.records.foreignMixNumber, restoreCount,
 		profile.RestoreTime.UnixMilli())
 	var skippedRemovals []string
-	if p.isNewAuthority && !p.IsTrial {
+	replacesAuthority := p.isNewAuthority && !p.IsTrial
+	if replacesAuthority {
 		skippedRemovals = discardUntrustedChanges(roster, p.records.backup)
+	}
+	for _, position := range roster.MergedRosters {
+		position.HasReplacedAuthority = replacesAuthority || p.records.hasReplacedAuthority(position)
 	}
 	roster.RevocationList, roster.RevocationSequence = p.revocations.Signed, p.revocations.Sequence
 	firstCommand, err := p.encodeFirstCommand(administrator, roster)

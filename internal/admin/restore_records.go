@@ -27,6 +27,8 @@ type restoreRecords struct {
 	rosters             []*apiv1.Roster
 	// ignoredRosters name the other rosters, each with the reason.
 	ignoredRosters []string
+	// ancestors are the merged rosters of the backup and of the rosters that name the home's authority.
+	ancestors []*apiv1.RosterPosition
 	// foreignMixNumber is the highest mix number in the rosters of other authorities, which the studios may have joined meanwhile.
 	foreignMixNumber uint64
 	// revocations is the union of all lists, and is not signed.
@@ -52,6 +54,7 @@ func readRestoreRecords(request RestoreRequest, home string, credentials *pki.Cr
 		r.addresses = sortUnique(r.addresses, credentials.GetAddresses(), selectRecent(profile.ReplacedAddresses, profile.RestoreTime))
 	}
 	r.addRecord(r.backup, credentials)
+	r.ancestors = slices.Clone(r.backup.MergedRosters)
 	var foreignRestoreCount uint32
 	for _, directory := range slices.Compact([]string{pki.GetIdentityDirectory(home), filepath.Dir(request.BackupPath)}) {
 		rosters, failures := backup.ReadRosters(directory, home)
@@ -60,6 +63,11 @@ func readRestoreRecords(request RestoreRequest, home string, credentials *pki.Cr
 				return r, failure
 			}
 			r.ignoredRosters = append(r.ignoredRosters, failure.Error())
+		}
+		for _, roster := range rosters {
+			if credentials != nil && roster.AuthorityId == credentials.GetAuthorityID() {
+				r.ancestors = append(r.ancestors, roster.MergedRosters...)
+			}
 		}
 		for _, path := range slices.Sorted(maps.Keys(rosters)) {
 			if r.isForeign(rosters[path], credentials, directory == pki.GetIdentityDirectory(home)) {
@@ -120,14 +128,23 @@ func (r *restoreRecords) copyStream(directory string) error {
 
 func (r *restoreRecords) isForeign(roster *apiv1.Roster, credentials *pki.Credentials, isInHome bool) bool {
 	switch {
+	case credentials != nil && (roster.AuthorityId != "" || len(roster.RevocationList) > 0):
+		return hasAnotherAuthority(roster, credentials)
+	case !isInHome && r.hasReplacedAuthority(roster.GetPosition()):
+		return true
 	case credentials == nil:
 		return false
-	case roster.AuthorityId != "" || len(roster.RevocationList) > 0:
-		return hasAnotherAuthority(roster, credentials)
 	}
 	// A roster of version 1 names no authority. That of a trial follows an unknown restore, which has revoked every studio.
 	isEnrolled := func(studio *apiv1.Studio) bool { return len(studio.KeyFingerprint) > 0 }
 	return !isInHome && roster.RestoreCount > r.revocations.RestoreCount && !slices.ContainsFunc(roster.Studios, isEnrolled)
+}
+
+// hasReplacedAuthority reports whether an earlier restore has replaced the authority of the cluster of position.
+func (r *restoreRecords) hasReplacedAuthority(position *apiv1.RosterPosition) bool {
+	return slices.ContainsFunc(r.ancestors, func(ancestor *apiv1.RosterPosition) bool {
+		return ancestor.HasReplacedAuthority && ancestor.CompareClusters(position) >= 0
+	})
 }
 
 // hasAnotherAuthority reports that the roster names, or holds the revocation list of, an authority other than that of credentials.
