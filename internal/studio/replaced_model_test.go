@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 )
 
@@ -43,7 +44,13 @@ func TestReplacingAModelLeavesTheMixesThatHaveItsEarlierWeights(t *testing.T) {
 	requester, member := startExternalMix(t)
 	defer attachExternalTrainers(requester)()
 	member.completeExternalTask("")
-	require.NoError(t, member.agent.mixes.LeaveReplacedModelMixes(externalModelName))
+	// A second mix has a new registration of the model, which the owner enables.
+	_, err := member.agent.compute.FindMixLayout(&apiv1.MixSpec{Request: &apiv1.MixRequest{Model: externalModelName}})
+	require.ErrorIs(t, err, compute.ErrExternalModelDiffers)
+	_, err = member.agent.compute.EnableModel(externalModelName, func() (*apiv1.Model, error) {
+		return newTestModel(t, externalModelName, time.Minute), nil
+	})
+	require.NoError(t, err)
 	status := requester.requireFinalState("coats", stateFailed).GetMix().GetStatus()
 	require.Contains(t, status.GetMembers()[1].GetDropReason(), "new registration")
 }
