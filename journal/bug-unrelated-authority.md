@@ -12,7 +12,8 @@ unrelated-authority, a lead of an independent tester (a model).
   certificate, and a cluster with another origin refuses.
 - **Fix for nodes of earlier releases.** They ignore both fields of the request (a lead of another tester, a model). A node now confirms the
   check in its response. Without that, the join fails and the home keeps its credentials. The old node has redeemed the invitation, but a
-  repetition with the same key is accepted and checked after the upgrade. Nothing that an old node tells a studio shows a restore.
+  repetition with the same key is accepted and checked after the upgrade. Another home needs a new token, as the error says.
+  Nothing that an old node tells a studio shows a restore.
 - **Cost.** `--new-authority` needs upgraded nodes, which the documented order of an upgrade provides. A consortium that starts again with `cluster init` needs new homes. Its mix numbers would repeat in the old ones. A studio's
   certificate has one more extension.
 - **Open.** An unrelated restored consortium passes if either origin is unknown: the home has lost its certificate or has not renewed one of

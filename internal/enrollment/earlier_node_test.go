@@ -44,6 +44,7 @@ func TestNewAuthorityNeedsANodeThatChecksTheRestore(t *testing.T) {
 
 	_, err := Join(t.Context(), request)
 	require.ErrorContains(t, err, "earlier release")
+	require.ErrorContains(t, err, "another --home needs a new one from `sketchmix admin invite a --replace`")
 	kept, err := pki.OpenCredentials(home)
 	require.NoError(t, err)
 	require.Equal(t, previous.GetCertificate(), kept.GetCertificate())

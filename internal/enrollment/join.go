@@ -156,8 +156,9 @@ func enrollKey(
 	if err != nil {
 		return nil, nil, err
 	} else if enrollRequest.RequiresRestoredCluster && !response.GetHasCheckedRestore() {
-		return nil, nil, errors.New("the token's nodes run an earlier release, which cannot confirm that this home's mixes are of their " +
-			"consortium: repeat the command with the same token after their upgrade, or join with another --home")
+		return nil, nil, fmt.Errorf("the token's nodes run an earlier release, which cannot confirm that this home's mixes are of their "+
+			"consortium: repeat the command with the same token after their upgrade. The token is now redeemed, so a join with "+
+			"another --home needs a new one from `sketchmix admin invite %s --replace`", token.Studio)
 	}
 	credentials, err := pki.NewCredentials(response.GetChain(), key)
 	return credentials, response, err
