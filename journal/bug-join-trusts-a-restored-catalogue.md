@@ -7,5 +7,5 @@ A lead from a model's review, confirmed by the tests below.
 - **Fix.** A restore sets `StudioProfile.predates_restore` for every studio that has joined, until it publishes again. A join accepts a revision of such an entry only if it is also the latest in the home's own history.
 - **Rejected.** Clearing the revisions: every intact home would wait after `--new-authority`, and partners would lose the revisions of offline studios.
 - **Cost.** One field, and a `studio share` per style in such a home.
-- **Limit.** If the home and the cluster are both restored to the same earlier revision, no record of the later holds exists.
+- **Limit.** If the home and the cluster are both restored to the same earlier revision, no record of the later holds exists (lost-holds, the expected failure `TestKnownBugRestoringHomeAndClusterToBeforeAHoldReleasesHeldPairs`).
 - **Tests.** `TestRestoreMarksStaleAndMissingCatalogueEntriesUntilTheyArePublished`, `TestRevisionOfARestoredCatalogueNeedsTheHomesHistory`.

@@ -23,5 +23,5 @@ studio without a join, so its first one looked like a fork.
 **Cost.** One more roster file per such history.
 
 **Limits.** A lost revocation is not recognized if the studio has changed its consent since, and has joined more than once or
-belongs to a restored cluster (K9). The running
+belongs to a restored cluster (K9, the expected failure `TestKnownBugRestoreMissesALostRevocationAfterAConsent`). The running
 cluster does not repeat the lost removal. Only a restore does.

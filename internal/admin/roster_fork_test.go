@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
 )
@@ -59,6 +61,34 @@ func TestRestoreKeepsTheRestrictionsOfAHistoryThatAnEarlierReleaseLost(t *testin
 			require.Empty(t, merged.Studios[0].KeyFingerprint)
 			require.Equal(t, test.lost.IsRemoved, merged.Studios[0].IsRemoved)
 			require.Equal(t, test.lost.IsRemoved, merged.Histories["a"].GetRemovalUnixMs() != 0)
+		})
+	}
+}
+
+// A recovery by release 178d49d has lost the revocation of the studio's present key, and its consent has changed since. The same
+// rosters result if an earlier key was revoked and the last join followed.
+func TestKnownBugRestoreMissesALostRevocationAfterAConsent(t *testing.T) {
+	for name, test := range map[string]struct {
+		restoreCount uint32
+		keys         []string
+	}{
+		"two joins":                      {0, []string{"earlier", "present"}},
+		"one join in a restored cluster": {1, []string{"present"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			isEnrolledAtRevision := func(sharingRevision uint64) bool {
+				lost := newVersion1Roster(test.restoreCount, 0, 5, newTestStudio("", 2))
+				recovered := newVersion2Roster(9, newTestStudio("present", sharingRevision), 10, test.keys...)
+				recovered.RestoreCount = test.restoreCount
+				merged, _ := mergeRosters(recovered, storeRosters(t, lost, recovered), 0, 2, 300)
+				return len(merged.Studios[0].KeyFingerprint) > 0
+			}
+			require.False(t, isEnrolledAtRevision(2), "without a change of the consent, the restore repeats the revocation")
+			var violation error
+			if isEnrolledAtRevision(3) {
+				violation = errors.New("the revoked key stays enrolled")
+			}
+			knownbug.ExpectFailure(t, "K9", violation)
 		})
 	}
 }
