@@ -25,7 +25,7 @@ func decodeJPEG(file *io.SectionReader) (rowSource, error) {
 }
 
 // decodeUncheckedJPEG also reads a file whose only scan is complete but is not followed by the end marker, as in Samsung's panoramas,
-// and the progressive files that need decodeSplitJPEG.
+// and the files that need decodeSplitJPEG.
 func decodeUncheckedJPEG(file *io.SectionReader) (rowSource, error) {
 	decoded, err := wrapDecoder(jpeg.Decode)(file)
 	if err == nil {
@@ -39,7 +39,7 @@ func decodeUncheckedJPEG(file *io.SectionReader) (rowSource, error) {
 		}
 	}
 	for segment := range iterateJPEGSegments(file) {
-		if segment.marker != progressiveFrameMarker {
+		if segment.marker < baselineFrameMarker || segment.marker > progressiveFrameMarker {
 			continue
 		}
 		if joined := decodeSplitJPEG(readBytes(file, 0, int(file.Size()))); joined != nil {

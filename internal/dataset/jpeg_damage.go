@@ -23,6 +23,8 @@ const (
 	probeMarginBytes = 4
 	// maxPaddingBytes is the amount of leftover data that is tolerated after a flat area.
 	maxPaddingBytes = 64
+	// trailerHeaderBytes covers the fields of a block in Samsung's trailer, and the shortest name.
+	trailerHeaderBytes = 12
 )
 
 // zeroRun is the longest run of zeros in the entropy-coded data between two markers, which ends at segmentEnd. dataEnd is the offset
@@ -76,7 +78,7 @@ func canZerosBeFlat(file *io.SectionReader) bool {
 	return true
 }
 
-// listZeroRuns returns the runs of at least minZeroRunBytes that other data follows, up to the end marker.
+// listZeroRuns returns the runs of at least minZeroRunBytes that other data follows, up to the end marker or a trailer.
 func listZeroRuns(file *io.SectionReader) (runs []zeroRun) {
 	offset := file.Size()
 	for segment := range iterateJPEGSegments(file) {
@@ -89,7 +91,12 @@ func listZeroRuns(file *io.SectionReader) (runs []zeroRun) {
 	for ; ; offset++ {
 		value, err := reader.ReadByte()
 		var marker byte
-		if err != nil {
+		if value == 0 && err == nil && isAtTrailer(reader) {
+			if length := offset - run.dataEnd; length > run.length {
+				run.start, run.length = run.dataEnd, length
+			}
+			marker, offset = endOfImageMarker, file.Size()
+		} else if err != nil {
 			marker = endOfImageMarker
 		} else if value == 0xff {
 			if next, err := reader.Peek(1); err == nil {
@@ -115,6 +122,19 @@ func listZeroRuns(file *io.SectionReader) (runs []zeroRun) {
 		offset += int64(skippedCount)
 		run = zeroRun{dataEnd: offset + 1}
 	}
+}
+
+// isAtTrailer reports whether reader is after the first byte of a block of the trailer that Samsung's panoramas have in place of the
+// end marker. A block starts with two zeros, a 16-bit type, the 32-bit length of its name, and that name.
+func isAtTrailer(reader *bufio.Reader) bool {
+	const lengthOffset, nameOffset, maxNameBytes = 3, 7, 64
+	header, err := reader.Peek(trailerHeaderBytes - 1)
+	if err != nil || header[0] != 0 {
+		return false
+	}
+	nameLength := binary.LittleEndian.Uint32(header[lengthOffset:])
+	isOutsideName := func(value byte) bool { return value < '0' || value > 'z' }
+	return nameLength > 0 && nameLength <= maxNameBytes && !slices.ContainsFunc(header[nameOffset:], isOutsideName)
 }
 
 // measureMarkerSegment returns the length of the rest of a marker and its segment. reader is after the marker's first byte.

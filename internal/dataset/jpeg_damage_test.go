@@ -67,6 +67,17 @@ func TestZerosOfAFlatAreaOrOfPaddingAreNoDamage(t *testing.T) {
 	requirePaddingIgnored(encodeNoiseJPEG(t), zeros, []byte("extraneous bytes"))
 }
 
+func TestSamsungTrailerWithoutAnEndMarkerIsNoLeftoverData(t *testing.T) {
+	t.Parallel()
+	trailer := append(bytes.Repeat([]byte("\x00\x00\x01\x0a\x0e\x00\x00\x00Image_UTC_Data1700000000000"), 30), "SEFT"...)
+	for _, content := range [][]byte{encodeNoiseJPEG(t), readFlatJPEG(t)} {
+		unterminated := slices.Concat(content[:len(content)-2], trailer)
+		requireSamePhoto(t, content, unterminated)
+		_, err := readColorPhoto(replaceWithZeros(unterminated, len(content)/2, sectorBytes))
+		require.ErrorContains(t, err, "corrupt")
+	}
+}
+
 func TestJPEGWithAShortRunOfZerosIsRefused(t *testing.T) {
 	t.Parallel()
 	content := encodeNoiseJPEG(t)

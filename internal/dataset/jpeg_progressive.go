@@ -11,7 +11,7 @@ import (
 )
 
 // image/jpeg counts the restart interval of a scan that has one component in the units of an interleaved scan, which are larger
-// if a sampling factor exceeds 1. In a gray file the two units are equal. So this file splits a progressive JPEG file into files that
+// if a sampling factor exceeds 1. In a gray file the two units are equal. So this file splits a JPEG file into files that
 // image/jpeg decodes: a gray one with the scans of each such component alone, and a color file with the others.
 
 const (
@@ -26,10 +26,11 @@ const (
 	unitSampling = 0x11
 )
 
-// splitJPEG holds the segments of a progressive file, each scan with its entropy-coded data.
+// splitJPEG holds the segments of a file, each scan with its entropy-coded data.
 type splitJPEG struct {
 	// frame is the payload of the frame header, which graySegments lacks.
 	frame         []byte
+	frameMarker   byte
 	components    [yCbCrComponentCount]splitComponent
 	colorSegments []byte
 	hasColorScan  bool
@@ -43,9 +44,11 @@ type splitComponent struct {
 	graySegments          []byte
 	// isDCInterleaved is set if the DC coefficients are in colorSegments, and hasSeparateDC if they are in graySegments.
 	isDCInterleaved, hasSeparateDC bool
+	// dcShift is the number of low bits that the interleaved scans omit from the DC coefficients.
+	dcShift int
 }
 
-// decodeSplitJPEG returns nil unless content is a complete progressive YCbCr file.
+// decodeSplitJPEG returns nil unless content is a complete YCbCr file.
 func decodeSplitJPEG(content []byte) *image.YCbCr {
 	split := splitProgressiveScans(content)
 	if split == nil {
@@ -57,8 +60,10 @@ func decodeSplitJPEG(content []byte) *image.YCbCr {
 			return nil
 		}
 		size := image.Rect(0, 0, int(binary.BigEndian.Uint16(split.frame[3:])), int(binary.BigEndian.Uint16(split.frame[1:])))
-		split.colorSegments = slices.Concat(split.colorSegments, encodeSegment(restartIntervalMarker, []byte{0, 0}),
-			encodeDCScan(image.NewGray(size), luma.id, white))
+		segments := bytes.ReplaceAll(split.colorSegments, encodeSegment(split.frameMarker, split.frame),
+			encodeSegment(progressiveFrameMarker, split.frame))
+		split.colorSegments = slices.Concat(segments, encodeSegment(restartIntervalMarker, []byte{0, 0}),
+			encodeDCScan(image.NewGray(size), luma.id, white, 0))
 	}
 	color, isColor := decodeSegments(split.colorSegments).(*image.YCbCr)
 	if !isColor {
@@ -70,7 +75,7 @@ func decodeSplitJPEG(content []byte) *image.YCbCr {
 			last := color.COffset(color.Rect.Dx()-1, color.Rect.Dy()-1)
 			plane.Stride, plane.Rect = color.CStride, image.Rect(0, 0, last%color.CStride+1, last/color.CStride+1)
 		}
-		if component.sampling != unitSampling && !component.decodePlane(plane, split.dcSteps[component.tableID]) {
+		if component.sampling != unitSampling && !component.decodePlane(plane, split.frameMarker, split.dcSteps[component.tableID]) {
 			return nil
 		}
 	}
@@ -78,18 +83,21 @@ func decodeSplitJPEG(content []byte) *image.YCbCr {
 }
 
 // decodePlane overwrites the component's plane of the color file with its gray file, and reports whether that is valid.
-func (c splitComponent) decodePlane(plane *image.Gray, dcStep int) bool {
-	if c.isDCInterleaved == c.hasSeparateDC || dcStep == 0 {
+func (c splitComponent) decodePlane(plane *image.Gray, frameMarker byte, dcStep int) bool {
+	if (!c.isDCInterleaved && !c.hasSeparateDC) || dcStep == 0 {
 		return false
+	}
+	if c.isDCInterleaved && frameMarker != progressiveFrameMarker {
+		return !c.hasSeparateDC // A sequential scan has all coefficients.
 	}
 	var dcScan []byte
 	if c.isDCInterleaved {
-		dcScan = encodeDCScan(plane, c.id, dcStep)
+		dcScan = encodeDCScan(plane, c.id, dcStep, c.dcShift)
 	}
 	const sampleBits = 8
 	frame := binary.BigEndian.AppendUint16([]byte{sampleBits}, uint16(plane.Rect.Dy()))
 	frame = append(binary.BigEndian.AppendUint16(frame, uint16(plane.Rect.Dx())), 1, c.id, unitSampling, c.tableID)
-	gray, isGray := decodeSegments(encodeSegment(progressiveFrameMarker, frame), dcScan, c.graySegments).(*image.Gray)
+	gray, isGray := decodeSegments(encodeSegment(frameMarker, frame), dcScan, c.graySegments).(*image.Gray)
 	for y := 0; isGray && y < plane.Rect.Dy(); y++ {
 		copy(plane.Pix[y*plane.Stride:], gray.Pix[y*gray.Stride:][:plane.Rect.Dx()])
 	}
@@ -106,7 +114,7 @@ func decodeSegments(segments ...[]byte) image.Image {
 	return decoded
 }
 
-// splitProgressiveScans returns nil unless content is a progressive file whose segments reach the end marker.
+// splitProgressiveScans returns nil unless content is a file whose segments reach the end marker.
 func splitProgressiveScans(content []byte) *splitJPEG {
 	split := &splitJPEG{dcSteps: map[byte]int{}}
 	for rest := bytes.TrimPrefix(content, []byte{0xff, startOfImageMarker}); len(rest) >= 2 && rest[0] == 0xff; {
@@ -139,11 +147,11 @@ func splitProgressiveScans(content []byte) *splitJPEG {
 // addSegment reports whether the segment is valid as far as the split depends on it.
 func (s *splitJPEG) addSegment(marker byte, payload, segment []byte) bool {
 	switch marker {
-	case progressiveFrameMarker:
+	case baselineFrameMarker, extendedFrameMarker, progressiveFrameMarker:
 		if s.frame != nil || len(payload) != firstComponentOffset+yCbCrComponentCount*componentBytes {
 			return false
 		}
-		s.frame, s.colorSegments = payload, append(s.colorSegments, segment...)
+		s.frame, s.frameMarker, s.colorSegments = payload, marker, append(s.colorSegments, segment...)
 		for index := range s.components {
 			component, fields := &s.components[index], payload[firstComponentOffset+index*componentBytes:]
 			component.id, component.sampling, component.tableID = fields[0], fields[1], fields[2]
@@ -168,8 +176,8 @@ func (s *splitJPEG) addSegment(marker byte, payload, segment []byte) bool {
 	return true
 }
 
-// addScan is addSegment for a scan. Its payload is a count, an ID and a selector of tables per component, and then the index of
-// the first coefficient.
+// addScan is addSegment for a scan. Its payload is a count, an ID and a selector of tables per component, the indexes of
+// the first and last coefficient, and the numbers of low bits that are missing before and after the scan.
 func (s *splitJPEG) addScan(payload, segment []byte) bool {
 	if len(payload) == 0 || len(payload) <= 1+2*int(payload[0]) {
 		return false
@@ -186,7 +194,10 @@ func (s *splitJPEG) addScan(payload, segment []byte) bool {
 			component.hasSeparateDC = component.hasSeparateDC || payload[1+2*count] == 0
 			return true
 		}
-		component.isDCInterleaved = true
+		if component.hasSeparateDC {
+			return false // The gray file cannot use an interleaved refinement.
+		}
+		component.isDCInterleaved, component.dcShift = true, int(payload[len(payload)-1]&0xf)
 	}
 	s.colorSegments, s.hasColorScan = append(s.colorSegments, segment...), true
 	return true
@@ -197,8 +208,8 @@ func encodeSegment(marker byte, payload []byte) []byte {
 }
 
 // encodeDCScan returns a Huffman table and a scan with the DC coefficients of flat, which has no other coefficients.
-// dcStep is their quantization step.
-func encodeDCScan(flat *image.Gray, componentID byte, dcStep int) []byte {
+// dcStep is their quantization step, and their lowest dcShift bits are 0.
+func encodeDCScan(flat *image.Gray, componentID byte, dcStep, dcShift int) []byte {
 	// A difference is coded as its bit count in codeLength bits, followed by that many bits.
 	const codeLength, maxCodeLength, symbolCount, levelShift = 4, 16, 12, 128
 	table := make([]byte, 1+maxCodeLength)
@@ -218,7 +229,12 @@ func encodeDCScan(flat *image.Gray, componentID byte, dcStep int) []byte {
 	}
 	for y := 0; y < flat.Rect.Dy(); y += jpegBlockSize {
 		for x := 0; x < flat.Rect.Dx(); x += jpegBlockSize {
-			coefficient := int(math.Round((float64(flat.GrayAt(x, y).Y) - levelShift) * jpegBlockSize / float64(dcStep)))
+			value := flat.GrayAt(x, y).Y
+			estimate := (float64(value) - levelShift) * jpegBlockSize / float64(dcStep)
+			coefficient := int(math.Round(math.Ldexp(estimate, -dcShift))) << dcShift
+			if value == 0 { // Without its low bits, the coefficient can be below black.
+				coefficient = int(math.Round(estimate)) >> dcShift << dcShift
+			}
 			difference := coefficient - previous
 			bitCount := bits.Len(uint(max(difference, -difference)))
 			if previous = coefficient; difference < 0 {

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 func TestSubsampledProgressiveJPEGWithRestartMarkersIsRead(t *testing.T) {
@@ -29,6 +31,8 @@ func TestSubsampledProgressiveJPEGWithRestartMarkersIsRead(t *testing.T) {
 	for name, baselineName := range map[string]string{
 		"restart_rows": "baseline", "restart_blocks": "baseline", "restart_separate_dc": "baseline",
 		"tall_chroma": "tall_chroma_baseline", "tall_chroma_separate_dc": "tall_chroma_baseline",
+		"sequential": "baseline", "tall_chroma_sequential": "tall_chroma_baseline", "tall_chroma_partly_interleaved": "tall_chroma_baseline",
+		"separate_refinement": "baseline", "contrast_separate_refinement": "contrast_baseline",
 	} {
 		content := readFixture(name)
 		require.InDeltaSlice(t, listSamples(readFixture(baselineName)), listSamples(content), 1, name)
@@ -38,6 +42,14 @@ func TestSubsampledProgressiveJPEGWithRestartMarkersIsRead(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownBugInterleavedRefinementOfSeparateDCScansIsRefused(t *testing.T) {
+	t.Parallel()
+	content, err := os.ReadFile("testdata/progressive/interleaved_refinement.jpg")
+	require.NoError(t, err)
+	_, violation := decodeJPEG(openBytes(content))
+	knownbug.ExpectFailure(t, "field/01", violation)
 }
 
 func TestProgressiveJPEGWithoutAScanIsRefused(t *testing.T) {

@@ -156,6 +156,27 @@ def write_progressive_files() -> None:
     for name, options in {"tall_chroma": ["-progressive"], "tall_chroma_separate_dc": ["-scans", "/dev/stdin"]}.items():
         command = ["jpegtran", *options, "-restart", "1", "-outfile", directory / f"{name}.jpg", baseline]
         subprocess.run(command, input=single_scans, check=True)
+    write_scan_variants(directory)
+
+
+def write_scan_variants(directory: Path) -> None:
+    """Writes lossless conversions with restart markers, and with scans of one component."""
+    contrast = Image.open(directory / "baseline.jpg")
+    contrast.paste((0, 0, 0), (0, 0, 16, 16))
+    contrast.paste((255, 255, 255), (16, 16, 32, 32))
+    contrast.save(directory / "contrast_baseline.jpg", quality=60)
+    ac_scans = "0: 1 63 0 0; 1: 1 63 0 0; 2: 1 63 0 0;"
+    refinements = "".join(f"{index}: 0 0 {bit} {bit - 1};" for bit in (3, 2, 1) for index in range(3))
+    for name, baseline_name, scans in [
+        ("sequential", "baseline", "0; 1; 2;"),
+        ("tall_chroma_sequential", "tall_chroma_baseline", "0; 1; 2;"),
+        ("tall_chroma_partly_interleaved", "tall_chroma_baseline", "0; 1 2;"),
+        ("separate_refinement", "baseline", "0 1 2: 0 0 0 3;" + ac_scans + refinements),
+        ("contrast_separate_refinement", "contrast_baseline", "0 1 2: 0 0 0 3;" + ac_scans + refinements),
+        ("interleaved_refinement", "baseline", "0: 0 0 0 1; 1 2: 0 0 0 1;" + ac_scans + "0 1 2: 0 0 1 0;"),
+    ]:
+        command = ["jpegtran", "-scans", "/dev/stdin", "-restart", "1", "-outfile", directory / f"{name}.jpg"]
+        subprocess.run([*command, directory / f"{baseline_name}.jpg"], input=scans.encode(), check=True)
 
 
 def write_flat_file() -> None:
