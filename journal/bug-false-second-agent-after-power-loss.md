@@ -3,7 +3,8 @@
 Found by an independent tester (a model). It continues bug-false-second-agent.md. All three cases still reproduced after ab2c074.
 
 **How it showed.** After a power loss, `cluster status` and the agent reported a second agent if the agent was restarted before it had connected, if the nodes restarted
-again, or with `--offline-timeout 30s`.
+again, or with `--offline-timeout 30s`. Another tester's review5-home/05, a restart just after a move of the home, has the first cause: it fails on 261e014 and
+passes with this fix.
 
 **Cause.** A process with a predecessor in its home was never tentative, even if that one had not connected. The tentative period was 15 s of wall time, but the dead agent goes
 offline by a setting, and on the logical clock, which stops after an election.

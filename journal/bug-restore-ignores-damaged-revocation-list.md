@@ -7,6 +7,6 @@ A lead from the code by an independent tester (a model), shown only by a test.
   only record of an earlier restore, whose count selects the range of mix numbers.
 - **Fix.** Every restore refuses a home whose stored list fails verification, and names the file and the remedies.
 - **Cost.** The administrator must replace the file or move it away.
-- **Limits.** A command that opens an administrator's home first replaces a damaged list with that of its newest roster, which may predate
-  the restore. A missing list cannot be told from a consortium without revocations.
+- **Limits.** A command that opens an administrator's home first repairs a damaged list from its rosters: see
+  bug-repaired-revocation-list-repeats-mix-numbers.md.
 - **Test.** `TestRestoreRefusesAHomeWhoseOnlyRestoreCountIsInADamagedList`.

@@ -178,3 +178,35 @@ func TestRestoreRefusesAHomeWhoseOnlyRestoreCountIsInADamagedList(t *testing.T) 
 	_, err = admin.RestoreWithNewAuthority(home, request)
 	require.NoError(t, err)
 }
+
+func TestRestoreReusesNoMixNumberAfterAnOlderRosterHasRepairedTheRevocationList(t *testing.T) {
+	t.Parallel()
+	f := startMix(t, 1)
+	require.NoError(t, f.Admin.RevokeCertificate(coordinatortest.NewContext(t), pki.RoleMonitor, "earlier"))
+	backupPath, home := f.writeBackup(), f.GetHome(admin.AdminHomeName)
+	rosterPath := filepath.Join(pki.GetIdentityDirectory(home), "latest.roster")
+	olderRoster, err := os.ReadFile(rosterPath)
+	require.NoError(t, err)
+	f.StopNode("node-1")
+	startRestoredNode(t, f.Cluster, newRestoreRequest(f.Cluster, backupPath))
+	lostMix := f.createMix("lost")
+	// This is the home of an administrator who has run no command since the restore.
+	require.NoError(t, os.WriteFile(rosterPath, olderRoster, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "revocations.der"), []byte{0}, 0o600))
+	f.Admin = openAdministrator(t, home)
+
+	request := admin.RestoreRequest{BackupPath: backupPath, OutputDirectory: t.TempDir(), Nodes: []pki.Node{f.ReserveNode("second")}}
+	_, err = admin.RestoreWithNewAuthority(home, request)
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(filepath.Join(request.OutputDirectory, "second"), f.GetHome("second")))
+	f.StartNode("second")
+	newHome := filepath.Join(request.OutputDirectory, admin.AdminHomeName)
+	_, err = openAdministrator(t, newHome).Invite(coordinatortest.NewContext(t), "invited", time.Hour) // This stores the roster in newHome.
+	require.NoError(t, err)
+	roster, err := backup.ReadRoster(getRosterPath(newHome), newHome)
+	require.NoError(t, err)
+	require.Greater(t, roster.LastMixNumber, lostMix)
+
+	repeatRestore(t, f.Cluster, backupPath)
+	require.Greater(t, f.createMix("new"), lostMix)
+}

@@ -80,7 +80,7 @@ func (c *Client) RestoreCluster(ctx context.Context, request RestoreRequest) (*R
 	// The home learns of the restore before the new nodes can run, so that a repetition of an interrupted one replaces them too.
 	return plan.createHomes(c.credentials.GetIdentity().Name, func(restored pki.Profile) error {
 		err := c.credentials.UpdateProfile(func(profile *pki.Profile) {
-			restored.IssuedSubjects = profile.IssuedSubjects
+			restored.IssuedSubjects, restored.RestoreCount = profile.IssuedSubjects, plan.revocations.RestoreCount
 			*profile = restored
 		})
 		if err = errors.Join(err, c.credentials.InstallRevocationList(plan.revocations.Signed)); err != nil {

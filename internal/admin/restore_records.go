@@ -51,6 +51,7 @@ func readRestoreRecords(request RestoreRequest, home string, credentials *pki.Cr
 		}
 		profile := credentials.GetProfile()
 		r.revocations = credentials.GetRevocationList()
+		r.revocations.RestoreCount = max(r.revocations.RestoreCount, pki.ReadRestoreCount(home)) // The list may be an older roster's.
 		r.addresses = sortUnique(r.addresses, credentials.GetAddresses(), selectRecent(profile.ReplacedAddresses, profile.RestoreTime))
 	}
 	r.addRecord(r.backup, credentials)

@@ -36,6 +36,8 @@ type Profile struct {
 	// ReplacedAddresses are the client addresses of the clusters that restores have replaced, the latest at RestoreTime.
 	ReplacedAddresses []string  `json:"replaced_addresses,omitempty"`
 	RestoreTime       time.Time `json:"restore_time,omitzero"`
+	// RestoreCount is that of the latest restore from this home, whose only other record may be the revocation list.
+	RestoreCount uint32 `json:"restore_count,omitempty"`
 	// IsTrial marks the homes of a trial restore, whose nodes write no scheduled backup.
 	IsTrial bool `json:"is_trial,omitempty"`
 	// PendingRevocations are the nodes whose removal this home has begun, and whose certificates it has not revoked yet.
@@ -134,6 +136,15 @@ func ReadSharing(home string) *apiv1.Sharing {
 		return nil
 	}
 	return profile.Sharing
+}
+
+// ReadRestoreCount returns the RestoreCount in the profile of home, or 0 if that cannot be read. It needs no credentials.
+func ReadRestoreCount(home string) uint32 {
+	profile, err := readProfile(home)
+	if err != nil {
+		return 0
+	}
+	return profile.RestoreCount
 }
 
 func readProfile(home string) (profile Profile, err error) {
