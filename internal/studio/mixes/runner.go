@@ -100,7 +100,7 @@ type Runner struct {
 	// hasSynchronized stays set once isConnected has been.
 	isConnected, hasSynchronized    bool
 	sessionProblem, conflictProblem string
-	// sessionRefusal is sessionProblem, unless that is the studio's removal.
+	// sessionRefusal is a tentative fence, or else sessionProblem, unless that is the studio's removal.
 	sessionRefusal string
 }
 

@@ -46,12 +46,17 @@ func (r *Runner) runSessionLoop(ctx context.Context) error {
 	}
 }
 
-// setSessionProblem also stores the result of GetSessionRefusal for the next process, which may get no answer. The caller holds the mutex.
+// setSessionProblem also sets the result of GetSessionRefusal. The caller holds the mutex.
 func (r *Runner) setSessionProblem(message string, isRemoval bool) {
-	r.sessionProblem, r.sessionRefusal = message, message
-	if isRemoval {
-		r.sessionRefusal = ""
+	if r.sessionProblem = message; isRemoval {
+		message = ""
 	}
+	r.setSessionRefusal(message)
+}
+
+// setSessionRefusal also stores message for the next process, which may get no answer. The caller holds the mutex.
+func (r *Runner) setSessionRefusal(message string) {
+	r.sessionRefusal = message
 	r.group.StopOnError(r.store.PutSessionRefusal(r.config.Credentials.GetIdentity().KeyFingerprint, r.sessionRefusal))
 }
 
@@ -129,7 +134,9 @@ func (r *Runner) HandleDisconnect(cause error) {
 		return
 	}
 	r.config.Instance.recordRefusal(time.Now(), refusal.GetLastHeardMs())
-	if !r.config.Instance.IsTentative() && r.sessionProblem != refusal.GetMessage() {
+	if r.config.Instance.IsTentative() {
+		r.setSessionRefusal(refusal.GetMessage()) // It is no evidence of a second agent, but does not exclude one.
+	} else if r.sessionProblem != refusal.GetMessage() {
 		r.setSessionProblem(refusal.GetMessage(), false)
 		r.logger.Error("another agent acts as this studio, so this one uploads nothing", "error", refusal)
 	}
