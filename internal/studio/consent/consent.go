@@ -71,6 +71,10 @@ type Registry struct {
 	consentTrigger, profileTrigger chan struct{}
 	// published belongs to RunSynchronizationLoop. It is the profile last sent, or nil before the first synchronization.
 	published *apiv1.StudioProfile
+	// imageSizes belongs to RunSynchronizationLoop. It holds each style's last known image size, by name. hasFetchedImageSizes is
+	// set once it includes those that earlier processes have published.
+	imageSizes           map[string]uint32
+	hasFetchedImageSizes bool
 	// mutex orders the changes of state, of descriptions and of their files. Config's callbacks are called with it held.
 	mutex        sync.Mutex
 	state        atomic.Pointer[State]
@@ -86,7 +90,7 @@ type Registry struct {
 // Open reads the consent from the studio's home.
 func Open(config Config) (*Registry, error) {
 	registry := &Registry{
-		config: config, studio: config.Credentials.GetIdentity().Name, openChanges: map[*Change]bool{},
+		config: config, studio: config.Credentials.GetIdentity().Name, openChanges: map[*Change]bool{}, imageSizes: map[string]uint32{},
 		consentTrigger: make(chan struct{}, 1), profileTrigger: make(chan struct{}, 1),
 	}
 	_, err := os.Stat(getPendingSharingPath(config.Home))

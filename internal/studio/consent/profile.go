@@ -1,6 +1,7 @@
 package consent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -130,6 +131,27 @@ func (r *Registry) adoptDescriptions(ctx context.Context) error {
 	return r.storeDescriptions(adopted)
 }
 
+// fillImageSizes gives each style of profile that has no image size its last known one. The files may be on a volume that is not
+// mounted, and partners choose a mix's default model by that size.
+func (r *Registry) fillImageSizes(ctx context.Context, profile *apiv1.StudioProfile) error {
+	isUnmeasured := func(style *apiv1.StyleProfile) bool { return style.GetImageSize() == 0 }
+	if !r.hasFetchedImageSizes && slices.ContainsFunc(profile.GetStyles(), isUnmeasured) {
+		catalog, err := r.config.Client.ListPartners(ctx)
+		if err != nil {
+			return err
+		}
+		for _, style := range catalog.GetProfile().GetStyles() {
+			r.imageSizes[style.GetStyle()] = cmp.Or(r.imageSizes[style.GetStyle()], style.GetImageSize())
+		}
+		r.hasFetchedImageSizes = true
+	}
+	for _, style := range profile.GetStyles() {
+		style.ImageSize = cmp.Or(style.GetImageSize(), r.imageSizes[style.GetStyle()])
+		r.imageSizes[style.GetStyle()] = style.GetImageSize()
+	}
+	return nil
+}
+
 // publishProfile sends the profile if it has changed. It omits private styles.
 func (r *Registry) publishProfile(ctx context.Context) error {
 	if r.published == nil {
@@ -138,10 +160,14 @@ func (r *Registry) publishProfile(ctx context.Context) error {
 	if err := r.adoptDescriptions(ctx); err != nil {
 		return err
 	}
-	profile, sharing, texts := r.config.BuildProfile(), r.GetState().Sharing, r.descriptions.Load()
+	profile := r.config.BuildProfile()
 	if profile == nil {
 		return nil
 	}
+	if err := r.fillImageSizes(ctx, profile); err != nil {
+		return err
+	}
+	sharing, texts := r.GetState().Sharing, r.descriptions.Load()
 	profile.Description = texts.Studio
 	profile.Styles = slices.DeleteFunc(profile.Styles, func(style *apiv1.StyleProfile) bool {
 		return IsPrivate(sharing, style.GetStyle())
