@@ -12,6 +12,8 @@ so a small definition whose pairs were mostly corrected stayed refused.
 layout's pairs from a style. Changed sides are counted over the layout, until 128 imported pairs have been compared in the order of their paths' hashes.
 A style's fingerprint covers the layout, so a change that settles the sides imports the style again.
 
+bug-layout-swaps-ambiguous-style.md and bug-private-style-stops-shared-style.md have since changed this rule, and the upgrade below.
+
 **Not chosen.** The layout alone: a subdirectory in the opposite order, which its definition read correctly before, would then be swapped. Such pairs are refused.
 
 **Upgrade.** On the real programs, 178d49d imported and shared that style. With a third or half of the layout in it, the upgraded agent gave it the revision of the correct sides,

@@ -67,8 +67,18 @@ type sideDecision struct {
 }
 
 // decideSides decides for subset, which has one style's pairs of the layout. If the layout names the sides, it only warns of a
-// swap. If it does not, all its pairs decide, and doubt gives a problem: a wrong guess would treat the sketches as photos, from
-// which uploaded weights are trained.
+// swap. If it does not, subset decides, and doubt gives a problem: a wrong guess would treat the sketches as photos, from which
+// uploaded weights are trained. The whole layout never supplies a side, because its subdirectories can have opposite ones.
+//
+//	subset                 whole layout   result
+//	undecided              any            refused
+//	decided                opposite       refused
+//	decided, small         undecided      refused
+//	decided, small         same           used, unless hasChangedSides holds for the layout
+//	decided, full sample   undecided      used, unless hasChangedSides holds for subset
+//	decided, full sample   same           used, unless hasChangedSides holds for either
+//
+// A full sample has unnamedSideSampleCount pairs. The changed sides of a small subset are taken as corrected files.
 func (l *sourceLayout) decideSides(ctx context.Context, subset *sourceLayout, options LoadOptions) (decision sideDecision, err error) {
 	if !l.hasUnnamedSides {
 		sample, err := subset.sampleAppearances(ctx)
@@ -78,21 +88,36 @@ func (l *sourceLayout) decideSides(ctx context.Context, subset *sourceLayout, op
 		}
 		return decision, err
 	}
-	side, isWeak, err := l.guessPhotoSide(ctx, options)
-	if err != nil || side == undecidedSide {
-		return sideDecision{problems: []Problem{describeAmbiguousSides(subset.pairs[0])}}, err
-	} else if side == irrelevantSide {
-		return decision, nil
+	side, isWeak, err := subset.guessPhotoSide(ctx, options)
+	if err != nil || side == irrelevantSide {
+		return decision, err
+	}
+	layoutSide, isWholeLayout := side, len(subset.pairs) == len(l.pairs)
+	if side != undecidedSide && !isWholeLayout {
+		if layoutSide, _, err = l.guessPhotoSide(ctx, options); err != nil {
+			return decision, err
+		}
+	}
+	isFullSample := len(subset.pairs) >= unnamedSideSampleCount
+	if side == undecidedSide || (layoutSide == undecidedSide && !isFullSample) {
+		return sideDecision{problems: []Problem{describeAmbiguousSides(subset.pairs[0])}}, nil
+	}
+	if layoutSide == sideCount-1-side {
+		return sideDecision{problems: []Problem{describeSides(selectPhotoSide(subset.pairs[:1], layoutSide)[0],
+			"cannot tell the photos from the sketches, because this style and the rest of the layout point to opposite sides")}}, nil
 	}
 	firstPair := selectPhotoSide(subset.pairs[:1], side)[0]
-	if hasChanged, err := l.hasChangedSides(ctx, side, options); err != nil || hasChanged {
-		return sideDecision{problems: []Problem{describeSides(firstPair,
-			"cannot tell the photos from the sketches, because an earlier import took them the other way round")}}, err
+	var comparedLayouts []*sourceLayout
+	if isFullSample && !isWholeLayout {
+		comparedLayouts = append(comparedLayouts, subset)
 	}
-	if len(subset.pairs) < len(l.pairs) {
-		if subsetSide, _, err := subset.guessPhotoSide(ctx, options); err != nil || subsetSide == sideCount-1-side {
+	if layoutSide == side {
+		comparedLayouts = append(comparedLayouts, l)
+	}
+	for _, compared := range comparedLayouts {
+		if hasChanged, err := compared.hasChangedSides(ctx, side, options); err != nil || hasChanged {
 			return sideDecision{problems: []Problem{describeSides(firstPair,
-				"cannot tell the photos from the sketches, because this style and the rest of the layout point to opposite sides")}}, err
+				"cannot tell the photos from the sketches, because an earlier import took them the other way round")}}, err
 		}
 	}
 	if decision.side = side; isWeak {

@@ -96,17 +96,79 @@ func TestDefinitionAdmitsNoPairOfAnAmbiguousLayout(t *testing.T) {
 	require.Len(t, importNamedStyle(t, directory, "spring", nil).Entries, 5)
 }
 
-func TestLayoutDecidesTheSidesOfAnAmbiguousDefinition(t *testing.T) {
+// writeAmbiguousPairs writes count pairs whose content points to neither side.
+func writeAmbiguousPairs(t *testing.T, directory, photoDirectory, sketchDirectory string, count int) {
+	t.Helper()
+	for side, picture := range []image.Image{drawColoredGarment(0), drawOpenSketch(150)} {
+		content := encodePNG(t, picture)
+		for index := range count {
+			writeFile(t, directory, fmt.Sprintf("%s/%d.png", []string{photoDirectory, sketchDirectory}[side], index), append(content, byte(index)))
+		}
+	}
+}
+
+func TestAmbiguousDefinitionDoesNotTakeTheSidesOfItsLayout(t *testing.T) {
+	t.Parallel()
+	const mainPairCount = 150
+	for _, pairCount := range []int{1, unnamedSideSampleCount} {
+		directory := t.TempDir()
+		writeOutlinedPairs(t, directory, "A/main", "B/main", -70, mainPairCount)
+		writeAmbiguousPairs(t, directory, "B/spring", "A/spring", pairCount)
+		require.NoError(t, DefineStyle(t.Context(), directory, "spring", []string{"A/spring"}))
+		index := importNamedStyle(t, directory, "spring", nil)
+		require.Empty(t, countPhotosByDirectory(index.Entries))
+		requireProblems(t, index.Problems, map[string]string{"A/spring": "point to neither side"})
+		require.Equal(t, map[string]int{"A/main": mainPairCount}, countPhotosByDirectory(importNamedStyle(t, directory, DefaultStyle, nil).Entries))
+	}
+}
+
+func TestClearStyleKeepsItsPairsInAnAmbiguousLayout(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	writeOutlinedPairs(t, directory, "B/main", "A/main", 0, 9)
-	for name, picture := range map[string]image.Image{"B/spring/a.png": drawColoredGarment(0), "A/spring/a.png": drawOpenSketch(150)} {
-		writeFile(t, directory, name, encodePNG(t, picture))
-		writeFile(t, directory, "styles/alone/"+name, encodePNG(t, picture))
-	}
-	require.Empty(t, importNamedStyle(t, directory, "alone", nil).Entries, "the pair alone is ambiguous")
+	writeOutlinedPairs(t, directory, "B/main", "A/main", 0, unnamedSideSampleCount)
+	main := importNamedStyle(t, directory, DefaultStyle, nil).Entries
+	require.Len(t, main, unnamedSideSampleCount)
+	writeAmbiguousPairs(t, directory, "B/spring", "A/spring", 4*unnamedSideSampleCount)
+	require.Empty(t, importNamedStyle(t, directory, DefaultStyle, nil).Entries, "the whole layout is ambiguous")
 	require.NoError(t, DefineStyle(t.Context(), directory, "spring", []string{"B/spring"}))
-	require.Equal(t, map[string]int{"B/spring": 1}, countPhotosByDirectory(importNamedStyle(t, directory, "spring", nil).Entries))
+	for _, earlierIDs := range [][]uint64{nil, ListIDs(main)} {
+		require.Equal(t, main, importNamedStyle(t, directory, DefaultStyle, earlierIDs).Entries)
+		require.Empty(t, importNamedStyle(t, directory, "spring", earlierIDs).Entries)
+	}
+	changed := importNamedStyle(t, directory, DefaultStyle, listSwappedIDs(main))
+	require.Empty(t, changed.Entries)
+	requireProblems(t, changed.Problems, map[string]string{"B/main": "the other way round"})
+}
+
+func TestClearStylesOfAnAmbiguousLayoutCanHaveOppositeSides(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeOutlinedPairs(t, directory, "A/main", "B/main", 0, unnamedSideSampleCount)
+	writeOutlinedPairs(t, directory, "B/spring", "A/spring", unnamedSideSampleCount, unnamedSideSampleCount)
+	require.NoError(t, DefineStyle(t.Context(), directory, "spring", []string{"A/spring"}))
+	var earlierIDs []uint64
+	for range 2 {
+		for name, photoDirectory := range map[string]string{DefaultStyle: "A/main", "spring": "B/spring"} {
+			entries := importNamedStyle(t, directory, name, earlierIDs).Entries
+			require.Equal(t, map[string]int{photoDirectory: unnamedSideSampleCount}, countPhotosByDirectory(entries))
+			earlierIDs = append(earlierIDs, ListIDs(entries)...)
+		}
+	}
+}
+
+func TestChangedSidesOfOneStyleAreRefused(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeOutlinedPairs(t, directory, "B/main", "A/main", 0, 2*unnamedSideSampleCount)
+	writeOutlinedPairs(t, directory, "B/spring", "A/spring", 2*unnamedSideSampleCount, unnamedSideSampleCount)
+	require.NoError(t, DefineStyle(t.Context(), directory, "spring", []string{"B/spring"}))
+	main, spring := importNamedStyle(t, directory, DefaultStyle, nil).Entries, importNamedStyle(t, directory, "spring", nil).Entries
+	require.Len(t, spring, unnamedSideSampleCount)
+	earlierIDs := slices.Concat(ListIDs(main), listSwappedIDs(spring))
+	changed := importNamedStyle(t, directory, "spring", earlierIDs)
+	require.Empty(t, countPhotosByDirectory(changed.Entries))
+	requireProblems(t, changed.Problems, map[string]string{"B/spring": "the other way round"})
+	require.Equal(t, main, importNamedStyle(t, directory, DefaultStyle, earlierIDs).Entries)
 }
 
 func TestDefinitionThatContradictsItsLayoutIsRefused(t *testing.T) {
