@@ -13,3 +13,6 @@ false-second-agent, a lead of an independent tester (a model).
   `TestLastingFenceEndsTheTentativePeriod`.
 - **Cost.** A running disk image is reported 15 s later. Nodes of earlier releases ignore the header, and record the conflict.
 - **Later.** Three cases remained; see bug-false-second-agent-after-power-loss.md.
+
+**The promise 5 audit** failed once every start was tentative, because it had never met `Sketchmix-Tentative-Instance`. It now requires that this
+header equals `Sketchmix-Instance`, which it already checks.

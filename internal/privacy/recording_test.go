@@ -102,6 +102,10 @@ func (r *requestRecorder) listMessages(t *testing.T, agentCount int) (messages [
 			instances[instance] = true
 		}
 		for name, values := range request.header {
+			if name == apiv1.TentativeInstanceHeader {
+				require.Equal(t, request.header.Values(apiv1.InstanceHeader), values, "%s must repeat the instance", name)
+				continue
+			}
 			require.Contains(t, headerPatterns, name)
 			require.Regexp(t, headerPatterns[name], strings.Join(values, ","))
 		}
