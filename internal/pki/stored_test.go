@@ -20,6 +20,10 @@ func TestStoredProfileVersion2KeepsItsRestore(t *testing.T) {
 	require.NotZero(t, profile.RestoreTime)
 }
 
+func TestStoredProfileVersion2HasTheRestoreCount(t *testing.T) {
+	require.EqualValues(t, 1, ReadRestoreCount("../compatibility/upgrade/testdata/identity/a1d6291"))
+}
+
 func TestStoredCertificateURIHasTheOrigin(t *testing.T) {
 	stored, err := os.ReadFile("../compatibility/upgrade/testdata/identity/8c66fc6/rejoined/certificate-uri.txt")
 	require.NoError(t, err)

@@ -4,6 +4,7 @@ package upgrade
 
 import (
 	"crypto/tls"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -33,6 +34,7 @@ func TestWriteNewIdentityFixture(t *testing.T) {
 	binary, outputDirectory := buildCommit(t, *commitFlag), filepath.Join("testdata", "identity", *commitFlag)
 	require.NoDirExists(t, outputDirectory)
 	writeRejoinedHomeFixture(t, binary, filepath.Join(outputDirectory, "rejoined"))
+	writeRemovedStudioFixture(t, binary, filepath.Join(outputDirectory, "removed"))
 	c := initCluster(t, binary, 3)
 	c.restartNodes(binary, c.nodes...)
 	c.startAgentWithHeldPair(binary)
@@ -107,6 +109,46 @@ func writeRejoinedHomeFixture(t *testing.T, binary, outputDirectory string) {
 	require.NoError(t, err)
 	require.Len(t, credentials.Leaf.URIs, 1)
 	require.NoError(t, os.WriteFile(filepath.Join(outputDirectory, "certificate-uri.txt"), []byte(credentials.Leaf.URIs[0].String()), 0o644))
+}
+
+// writeRemovedStudioFixture kills the agent of a studio that was removed during two mixes and has joined again. Mix 1 has been
+// cancelled since, and mix 2 is live for the other studios.
+func writeRemovedStudioFixture(t *testing.T, binary, outputDirectory string) {
+	c := initCluster(t, binary, 1)
+	c.restartNodes(binary, c.nodes...)
+	ctx, requester, home := coordinatortest.NewContext(t), c.startClient("lagos", nil), c.getPath("paris")
+	c.enrollStudio("osaka")
+	c.startAgentWithHeldPair(binary)
+	modelName := c.registerModel().GetManifest().GetName()
+	for _, id := range []string{"cancelled", "live"} {
+		mix, err := requester.CreateMix(ctx, &apiv1.MixRequest{Id: id, Model: modelName, Cohort: []*apiv1.Share{
+			{Studio: "lagos", WeightPpm: 1}, {Studio: "paris", WeightPpm: 1}, {Studio: "osaka", WeightPpm: 1},
+		}})
+		require.NoError(t, err)
+		coordinatortest.WaitUntil(t, "the agent shows the mix", func() bool {
+			return exec.CommandContext(ctx, binary, "mix", "status", fmt.Sprint(mix.GetSpec().GetNumber()), "--home", home).Run() == nil
+		})
+	}
+	waitForLogEntries := func(entryCount int) {
+		const entryBytes = 24
+		coordinatortest.WaitUntil(t, fmt.Sprintf("the log of ended mixes has %d entries", entryCount), func() bool {
+			contents, _ := os.ReadFile(filepath.Join(home, "ended-mixes-1"))
+			return len(contents) == entryCount*entryBytes
+		})
+	}
+	runCommand(t, c.directory, binary, "studio", "leave", "paris", "--home", home)
+	waitForLogEntries(2)
+	c.processes["paris"].Kill()
+	_, err := requester.CancelMix(ctx, 1)
+	require.NoError(t, err)
+
+	invitation, err := c.admin.InviteAgain(ctx, "paris", time.Hour)
+	require.NoError(t, err)
+	runCommand(t, c.directory, binary, "studio", "join", invitation.Token, "--share-with", "all", "--home", home)
+	c.restartProcess("paris", binary, "studio", "run", "--data", c.getPath("pairs"), "--listen", "127.0.0.1:0")
+	waitForLogEntries(3)
+	c.processes["paris"].Kill()
+	copyFile(t, home, outputDirectory, "ended-mixes-1")
 }
 
 // killAgentDuringChange kills the running agent between the record of a request for a change of the consent and its reply.

@@ -34,3 +34,14 @@ func TestStoredEndLogHasTheCancelledMix(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[mixKey]uint32{{number: 1, seed: 0xcd96629d22e23631}: uint32(apiv1.MixState_MIX_STATE_CANCELLED)}, states)
 }
+
+func TestStoredEndLogHasTheFailuresOfARemovedStudio(t *testing.T) {
+	home := t.TempDir()
+	require.NoError(t, os.CopyFS(home, os.DirFS("../../compatibility/upgrade/testdata/identity/a1d6291/removed")))
+	values, err := compactLog(getEndLogPath(home))
+	require.NoError(t, err)
+	require.Equal(t, map[mixKey]uint32{
+		{number: 1, seed: 0xbd11cfe038fef78d}: loggedOtherOutcome,
+		{number: 2, seed: 0xea3f5ad04da85a09}: loggedUnknownOutcome,
+	}, values)
+}
