@@ -8,5 +8,6 @@ A remainder of bug-join-trusts-a-disk-image.md, noted by its fixer (a model) and
   the repeated enrollment before it proposes it. `Apply` is unchanged.
 - **Cost.** A home that has lost `credentials.pem` needs a new invitation, also if it still has the used one.
 - **Limits.** The repetition succeeds, and keeps the key, at a node of an earlier release, and while no agent has connected since the join or since a
-  restore of the cluster. An interrupted join must stay repeatable, and looks the same.
+  restore of the cluster. An interrupted join must stay repeatable, and looks the same. This is the known issue repeated-join, with the expected
+  failure `TestKnownBugCopyOfAHomeRepeatsItsJoinAfterARestoreOfTheCluster`.
 - **Test.** `TestCopyOfAHomeCannotRepeatItsJoinOnceTheAgentHasConnected`.

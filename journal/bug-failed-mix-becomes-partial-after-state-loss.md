@@ -9,5 +9,6 @@ review5-home/03, found by an independent tester (a model). The fix in 5e467fa wa
   a backup, becomes what the lost store would have. The first value does not count as a reported outcome, so a drop still has its event.
 - **Rejected by reasoning.** Keeping every logged failure: one that a restore of the cluster has caused would get a wrong reason.
 - **Cost.** 24 bytes more for each such mix.
-- **Limit.** A new home without a backup from after the removal has no record of the failure, and shows the coordinator's state.
+- **Limit.** A new home without a backup from after the removal has no record of the failure, and shows the coordinator's state. This is the known issue
+  failed-then-partial, with the expected failure `TestKnownBugNewHomeShowsAnotherFinalStateThanTheRemovedOne`.
 - **Test.** `TestMixThatFailedAtARemovedStudioStaysFailedAfterTheLossOfItsStore`.

@@ -10,6 +10,7 @@ designer4/08, found by an independent tester (a model).
 `undersized_revision`, so they still do not select the style.
 
 **Left.** Below feature level 3 the coordinator drops that field, so only the style's own studio has the mark. A partner learns no revision of a
-style that is no longer shared with it.
+style that is no longer shared with it. This is the known issue unmarked-outdated. Its expected failure,
+`TestKnownBugMixLosesItsOutdatedMarkOnceThePartnerWithdrawsTheStyle`, covers the second case.
 
 **Tests.** `TestMixIsOutdatedOnceItsStyleHasNoPairs` and `TestLastKnownRevisionOutlastsAnUnmountedDataSet`. **Cost.** None.

@@ -21,7 +21,8 @@ its format version. The sole voter lost its quorum in 2 of 2 runs. The leader no
 **Cost.** After such a recovery, a node must be upgraded before it can join. From level 1, one entry indexes all stored mixes. A studio that
 joined after a version 1 roster, in the survivor's uncommitted entries, may be revoked needlessly.
 
-**Limit.** Nodes of 1dd2685 produce no roster, so the home cannot repeat a revocation that only they have stored.
+**Limit.** Nodes of 1dd2685 produce no roster, so the home cannot repeat a revocation that only they have stored. This is the known issue release-recovery,
+with the expected failure `verifyKnownBugRecoveryLosesALevel1Revocation`.
 
 **Tests.** `TestTickOfARecoveryRaisesTheLevelAndRollsBack` replaces `TestTickOfARecoveryIsIgnoredBelowLevel3`, which asserted the bug.
 `TestRecoveryFromAStateWithoutATickRollsBack`, `TestRecoveryRepeatsTheRestrictionsOfANewerVersion1Roster`,

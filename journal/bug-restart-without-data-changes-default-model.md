@@ -14,6 +14,7 @@ This also covers an empty mount point.
 
 **Cost.** At most one more successful `ListPartners` call per process, if a style has no size.
 
-**Limit.** The coordinator has no entry for a private style. One that is shared only after such a restart has no size until its files return.
+**Limit.** The coordinator has no entry for a private style. One that is shared only after such a restart has no size until its files return. This is the known issue
+unmeasured-style, with the expected failure `TestKnownBugStyleThatIsSharedAfterARestartWithoutDataHasNoImageSize`.
 
 **Test.** `TestProfileKeepsTheImageSizesAfterARestartWithoutData`.

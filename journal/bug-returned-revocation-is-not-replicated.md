@@ -25,4 +25,5 @@ author's generation, the other nodes may lack the list, and the backups would st
 a restore. The event names no administrator, and has the time of the return. It ends every unused invitation under that name, also
 one of a newer certificate.
 
-**Limit.** Below feature level 3, only the rosters hold such a list. A recovery that loses writes raises the level, unless 178d49d performs it.
+**Limit.** Below feature level 3, only the rosters hold such a list. A recovery that loses writes raises the level, unless 178d49d performs it
+(the known issue release-recovery; this case has no test).

@@ -1,11 +1,16 @@
 package studio
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
@@ -28,4 +33,107 @@ func TestKnownBugOldCopyOfAHomeShowsAnOlderVersionUntilItConnects(t *testing.T) 
 		violation = fmt.Errorf("version %d is shown after version %d", mix.GetMix().GetStatus().GetVersion(), shownVersion)
 	}
 	knownbug.ExpectFailure(t, "K11", violation)
+}
+
+func TestKnownBugNewHomeShowsAnotherFinalStateThanTheRemovedOne(t *testing.T) {
+	cluster, studios := enrollStudios(t, 3)
+	requester, removed := studios[0], studios[1]
+	blocker := removed.blockRounds(1)
+	startAgents(requester, removed)
+	selector := getNumberSelector(requester.createMix("coats", "b", "c"))
+	blocker.waitUntilReached(t)
+	removed.stopAgent()
+	_, err := cluster.Admin.RemoveStudio(requester.ctx, "b")
+	require.NoError(t, err)
+	removed.startAgent()
+	removed.requireFinalState(selector.GetMix(), stateFailed)
+	removed.stopAgent()
+	startAgents(studios[2])
+	requester.requireFinalState("coats", statePartial)
+
+	replacement := newTestStudio(t, cluster.EnrollStudio("b").Home, 2, removed.config.Models[0].Definition)
+	require.NotEqual(t, removed.config.Home, replacement.config.Home)
+	startAgents(replacement)
+	require.NoError(t, replacement.agent.mixes.CopyMixList(replacement.ctx))
+	var violation error
+	if state := callAgent(replacement, replacement.api.GetMix, selector).GetMix().GetStatus().GetState(); state != stateFailed {
+		require.Equal(t, statePartial, state)
+		violation = fmt.Errorf("the new home shows %v after the lost one has shown %v", state, stateFailed)
+	}
+	knownbug.ExpectFailure(t, "failed-then-partial", violation)
+}
+
+func TestKnownBugStyleThatIsSharedAfterARestartWithoutDataHasNoImageSize(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	studio := studios[0]
+	directory := studio.useDefaultAndNamedStyle()
+	startAgents(studio)
+	require.NoError(t, studio.agent.compute.Styles.WaitUntilUsable(studio.ctx, "anna"))
+	require.Equal(t, map[string]uint32{"": testImageSize}, studio.listPublishedImageSizes("mounted"))
+
+	studio.stopAgent()
+	require.NoError(t, os.Rename(directory, filepath.Join(t.TempDir(), "unmounted")))
+	studio.startAgent()
+	callAgent(studio, studio.api.SetSharing, &apiv1.SetLocalSharingRequest{Style: "anna", Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return !studio.agent.consent.GetState().IsPending })
+	imageSizes := studio.listPublishedImageSizes("missing directory")
+	require.Contains(t, imageSizes, "anna")
+	var violation error
+	if imageSizes["anna"] != testImageSize {
+		violation = fmt.Errorf("the published image size is %d instead of %d", imageSizes["anna"], testImageSize)
+	}
+	knownbug.ExpectFailure(t, "unmeasured-style", violation)
+}
+
+func TestKnownBugWithdrawalOnAReplacedHomeSucceedsBeforeItsFirstRefusal(t *testing.T) {
+	cluster, studios := enrollStudios(t, 1)
+	replaced := studios[0]
+	startAgents(replaced)
+	replaced.stopAgent()
+	acting := cluster.EnrollStudio("a").NewClient(t)
+	cluster.StopNode("node-1")
+	replaced.startAgent()
+	withdrawalErr := getCallError(replaced, replaced.api.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}})
+
+	cluster.StartNode("node-1")
+	replaced.waitUntilRefused()
+	sharing, err := acting.GetSharing(replaced.ctx)
+	require.NoError(t, err)
+	var violation error
+	if withdrawalErr == nil && sharing.GetSharing().GetIsSharedWithAll() {
+		violation = errors.New("the withdrawal has succeeded, but the studio still shares with all")
+	}
+	knownbug.ExpectFailure(t, "unrefused-agent", violation)
+}
+
+func TestKnownBugMixLosesItsOutdatedMarkOnceThePartnerWithdrawsTheStyle(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	directory := member.useDefaultAndNamedStyle()
+	startAgents(studios...)
+	setSharing := func(sharing *apiv1.Sharing) {
+		callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Style: "anna", Sharing: sharing})
+		require.True(t, member.agent.consent.WaitForConfirmation(member.ctx))
+	}
+	setSharing(&apiv1.Sharing{IsSharedWithAll: true})
+	request := newCreateRequest("coats", "b")
+	request.Weights[0].Style = "anna"
+	selector := getNumberSelector(callAgent(requester, requester.api.CreateMix, request))
+	requester.requireFinalState("coats", stateComplete)
+	member.stopAgent()
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "styles", "anna")))
+	startAgents(member)
+	requester.waitForMix("coats", "is outdated", (*apiv1.LocalMix).GetIsOutdated)
+
+	setSharing(&apiv1.Sharing{})
+	coordinatortest.WaitUntil(t, "the catalogue lacks the style", func() bool {
+		catalog, err := requester.agent.client.ListPartners(requester.ctx)
+		return err == nil && len(catalog.GetPartners()[0].GetProfile().GetStyles()) == 1
+	})
+	callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}) // Refreshes the agent's catalogue.
+	var violation error
+	if !callAgent(requester, requester.api.GetMix, selector).GetIsOutdated() {
+		violation = errors.New("the mix is not marked, although its style has lost its pairs")
+	}
+	knownbug.ExpectFailure(t, "unmarked-outdated", violation)
 }
