@@ -6,12 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 func TestKnownBugOldCopyOfAHomeShowsAnOlderVersionUntilItConnects(t *testing.T) {
@@ -136,4 +138,28 @@ func TestKnownBugMixLosesItsOutdatedMarkOnceThePartnerWithdrawsTheStyle(t *testi
 		violation = errors.New("the mix is not marked, although its style has lost its pairs")
 	}
 	knownbug.ExpectFailure(t, "unmarked-outdated", violation)
+}
+
+func TestKnownBugFirstKeyThatAReleasePinnedCountsAsAChange(t *testing.T) {
+	_, studios := enrollStudios(t, 2, newTestModel(t, testModelName, time.Hour), newTestModel(t, externalModelName, time.Hour))
+	requester, member := studios[0], studios[1]
+	startAgents(studios...)
+	for _, studio := range studios {
+		callAgent(studio, studio.api.EnableModel, &apiv1.ModelSelector{Name: externalModelName})
+	}
+	_, err := requester.agent.client.CreateMix(requester.ctx, &apiv1.MixRequest{
+		Id: "unsealed", Model: externalModelName, Cohort: []*apiv1.Share{{Studio: "a", WeightPpm: 500_000}, {Studio: "b", WeightPpm: 500_000}},
+	})
+	require.NoError(t, err)
+	requester.createMix("sealed", "b")
+	requester.requireFinalState("sealed", stateComplete)
+	member.stopAgent()
+	// 178d49d pins a key without recording the requester's unsealed mixes.
+	require.NoError(t, os.Remove(filepath.Join(pki.GetIdentityDirectory(member.config.Home), "mix-decisions.json")))
+	startAgents(member)
+	var violation error
+	if callAgent(member, member.api.GetMix, &apiv1.MixSelector{Mix: "1"}).GetHasKeyChanged() {
+		violation = errors.New("the mix reports a changed key, although its requester has had only one")
+	}
+	knownbug.ExpectFailure(t, "load5/05", violation)
 }
