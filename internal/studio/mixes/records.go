@@ -142,6 +142,9 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 // That state is final, so the reason names the other.
 func mergeOutcome(held, reported *apiv1.MixStatus) *apiv1.MixStatus {
 	merged := proto.CloneOf(client.MergeStatus(held, reported))
+	if !HasSucceeded(reported) { // The active members of a success are those whose styles the generator has.
+		merged = mergeDrops(merged, held)
+	}
 	setFailedState(merged)
 	return merged
 }
