@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path"
 	"slices"
 	"sync/atomic"
@@ -49,15 +50,81 @@ func (s *Style) orientPairs(ctx context.Context, options LoadOptions) (pairs []f
 		if len(layoutPairs) == 0 {
 			continue
 		}
-		decision, err := layout.decideSides(ctx, layout.selectStylePairs(cmp.Or(s.sampledStyle, s)), options)
+		subset := layout.selectStylePairs(cmp.Or(s.sampledStyle, s))
+		decision, err := layout.decideSides(ctx, subset, options)
 		if err != nil {
 			return nil, nil, nil, err
 		}
-		if problems = append(problems, decision.problems...); len(decision.problems) == 0 {
-			pairs, warnings = append(pairs, selectPhotoSide(layoutPairs, decision.side)...), append(warnings, decision.warnings...)
+		if problems = append(problems, decision.problems...); len(decision.problems) > 0 {
+			continue
 		}
+		layoutPairs, directoryProblems, err := subset.removeOppositeDirectories(ctx, layoutPairs, decision.side, options)
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		problems = append(problems, directoryProblems...)
+		pairs, warnings = append(pairs, selectPhotoSide(layoutPairs, decision.side)...), append(warnings, decision.warnings...)
 	}
 	return pairs, problems, warnings, nil
+}
+
+// removeOppositeDirectories removes from pairs, which are some or all of the layout's, each directory whose own pairs clearly have
+// their sketches on side. The sample that chose side tolerates such a minority. A directory with fewer than minVariationPairCount
+// pairs is not judged, because signs that prevent a wrong guess need that many.
+func (l *sourceLayout) removeOppositeDirectories(
+	ctx context.Context, pairs []filePair, side int, options LoadOptions,
+) (kept []filePair, problems []Problem, err error) {
+	if !l.hasUnnamedSides {
+		return pairs, nil, nil
+	}
+	pairsByDirectory := groupPairsByDirectory(l.pairs)
+	if len(pairsByDirectory) == 1 {
+		return pairs, nil, nil
+	}
+	directories := slices.DeleteFunc(slices.Sorted(maps.Keys(groupPairsByDirectory(pairs))), func(directory string) bool {
+		return len(pairsByDirectory[directory]) < minVariationPairCount
+	})
+	isOpposite := make([]bool, len(directories))
+	err = options.processPairs(ctx, len(directories), func(ctx context.Context, index int) (err error) {
+		subset := *l
+		subset.pairs = pairsByDirectory[directories[index]]
+		isOpposite[index], err = subset.contradictsPhotoSide(ctx, side)
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	isRemoved := map[string]bool{}
+	for index, directory := range directories {
+		if isRemoved[directory] = isOpposite[index]; isOpposite[index] {
+			directoryPairs := pairsByDirectory[directory]
+			problems = append(problems, describeSides(selectPhotoSide(directoryPairs[:1], side)[0], fmt.Sprintf(
+				"cannot tell the photos from the sketches, because the %d pairs of this directory and the rest of the style "+
+					"point to opposite sides; first exchange the photos and sketches that are swapped", len(directoryPairs))))
+		}
+	}
+	return slices.DeleteFunc(pairs, func(pair filePair) bool { return isRemoved[path.Dir(pair[0].path)] }), problems, nil
+}
+
+// groupPairsByDirectory groups pairs by the parent directory of their first file.
+func groupPairsByDirectory(pairs []filePair) map[string][]filePair {
+	groups := map[string][]filePair{}
+	for _, pair := range pairs {
+		directory := path.Dir(pair[0].path)
+		groups[directory] = append(groups[directory], pair)
+	}
+	return groups
+}
+
+// contradictsPhotoSide reports whether the content clearly has the sketches on side. Samples are not cached, so it decodes a full
+// one only if the first pair does not confirm side.
+func (l *sourceLayout) contradictsPhotoSide(ctx context.Context, side int) (bool, error) {
+	sample, err := l.measureAppearances(ctx, l.samplePairsByHash(1))
+	if err != nil || (len(sample) > 0 && isPhotoSide(sample, side)) {
+		return false, err
+	}
+	sample, err = l.sampleAppearances(ctx)
+	return len(sample) > 0 && isPhotoSide(sample, sideCount-1-side), err
 }
 
 // sideDecision says which side of a layout has the photos. If it has problems, no pair is used.

@@ -1,0 +1,72 @@
+package dataset
+
+import (
+	"fmt"
+	"image"
+	"image/color"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/knownbug"
+)
+
+// majorityPairCount is enough pairs for a few opposite ones to leave the sides of the layout decided.
+const majorityPairCount = 100
+
+func TestDirectoryWithOppositeSidesIsSkipped(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ photos, sketches, oppositePhotos, oppositeSketches, problemPath string }{
+		{"trainA/main", "trainB/main", "trainB/client", "trainA/client", "trainA/client"},
+		{"trainB", "trainA", "trainA/client/2026", "trainB/client/2026", "trainB/client/2026"},
+		{"A/main", "B/main", "B", "A", "A"},
+	} {
+		t.Run(test.problemPath, func(t *testing.T) {
+			t.Parallel()
+			directory := t.TempDir()
+			writeOutlinedPairs(t, directory, test.photos, test.sketches, -70, majorityPairCount)
+			writeOutlinedPairs(t, directory, test.oppositePhotos, test.oppositeSketches, 40, minVariationPairCount)
+			index := importNamedStyle(t, directory, DefaultStyle, nil)
+			require.Equal(t, map[string]int{test.photos: majorityPairCount}, countPhotosByDirectory(index.Entries))
+			requireProblems(t, index.Problems, map[string]string{test.problemPath: "the 4 pairs of this directory"})
+
+			preferredPaths := []string{test.photos + "/0.png", test.oppositePhotos + "/40.png"}
+			sample := scanNamedStyle(t, directory, DefaultStyle).SelectSample(preferredPaths, len(preferredPaths))
+			index, err := sample.Import(t.Context(), LoadOptions{Size: 16, ChannelCount: 1})
+			require.NoError(t, err)
+			require.Equal(t, map[string]int{test.photos: 1}, countPhotosByDirectory(index.Entries))
+		})
+	}
+}
+
+func TestDirectoryThatIsNotClearlyOppositeKeepsItsPairs(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeOutlinedPairs(t, directory, "A/main", "B/main", -70, majorityPairCount)
+	writeOutlinedPairs(t, directory, "A/client", "B/client", 40, minVariationPairCount)
+	writeAmbiguousPairs(t, directory, "A/ambiguous", "B/ambiguous", minVariationPairCount)
+	for index := range minVariationPairCount {
+		for side, picture := range map[string]image.Image{
+			"A": drawGarment(250, nil, createPattern(8+index, 8, 1)), "B": drawGarment(255, color.Black, createFill(190)),
+		} {
+			writeFile(t, directory, fmt.Sprintf("%s/checks/%d.png", side, index), encodePNG(t, picture))
+		}
+	}
+	index := importNamedStyle(t, directory, DefaultStyle, nil)
+	require.Empty(t, index.Problems)
+	require.Equal(t, map[string]int{
+		"A/main": majorityPairCount, "A/client": minVariationPairCount, "A/ambiguous": minVariationPairCount, "A/checks": minVariationPairCount,
+	}, countPhotosByDirectory(index.Entries))
+}
+
+func TestOppositePairsWithinOneDirectoryAreNotSwapped(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeOutlinedPairs(t, directory, "A", "B", -70, majorityPairCount)
+	writeOutlinedPairs(t, directory, "B", "A", 40, minVariationPairCount)
+	var violation error
+	if photoCount := countPhotosByDirectory(importNamedStyle(t, directory, DefaultStyle, nil).Entries)["A"]; photoCount > majorityPairCount {
+		violation = fmt.Errorf("%d files of A are photos, expected at most %d", photoCount, majorityPairCount)
+	}
+	knownbug.ExpectFailure(t, "minority/01", violation)
+}
