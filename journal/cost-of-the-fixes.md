@@ -8,6 +8,9 @@ The two commits ran alternately, three times each, on an otherwise idle virtual 
 | Passing blends of 300 in those runs | 289, 289, 288 | 287, 288, 291 | fc5899c |
 | The same p99, in a later series | 6.76, 6.25, 6.41 | 6.63, 6.75, 6.88 | 5080488 |
 | Passing blends of 300 in those runs | 289, 289, 292 | 287, 287, 288 | 5080488 |
+| The same p99, on a contended host | 7.14, 9.79, 7.95 | 9.64, 8.92, 6.99 | ace102c |
+| Seconds for which the vCPUs waited in those runs | 36, 257, 92 | 228, 144, 30 | ace102c |
+| Passing blends of 300 in those runs | 288, 289, 286 | 286, 290, 291 | ace102c |
 | Uploads per second of 1 KB, with the flags in docs/performance.md | 45,483, 57,291, 59,236 | 53,089, 56,265, 56,204 | 7eb0898 |
 | Wall time of that benchmark, with its setup and the removal of its 1,000 studios, s | 28.7, 24.6, 24.1 | 34.9, 32.0, 32.1 | 7eb0898 |
 | Uploads per second of 1 KB, in a later series | 41,060, 55,937, 60,189 | 53,898, 56,545, 56,062 | 4d6a645 |
@@ -17,6 +20,7 @@ The two commits ran alternately, three times each, on an otherwise idle virtual 
 The throughput and the first peak series are within the spread of 178d49d. Its first run of the later throughput series had a
 contended host; against its other two, the median at 16 KB is 7% lower. In the later peak series, the median p99 is 5% higher and about
 two fewer blends pass, which three runs do not separate from the noise. So the figures in the docs stand.
+At ace102c the median p99 is 12% higher, but each run's p99 follows its wait for the host, and the two least contended runs have 7.14 and 6.99 s.
 Most of the benchmark's further 8 s
 come after its load, when it removes its studios and the nodes stop. We did not look for the cause. Larger images were not measured. Each
 `bug-*.md` has the costs of its own fix.

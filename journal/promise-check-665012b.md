@@ -1,0 +1,17 @@
+# The promises under load at 665012b
+
+An independent tester (a model) recorded the protocol's and the commands' requests under load and faults, and checked them with its own rules. It wrote the
+check for 9419890, where it found load5/01 to 07. The developers repeated it on 665012b.
+
+It has 19 loads on 3 or 5 nodes: kills, pauses, partitions, power losses, full and rolled-back disks, membership changes, recoveries, restores, offline backups,
+workers, approvals, vetoes, studio backups, a large external model, a color model, and the upgrade from each release. 18 passed, as did four directed checks of
+lossy recoveries and expired nodes.
+
+**The other load** failed. It joined beside a running agent, which 669826f refuses, so one studio never returned. With the agent stopped for the join, it found
+[a drop that was undone](bug-rejoin-undoes-shown-drop.md), and a difference in a failed mix's version that stays. Two further runs, with other seeds, passed on ace102c.
+
+**Exemptions** that the tester added: a mix may return to `queued`, and may fail at a recovery that warns or, for a retired model, at the upgrade. Mixes that were
+live during a deliberate loss have weaker rules. A removed studio's mix may differ from the coordinator's while its outcome is unknown. No events are expected from before an upgrade has ended,
+owners change no consent during one, and the reports of designer4/04, load5/04 and load5/05 are ignored. Directed scripts for the last two pass.
+
+**Not checked:** the privacy of uploads, 600 uploaders, convergence, and the data sets. Most promises about the designer's commands, consent and workers are checked in part.
