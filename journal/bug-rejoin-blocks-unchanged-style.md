@@ -1,6 +1,6 @@
 # A home that had joined replaced the revisions on which the next join relies
 
-rejoin-blocks-unchanged-style, found by a developer (a model), and a lead from a model's review. Both were confirmed on the real programs.
+rejoin-blocks-unchanged-style, found by a developer (a model), and review5-files/04, found by an independent tester (a model). Both were confirmed on the real programs.
 
 - **How it showed.** A new home was killed before its first import. After another join, the unchanged default style waited with "has other pairs than the studio's earlier home last shared", and so did the studio's own mixes.
   Worse, a disk image from before a hold waited after its first join, as it should, but imported the 5 held pairs into the shared style after a second one.

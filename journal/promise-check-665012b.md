@@ -15,3 +15,6 @@ live during a deliberate loss have weaker rules. A removed studio's mix may diff
 owners change no consent during one, and the reports of designer4/04, load5/04 and load5/05 are ignored. Directed scripts for the last two pass.
 
 **Not checked:** the privacy of uploads, 600 uploaders, convergence, and the data sets. Most promises about the designer's commands, consent and workers are checked in part.
+
+**Unreleased builds** at feature level 3 cannot share a cluster. Beside nodes of 9419890, the rule of a51cf25 forks the state, and the command of 435f130 stops them
+(review5-cluster/01 and 02, found by another independent tester, a model). Neither happens in an upgrade from 178d49d. Stop all nodes of such a build before you upgrade them.

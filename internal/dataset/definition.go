@@ -288,7 +288,7 @@ func DefineStyleWithDefinitions(
 	}
 	// After a crash at this point, the pairs of equal lines are in two definitions and therefore in no style.
 	set, taken := NewPathSet(lines), Definitions{}
-	resolved = listing.AddCounterparts(resolved)
+	extended := listing.AddCounterparts(resolved)
 	for _, other := range listing.definitions {
 		if foldName(other.name) == foldName(name) {
 			continue
@@ -298,10 +298,13 @@ func DefineStyleWithDefinitions(
 		for key, indexes := range listing.AddCounterparts(otherKeys) {
 			isPhoto := slices.Contains(imageExtensions, path.Ext(key))
 			for _, index := range indexes {
-				if len(resolved[key]) > 0 || (len(resolved.FindContaining(key)) > 0 && (isPhoto || !isPrivate(other.name))) {
+				if len(extended[key]) > 0 || (len(extended.FindContaining(key)) > 0 && (isPhoto || !isPrivate(other.name))) {
 					isTaken[other.prefixes[index]] = true
 				}
 			}
+		}
+		for index := range listing.findLinesWithOtherPairs(otherKeys, resolved) {
+			delete(isTaken, other.prefixes[index])
 		}
 		var remaining []string
 		for _, line := range other.prefixes {

@@ -48,6 +48,22 @@ func (l *Listing) AddCounterparts(set PathSet) PathSet {
 	return extended
 }
 
+// findLinesWithOtherPairs returns the set of the indexes in lines that contain a pair outside covering. Corresponding directories of
+// the two sides can have different pairs.
+func (l *Listing) findLinesWithOtherPairs(lines, covering PathSet) map[int]bool {
+	indexes := map[int]bool{}
+	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
+		for _, pair := range style.pairs {
+			if groups := lines.findContainingPair(pair); len(groups) > 0 && len(covering.findContainingPair(pair)) == 0 {
+				for _, index := range slices.Concat(groups...) {
+					indexes[index] = true
+				}
+			}
+		}
+	}
+	return indexes
+}
+
 // NewDefinitionFinder returns a function that lists the definitions with the longest line that contains photoPath, whether or not
 // that file exists. A path or a line in a layout without named sides equals the same one below the photos directory.
 func (l *Listing) NewDefinitionFinder() func(photoPath string) (styleNames []string) {

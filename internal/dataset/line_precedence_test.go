@@ -65,3 +65,16 @@ func TestUnmatchedLineIsInsideADefinitionOfTheOtherSide(t *testing.T) {
 	writeFile(t, directory, "styles/client.txt", []byte("trainB/s/c"))
 	require.Equal(t, "client", scanListing(t, directory).FindStyle("season").GetNestedUnmatchedStyle())
 }
+
+func TestNewDefinitionLeavesALineOfTheOtherSideThatHasFurtherPairs(t *testing.T) {
+	for _, oldLine := range []string{"photos/client", "photos/client/b.png"} {
+		directory := writeMarkedFiles(t, map[string]uint8{
+			"photos/client/a.png": 1, "sketches/client/a.png": 1, "photos/client/b.png": 2, "sketches/b.png": 2,
+		})
+		writeFile(t, directory, "styles/old.txt", []byte(oldLine))
+		require.NoError(t, DefineStyle(t.Context(), directory, "new", []string{"sketches/client"}))
+		counts := countPairsByStyle(t, directory)
+		require.Equal(t, 1, counts["old"], oldLine)
+		require.NotContains(t, counts, DefaultStyle, oldLine)
+	}
+}

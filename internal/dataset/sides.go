@@ -100,7 +100,7 @@ func (l *sourceLayout) removeOppositeDirectories(
 			directoryPairs := pairsByDirectory[directory]
 			problems = append(problems, describeSides(selectPhotoSide(directoryPairs[:1], side)[0], fmt.Sprintf(
 				"cannot tell the photos from the sketches, because the %d pairs of this directory and the rest of the style "+
-					"point to opposite sides; first exchange the photos and sketches that are swapped", len(directoryPairs))))
+					"point to opposite sides; check them, and exchange the files only if they are swapped", len(directoryPairs))))
 		}
 	}
 	return slices.DeleteFunc(pairs, func(pair filePair) bool { return isRemoved[path.Dir(pair[0].path)] }), problems, nil
@@ -117,14 +117,18 @@ func groupPairsByDirectory(pairs []filePair) map[string][]filePair {
 }
 
 // contradictsPhotoSide reports whether the content clearly has the sketches on side. Samples are not cached, so it decodes a full
-// one only if the first pair does not confirm side.
+// one only if the first pair does not confirm side. It omits the pairs that cannot be read, which Import reports.
 func (l *sourceLayout) contradictsPhotoSide(ctx context.Context, side int) (bool, error) {
-	sample, err := l.measureAppearances(ctx, l.samplePairsByHash(1))
-	if err != nil || (len(sample) > 0 && isPhotoSide(sample, side)) {
-		return false, err
+	var sample [][sideCount]appearance
+	for _, pair := range l.samplePairsByHash(len(l.pairs)) {
+		measured, _ := l.measureAppearances(ctx, []filePair{pair})
+		if sample = append(sample, measured...); len(sample) == 1 && isPhotoSide(sample, side) {
+			return false, nil
+		} else if len(sample) == unnamedSideSampleCount || ctx.Err() != nil {
+			break
+		}
 	}
-	sample, err = l.sampleAppearances(ctx)
-	return len(sample) > 0 && isPhotoSide(sample, sideCount-1-side), err
+	return len(sample) > 0 && isPhotoSide(sample, sideCount-1-side), ctx.Err()
 }
 
 // sideDecision says which side of a layout has the photos. If it has problems, no pair is used.

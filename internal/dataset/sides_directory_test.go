@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"image"
 	"image/color"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,4 +71,17 @@ func TestOppositePairsWithinOneDirectoryAreNotSwapped(t *testing.T) {
 		violation = fmt.Errorf("%d files of A are photos, expected at most %d", photoCount, majorityPairCount)
 	}
 	knownbug.ExpectFailure(t, "minority/01", violation)
+}
+
+func TestDirectoryIsJudgedOnItsReadablePairs(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeOutlinedPairs(t, directory, "A", "B", 0, minVariationPairCount+1)
+	layout := scanNamedStyle(t, directory, DefaultStyle).layouts[0]
+	require.NoError(t, os.Remove(filepath.Join(directory, layout.samplePairsByHash(1)[0][0].path)))
+	for side := range sideCount {
+		isContradicted, err := layout.contradictsPhotoSide(t.Context(), side)
+		require.NoError(t, err)
+		require.Equal(t, side == 1, isContradicted)
+	}
 }
