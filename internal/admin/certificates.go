@@ -52,16 +52,21 @@ func IssueCertificate(adminHome, home string, role pki.Role, name string) error 
 		profile.IssuedSubjects = slices.Compact(slices.Sorted(slices.Values(
 			append(slices.Clone(profile.IssuedSubjects), pki.FormatSubject(role, name)))))
 	})
-	if err = errors.Join(err, credentials.InstallRevocationLists(issuer.GetRevocationList().ListSignedForms())); err != nil {
+	if err != nil {
 		return err
 	}
-	profile := issuer.GetProfile()
-	for _, entry := range pendingRevocations {
-		if findNodeEntry(profile.PendingRevocations, entry.Name) < 0 {
-			profile.PendingRevocations = append(slices.Clip(profile.PendingRevocations), entry)
+	return issuer.RunWithHomeLock(func() error { // home may be adminHome.
+		if err := credentials.InstallRevocationLists(issuer.GetRevocationList().ListSignedForms()); err != nil {
+			return err
 		}
-	}
-	return credentials.Save(home, profile)
+		profile := issuer.GetProfile()
+		for _, entry := range pendingRevocations {
+			if findNodeEntry(profile.PendingRevocations, entry.Name) < 0 {
+				profile.PendingRevocations = append(slices.Clip(profile.PendingRevocations), entry)
+			}
+		}
+		return credentials.Save(home, profile)
+	})
 }
 
 // CertificateReport describes the holder of a certificate.

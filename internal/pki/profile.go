@@ -83,17 +83,19 @@ func (c *Credentials) GetProfile() Profile {
 
 // UpdateProfile durably changes the profile.
 func (c *Credentials) UpdateProfile(update func(*Profile)) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	profile := c.loadProfile()
-	update(&profile)
-	if c.home != "" {
-		if err := writeProfile(c.home, profile); err != nil {
-			return err
+	return c.RunWithHomeLock(func() error {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		profile := c.loadProfile()
+		update(&profile)
+		if c.home != "" {
+			if err := writeProfile(c.home, profile); err != nil {
+				return err
+			}
 		}
-	}
-	c.profile = profile
-	return nil
+		c.profile = profile
+		return nil
+	})
 }
 
 // GetConsortiumID identifies the consortium to which a studio's state belongs: it is the ID of the first authority

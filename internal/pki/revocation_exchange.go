@@ -59,10 +59,7 @@ func (c *Credentials) InstallRevocationList(signed []byte) error {
 	if err != nil || !c.revocations.adoptList(list, c.loadKeyPair()) {
 		return err
 	}
-	c.mutex.Lock()
-	home := c.home
-	c.mutex.Unlock()
-	return c.writeRevocationList(home)
+	return c.RunWithHomeLock(func() error { return c.writeRevocationList(c.getHome()) })
 }
 
 // adoptList takes the key pair of the process as own, which is nil only for credentials that have no sockets.
@@ -127,7 +124,7 @@ func (c *Credentials) writeRevocationList(home string) error {
 	return atomicfile.WriteFile(filepath.Join(GetIdentityDirectory(home), revocationFile), signedForms[0])
 }
 
-// readRevocationList must precede the assignment of c.home, so that it does not write the file back.
+// readRevocationList adopts the lists in home, and writes no file.
 func (c *Credentials) readRevocationList(home string) error {
 	for _, name := range []string{revocationFile, forksFile} {
 		encoded, err := os.ReadFile(filepath.Join(GetIdentityDirectory(home), name))
@@ -136,7 +133,11 @@ func (c *Credentials) readRevocationList(home string) error {
 		}
 		// A damaged list, or that of a replaced authority, is ignored: the next handshake supplies the current one.
 		certificates, _ := x509.ParseCertificates(encoded)
-		c.installCertificateLists(certificates)
+		for _, certificate := range certificates {
+			if list, err := c.VerifyRevocationList(certificate.Raw); err == nil {
+				c.revocations.adoptList(list, c.loadKeyPair())
+			}
+		}
 	}
 	return nil
 }
