@@ -85,7 +85,8 @@ func (p *loadedPair) computeID() uint64 {
 
 // Import decodes the pairs that options.Cache lacks. An unusable file is a Problem and not an error.
 func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error) {
-	files, problems, warnings, err := s.orientPairs(ctx, options)
+	index := &Index{Problems: slices.Clone(s.problems)}
+	files, err := s.orientPairs(ctx, options, index)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +102,6 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 	if err != nil {
 		return nil, err
 	}
-	index := &Index{Problems: slices.Concat(s.problems, problems), Warnings: warnings}
 	distinctSketches := map[[sha256.Size]byte]bool{}
 	for position, pair := range pairs {
 		if index.addPair(files[position], pair); pair.isComplete() {

@@ -43,8 +43,9 @@ const (
 	maxWhiteDarkness = 30
 )
 
-// orientPairs returns the pairs with the photos on photoSide. Each layout has its own sides.
-func (s *Style) orientPairs(ctx context.Context, options LoadOptions) (pairs []filePair, problems, warnings []Problem, err error) {
+// orientPairs returns the pairs with the photos on photoSide, and adds its problems and warnings to report. Each layout has its own
+// sides.
+func (s *Style) orientPairs(ctx context.Context, options LoadOptions, report *Index) (pairs []filePair, err error) {
 	for _, layout := range s.layouts {
 		layoutPairs := layout.selectStylePairs(s).pairs
 		if len(layoutPairs) == 0 {
@@ -53,82 +54,107 @@ func (s *Style) orientPairs(ctx context.Context, options LoadOptions) (pairs []f
 		subset := layout.selectStylePairs(cmp.Or(s.sampledStyle, s))
 		decision, err := layout.decideSides(ctx, subset, options)
 		if err != nil {
-			return nil, nil, nil, err
+			return nil, err
 		}
-		if problems = append(problems, decision.problems...); len(decision.problems) > 0 {
+		if report.Problems = append(report.Problems, decision.problems...); len(decision.problems) > 0 {
 			continue
 		}
-		layoutPairs, directoryProblems, err := subset.removeOppositeDirectories(ctx, layoutPairs, decision.side, options)
-		if err != nil {
-			return nil, nil, nil, err
+		if layoutPairs, err = subset.removeOppositeDirectories(ctx, layoutPairs, decision.side, options, report); err != nil {
+			return nil, err
 		}
-		problems = append(problems, directoryProblems...)
-		pairs, warnings = append(pairs, selectPhotoSide(layoutPairs, decision.side)...), append(warnings, decision.warnings...)
+		pairs = append(pairs, selectPhotoSide(layoutPairs, decision.side)...)
+		report.Warnings = append(report.Warnings, decision.warnings...)
 	}
-	return pairs, problems, warnings, nil
+	return pairs, nil
 }
 
 // removeOppositeDirectories removes from pairs, which are some or all of the layout's, each directory whose own pairs clearly have
-// their sketches on side. The sample that chose side tolerates such a minority. A directory with fewer than minVariationPairCount
-// pairs is not judged, because signs that prevent a wrong guess need that many.
+// their sketches on side, or that read errors leave unjudged, and adds it to report. The sample that chose side tolerates such a
+// minority. A directory with fewer than minVariationPairCount pairs is not judged, because signs that prevent a wrong guess need that
+// many.
 func (l *sourceLayout) removeOppositeDirectories(
-	ctx context.Context, pairs []filePair, side int, options LoadOptions,
-) (kept []filePair, problems []Problem, err error) {
+	ctx context.Context, pairs []filePair, side int, options LoadOptions, report *Index,
+) ([]filePair, error) {
 	if !l.hasUnnamedSides {
-		return pairs, nil, nil
+		return pairs, nil
 	}
 	pairsByDirectory := groupPairsByDirectory(l.pairs)
-	if len(pairsByDirectory) == 1 {
-		return pairs, nil, nil
-	}
 	directories := slices.DeleteFunc(slices.Sorted(maps.Keys(groupPairsByDirectory(pairs))), func(directory string) bool {
-		return len(pairsByDirectory[directory]) < minVariationPairCount
+		group := pairsByDirectory[directory]
+		if len(group) < minVariationPairCount || len(group) == len(l.pairs) {
+			return true
+		}
+		photoDirectory := path.Dir(group[0][side].path) // Two directories with the same pairs are judged once.
+		return directory != photoDirectory && slices.Equal(group, pairsByDirectory[photoDirectory])
 	})
-	isOpposite := make([]bool, len(directories))
-	err = options.processPairs(ctx, len(directories), func(ctx context.Context, index int) (err error) {
+	isOpposite, readErrors := make([]bool, len(directories)), make([]error, len(directories))
+	err := options.processPairs(ctx, len(directories), func(ctx context.Context, index int) error {
 		subset := *l
 		subset.pairs = pairsByDirectory[directories[index]]
-		isOpposite[index], err = subset.contradictsPhotoSide(ctx, side)
-		return err
+		isOpposite[index], readErrors[index] = subset.contradictsPhotoSide(ctx, side)
+		if readErrors[index] != nil && subset.HasChangedFile(ctx) {
+			return readErrors[index] // Only another scan tells an outage from a deletion.
+		}
+		return ctx.Err()
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	isRemoved := map[string]bool{}
 	for index, directory := range directories {
-		if isRemoved[directory] = isOpposite[index]; isOpposite[index] {
-			directoryPairs := pairsByDirectory[directory]
-			problems = append(problems, describeSides(selectPhotoSide(directoryPairs[:1], side)[0], fmt.Sprintf(
+		var reason string
+		switch directoryPairs := pairsByDirectory[directory]; {
+		case readErrors[index] != nil:
+			reason = fmt.Sprintf("cannot check the sides of the %d pairs of this directory: %v", len(directoryPairs), readErrors[index])
+			report.ReadErrorCount++
+		case isOpposite[index]:
+			reason = describeSides(directoryPairs[0], fmt.Sprintf(
 				"cannot tell the photos from the sketches, because the %d pairs of this directory and the rest of the style "+
-					"point to opposite sides; check them, and exchange the files only if they are swapped", len(directoryPairs))))
+					"point to opposite sides; check them, and exchange the files only if they are swapped", len(directoryPairs))).Reason
+		default:
+			continue
 		}
+		report.Problems, isRemoved[directory] = append(report.Problems, Problem{directory, reason}), true
 	}
-	return slices.DeleteFunc(pairs, func(pair filePair) bool { return isRemoved[path.Dir(pair[0].path)] }), problems, nil
+	return slices.DeleteFunc(pairs, func(pair filePair) bool {
+		return isRemoved[path.Dir(pair[0].path)] || isRemoved[path.Dir(pair[1].path)]
+	}), nil
 }
 
-// groupPairsByDirectory groups pairs by the parent directory of their first file.
+// groupPairsByDirectory lists each pair under the parent directories of both its files.
 func groupPairsByDirectory(pairs []filePair) map[string][]filePair {
 	groups := map[string][]filePair{}
 	for _, pair := range pairs {
-		directory := path.Dir(pair[0].path)
-		groups[directory] = append(groups[directory], pair)
+		for _, directory := range slices.Compact([]string{path.Dir(pair[0].path), path.Dir(pair[1].path)}) {
+			groups[directory] = append(groups[directory], pair)
+		}
 	}
 	return groups
 }
 
 // contradictsPhotoSide reports whether the content clearly has the sketches on side. Samples are not cached, so it decodes a full
-// one only if the first pair does not confirm side. It omits the pairs that cannot be read, which Import reports.
+// one only if the first pair does not confirm side. It returns a pair's read error unless the other sampled pairs decide the sides,
+// and are the majority or at least minVariationPairCount.
 func (l *sourceLayout) contradictsPhotoSide(ctx context.Context, side int) (bool, error) {
 	var sample [][sideCount]appearance
+	var readErrors []error
 	for _, pair := range l.samplePairsByHash(len(l.pairs)) {
-		measured, _ := l.measureAppearances(ctx, []filePair{pair})
-		if sample = append(sample, measured...); len(sample) == 1 && isPhotoSide(sample, side) {
+		measured, err := l.measureAppearances(ctx, []filePair{pair})
+		if err != nil {
+			readErrors = append(readErrors, err)
+		}
+		if sample = append(sample, measured...); len(sample) == 1 && len(readErrors) == 0 && isPhotoSide(sample, side) {
 			return false, nil
 		} else if len(sample) == unnamedSideSampleCount || ctx.Err() != nil {
 			break
 		}
 	}
-	return len(sample) > 0 && isPhotoSide(sample, sideCount-1-side), ctx.Err()
+	isOpposite := len(sample) > 0 && isPhotoSide(sample, sideCount-1-side)
+	hasEnoughPairs := len(sample) > len(readErrors) || len(sample) >= minVariationPairCount
+	if isDecided := hasEnoughPairs && (isOpposite || isPhotoSide(sample, side)); !isDecided && len(readErrors) > 0 {
+		return false, readErrors[0]
+	}
+	return isOpposite, ctx.Err()
 }
 
 // sideDecision says which side of a layout has the photos. If it has problems, no pair is used.

@@ -1,10 +1,12 @@
 package dataset
 
 import (
+	"context"
 	"fmt"
 	"image"
 	"image/color"
 	"os"
+	"path"
 	"path/filepath"
 	"testing"
 
@@ -84,4 +86,58 @@ func TestDirectoryIsJudgedOnItsReadablePairs(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, side == 1, isContradicted)
 	}
+}
+
+func TestOppositeDirectoryIsSkippedIfOnlyOneSideHasSubdirectories(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ photos, sketches, oppositePhotos, oppositeSketches, problemPath string }{
+		{"B/main", "A", "A", "B/vendor", "B/vendor"},
+		{"A/main", "B", "B", "A/vendor", "A/vendor"},
+		{"A", "B/main", "B/vendor", "A", "B/vendor"},
+		{"B", "A/main", "A/vendor", "B", "A/vendor"},
+	} {
+		directory := t.TempDir()
+		writeOutlinedPairs(t, directory, test.photos, test.sketches, -70, majorityPairCount)
+		writeOutlinedPairs(t, directory, test.oppositePhotos, test.oppositeSketches, 40, minVariationPairCount)
+		index := importNamedStyle(t, directory, DefaultStyle, nil)
+		require.Equal(t, map[string]int{test.photos: majorityPairCount}, countPhotosByDirectory(index.Entries))
+		requireProblems(t, index.Problems, map[string]string{test.problemPath: "the 4 pairs of this directory"})
+	}
+}
+
+func TestOutageDuringTheCheckAdmitsNoOppositeDirectory(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeOutlinedPairs(t, directory, "A/main", "B/main", -70, majorityPairCount)
+	writeOutlinedPairs(t, directory, "B/vendor", "A/vendor", 40, minVariationPairCount)
+	mountedPath, unmountedPath := filepath.Join(directory, "A", "vendor"), filepath.Join(directory, "unmounted")
+	importWithOutage := func(style *Style) (*Index, error) {
+		isFirstCall := true // The first call checks the directories, and the second one loads the pairs.
+		return style.Import(t.Context(), LoadOptions{
+			Size: 16, ChannelCount: 1,
+			RunParallel: func(ctx context.Context, count int, process func(context.Context, int) error) error {
+				if isFirstCall {
+					isFirstCall = false
+					require.NoError(t, os.Rename(mountedPath, unmountedPath))
+					defer func() { require.NoError(t, os.Rename(unmountedPath, mountedPath)) }()
+				}
+				return runOnAllCores(ctx, count, process)
+			},
+		})
+	}
+	style := scanNamedStyle(t, directory, DefaultStyle)
+	_, err := importWithOutage(style)
+	require.ErrorIs(t, err, os.ErrNotExist)
+
+	// A missing file has the zero status, so these files are unreadable without a change that a scan would detect.
+	for index, pair := range style.pairs {
+		if path.Dir(pair[0].path) == "A/vendor" {
+			style.pairs[index][0].status = fileStatus{}
+		}
+	}
+	index, err := importWithOutage(style)
+	require.NoError(t, err)
+	require.Equal(t, map[string]int{"A/main": majorityPairCount}, countPhotosByDirectory(index.Entries))
+	require.Equal(t, 1, index.ReadErrorCount)
+	requireProblems(t, index.Problems, map[string]string{"A/vendor": "cannot check the sides"})
 }
