@@ -264,61 +264,20 @@ func DefineStyleWithDefinitions(
 	if err != nil {
 		return nil, err
 	}
-	if len(paths) == 0 {
-		return nil, fmt.Errorf("style %q needs at least one subdirectory", name)
+	plan, err := listing.planDefinition(directory, name, paths, isPrivate)
+	if err != nil {
+		return nil, err
 	}
-	lines := MakePathsRelative(directory, paths)
-	resolved, isMatched := ResolvePaths(lines, listing.listPaths())
-	if index := slices.Index(isMatched, false); index >= 0 {
-		return nil, fmt.Errorf("style %q: %q matches no pair; correct or remove it", name, lines[index])
-	}
-	// A line that is relative to the data set's directory keeps its meaning when other directories appear.
-	for key, indexes := range resolved {
-		for _, index := range indexes {
-			if key != normalizePath(lines[index]) {
-				lines[index] = PhotosDirectory + "/" + strings.Trim(lines[index], `"`)
-			}
-		}
-	}
-	if index := slices.IndexFunc(lines, func(line string) bool { return strings.ContainsAny(line, "\r\n") }); index >= 0 {
-		return nil, fmt.Errorf("path %q contains a line break; rename it", lines[index])
-	}
-	if err := WriteStyleDefinition(directory, name, lines); err != nil {
+	if err := WriteStyleDefinition(directory, name, plan.lines); err != nil {
 		return nil, err
 	}
 	// After a crash at this point, the pairs of equal lines are in two definitions and therefore in no style.
-	set, taken := NewPathSet(lines), Definitions{}
-	extended := listing.AddCounterparts(resolved)
-	for _, other := range listing.definitions {
-		if foldName(other.name) == foldName(name) {
-			continue
-		}
-		isTaken := map[string]bool{}
-		otherKeys, _ := ResolvePaths(other.prefixes, listing.listPaths())
-		for key, indexes := range listing.AddCounterparts(otherKeys) {
-			isPhoto := slices.Contains(imageExtensions, path.Ext(key))
-			for _, index := range indexes {
-				if len(extended[key]) > 0 || (len(extended.FindContaining(key)) > 0 && (isPhoto || !isPrivate(other.name))) {
-					isTaken[other.prefixes[index]] = true
-				}
-			}
-		}
-		for index := range listing.findLinesWithOtherPairs(otherKeys, resolved) {
-			delete(isTaken, other.prefixes[index])
-		}
-		var remaining []string
-		for _, line := range other.prefixes {
-			if isTaken[line] || set.HasPath(line) {
-				taken[other.name] = append(taken[other.name], line)
-			} else {
-				remaining = append(remaining, line)
-			}
-		}
-		if len(remaining) < len(other.prefixes) && !other.isMissing {
-			err = errors.Join(err, writeDefinition(filepath.Join(directory, other.path), remaining))
+	for _, other := range plan.otherDefinitions {
+		if len(plan.takenLines[other.name]) > 0 && !other.isMissing {
+			err = errors.Join(err, writeDefinition(filepath.Join(directory, other.path), other.prefixes))
 		}
 	}
-	return taken, err
+	return plan.takenLines, err
 }
 
 // WriteStyleDefinition writes or replaces a definition without checking its lines.

@@ -78,3 +78,28 @@ func TestNewDefinitionLeavesALineOfTheOtherSideThatHasFurtherPairs(t *testing.T)
 		require.NotContains(t, counts, DefaultStyle, oldLine)
 	}
 }
+
+func TestNewDefinitionIsRefusedIfASharedLineWouldKeepItsPairs(t *testing.T) {
+	for _, test := range []struct {
+		line                 string
+		isPrivate, isRefused bool
+		expectedCounts       map[string]int
+	}{
+		{"sketches/client", false, true, map[string]int{"season": 2, DefaultStyle: 1}},
+		{"sketches/client", true, false, map[string]int{"season": 2, "secret": 1}},
+		{"photos/client", false, false, map[string]int{"secret": 3}},
+		{"sketches/client/2026/a.png", false, false, map[string]int{"season": 1, "secret": 1, DefaultStyle: 1}},
+	} {
+		directory := writeMarkedFiles(t, map[string]uint8{
+			"photos/client/2026/a.png": 1, "sketches/client/2026/a.png": 1, "photos/client/2026/b.png": 2, "sketches/b.png": 2,
+			"photos/client/c.png": 3, "sketches/client/c.png": 3,
+		})
+		writeFile(t, directory, "styles/season.txt", []byte("photos/client/2026"))
+		isPrivate := func(string) bool { return test.isPrivate }
+		checkErr := scanListing(t, directory).CheckDefinitionPaths(directory, "secret", []string{test.line}, isPrivate)
+		_, err := DefineStyleWithDefinitions(t.Context(), directory, "secret", []string{test.line}, nil, isPrivate)
+		require.Equal(t, test.isRefused, err != nil, "%v: %v", test, err)
+		require.Equal(t, err, checkErr)
+		require.Equal(t, test.expectedCounts, countPairsByStyle(t, directory), test)
+	}
+}

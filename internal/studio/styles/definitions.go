@@ -93,7 +93,8 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 		if err != nil {
 			return err
 		}
-		if err := listing.CheckDefinitionPaths(directory, name, paths); err != nil {
+		isPrivate := func(styleName string) bool { return consent.IsPrivate(l.config.GetSharing(), styleName) }
+		if err := listing.CheckDefinitionPaths(directory, name, paths, isPrivate); err != nil {
 			return err
 		}
 		var usedNames []string
@@ -103,7 +104,6 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 		if err := reserveName(usedNames); err != nil {
 			return err
 		}
-		isPrivate := func(styleName string) bool { return consent.IsPrivate(l.config.GetSharing(), styleName) }
 		taken, err := dataset.DefineStyleWithDefinitions(ctx, directory, name, paths, definitions, isPrivate)
 		if err != nil {
 			return err
