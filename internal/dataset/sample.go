@@ -37,9 +37,13 @@ func (s *Style) samplePairsByHash(count int) []filePair {
 	})[:min(count, len(s.pairs))]
 }
 
-// SelectImageSize returns the largest of sizes that the style's files have enough pixels for, or else the smallest.
+// SelectImageSize returns the largest of sizes that the style's files have enough pixels for, or else the smallest. It returns 0 if
+// no header can be read.
 func (s *Style) SelectImageSize(sizes []int) int {
 	selected, nativeSize := slices.Min(sizes), s.measureNativeSize()
+	if nativeSize == 0 {
+		return 0
+	}
 	for _, size := range sizes {
 		if float64(size) <= math.Round(nativeSize*maxEnlargement) {
 			selected = max(selected, size)

@@ -109,7 +109,7 @@ func (l *Library) ReadSamplePairs(ctx context.Context, styleName string, size, c
 		preferredPaths = append(preferredPaths, pathsByID[id][0])
 	}
 	if size == 0 {
-		size = l.selectDefaultModel(listed).ImageSize
+		size = l.selectDefaultModel(l.measureImageSize(listed)).ImageSize
 	}
 	sample, options := listed.SelectSample(preferredPaths, count), l.buildLoadOptions(size, dataset.GetModelChannelCount(size), nil, "")
 	index, err := sample.Import(ctx, options)

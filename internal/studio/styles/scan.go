@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -127,14 +128,21 @@ func (l *Library) measureNewStyles(snapshot *Snapshot) {
 	}
 }
 
-// measureStyle sets the style's image size and default model, and returns that model.
+// measureStyle sets the style's image size and default model, unless no file can be read, and returns that model.
 func (l *Library) measureStyle(target *style, snapshot StyleSnapshot) training.Model {
-	selected, imageSize := l.selectDefaultModel(snapshot), SelectModelBySize(l.config.Models, snapshot).ImageSize
+	imageSize := l.measureImageSize(snapshot)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	target.imageSize, target.defaultModel = imageSize, selected.GetName()
-	lifecycle.SendTrigger(l.changeTrigger)
-	return selected
+	if imageSize != 0 {
+		target.imageSize, target.defaultModel = imageSize, l.selectDefaultModel(imageSize).GetName()
+		lifecycle.SendTrigger(l.changeTrigger)
+	}
+	return l.selectDefaultModel(target.imageSize)
+}
+
+// measureImageSize returns 0 if no file of snapshot can be read.
+func (l *Library) measureImageSize(snapshot StyleSnapshot) int {
+	return snapshot.SelectImageSize(listImageSizes(l.config.Models))
 }
 
 // applyScan requires the mutex.
@@ -210,6 +218,9 @@ func (l *Library) importRevision(ctx context.Context, target *style, next *revis
 	if next.index, err = next.snapshot.Import(ctx, options); err != nil {
 		return nil, err
 	}
+	if measured := l.measureStyle(target, next.snapshot); measured.ImageSize > selected.ImageSize {
+		return l.importRevision(ctx, target, next, previous) // The files were unreadable at the first measurement.
+	}
 	extended := previous.addRevision(next.index.Entries).addFileDigests(next.index.Entries)
 	next.number, next.isIntact = computeRevision(dataset.ListIDs(next.index.Entries)), extended.listIntactRevisions()
 	next.defaultModel, next.importTime, next.entriesByID = selected.GetName(), time.Now(), map[uint64]dataset.Entry{}
@@ -255,11 +266,11 @@ func (l *Library) checkDirectoriesReadable(previous *history) error {
 	return nil
 }
 
-func (l *Library) selectDefaultModel(snapshot StyleSnapshot) training.Model {
+func (l *Library) selectDefaultModel(imageSize int) training.Model {
 	if len(l.config.PreparedModels) > 0 {
 		return l.findModel(l.config.PreparedModels[0])
 	}
-	return SelectModelBySize(l.config.Models, snapshot)
+	return findModelBySize(l.config.Models, imageSize)
 }
 
 // LimitModel returns the default model name, or the largest smaller one that does not exceed maxImageSize. It leaves a default
@@ -279,11 +290,20 @@ func (l *Library) LimitModel(name string, maxImageSize int) string {
 
 // SelectModelBySize returns the model whose image size suits a style's files.
 func SelectModelBySize(models []training.Model, snapshot StyleSnapshot) training.Model {
-	var sizes []int
+	return findModelBySize(models, snapshot.SelectImageSize(listImageSizes(models)))
+}
+
+// findModelBySize returns the smallest model if imageSize is 0.
+func findModelBySize(models []training.Model, imageSize int) training.Model {
+	sizes := listImageSizes(models)
+	return models[slices.Index(sizes, cmp.Or(imageSize, slices.Min(sizes)))]
+}
+
+func listImageSizes(models []training.Model) (sizes []int) {
 	for _, candidate := range models {
 		sizes = append(sizes, candidate.ImageSize)
 	}
-	return models[slices.Index(sizes, snapshot.SelectImageSize(sizes))]
+	return sizes
 }
 
 // findModel takes the name of one of Config.Models.

@@ -190,8 +190,10 @@ func (l *Library) IsReady() (isReady bool) {
 func (l *Library) SelectModel(ctx context.Context, styleName string) (string, error) {
 	var modelName, problem string
 	var snapshot StyleSnapshot
+	var lastImageSize int
 	err := l.waitUntil(ctx, func() bool {
 		target := cmp.Or(l.styles[styleName], &style{name: styleName})
+		lastImageSize = target.imageSize
 		if snapshot, problem = target.snapshot, l.findDataProblem(target); target.isUsable() {
 			modelName = target.revision.defaultModel
 		}
@@ -203,5 +205,5 @@ func (l *Library) SelectModel(ctx context.Context, styleName string) (string, er
 	case problem != "":
 		return "", apiv1.NewInvalidRequest("this studio cannot train: %s", problem)
 	}
-	return l.selectDefaultModel(snapshot).GetName(), nil
+	return l.selectDefaultModel(cmp.Or(l.measureImageSize(snapshot), lastImageSize)).GetName(), nil
 }
