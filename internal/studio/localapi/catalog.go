@@ -82,6 +82,8 @@ func (c *partnerCatalog) storeFetch(fetchOrdinal uint64, profiles map[string]*ap
 type partnerRevisions struct {
 	// byLabel also covers the styles that removeAbsentStyles has removed from the profiles.
 	byLabel map[string]uint64
+	// imageSizesByLabel covers the same styles.
+	imageSizesByLabel map[string]uint32
 	// successCount is the result of Runner.GetSuccessCount before the catalogue was requested.
 	successCount int
 }
@@ -110,16 +112,17 @@ func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse,
 	fetchOrdinal, successCount := s.catalog.fetchCount.Add(1), s.mixes.GetSuccessCount()
 	response, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable, s.client.ListPartners)
 	if err == nil {
-		profiles, revisions := map[string]*apiv1.StudioProfile{}, map[string]uint64{}
+		profiles, revisions, imageSizes := map[string]*apiv1.StudioProfile{}, map[string]uint64{}, map[string]uint32{}
 		for _, partner := range response.GetPartners() {
 			for _, style := range partner.GetProfile().GetStyles() {
 				label := apiv1.FormatLabel(&apiv1.Share{Studio: partner.GetStudio(), Style: style.GetStyle()})
 				revisions[label] = cmp.Or(style.GetRevision(), style.GetUndersizedRevision())
+				imageSizes[label] = style.GetImageSize()
 			}
 			removeAbsentStyles(partner.GetProfile())
 			profiles[partner.GetStudio()] = partner.GetProfile()
 		}
-		s.catalog.storeFetch(fetchOrdinal, profiles, &partnerRevisions{byLabel: revisions, successCount: successCount})
+		s.catalog.storeFetch(fetchOrdinal, profiles, &partnerRevisions{byLabel: revisions, imageSizesByLabel: imageSizes, successCount: successCount})
 	}
 	return response, err
 }

@@ -69,13 +69,9 @@ func (s *Server) limitModel(ctx context.Context, id string, plan *apiv1.MixPlan)
 	if s.catalog.profiles.Load() == nil {
 		s.refreshCatalog(ctx)
 	}
-	name := plan.GetModel()
+	name, imageSizes := plan.GetModel(), s.catalog.getRevisions().imageSizesByLabel
 	for _, entry := range plan.GetWeights() {
-		for _, style := range s.catalog.listStyles(entry.GetStudio()) {
-			if style.GetStyle() == entry.GetStyle() {
-				name = s.compute.Styles.LimitModel(name, int(style.GetImageSize()))
-			}
-		}
+		name = s.compute.Styles.LimitModel(name, int(imageSizes[apiv1.FormatLabel(entry)]))
 	}
 	return name, nil
 }
