@@ -45,7 +45,47 @@ func listDrawItems(arguments []string, outputDirectory, extension string, warnin
 			}
 		}
 	}
+	items = removeEarlierSketches(items, warnings)
 	return items, assignSketchPaths(items, extension)
+}
+
+// removeEarlierSketches omits the files that an earlier run wrote among the photos, and names them on warnings. If items has only
+// such files, they are the intended input.
+func removeEarlierSketches(items []drawItem, warnings io.Writer) (photoItems []drawItem) {
+	var sketchPaths []string
+	for _, item := range items {
+		if isSketchFile(item.photoPath) {
+			sketchPaths = append(sketchPaths, item.photoPath)
+		} else {
+			photoItems = append(photoItems, item)
+		}
+	}
+	if len(photoItems) == 0 {
+		return items
+	}
+	for _, path := range sketchPaths {
+		fmt.Fprintln(warnings, "ignored", replaceControlCharacters(path+": it is a sketch that sketchmix drew"))
+	}
+	return photoItems
+}
+
+// isSketchFile returns false for a file that is unreadable or not regular. Reading a pipe would consume it.
+func isSketchFile(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return hasSketchPrefix(file)
+}
+
+func hasSketchPrefix(file io.Reader) bool {
+	prefix := make([]byte, drawing.SketchPrefixBytes)
+	_, err := file.Read(prefix)
+	return err == nil && drawing.IsSketch(prefix)
 }
 
 // listPhotoPaths returns the photos that argument names, and the directory that their sketches' paths are relative to.
@@ -150,8 +190,7 @@ func checkEarlierSketch(item drawItem) error {
 		return err
 	}
 	defer file.Close()
-	prefix := make([]byte, drawing.SketchPrefixBytes)
-	if _, err := file.Read(prefix); err != nil || !drawing.IsSketch(prefix) {
+	if !hasSketchPrefix(file) {
 		return refusal
 	}
 	return nil

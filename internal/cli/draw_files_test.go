@@ -26,6 +26,20 @@ func TestUnreadablePhotosBecomeItemsThatFailAlone(t *testing.T) {
 	require.Equal(t, map[string]bool{"missing.png": false, "in/coat.png": true, "in/dress.png": false}, isReadable)
 }
 
+func TestEarlierSketchesAreNotListedAsPhotos(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("coat.jpg", nil, 0o600))
+	require.NoError(t, os.WriteFile("coat.png", []byte(earlierSketch), 0o600))
+	for _, arguments := range [][]string{{"."}, {"coat.jpg", "coat.png"}} {
+		items, err := listDrawItems(arguments, ".", ".png", io.Discard)
+		require.NoError(t, err)
+		require.Equal(t, []drawItem{{photoPath: "coat.jpg", sketchPath: "coat.png"}}, items)
+	}
+	items, err := listDrawItems([]string{"coat.png"}, "out", ".png", io.Discard)
+	require.NoError(t, err)
+	require.Len(t, items, 1)
+}
+
 // A power loss damages a file that is written under its final name, and that file's second link shows such a write.
 func TestSketchIsNeverWrittenUnderItsFinalName(t *testing.T) {
 	directory := t.TempDir()
