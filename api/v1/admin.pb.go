@@ -417,8 +417,10 @@ type StudioHistory struct {
 	StyleHolders []string `protobuf:"bytes,3,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
 	// Every key with which it has joined, oldest first.
 	KeyFingerprints [][]byte `protobuf:"bytes,4,rep,name=key_fingerprints,json=keyFingerprints,proto3" json:"key_fingerprints,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a removed studio, the key that its removal has ended. It is empty if the studio had none then.
+	RemovedKeyFingerprint []byte `protobuf:"bytes,5,opt,name=removed_key_fingerprint,json=removedKeyFingerprint,proto3,oneof" json:"removed_key_fingerprint,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StudioHistory) Reset() {
@@ -475,6 +477,13 @@ func (x *StudioHistory) GetStyleHolders() []string {
 func (x *StudioHistory) GetKeyFingerprints() [][]byte {
 	if x != nil {
 		return x.KeyFingerprints
+	}
+	return nil
+}
+
+func (x *StudioHistory) GetRemovedKeyFingerprint() []byte {
+	if x != nil {
+		return x.RemovedKeyFingerprint
 	}
 	return nil
 }
@@ -2001,6 +2010,8 @@ type EndedAccess struct {
 	// The roster's audit_event_count and unix_ms. A join that follows both supersedes this message.
 	RosterAuditEventCount uint64 `protobuf:"varint,4,opt,name=roster_audit_event_count,json=rosterAuditEventCount,proto3" json:"roster_audit_event_count,omitempty"`
 	RosterUnixMs          int64  `protobuf:"varint,5,opt,name=roster_unix_ms,json=rosterUnixMs,proto3" json:"roster_unix_ms,omitempty"`
+	// As in StudioHistory.
+	RemovedKeyFingerprint []byte `protobuf:"bytes,6,opt,name=removed_key_fingerprint,json=removedKeyFingerprint,proto3,oneof" json:"removed_key_fingerprint,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -2068,6 +2079,13 @@ func (x *EndedAccess) GetRosterUnixMs() int64 {
 		return x.RosterUnixMs
 	}
 	return 0
+}
+
+func (x *EndedAccess) GetRemovedKeyFingerprint() []byte {
+	if x != nil {
+		return x.RemovedKeyFingerprint
+	}
+	return nil
 }
 
 type StartRecoveryRequest struct {
@@ -2512,13 +2530,15 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12&\n" +
 	"\x0flast_mix_number\x18\x05 \x01(\x04R\rlastMixNumber\x124\n" +
-	"\x16has_replaced_authority\x18\x06 \x01(\bR\x14hasReplacedAuthority\"\xa9\x01\n" +
+	"\x16has_replaced_authority\x18\x06 \x01(\bR\x14hasReplacedAuthority\"\x82\x02\n" +
 	"\rStudioHistory\x12&\n" +
 	"\x0fremoval_unix_ms\x18\x01 \x01(\x03R\rremovalUnixMs\x12 \n" +
 	"\fjoin_unix_ms\x18\x02 \x01(\x03R\n" +
 	"joinUnixMs\x12#\n" +
 	"\rstyle_holders\x18\x03 \x03(\tR\fstyleHolders\x12)\n" +
-	"\x10key_fingerprints\x18\x04 \x03(\fR\x0fkeyFingerprints\"m\n" +
+	"\x10key_fingerprints\x18\x04 \x03(\fR\x0fkeyFingerprints\x12;\n" +
+	"\x17removed_key_fingerprint\x18\x05 \x01(\fH\x00R\x15removedKeyFingerprint\x88\x01\x01B\x1a\n" +
+	"\x18_removed_key_fingerprint\"m\n" +
 	"\x11NodeAddressChange\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.sketchmix.v1.NodeAddressR\x04from\x12)\n" +
 	"\x02to\x18\x02 \x01(\v2\x19.sketchmix.v1.NodeAddressR\x02to\";\n" +
@@ -2632,13 +2652,15 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\rstyle_holders\x18\b \x03(\v25.sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntryR\fstyleHolders\x1a\\\n" +
 	"\x11StyleHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01J\x04\b\x05\x10\x06\"\xd7\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01J\x04\b\x05\x10\x06\"\xb0\x02\n" +
 	"\vEndedAccess\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12)\n" +
 	"\x10key_fingerprints\x18\x02 \x03(\fR\x0fkeyFingerprints\x12&\n" +
 	"\x0fremoval_unix_ms\x18\x03 \x01(\x03R\rremovalUnixMs\x127\n" +
 	"\x18roster_audit_event_count\x18\x04 \x01(\x04R\x15rosterAuditEventCount\x12$\n" +
-	"\x0eroster_unix_ms\x18\x05 \x01(\x03R\frosterUnixMs\"*\n" +
+	"\x0eroster_unix_ms\x18\x05 \x01(\x03R\frosterUnixMs\x12;\n" +
+	"\x17removed_key_fingerprint\x18\x06 \x01(\fH\x00R\x15removedKeyFingerprint\x88\x01\x01B\x1a\n" +
+	"\x18_removed_key_fingerprint\"*\n" +
 	"\x14StartRecoveryRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"\x12\n" +
 	"\x10RecoveryResponse\"\xa2\x01\n" +
@@ -2844,6 +2866,8 @@ func file_api_v1_admin_proto_init() {
 	file_api_v1_mix_proto_init()
 	file_api_v1_model_proto_init()
 	file_api_v1_studio_proto_init()
+	file_api_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
+	file_api_v1_admin_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -284,6 +284,7 @@ func listEndedAccesses(rosters []*apiv1.Roster) (accesses []*apiv1.EndedAccess) 
 				accesses = append(accesses, &apiv1.EndedAccess{
 					Studio: studio.GetId(), KeyFingerprints: endedKeys, RemovalUnixMs: history.GetRemovalUnixMs(),
 					RosterAuditEventCount: roster.GetAuditEventCount(), RosterUnixMs: roster.GetUnixMs(),
+					RemovedKeyFingerprint: history.GetRemovedKeyFingerprint(),
 				})
 			}
 		}

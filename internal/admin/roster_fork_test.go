@@ -132,3 +132,15 @@ func TestFirstJoinInARestoredClusterIsNoFork(t *testing.T) {
 		require.Len(t, storeRosters(t, revoked, joined), 1)
 	}
 }
+
+func TestRestoreAndRecoveryTakeTheRemovedKeyFromTheNewestRoster(t *testing.T) {
+	for _, fingerprint := range [][]byte{[]byte("new"), {}} { // The second studio was revoked before its removal.
+		stored := newVersion2Roster(2, newTestStudio("old", 1), 10, "old")
+		newest := newVersion2Roster(6, &apiv1.Studio{Id: "a", IsRemoved: true, SharingRevision: 2}, 0, "old", "new")
+		newest.Histories["a"].RemovalUnixMs, newest.Histories["a"].RemovedKeyFingerprint = 150, fingerprint
+		rosters := storeRosters(t, stored, newest)
+		merged, _ := mergeRosters(stored, rosters, 0, 1, 300)
+		require.Equal(t, fingerprint, merged.Histories["a"].GetRemovedKeyFingerprint())
+		require.Equal(t, fingerprint, listEndedAccesses(rosters)[0].GetRemovedKeyFingerprint())
+	}
+}

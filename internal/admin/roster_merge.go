@@ -73,8 +73,23 @@ func mergeRosters(
 	}
 	for _, studioID := range slices.Sorted(maps.Keys(studios)) {
 		merged.Studios = append(merged.Studios, studios[studioID])
+		if fingerprint := findRemovedKey(heads, studioID); studios[studioID].IsRemoved && fingerprint != nil {
+			merged.GetOrAddHistory(studioID).RemovedKeyFingerprint = fingerprint
+		}
 	}
 	return merged, sortUnique(conflicts)
+}
+
+// findRemovedKey returns the removed_key_fingerprint of the studio's latest removal for which heads have one, or nil.
+func findRemovedKey(heads []*apiv1.Roster, studioID string) []byte {
+	var latest *apiv1.StudioHistory
+	for _, head := range heads {
+		history := head.Histories[studioID]
+		if history.GetRemovedKeyFingerprint() != nil && (latest == nil || history.RemovalUnixMs > latest.RemovalUnixMs) {
+			latest = history
+		}
+	}
+	return latest.GetRemovedKeyFingerprint()
 }
 
 // uniteStyleHolders returns histories by studio ID, in which only the style holders are set.

@@ -119,6 +119,11 @@ func (x *AuditIndex) GetRoster(machine *Machine, store kv.Reader) (*apiv1.Roster
 		history.RemovalUnixMs, history.JoinUnixMs = audited.removalUnixMs, audited.joinUnixMs
 		history.KeyFingerprints = slices.Clone(audited.keyFingerprints)
 	}
+	for _, member := range roster.Studios {
+		if member.IsRemoved { // The field is present even if it is empty.
+			roster.GetOrAddHistory(member.Id).RemovedKeyFingerprint = append([]byte{}, machine.studios[member.Id].RemovedKeyFingerprint...)
+		}
+	}
 	return roster, nil
 }
 

@@ -63,3 +63,30 @@ func TestRepeatedRemovalSparesOnlyTheHeadsOfALaterCluster(t *testing.T) {
 		require.Equal(t, isBackupLater, f.readWeights("a", laterMix).GetRow(1)[0] != 0)
 	}
 }
+
+func TestRepeatedRemovalAnswersOnlyTheKeyThatTheOriginalOneEnded(t *testing.T) {
+	for _, operation := range []string{"restore", "recovery"} {
+		t.Run(operation, func(t *testing.T) {
+			lost, f := newFixture(t, 0, 1), newFixture(t, 0, 1)
+			lost.requireApplied(newInvite("a", "second invitation"))
+			lost.requireApplied(newEnroll("a", "second invitation", "new"))
+			lost.requireApplied(newRemove("a"))
+			roster := lost.readRoster()
+			if history := roster.Histories["a"]; operation == "recovery" {
+				f.applyRollback(f.readRoster(), roster.AuditEventCount, &apiv1.EndedAccess{
+					Studio: "a", RosterAuditEventCount: roster.AuditEventCount,
+					RemovalUnixMs: history.RemovalUnixMs, RemovedKeyFingerprint: history.RemovedKeyFingerprint,
+				})
+			} else {
+				roster.RestoreCount, roster.RestoreUnixMs = 1, 1000
+				encoded, err := proto.Marshal(roster)
+				require.NoError(t, err)
+				epoch := &statepb.StartEpoch{UnixMs: 1000, RestoreCount: 1, Roster: encoded}
+				f.requireApplied(&statepb.Command{Operation: &statepb.Command_StartEpoch{StartEpoch: epoch}})
+				f.reloadMachine()
+			}
+			require.NotNil(t, f.machine.FindRemoval("a", []byte("new")))
+			require.Nil(t, f.machine.FindRemoval("a", []byte("key")))
+		})
+	}
+}

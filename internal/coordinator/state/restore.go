@@ -100,6 +100,9 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 			t.recordError(t.adoptMembership(latest, roster.Histories[latest.Id].GetRemovalUnixMs(), backupIndex.restoreUnixMs))
 		}
 		t.recordError(t.updateRestoredStudio(latest))
+		if isMerged {
+			t.setRemovedKey(latest.Id, roster.Histories[latest.Id].GetRemovedKeyFingerprint())
+		}
 		if isMerged && t.hasLevel2() && !latest.IsRemoved {
 			t.recordError(t.markProfileRestored(latest))
 		}
@@ -170,6 +173,15 @@ func (t *transaction) repeatRemoval(latest *apiv1.Studio, unixMs int64, isBackup
 		t.globals.Erasures[erasureCount].LastMix = number - 1
 	}
 	return err
+}
+
+// setRemovedKey sets the key to which FindRemoval answers, because a repeated removal may have ended an earlier key than the original
+// one. fingerprint is nil if that key is unknown.
+func (t *transaction) setRemovedKey(studioID string, fingerprint []byte) {
+	if removed := t.studios[studioID]; removed.Studio.IsRemoved && fingerprint != nil {
+		removed.RemovedKeyFingerprint = bytes.Clone(fingerprint)
+		t.markStudioDirty(removed)
+	}
 }
 
 // selectNewerRoster returns the encoded roster of version 1, unless the state's own is at least as new.

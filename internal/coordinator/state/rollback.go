@@ -30,7 +30,9 @@ func BuildLostHistory(request *apiv1.AcceptRecoveryRequest, committed *apiv1.Ros
 			lost.EndedKeys = append(lost.EndedKeys, &apiv1.Studio{Id: ended.Studio, KeyFingerprint: fingerprint})
 		}
 		if ended.RemovalUnixMs != 0 {
-			lost.Removals = append(lost.Removals, &statepb.LostRemoval{Studio: ended.Studio, UnixMs: ended.RemovalUnixMs})
+			lost.Removals = append(lost.Removals, &statepb.LostRemoval{
+				Studio: ended.Studio, UnixMs: ended.RemovalUnixMs, RemovedKeyFingerprint: ended.RemovedKeyFingerprint,
+			})
 		}
 	}
 	for _, roster := range request.GetVersion1Rosters() {
@@ -162,6 +164,7 @@ func (t *transaction) repeatLostRemovals(removals []*statepb.LostRemoval) error 
 			if err := t.repeatRemoval(member.Studio, removal.UnixMs, false); err != nil {
 				return err
 			}
+			t.setRemovedKey(removal.Studio, removal.RemovedKeyFingerprint)
 		}
 	}
 	return nil

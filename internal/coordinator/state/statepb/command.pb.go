@@ -912,11 +912,13 @@ func (x *LostStyleHolders) GetHolders() []string {
 
 // LostRemoval is a removal or a departure of a studio that the administrator's home has seen.
 type LostRemoval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Studio        string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
-	UnixMs        int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Studio string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	UnixMs int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// As in sketchmix.v1.StudioHistory.
+	RemovedKeyFingerprint []byte `protobuf:"bytes,3,opt,name=removed_key_fingerprint,json=removedKeyFingerprint,proto3,oneof" json:"removed_key_fingerprint,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LostRemoval) Reset() {
@@ -961,6 +963,13 @@ func (x *LostRemoval) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *LostRemoval) GetRemovedKeyFingerprint() []byte {
+	if x != nil {
+		return x.RemovedKeyFingerprint
+	}
+	return nil
 }
 
 // Presence lists the studios that a node has heard from since its last report. Every node that serves clients proposes
@@ -1854,10 +1863,12 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x17_committed_change_count\"D\n" +
 	"\x10LostStyleHolders\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x18\n" +
-	"\aholders\x18\x02 \x03(\tR\aholders\">\n" +
+	"\aholders\x18\x02 \x03(\tR\aholders\"\x97\x01\n" +
 	"\vLostRemoval\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x17\n" +
-	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"]\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12;\n" +
+	"\x17removed_key_fingerprint\x18\x03 \x01(\fH\x00R\x15removedKeyFingerprint\x88\x01\x01B\x1a\n" +
+	"\x18_removed_key_fingerprint\"]\n" +
 	"\bPresence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12=\n" +
 	"\n" +
@@ -2047,6 +2058,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_AddRevocationForks)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[7].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[8].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[15].OneofWrappers = []any{}
