@@ -71,6 +71,9 @@ func checkJoinRequest(request enrollment.JoinRequest, argumentCount int) error {
 	if err := errors.Join(backup.CheckTokensCanEnd(request.Home), consent.CheckEnrollmentFiles(request.Home)); err != nil {
 		return err
 	}
+	if err := styles.CheckRevisionFormats(request.Home); err != nil {
+		return err
+	}
 	if request.DataDirectory != "" {
 		if err := dataset.CheckLayout(request.DataDirectory); err != nil {
 			return fmt.Errorf("--data: %w", err)

@@ -87,6 +87,7 @@ func TestJoinRefusesAnUnreadableFileBeforeItUsesTheInvitation(t *testing.T) {
 	const newerFormat = `{"format_version": 99}`
 	for _, file := range []struct{ name, content string }{
 		{"accounts.json", "{"}, {"accounts.json", newerFormat}, {"sharing-revision.json", newerFormat}, {consent.PendingSharingFile, newerFormat},
+		{"expected-revisions.json", newerFormat}, {"revisions-.json", newerFormat},
 	} {
 		t.Run(file.name, func(t *testing.T) {
 			owner := testHome{t, cluster.EnrollStudio("studio-a").Home}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -30,6 +31,22 @@ type expectedRevisions struct {
 
 func getExpectedRevisionsPath(home string) string {
 	return filepath.Join(pki.GetIdentityDirectory(home), "expected-revisions.json")
+}
+
+// CheckRevisionFormats fails if a file that StoreExpectedRevisions reads or replaces has a newer format. It changes nothing.
+func CheckRevisionFormats(home string) error {
+	directory := pki.GetIdentityDirectory(home)
+	maxVersions := map[string]int{getExpectedRevisionsPath(home): expectedRevisionsFormatVersion}
+	names, _ := fs.Glob(os.DirFS(directory), historyPrefix+"*"+historyExtension) // Only a malformed pattern is an error.
+	for _, name := range names {
+		maxVersions[filepath.Join(directory, name)] = historyFormatVersion
+	}
+	for path, maxVersion := range maxVersions {
+		if err := jsonfile.ReadFile(path, maxVersion, &struct{}{}); errors.Is(err, jsonfile.ErrNewerFormat) {
+			return err
+		}
+	}
+	return nil
 }
 
 // StoreExpectedRevisions records in a joining home what an earlier one has published. No agent may run in home.
