@@ -133,3 +133,88 @@ func TestSuccessOutlivesTheStoreAndARestoreOfTheCluster(t *testing.T) {
 		})
 	}
 }
+
+func TestEndAndDisclosureOutliveTheStateDirectoryAndARestoreOfTheCluster(t *testing.T) {
+	for name, isRestored := range map[string]bool{"without-backup": false, "with-older-backup": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, studios := enrollStudios(t, 3)
+			requester, member := studios[0], studios[1]
+			startAgents(requester)
+			selectors := map[apiv1.MixState]*apiv1.MixSelector{
+				stateComplete:                      getNumberSelector(requester.createMix("complete", "b")),
+				statePartial:                       getNumberSelector(requester.createMix("partial", "b", "c")),
+				apiv1.MixState_MIX_STATE_CANCELLED: getNumberSelector(requester.createMix("cancelled", "b", "c")),
+			}
+			requester.stopAgent()
+			startAgents(member)
+			require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
+			restoreCluster := backUpCluster(t, cluster)
+			var archive bytes.Buffer
+			require.NoError(t, backup.WriteArchive(&archive, member.config.Home, member.agent.store))
+			startAgents(requester)
+			callAgent(requester, requester.api.FinishMix, &apiv1.FinishMixRequest{Mix: "partial", WithoutStudios: []string{"c"}})
+			callAgent(requester, requester.api.CancelMix, &apiv1.MixSelector{Mix: "cancelled"})
+			for state, selector := range selectors {
+				requester.requireFinalState(selector.GetMix(), state)
+				member.requireFinalState(selector.GetMix(), state)
+			}
+			requester.removeState()
+			member.removeState()
+			restoreCluster()
+			if isRestored {
+				_, err := backup.RestoreArchive(&archive, member.config.Home)
+				require.NoError(t, err)
+			}
+			for _, studio := range studios[:2] {
+				startAgents(studio)
+				require.NoError(t, studio.agent.mixes.CopyMixList(studio.ctx))
+				for state, selector := range selectors {
+					require.Equal(t, state, callAgent(studio, studio.api.GetMix, selector).GetMix().GetStatus().GetState())
+				}
+				require.Contains(t, callAgent(studio, studio.api.GetMix, selectors[statePartial]).GetExplanation(), "Complete without c (")
+			}
+			require.Contains(t, callAgent(requester, requester.api.GetMix, selectors[stateComplete]).GetExplanation(), "cannot be trained again")
+			holders := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetHolders()
+			require.NotEmpty(t, holders)
+			require.Equal(t, "a", holders[0].GetStudio())
+			require.Equal(t, apiv1.Disclosure_DISCLOSURE_STYLE, holders[0].GetDisclosure())
+		})
+	}
+}
+
+func TestDropOfARemovedStudioOutlivesTheStateDirectory(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	blocker := member.blockRounds(1)
+	startAgents(studios...)
+	selector := getNumberSelector(requester.createMix("coats", "b"))
+	blocker.waitUntilReached(t)
+	require.NoError(t, member.agent.mixes.EndLiveMixes(mixes.ReasonLeftConsortium))
+	member.removeState()
+	callAgent(requester, requester.api.CancelMix, selector)
+	startAgents(member)
+	require.Empty(t, member.listMixEvents(), "the lost store had the event of the drop")
+	status := callAgent(member, member.api.GetMix, selector).GetMix().GetStatus()
+	require.Equal(t, "left the consortium", status.GetMembers()[1].GetDropReason())
+}
+
+func TestAgentRepeatsADeletionThatARestoreOfTheClusterHasLost(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(requester)
+	for _, id := range []string{"deleted", "kept"} {
+		callAgent(requester, requester.api.CancelMix, getNumberSelector(requester.createMix(id, "b")))
+	}
+	restoreCluster := backUpCluster(t, cluster)
+	callAgent(requester, requester.api.CancelMix, getNumberSelector(requester.createMix("after-backup", "b")))
+	require.NoError(t, requester.agent.mixes.DeleteMix(requester.ctx, 1))
+	require.NoError(t, requester.agent.mixes.DeleteMix(requester.ctx, 3))
+	restoreCluster()
+	isDeleted := func(number uint64) bool {
+		mix, err := requester.agent.client.GetMix(requester.ctx, number)
+		require.NoError(t, err)
+		return mix.GetStatus().GetIsDeleted()
+	}
+	coordinatortest.WaitUntil(t, "the restored cluster has the deletion", func() bool { return isDeleted(1) })
+	require.False(t, isDeleted(2))
+}

@@ -137,7 +137,7 @@ func writeRemovedStudioFixture(t *testing.T, binary, outputDirectory string) {
 		})
 	}
 	runCommand(t, c.directory, binary, "studio", "leave", "paris", "--home", home)
-	waitForLogEntries(2)
+	waitForLogEntries(4) // Each mix has an entry for its state and one for its drop.
 	c.processes["paris"].Kill()
 	_, err := requester.CancelMix(ctx, 1)
 	require.NoError(t, err)
@@ -146,7 +146,7 @@ func writeRemovedStudioFixture(t *testing.T, binary, outputDirectory string) {
 	require.NoError(t, err)
 	runCommand(t, c.directory, binary, "studio", "join", invitation.Token, "--share-with", "all", "--home", home)
 	c.restartProcess("paris", binary, "studio", "run", "--data", c.getPath("pairs"), "--listen", "127.0.0.1:0")
-	waitForLogEntries(3)
+	waitForLogEntries(5)
 	c.processes["paris"].Kill()
 	copyFile(t, home, outputDirectory, "ended-mixes-1")
 }

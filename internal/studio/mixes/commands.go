@@ -68,10 +68,12 @@ func (r *Runner) EndLiveMixes(reason string) error {
 		if IsLocal(mix.spec) {
 			continue
 		}
-		// The stored status may be old, so a mix that has the studio's head may have completed with it.
-		if mix.memberIndex != 0 && mix.getMember().IsActive() && mix.record.GetDisclosure() < apiv1.Disclosure_DISCLOSURE_STYLE {
+		// The stored status may be old, so a mix that has the studio's head may have completed with it. A mix whose end a
+		// lost store has recorded takes its drops from the end log.
+		hasSentHead := max(mix.record.GetDisclosure(), r.getLoggedDisclosure(mix.spec)) >= apiv1.Disclosure_DISCLOSURE_STYLE
+		if mix.memberIndex != 0 && mix.getMember().IsActive() && !hasSentHead && r.loggedEnds[getMixKey(mix.spec)] == 0 {
 			status := proto.CloneOf(mix.getStatus())
-			status.Members[mix.memberIndex].DropReason = "left the consortium"
+			status.Members[mix.memberIndex].DropReason = dropReasonLeft
 			err = errors.Join(err, mix.saveStatus(status))
 		}
 		err = errors.Join(err, r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reason))

@@ -218,7 +218,7 @@ func (r *Runner) CancelMix(ctx context.Context, number uint64) (*apiv1.Mix, erro
 	}
 	err = r.runLocked(ctx, func() (err error) {
 		if mix := r.liveMixes[number]; mix != nil {
-			if err := r.endLocally(mix, apiv1.MixState_MIX_STATE_CANCELLED, "cancelled by the requester"); err != nil {
+			if err := r.endLocally(mix, apiv1.MixState_MIX_STATE_CANCELLED, reasonCancelled); err != nil {
 				return err
 			}
 		}

@@ -107,3 +107,28 @@ func (r *Runner) sendDeletion(ctx context.Context, number uint64) error {
 		return nil
 	})
 }
+
+// repeatLostDeletions sends the confirmed deletions that a restored or recovered coordinator lacks. It reads the records, because
+// the file of the deletions lacks those of an earlier home.
+func (r *Runner) repeatLostDeletions(ctx context.Context) error {
+	var specs []*apiv1.MixSpec
+	err := r.store.VisitMixes(func(record *storepb.MixRecord) error {
+		if spec := record.GetMix().GetSpec(); record.GetIsDeleted() && r.isRequester(spec) && !IsLocal(spec) {
+			specs = append(specs, spec)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, spec := range specs {
+		reported, err := r.client.GetMix(ctx, spec.GetNumber())
+		if err == nil && isSameMix(spec, reported.GetSpec()) && !reported.GetStatus().GetIsDeleted() {
+			_, err = r.client.DeleteMix(ctx, spec.GetNumber())
+		}
+		if err != nil && apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN {
+			return err
+		}
+	}
+	return nil
+}

@@ -28,6 +28,25 @@ const (
 	loggedOtherOutcome = 2
 )
 
+// A mix can have a second entry, under getDetailKey. Its value has the record's disclosure from bit disclosureShift, and below that
+// one bit for each member index that the final record shows as dropped.
+const disclosureShift = 24
+
+func getDetailKey(spec *apiv1.MixSpec) mixKey {
+	key := getMixKey(spec)
+	return mixKey{key.number, ^key.seed}
+}
+
+// getLoggedDisclosure requires the mutex.
+func (r *Runner) getLoggedDisclosure(spec *apiv1.MixSpec) apiv1.Disclosure {
+	return apiv1.Disclosure(r.loggedEnds[getDetailKey(spec)] >> disclosureShift)
+}
+
+// hasLoggedDrop requires the mutex.
+func (r *Runner) hasLoggedDrop(spec *apiv1.MixSpec, memberIndex int) bool {
+	return memberIndex >= 0 && memberIndex < disclosureShift && r.loggedEnds[getDetailKey(spec)]&(1<<memberIndex) != 0
+}
+
 // loadEndLog also logs the stored ends that the log lacks, as after an upgrade, a restore or a power loss.
 func (r *Runner) loadEndLog() (err error) {
 	if r.loggedEnds, err = compactLog(getEndLogPath(r.config.Home)); err != nil {
@@ -44,6 +63,7 @@ func (r *Runner) loadEndLog() (err error) {
 func (r *Runner) logEnd(record *storepb.MixRecord) {
 	spec, state := record.GetMix().GetSpec(), record.GetMix().GetStatus().GetState()
 	key, value := getMixKey(spec), uint32(state)
+	r.logDetails(record)
 	if IsOutcomeUnknown(record, r.studio) {
 		value = loggedUnknownOutcome
 	} else if !r.isRequester(spec) && strings.HasPrefix(record.GetMix().GetStatus().GetReason(), reasonOutOfConsortium) {
@@ -52,6 +72,24 @@ func (r *Runner) logEnd(record *storepb.MixRecord) {
 	if !state.IsFinal() || IsLocal(spec) || r.loggedEnds[key] == value || r.loggedEnds[key] > loggedUnknownOutcome {
 		return
 	}
+	r.appendEndLog(key, value)
+}
+
+// logDetails appends the mix's second entry if record adds to it. The caller holds the mutex.
+func (r *Runner) logDetails(record *storepb.MixRecord) {
+	spec, status := record.GetMix().GetSpec(), record.GetMix().GetStatus()
+	value := uint32(max(record.GetDisclosure(), r.getLoggedDisclosure(spec))) << disclosureShift
+	for index, member := range status.GetMembers() {
+		if r.hasLoggedDrop(spec, index) || (index < disclosureShift && status.GetState().IsFinal() && !member.IsActive()) {
+			value |= 1 << index
+		}
+	}
+	if key := getDetailKey(spec); value > r.loggedEnds[key] {
+		r.appendEndLog(key, value)
+	}
+}
+
+func (r *Runner) appendEndLog(key mixKey, value uint32) {
 	r.loggedEnds[key] = value
 	file, err := os.OpenFile(getEndLogPath(r.config.Home), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err == nil {
@@ -59,7 +97,7 @@ func (r *Runner) logEnd(record *storepb.MixRecord) {
 		err = errors.Join(err, file.Close())
 	}
 	if err != nil {
-		r.logger.Warn("cannot log the end of a mix; the next start repeats that", "mix", spec.GetNumber(), "error", err)
+		r.logger.Warn("cannot log the end of a mix; the next start repeats that", "mix", key.number, "error", err)
 	}
 }
 
@@ -68,7 +106,7 @@ func (r *Runner) logEnd(record *storepb.MixRecord) {
 func (r *Runner) isKnownToEarlierStore(mix *apiv1.Mix) bool {
 	spec, status := mix.GetSpec(), mix.GetStatus()
 	return IsLocal(spec) || (r.isRequester(spec) && HasSucceeded(status)) || r.loggedEnds[getMixKey(spec)] > loggedUnknownOutcome ||
-		status.GetEndedUnixMs() < r.earlierConnectionUnixMs
+		r.hasLoggedDrop(spec, spec.FindMember(r.studio)) || status.GetEndedUnixMs() < r.earlierConnectionUnixMs
 }
 
 // findEarlierConnection sets earlierConnectionUnixMs from the ended mixes that the store lacks, unless it has copied the list.
@@ -143,4 +181,39 @@ func keepLoggedFailure(reported *apiv1.Mix) *apiv1.Mix {
 		status.State, status.Reason, status.EndedUnixMs = apiv1.MixState_MIX_STATE_FAILED, reasonLeftOrRemoved, time.Now().UnixMilli()
 	}
 	return mix
+}
+
+// applyEndLog completes record, which is about to become final, with the state, the drops and the disclosure that a lost store had
+// recorded. A coordinator that was restored from before the end of a mix fails it, and lacks its later uploads and drops. The caller
+// holds the mutex.
+func (r *Runner) applyEndLog(record *storepb.MixRecord, reported *apiv1.MixStatus) {
+	if HasSucceeded(reported) {
+		return // The coordinator has the whole history of this mix.
+	}
+	record.Mix = proto.CloneOf(record.GetMix())
+	spec, status := record.GetMix().GetSpec(), record.GetMix().GetStatus()
+	if logged := r.getLoggedDisclosure(spec); logged > record.GetDisclosure() {
+		record.Disclosure, record.DisclosureUnixMs, record.HasUnrecordedUploads = logged, 0, true
+	}
+	switch logged := apiv1.MixState(r.loggedEnds[getMixKey(spec)]); logged {
+	case apiv1.MixState_MIX_STATE_COMPLETE, apiv1.MixState_MIX_STATE_PARTIAL:
+		status.State, status.Reason = logged, ""
+	case apiv1.MixState_MIX_STATE_CANCELLED:
+		status.State, status.Reason = logged, reasonCancelled
+	default:
+	}
+	for index, member := range status.GetMembers() {
+		switch {
+		case !member.IsActive():
+		case !r.hasLoggedDrop(spec, index):
+			member.NeedsApproval = member.GetNeedsApproval() && !HasSucceeded(status)
+		case index == spec.FindMember(r.studio) && r.hasLoggedRemoval(spec):
+			member.DropReason = dropReasonLeft
+		default:
+			member.DropReason = "dropped for a reason that a restore of the coordinator has lost"
+		}
+	}
+	if r.NeedsRecovery(record) && !status.GetHasFinishedRounds() {
+		record.RecoveryError = "the coordinator lacks its final version; it was probably restored from an older backup"
+	}
 }

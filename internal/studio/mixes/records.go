@@ -22,6 +22,8 @@ const (
 	reasonLeftOrRemoved = ReasonLeftConsortium + " or was removed from it"
 	// reasonOutOfConsortium begins the reason of a mix that EndLiveMixes has failed, and that has ended otherwise for the others.
 	reasonOutOfConsortium = "this studio was out of the consortium"
+	reasonCancelled       = "cancelled by the requester"
+	dropReasonLeft        = "left the consortium"
 )
 
 // errMalformedMix precedes any change of a record, so the agent can continue without that state.
@@ -131,6 +133,7 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	} else if !isFinal {
 		return r.addLiveMix(record), r.saveRecord(record)
 	}
+	r.applyEndLog(record, latest.GetStatus())
 	err := r.saveRecord(record)
 	if r.NeedsRecovery(record) {
 		lifecycle.SendTrigger(r.recoveryTrigger) // After the write, because the recovery loop reads the store without the mutex.

@@ -146,12 +146,17 @@ func (r *Runner) HandleDisconnect(cause error) {
 // report: those that ended while the agent was away, or before its state directory was lost.
 func (r *Runner) runHistoryLoop(ctx context.Context) error {
 	_, isRecording := r.config.Observer.(client.MixListObserver)
-	var observedRestoreUnixMs int64
+	var observedRestoreUnixMs, comparedRestoreUnixMs int64
 	for lifecycle.WaitForTrigger(ctx, r.historyTrigger) == nil {
 		err := errors.Join(r.CopyMixList(ctx), r.sendDeletions(ctx))
 		if restoreUnixMs := r.client.GetRestoreUnixMs(); err == nil && isRecording && restoreUnixMs != observedRestoreUnixMs {
 			if err = r.observeAllMixes(ctx); err == nil {
 				observedRestoreUnixMs = restoreUnixMs
+			}
+		}
+		if restoreUnixMs := r.client.GetRestoreUnixMs(); err == nil && restoreUnixMs != comparedRestoreUnixMs {
+			if err = r.repeatLostDeletions(ctx); err == nil {
+				comparedRestoreUnixMs = restoreUnixMs
 			}
 		}
 		if err != nil && ctx.Err() == nil {
