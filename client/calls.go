@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -96,6 +97,9 @@ func (c *Client) ListMixes(ctx context.Context, afterMix uint64) ([]*apiv1.Mix, 
 		c.restoreUnixMs.Store(response.GetRestoreUnixMs())
 	}
 	mixes := response.GetMixes()
+	if err == nil && len(mixes) == 0 {
+		c.styleHolders.Store(&response.StyleHolders)
+	}
 	numbers := make([]uint64, len(mixes))
 	for i, mix := range mixes {
 		numbers[i], mixes[i] = mix.GetSpec().GetNumber(), c.acceptMix(mix, requestTime)
@@ -109,6 +113,15 @@ func (c *Client) ListMixes(ctx context.Context, afterMix uint64) ([]*apiv1.Mix, 
 // GetRestoreUnixMs returns when a restore or a recovery that may have lost mixes has created the cluster, according to the last page
 // of ListMixes, or 0.
 func (c *Client) GetRestoreUnixMs() int64 { return c.restoreUnixMs.Load() }
+
+// GetStyleHolders returns the studios that have received a style of this one, according to the last empty page of ListMixes. Only a
+// restored or recovered cluster reports them, because its list may lack their mixes.
+func (c *Client) GetStyleHolders() []string {
+	if holders := c.styleHolders.Load(); holders != nil {
+		return slices.Clone(*holders)
+	}
+	return nil
+}
 
 // CancelMix cancels a mix that the studio has requested.
 func (c *Client) CancelMix(ctx context.Context, mix uint64) (*apiv1.Mix, error) {

@@ -51,10 +51,11 @@ type Client struct {
 	instanceHeader       []string
 	uplinkLimiter        atomic.Pointer[rate.Limiter] // nil without a cap
 	byteCounts           ByteCounts
-	backlogMs            atomic.Int64  // -1 until SetBacklog
-	epoch                atomic.Uint64 // see apiv1.EpochHeader
-	featureLevel         atomic.Uint32 // that of the last session
-	restoreUnixMs        atomic.Int64  // that of the last page of ListMixes
+	backlogMs            atomic.Int64             // -1 until SetBacklog
+	epoch                atomic.Uint64            // see apiv1.EpochHeader
+	featureLevel         atomic.Uint32            // that of the last session
+	restoreUnixMs        atomic.Int64             // that of the last page of ListMixes
+	styleHolders         atomic.Pointer[[]string] // those of the last empty page of ListMixes
 	requests             *requestQueue
 	pending              pendingCalls
 	offerSlots, bodySlot *semaphore.Weighted

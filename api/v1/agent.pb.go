@@ -627,8 +627,11 @@ type ListUsesResponse struct {
 	// The other mixes that trained on pairs which no style has any more. The agent cannot tell whether those were deleted, or were
 	// edited and moved and are now among the selected pairs. holders does not cover these mixes, and limit does not apply.
 	UncertainMixNumbers []uint64 `protobuf:"varint,3,rep,packed,name=uncertain_mix_numbers,json=uncertainMixNumbers,proto3" json:"uncertain_mix_numbers,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The studios that have received a style according to the coordinator, but in no mix that the agent knows. The style and its pairs
+	// are unknown, so the request's selection does not apply.
+	UnrecordedHolders []string `protobuf:"bytes,4,rep,name=unrecorded_holders,json=unrecordedHolders,proto3" json:"unrecorded_holders,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListUsesResponse) Reset() {
@@ -678,6 +681,13 @@ func (x *ListUsesResponse) GetHolders() []*StyleHolder {
 func (x *ListUsesResponse) GetUncertainMixNumbers() []uint64 {
 	if x != nil {
 		return x.UncertainMixNumbers
+	}
+	return nil
+}
+
+func (x *ListUsesResponse) GetUnrecordedHolders() []string {
+	if x != nil {
+		return x.UnrecordedHolders
 	}
 	return nil
 }
@@ -1402,11 +1412,12 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x19\n" +
 	"\x05style\x18\x02 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limitB\b\n" +
-	"\x06_style\"\xa9\x01\n" +
+	"\x06_style\"\xd8\x01\n" +
 	"\x10ListUsesResponse\x12,\n" +
 	"\x05mixes\x18\x01 \x03(\v2\x16.sketchmix.v1.LocalMixR\x05mixes\x123\n" +
 	"\aholders\x18\x02 \x03(\v2\x19.sketchmix.v1.StyleHolderR\aholders\x122\n" +
-	"\x15uncertain_mix_numbers\x18\x03 \x03(\x04R\x13uncertainMixNumbers\"\xb8\x01\n" +
+	"\x15uncertain_mix_numbers\x18\x03 \x03(\x04R\x13uncertainMixNumbers\x12-\n" +
+	"\x12unrecorded_holders\x18\x04 \x03(\tR\x11unrecordedHolders\"\xb8\x01\n" +
 	"\vStyleHolder\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x128\n" +

@@ -1483,6 +1483,8 @@ type ListMixesResponse struct {
 	ReceiptRetentionMs uint64 `protobuf:"varint,2,opt,name=receipt_retention_ms,json=receiptRetentionMs,proto3" json:"receipt_retention_ms,omitempty"`
 	// For a studio, when the latest restore, or recovery that may have lost writes, has created this cluster, or 0.
 	RestoreUnixMs int64 `protobuf:"varint,3,opt,name=restore_unix_ms,json=restoreUnixMs,proto3" json:"restore_unix_ms,omitempty"`
+	// For a studio, as in LeaveResponse. It is set only with restore_unix_ms and without mixes, and also covers the mixes that were lost.
+	StyleHolders  []string `protobuf:"bytes,4,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1536,6 +1538,13 @@ func (x *ListMixesResponse) GetRestoreUnixMs() int64 {
 		return x.RestoreUnixMs
 	}
 	return 0
+}
+
+func (x *ListMixesResponse) GetStyleHolders() []string {
+	if x != nil {
+		return x.StyleHolders
+	}
+	return nil
 }
 
 type DropMembersRequest struct {
@@ -2425,11 +2434,12 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\vMixResponse\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\"/\n" +
 	"\x10ListMixesRequest\x12\x1b\n" +
-	"\tafter_mix\x18\x01 \x01(\x04R\bafterMix\"\x96\x01\n" +
+	"\tafter_mix\x18\x01 \x01(\x04R\bafterMix\"\xbb\x01\n" +
 	"\x11ListMixesResponse\x12'\n" +
 	"\x05mixes\x18\x01 \x03(\v2\x11.sketchmix.v1.MixR\x05mixes\x120\n" +
 	"\x14receipt_retention_ms\x18\x02 \x01(\x04R\x12receiptRetentionMs\x12&\n" +
-	"\x0frestore_unix_ms\x18\x03 \x01(\x03R\rrestoreUnixMs\"X\n" +
+	"\x0frestore_unix_ms\x18\x03 \x01(\x03R\rrestoreUnixMs\x12#\n" +
+	"\rstyle_holders\x18\x04 \x03(\tR\fstyleHolders\"X\n" +
 	"\x12DropMembersRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
 	"\astudios\x18\x02 \x03(\tR\astudios\x12\x16\n" +

@@ -218,3 +218,23 @@ func TestAgentRepeatsADeletionThatARestoreOfTheClusterHasLost(t *testing.T) {
 	coordinatortest.WaitUntil(t, "the restored cluster has the deletion", func() bool { return isDeleted(1) })
 	require.False(t, isDeleted(2))
 }
+
+func TestUsesNameAHolderWhoseMixBothTheClusterAndTheStudioHaveLost(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	startAgents(studios...)
+	restoreCluster := backUpCluster(t, cluster)
+	requester.createMix("coats", "b")
+	requester.requireFinalState("coats", stateComplete)
+	_, err := cluster.Admin.RemoveStudio(requester.ctx, "a") // It also stores the newest roster in the administrator's home.
+	require.NoError(t, err)
+	restoreCluster()
+	listUnrecordedHolders := func() []string {
+		require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
+		return callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetUnrecordedHolders()
+	}
+	require.Empty(t, listUnrecordedHolders())
+	member.removeState()
+	startAgents(member)
+	require.Equal(t, []string{"a"}, listUnrecordedHolders())
+}

@@ -80,6 +80,9 @@ func (s *service) ListMixes(
 			return err
 		}
 		response.Mixes, err = machine.ListMixes(store, caller, request.Msg.GetAfterMix(), mixPageSize)
+		if err == nil && len(response.Mixes) == 0 && response.RestoreUnixMs != 0 {
+			response.StyleHolders, err = state.ReadStyleHolders(store, caller)
+		}
 		return err
 	})
 	if err != nil {

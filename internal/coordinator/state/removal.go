@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
@@ -47,11 +48,9 @@ func (t *transaction) removeStudio(studioID string, removal *statepb.RemoveStudi
 		return t.eraseStudioAtLevel1(removed, result)
 	}
 	t.batch.Delete(newKey(profilePrefix).addName(studioID))
-	holderPrefix := newKey(styleHolderPrefix).addName(studioID)
-	for _, holderKey := range t.readKeys(holderPrefix, holderPrefix.getUpperBound(), math.MaxInt) {
-		result.StyleHolders = append(result.StyleHolders, string(holderKey[len(holderPrefix):len(holderKey)-1]))
-	}
-	removed.StyleHolders = result.StyleHolders
+	holders, err := ReadStyleHolders(t.batch, studioID)
+	t.recordError(err)
+	removed.StyleHolders, result.StyleHolders = holders, holders
 	if !wasRemoved {
 		if t.HasLevel3() {
 			removed.LastErasedMix = t.globals.LastMixNumber
@@ -155,6 +154,16 @@ func (t *transaction) recordStyleHolder(spec *apiv1.MixSpec, index int) {
 	if (t.hasLevel2() || t.isRaisingLevel()) && index > 0 {
 		t.batch.Set(getStyleHolderKey(spec, index), marker)
 	}
+}
+
+// ReadStyleHolders returns the requesters that have received a head of the studio, from feature level 2.
+func ReadStyleHolders(store kv.Reader, studioID string) (holders []string, err error) {
+	prefix := newKey(styleHolderPrefix).addName(studioID)
+	err = store.Scan(prefix, prefix.getUpperBound(), func(holderKey, _ []byte) bool {
+		holders = append(holders, string(holderKey[len(prefix):len(holderKey)-1]))
+		return true
+	})
+	return holders, err
 }
 
 func getStyleHolderKey(spec *apiv1.MixSpec, index int) key {

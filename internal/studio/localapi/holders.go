@@ -24,3 +24,13 @@ func (s *Server) addRecordedHolders(studios []string) ([]string, error) {
 	slices.Sort(studios)
 	return slices.Compact(studios), err
 }
+
+// listUnrecordedHolders returns the holders that only the coordinator knows, because both it and this agent have lost their mixes.
+func (s *Server) listUnrecordedHolders() ([]string, error) {
+	reported, err := s.store.ListStyleHolders()
+	if len(reported) == 0 || err != nil {
+		return nil, err
+	}
+	recorded, err := s.addRecordedHolders(nil)
+	return slices.DeleteFunc(reported, func(studio string) bool { return slices.Contains(recorded, studio) }), err
+}

@@ -213,5 +213,5 @@ func (r *Runner) CopyMixList(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.markHistoryCopied()
+	return errors.Join(r.store.AddStyleHolders(r.client.GetStyleHolders()), r.markHistoryCopied())
 }

@@ -17,7 +17,8 @@ func TestUploadCountsARevisionThatTheGeneratorHadUsed(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, records.Close()) }()
 	spec := &apiv1.MixSpec{Number: 1, Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: "a"}, {Studio: "b"}}}}
-	runner := &Runner{studio: "b", store: records, config: Config{
+	runner := &Runner{studio: "b", store: records, loggedEnds: map[mixKey]uint32{}, config: Config{
+		Home:     t.TempDir(),
 		OnChange: func(_, _ *storepb.MixRecord, _ bool) []*storepb.Event { return nil },
 	}}
 	mix := &liveMix{runner: runner, spec: spec, plan: newScriptLayout(t), record: &storepb.MixRecord{

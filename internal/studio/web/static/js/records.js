@@ -33,11 +33,15 @@ export function createRecordsView(session, signal) {
   const [updateHolders, updateLedger] = [view.holders, view.ledger].map(createTableUpdater);
 
   async function loadHolders() {
-    const { holders = [] } = await callAgent("ListUses", { limit: 1 });
+    const { holders = [], unrecordedHolders = [] } = await callAgent("ListUses", { limit: 1 });
     updateHolders(holders.map((holder) =>
       [holder.studio, formatStyleName(holder.style), HOLDING_TEXTS[holder.disclosure], holder.mixCount,
         formatTime(holder.latestUnixMs)]));
-    setMessage(view.holderMessage, holders.length ? "" : "No other studio has received anything of your styles.");
+    if (unrecordedHolders.length) {
+      setMessage(view.holderMessage, `One of your styles is also held by ${unrecordedHolders.join(", ")}. The records of those mixes are lost.`);
+    } else {
+      setMessage(view.holderMessage, holders.length ? "" : "No other studio has received anything of your styles.");
+    }
   }
 
   async function loadLedger() {
