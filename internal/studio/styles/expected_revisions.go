@@ -126,8 +126,11 @@ func (l *Library) removeExpectedRevision(styleName string, shouldRemove func(exp
 // checkFirstRevision fails if a revision of a shared style, before the owner's first decision after the join, may have pairs that a
 // lost home held back. content ends with that revision.
 func (l *Library) checkFirstRevision(styleName string, number uint64, content *history) error {
-	var isBlocked bool
+	isBlocked, cause := false, "has other pairs than the studio's earlier home last shared"
 	err := l.removeExpectedRevision(styleName, func(expected uint64) bool {
+		if expected == 0 {
+			cause = "has pairs that cannot be compared with those of the studio's earlier home"
+		}
 		isPrivate := consent.IsPrivate(l.config.GetSharing(), styleName)
 		isBlocked = !isPrivate && number != expected && !content.hasOnlyPairsOf(expected)
 		return isPrivate
@@ -139,8 +142,8 @@ func (l *Library) checkFirstRevision(styleName string, number uint64, content *h
 	if styleName != "" {
 		command += " --style " + styleName
 	}
-	return fmt.Errorf("style %s has other pairs than the studio's earlier home last shared, and this home does not know which were held "+
-		"back; check that every file is in its intended style, and repeat its present sharing with `%s`", formatStyleName(styleName), command)
+	return fmt.Errorf("style %s %s, and this home does not know which were held back; check that every file is in its "+
+		"intended style, and repeat its present sharing with `%s`", formatStyleName(styleName), cause, command)
 }
 
 // AcceptPairs lets a style have other pairs than a lost home last shared, because the owner has stated its sharing again.

@@ -145,3 +145,12 @@ func TestUnreadableExpectedRevisionsMatchNoStyle(t *testing.T) {
 		require.Equal(t, map[string]uint64{"": 0}, f.ListUnmatchedRevisions())
 	})
 }
+
+func TestUnknownExpectedRevisionClaimsNoDifferenceOfThePairs(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, StoreExpectedRevisions(f.home, f.getSharing(), &apiv1.StudioProfile{}))
+		f.restartLibrary()
+		require.Zero(t, f.GetRevision(""))
+		require.Contains(t, f.ListStyles()[0].Problem, "cannot be compared")
+	})
+}
