@@ -44,8 +44,11 @@ const (
 )
 
 // orientPairs returns the pairs with the photos on photoSide, and adds its problems and warnings to report. Each layout has its own
-// sides.
-func (s *Style) orientPairs(ctx context.Context, options LoadOptions, report *Index) (pairs []filePair, err error) {
+// sides. hasUnknownSides holds the pairs of the layouts with irrelevantSide, which are returned only for their decoding errors.
+func (s *Style) orientPairs(
+	ctx context.Context, options LoadOptions, report *Index,
+) (pairs []filePair, hasUnknownSides map[filePair]bool, err error) {
+	hasUnknownSides = map[filePair]bool{}
 	for _, layout := range s.layouts {
 		layoutPairs := layout.selectStylePairs(s).pairs
 		if len(layoutPairs) == 0 {
@@ -54,18 +57,24 @@ func (s *Style) orientPairs(ctx context.Context, options LoadOptions, report *In
 		subset := layout.selectStylePairs(cmp.Or(s.sampledStyle, s))
 		decision, err := layout.decideSides(ctx, subset, options)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if report.Problems = append(report.Problems, decision.problems...); len(decision.problems) > 0 {
 			continue
 		}
+		if decision.side == irrelevantSide {
+			for _, pair := range layoutPairs {
+				pairs, hasUnknownSides[pair] = append(pairs, pair), true
+			}
+			continue
+		}
 		if layoutPairs, err = subset.removeOppositeDirectories(ctx, layoutPairs, decision.side, options, report); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		pairs = append(pairs, selectPhotoSide(layoutPairs, decision.side)...)
 		report.Warnings = append(report.Warnings, decision.warnings...)
 	}
-	return pairs, nil
+	return pairs, hasUnknownSides, nil
 }
 
 // removeOppositeDirectories removes from pairs, which are some or all of the layout's, each directory whose own pairs clearly have
@@ -187,7 +196,7 @@ func (l *sourceLayout) decideSides(ctx context.Context, subset *sourceLayout, op
 	}
 	side, isWeak, err := subset.guessPhotoSide(ctx, options)
 	if err != nil || side == irrelevantSide {
-		return decision, err
+		return sideDecision{side: irrelevantSide}, err
 	}
 	layoutSide, isWholeLayout := side, len(subset.pairs) == len(l.pairs)
 	if side != undecidedSide && !isWholeLayout {

@@ -141,3 +141,20 @@ func TestOutageDuringTheCheckAdmitsNoOppositeDirectory(t *testing.T) {
 	require.Equal(t, 1, index.ReadErrorCount)
 	requireProblems(t, index.Problems, map[string]string{"A/vendor": "cannot check the sides"})
 }
+
+func TestPairThatBecomesDecodableDuringAnImportGetsNoDefaultSide(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeOutlinedPairs(t, directory, "B", "A", 0, 1)
+	content, err := os.ReadFile(filepath.Join(directory, "A", "0.png"))
+	require.NoError(t, err)
+	writeFile(t, directory, "A/0.png", make([]byte, len(content)))
+	_, err = scanNamedStyle(t, directory, DefaultStyle).Import(t.Context(), LoadOptions{
+		Size: 16, ChannelCount: 1,
+		RunParallel: func(ctx context.Context, count int, process func(context.Context, int) error) error {
+			writeFile(t, directory, "A/0.png", content)
+			return runOnAllCores(ctx, count, process)
+		},
+	})
+	require.ErrorIs(t, err, errFileChanged)
+}
