@@ -43,7 +43,7 @@ type RecoveryPlan struct {
 	nodes []pki.Node
 }
 
-// recoveriesFile lists every recovery that this home has started.
+// recoveriesFile lists every recovery that this home may have started.
 type recoveriesFile struct {
 	FormatVersion int                       `json:"format_version"`
 	Recoveries    []protocol.RecoveryRecord `json:"recoveries"`
@@ -202,10 +202,7 @@ func (c *Client) readRecoveries() ([]protocol.RecoveryRecord, error) {
 func (c *Client) RecoverCluster(ctx context.Context, plan *RecoveryPlan) error {
 	err := c.distributePlan(ctx, plan)
 	if err == nil {
-		err = c.recordRecovery(plan)
-	}
-	if err == nil {
-		err = c.distributePlan(ctx, plan) // The write may have outlasted the first acceptance.
+		err = c.recordRecovery(ctx, plan)
 	}
 	if err != nil {
 		return fmt.Errorf("no node was changed: %w", err)
@@ -292,16 +289,33 @@ func listEndedAccesses(rosters []*apiv1.Roster) (accesses []*apiv1.EndedAccess) 
 	return accesses
 }
 
-func (c *Client) recordRecovery(plan *RecoveryPlan) error {
-	records, err := c.readRecoveries()
-	if err == nil {
-		records = append(records, plan.BuildRecord(time.Now()))
-		err = jsonfile.WriteFile(c.getRecoveriesPath(), recoveriesFile{recoveriesFormatVersion, records})
-	}
+// recordRecovery stores the record of plan and renews the acceptance, which the write may have outlasted. If the renewal
+// fails, the plan never starts, so it deletes the record.
+func (c *Client) recordRecovery(ctx context.Context, plan *RecoveryPlan) error {
+	record := plan.BuildRecord(time.Now())
+	err := c.updateRecoveries(func(records []protocol.RecoveryRecord) []protocol.RecoveryRecord { return append(records, record) })
 	if err != nil {
 		return fmt.Errorf("record the recovery in the administrator's home, which must be writable: %w", err)
 	}
-	return nil
+	if err = c.distributePlan(ctx, plan); err == nil {
+		return nil
+	}
+	return errors.Join(err, c.updateRecoveries(func(records []protocol.RecoveryRecord) []protocol.RecoveryRecord {
+		// A concurrent command can have started a plan with the same Term.
+		return slices.DeleteFunc(records, func(stored protocol.RecoveryRecord) bool {
+			return stored.Term == record.Term && stored.Time.Equal(record.Time)
+		})
+	}))
+}
+
+func (c *Client) updateRecoveries(update func([]protocol.RecoveryRecord) []protocol.RecoveryRecord) error {
+	return c.credentials.RunWithHomeLock(func() error {
+		records, err := c.readRecoveries()
+		if err != nil {
+			return err
+		}
+		return jsonfile.WriteFile(c.getRecoveriesPath(), recoveriesFile{recoveriesFormatVersion, update(records)})
+	})
 }
 
 func (c *Client) runPlan(ctx context.Context, plan *RecoveryPlan) error {

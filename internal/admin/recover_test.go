@@ -1,8 +1,11 @@
 package admin_test
 
 import (
+	"context"
 	"errors"
+	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -168,4 +171,30 @@ func TestPlanRetiresNodesThatJoinedWhileTheSurvivorWasDown(t *testing.T) {
 	plan := waitForPlan(t, cluster, 1)
 	require.Contains(t, plan.MissingNames, "node-4")
 	require.Contains(t, plan.RetiredNames, "node-4")
+}
+
+func TestRecoveryThatFailsBeforeItsStartLeavesNoRecord(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+	for _, node := range cluster.Nodes {
+		cluster.StopNode(node.Name)
+	}
+	cluster.StartNode("node-3")
+	home := cluster.GetHome(admin.AdminHomeName)
+	interrupted, err := admin.NewClient(home, func(ctx context.Context, address string) (net.Conn, error) {
+		if _, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(home), "recoveries.json")); err == nil {
+			return nil, errors.New("disconnected after the record")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	})
+	require.NoError(t, err)
+	defer interrupted.Close()
+	err = interrupted.RecoverCluster(ctx, waitForPlan(t, cluster, 1))
+	require.ErrorContains(t, err, "no node was changed")
+	require.ErrorContains(t, err, "disconnected after the record")
+	cluster.StopNode("node-3")
+
+	cluster.StartNode("node-1")
+	cluster.StartNode("node-2")
+	require.Empty(t, waitForPlan(t, cluster, 2).Risks)
 }

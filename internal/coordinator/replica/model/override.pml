@@ -5,7 +5,7 @@
 #define ACCEPT_FIRST        2 /* A plan starts only while every survivor keeps its log as the plan describes it. */
 #define LOGGED_QUORUM       3 /* A quorum shrinks only by an entry in the log. */
 #define NEW_EPOCH           4 /* A recovery's term exceeds every earlier term. */
-#define RECOVERY_RECORD     5 /* A plan names a risk if its survivors predate an earlier recovery that had others. */
+#define RECOVERY_RECORD     5 /* A plan names a risk if its survivors predate a replacement of the members that had others. */
 #define HAS(rule) (REMOVED != rule)
 
 #define MAX_PLANS     2
@@ -97,11 +97,11 @@ inline end_plan() {
 inline start_plan() {
   printf("the plan starts\n");
   set = entries[logs[source]].voters & survivors | BIT(source); value = 0;
-  records[plan_count - 1].term = plan_term; records[plan_count - 1].survivors = set;
   for (i : 0 .. NODES - 1) { value = value | entries[logs[i]].prefix * IS_IN(i, survivors) }
   required = (has_risk -> required & value : required);
   if
   :: has_risk || !IS_MAJORITY(survivors, entries[logs[source]].voters) ->
+     records[plan_count - 1].term = plan_term; records[plan_count - 1].survivors = set;
      append_entry(source, plan_term, set); logs[source] = entry_count; retired = ALL_NODES & ~set
   :: else -> retired = retired & ~set
   fi;

@@ -65,6 +65,8 @@ type RecoveryRecord struct {
 	Time      time.Time `json:"time"`
 	// SurvivorIDs holds, by name, the Raft IDs of the nodes that could continue its history.
 	SurvivorIDs map[string]uint64 `json:"survivor_ids"`
+	// ContinuedTerm is the last term in the log of Source if the plan had no Replacement, and otherwise 0.
+	ContinuedTerm uint64 `json:"continued_term,omitempty"`
 }
 
 // RecoveryPlan says how the survivors serve without the missing nodes. It rests on the administrator's assertion that those
@@ -161,20 +163,34 @@ func (p *RecoveryPlan) listMissingMembers(memberships []Membership) {
 
 // listRisks relies on this argument. The first committed entry that Source lacks had a quorum in one of memberships, without
 // any survivor. A suspended voter was no part of it, unless it is resuming in a later one or an earlier recovery counted it.
+// Only a Replacement commits without a quorum, so the argument covers an earlier plan without one, wherever that has started.
 func (p *RecoveryPlan) listRisks(memberships []Membership, records []RecoveryRecord) {
-	isLostAndCounted := func(member Member) bool {
-		return !p.isRetained(member) && slices.ContainsFunc(memberships, func(membership Membership) bool {
-			current, isMember := membership.FindByID(member.ID)
-			return isMember && (current.Stage == StageActive || current.Stage == StageResuming)
+	hasLostMajority := func(isCounted func(Member) bool) bool {
+		return slices.ContainsFunc(memberships, func(membership Membership) bool {
+			return membership.hasMajority(func(member Member) bool { return !p.isRetained(member) && isCounted(member) })
 		})
 	}
-	if slices.ContainsFunc(memberships, func(membership Membership) bool { return membership.hasMajority(isLostAndCounted) }) {
+	mayHaveCounted := func(member Member) bool {
+		return slices.ContainsFunc(memberships, func(membership Membership) bool {
+			current, isMember := membership.FindByID(member.ID)
+			return isMember && (current.Stage == StageActive || current.Stage == StageResuming)
+		}) || slices.ContainsFunc(records, func(record RecoveryRecord) bool {
+			return record.ClusterID == p.Source.ClusterID && memberships[0].Position.Term < record.Term &&
+				record.SurvivorIDs[member.Name] == member.ID
+		})
+	}
+	if hasLostMajority(mayHaveCounted) {
 		p.Risks = append(p.Risks, "the lost nodes were a majority")
 	}
 	if position := memberships[0].Position; p.Source.Last.IsBefore(position) {
 		p.Risks = append(p.Risks, fmt.Sprintf("no survivor has the committed entry %d of term %d", position.Index, position.Term))
 	}
 	for _, record := range records {
+		// Another epoch in ContinuedTerm may have begun with a Replacement. A waiver counts a voter in any stage.
+		hasSameQuorums := record.ContinuedTerm != 0 && getEpoch(record.ContinuedTerm) == getEpoch(p.Source.Last.Term)
+		if hasSameQuorums && !hasLostMajority(func(Member) bool { return true }) {
+			continue
+		}
 		var lostNames []string
 		for name, id := range record.SurvivorIDs {
 			if !p.isRetained(Member{Peer: Peer{Name: name}, ID: id}) {
@@ -214,6 +230,9 @@ func (p *RecoveryPlan) buildReplacement(committed Membership) {
 // BuildRecord returns what the administrator's home must store before the plan starts.
 func (p *RecoveryPlan) BuildRecord(now time.Time) RecoveryRecord {
 	record := RecoveryRecord{ClusterID: p.Source.ClusterID, Term: p.Term, Time: now, SurvivorIDs: map[string]uint64{}}
+	if p.Replacement == nil {
+		record.ContinuedTerm = p.Source.Last.Term
+	}
 	for _, survivor := range p.Survivors {
 		isReplaced := false
 		if p.Replacement != nil {

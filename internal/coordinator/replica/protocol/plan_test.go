@@ -163,3 +163,53 @@ func TestOldCopyOfAReplacedRaftIDIsKeptUntilAPeerAnswers(t *testing.T) {
 	node.receiveMembership(known)
 	require.ErrorIs(t, node.TakeEffects().Err, ErrSuperseded)
 }
+
+func buildSummaries(names string, last Position, memberNames string) (summaries []LogSummary) {
+	for _, name := range names {
+		summaries = append(summaries, buildSummary(string(name), last, memberNames))
+	}
+	return summaries
+}
+
+// buildWaiverRecords returns the record of a plan without a Replacement.
+func buildWaiverRecords(t *testing.T, names string, last Position, memberNames string) []RecoveryRecord {
+	plan := requirePlan(t, nil, buildSummaries(names, last, memberNames)...)
+	require.Nil(t, plan.Replacement)
+	return []RecoveryRecord{plan.BuildRecord(time.Time{})}
+}
+
+func TestMajorityHasEveryWriteAfterAnInterruptedWaiver(t *testing.T) {
+	for _, testCase := range []struct{ memberNames, firstNames, secondNames string }{{"abc", "ab", "ac"}, {"abcde", "abcd", "cde"}} {
+		records := buildWaiverRecords(t, testCase.firstNames, Position{2, 20}, testCase.memberNames)
+		plan := requirePlan(t, records, buildSummaries(testCase.secondNames, Position{3, 90}, testCase.memberNames)...)
+		require.Empty(t, plan.Risks)
+		require.Nil(t, plan.Replacement)
+		require.Greater(t, getEpoch(plan.Term), getEpoch(records[0].Term))
+	}
+}
+
+func TestSurvivorWithANewRaftIDIsNoRiskAfterAWaiver(t *testing.T) {
+	records := buildWaiverRecords(t, "ab", Position{2, 20}, "abc")
+	for _, term := range []uint64{3, records[0].Term + 1} {
+		survivors := buildSummaries("ab", Position{term, 90}, "abc")
+		survivors[1].ID, survivors[0].Committed.Members[1].ID, survivors[1].Committed.Members[1].ID = 7, 7, 7
+		require.Empty(t, requirePlan(t, records, survivors...).Risks)
+	}
+}
+
+func TestWaiverMayHaveCountedALostSuspendedVoter(t *testing.T) {
+	for _, names := range []string{"bc", "ab"} { // With "ab", c returns during the waiver of b.
+		records := buildWaiverRecords(t, names, Position{2, 20}, "abC")
+		require.NotEmpty(t, requirePlan(t, records, buildSummary("a", Position{2, 20}, "abC")).Risks, names)
+	}
+
+	records, survivor := buildWaiverRecords(t, "bc", Position{2, 20}, "abC"), buildSummary("a", Position{2, 20}, "abC")
+	survivor.Last = Position{records[0].Term + 1, 21}
+	require.NotEmpty(t, requirePlan(t, records, survivor).Risks, "the waiver outlasts the first entry of its epoch")
+	require.Empty(t, requirePlan(t, records, buildSummary("a", Position{records[0].Term + 1, 90}, "abC")).Risks, "c was suspended again")
+}
+
+func TestWaiverRevealsAnEpochThatTheSurvivorsLack(t *testing.T) {
+	records := buildWaiverRecords(t, "cd", Position{5*termsPerEpoch + 1, 40}, "cde")
+	require.NotEmpty(t, requirePlan(t, records, buildSummaries("ab", Position{2, 20}, "abc")...).Risks)
+}
