@@ -79,10 +79,11 @@ func (t *transaction) assignRoles(mix *mixEntry) {
 	isAwaited := func(index int) bool {
 		return mix.isParticipant(index) && !mix.canContribute(index) && (lacksQuorum || t.isRequired(mix, index))
 	}
-	isQuorumReachable := !lacksQuorum && (!t.hasRequiredMembers(mix) || mix.countMembers(isAwaited) == 0)
+	canCommit := !lacksQuorum && (!t.hasRequiredMembers(mix) || mix.countMembers(isAwaited) == 0)
 	t.revokeSkips(mix)
 	for index := range mix.studios {
-		role := t.chooseRole(mix, index, isQuorumReachable)
+		// A round that awaits only required members collects its quorum meanwhile, and then keeps every delta.
+		role := t.chooseRole(mix, index, !lacksQuorum && !isAwaited(index))
 		member := mix.Status.Members[index]
 		hasReturned := member.IsOffline && mix.studios[index].Studio.IsOnline
 		if role == roleExpected && (member.Role != roleExpected || hasReturned) {
@@ -91,7 +92,7 @@ func (t *transaction) assignRoles(mix *mixEntry) {
 		t.trackSkipping(mix, index, role == roleSkipped)
 		t.setMemberStatus(mix, index, role, isAwaited(index))
 	}
-	t.setWaiting(mix, !isQuorumReachable)
+	t.setWaiting(mix, !canCommit)
 }
 
 func (t *transaction) chooseRole(mix *mixEntry, index int, isQuorumReachable bool) apiv1.MemberRole {
