@@ -241,3 +241,21 @@ func TestRowThatWasWithdrawnBeforeItsCommitHasNoHolder(t *testing.T) {
 	require.True(t, f.getStatus(mix).HasFinishedRounds)
 	require.Empty(t, f.requireApplied(newRemove("c")).StyleHolders)
 }
+
+func TestRequeuedMixReportsTheCurrentQuorumAndPresence(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.requireApplied(newRaiseLevel(apiv1.MaxFeatureLevel))
+	f.requireApplied(newSettings(&apiv1.Settings{MaxConcurrentMixCount: 1}))
+	mix := f.createMix("a", "b", "c", "d")
+	f.requireApplied(newPause("c", mix, "no trainer"))
+	f.disconnectStudios("d")
+	f.createMix("a", "b")
+	f.requireApplied(newPause("c", mix, ""))
+	require.True(t, f.getStatus(mix).Members[3].IsOffline)
+
+	f.connectStudio("d", 0)
+	f.advanceTime(state.TickInterval)
+	require.False(t, f.getStatus(mix).Members[3].IsOffline)
+	require.EqualValues(t, 2, f.requireApplied(newDrop("c", mix, "c")).Mix.Status.Quorum)
+	f.requireRoles(mix, apiv1.MixState_MIX_STATE_QUEUED, noRole, noRole, noRole, noRole)
+}

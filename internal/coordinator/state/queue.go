@@ -25,6 +25,17 @@ func (t *transaction) startMix(mix *mixEntry) {
 // requeueMix holds back a waiting mix that could resume while its requester is at the limit of running mixes. The mix keeps
 // its versions and the deltas of its open round, expects nothing, and has no deadline.
 func (t *transaction) requeueMix(mix *mixEntry) {
+	t.updateRequeuedStatus(mix)
+	mix.HasDeadline, mix.RoundStartMs, mix.QuorumMs = false, 0, nil
+	mix.setState(apiv1.MixState_MIX_STATE_QUEUED)
+	t.markChanged(mix)
+}
+
+// updateRequeuedStatus derives the quorum and each member's status, as assignRoles does for a mix that is not queued.
+func (t *transaction) updateRequeuedStatus(mix *mixEntry) {
+	if mix.hasOpenRound() {
+		setField(t, mix, &mix.Status.Quorum, mix.computeQuorum())
+	}
 	for index := range mix.studios {
 		role := roleNone
 		if mix.hasDelivered(index) && mix.isEligible(index) {
@@ -32,9 +43,6 @@ func (t *transaction) requeueMix(mix *mixEntry) {
 		}
 		t.setMemberStatus(mix, index, role, false)
 	}
-	mix.HasDeadline, mix.RoundStartMs, mix.QuorumMs = false, 0, nil
-	mix.setState(apiv1.MixState_MIX_STATE_QUEUED)
-	t.markChanged(mix)
 }
 
 // startMixAtLevel1 reports whether the requester's limit, which includes waiting mixes, allowed a queued mix to start.

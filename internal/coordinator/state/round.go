@@ -51,6 +51,9 @@ func (t *transaction) makeTransition(mix *mixEntry) bool {
 	switch {
 	case t.hasRemovedMember(mix):
 		return false
+	case mix.isQueued() && mix.Status.Round > 0 && t.HasLevel3():
+		t.updateRequeuedStatus(mix)
+		return false
 	case mix.Status.State == apiv1.MixState_MIX_STATE_QUEUED:
 		return !t.hasLevel2() && t.startMixAtLevel1(mix)
 	case mix.Status.HasFinishedRounds:
