@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,15 +18,23 @@ func ChangeAddresses(home string, moved []pki.Node) error {
 	if err != nil {
 		return err
 	}
-	profile := credentials.GetProfile()
-	if credentials.GetIdentity().Role == pki.RoleStudio {
+	role := credentials.GetIdentity().Role
+	var moveErr error
+	err = credentials.UpdateProfile(func(profile *pki.Profile) { moveErr = moveNodes(profile, role, moved) })
+	return errors.Join(moveErr, err)
+}
+
+// moveNodes leaves profile unchanged if it fails.
+func moveNodes(profile *pki.Profile, role pki.Role, moved []pki.Node) error {
+	if role == pki.RoleStudio {
 		// A studio knows no node names. Its next session replaces the list, which drops the outdated addresses.
 		addresses := slices.Clone(profile.Addresses)
 		for _, node := range moved {
 			addresses = append(addresses, node.ClientAddress)
 		}
 		slices.Sort(addresses)
-		return credentials.SetAddresses(slices.Compact(addresses))
+		profile.Addresses = slices.Compact(addresses)
+		return nil
 	}
 	nodes, changes := slices.Clone(profile.Nodes), slices.Clone(profile.AddressChanges)
 	for _, node := range moved {
@@ -44,5 +53,6 @@ func ChangeAddresses(home string, moved []pki.Node) error {
 	if err := validateNodes(nodes); err != nil {
 		return err
 	}
-	return credentials.UpdateProfile(func(profile *pki.Profile) { profile.Nodes, profile.AddressChanges = nodes, changes })
+	profile.Nodes, profile.AddressChanges = nodes, changes
+	return nil
 }

@@ -4,7 +4,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -27,8 +26,6 @@ type Client struct {
 	credentials *pki.Credentials
 	dial        client.DialFunc
 	pool        *nodepool.Pool
-	// rosterMutex orders the writes of the roster file.
-	rosterMutex sync.Mutex
 }
 
 // NewClient returns a client with the identity in the administrator's home. A nil dial connects directly.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
@@ -48,25 +49,17 @@ func restoreRevocationList(home string, credentials *pki.Credentials) {
 // storeRoster keeps the newest roster of each history, because a restore may not have applied that of the replaced one. It also
 // keeps one whose removals the new roster does not show.
 func (c *Client) storeRoster(roster *apiv1.Roster) error {
-	c.rosterMutex.Lock()
-	defer c.rosterMutex.Unlock()
 	roster.AuthorityId = c.credentials.GetAuthorityID() // An older node omits it.
 	path := getRosterPath(c.home)
-	stored, err := backup.ReadRoster(path, c.home)
+	stored, readErr := backup.ReadRoster(path, c.home)
 	switch {
-	case errors.Is(err, backup.ErrNewerRoster):
-		return err
-	case err != nil:
+	case errors.Is(readErr, backup.ErrNewerRoster):
+		return readErr
+	case readErr != nil:
 	case roster.Compare(stored) < 0 && includesRoster(stored, roster) || roster.Compare(stored) == 0 && roster.HasSameContents(stored):
 		return nil
-	case !includesRoster(roster, stored) || lacksRemoval(roster, stored):
-		name := fmt.Sprintf("restore-%d-%d.roster", stored.GetRestoreCount(), cmp.Or(stored.GetRestoreUnixMs(), stored.GetUnixMs()))
-		if err := atomicfile.Rename(path, filepath.Join(filepath.Dir(path), name)); err != nil {
-			return err
-		}
-	}
-	if err == nil {
-		if err := c.recordFormerNodes(stored, roster); err != nil {
+	default:
+		if err := c.recordFormerNodes(stored, roster); err != nil { // It takes the home's lock itself.
 			return err
 		}
 	}
@@ -74,7 +67,24 @@ func (c *Client) storeRoster(roster *apiv1.Roster) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteFile(path, encoded)
+	var isReplaced bool
+	err = c.credentials.RunWithHomeLock(func() error {
+		current, err := backup.ReadRoster(path, c.home)
+		if isReplaced = errors.Is(err, backup.ErrNewerRoster) || err == nil && !proto.Equal(current, stored); isReplaced {
+			return nil
+		}
+		if readErr == nil && (!includesRoster(roster, stored) || lacksRemoval(roster, stored)) {
+			name := fmt.Sprintf("restore-%d-%d.roster", stored.GetRestoreCount(), cmp.Or(stored.GetRestoreUnixMs(), stored.GetUnixMs()))
+			if err := atomicfile.Rename(path, filepath.Join(filepath.Dir(path), name)); err != nil {
+				return err
+			}
+		}
+		return atomicfile.WriteFile(path, encoded)
+	})
+	if isReplaced { // Another command has stored a roster since the first read.
+		return c.storeRoster(roster)
+	}
+	return err
 }
 
 // recordFormerNodes stores a pending revocation for each node that has left the members since previous, and was not revoked since.
