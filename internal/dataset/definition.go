@@ -133,10 +133,10 @@ func ResolvePaths(paths []string, filePaths iter.Seq[string]) (set PathSet, isMa
 	return set, isMatched
 }
 
-// listPaths returns the paths of the files of all pairs.
+// listPaths returns the paths of the files of all pairs, including those of invalidStyles.
 func (l *Listing) listPaths() iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for _, style := range l.Styles {
+		for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
 			for _, pair := range style.pairs {
 				if !yield(pair[photoSide].path) || !yield(pair[sketchSide].path) {
 					return

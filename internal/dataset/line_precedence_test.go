@@ -103,3 +103,22 @@ func TestNewDefinitionIsRefusedIfASharedLineWouldKeepItsPairs(t *testing.T) {
 		require.Equal(t, test.expectedCounts, countPairsByStyle(t, directory), test)
 	}
 }
+
+func TestNewDefinitionSeesLinesWhosePairsAllConflict(t *testing.T) {
+	for line, expectedCounts := range map[string]map[string]int{
+		"client":            {"secret": 3},
+		"client/2026/a.png": {"secret": 1, "season": 1, DefaultStyle: 1},
+	} {
+		t.Run(line, func(t *testing.T) {
+			directory := writeMarkedFiles(t, map[string]uint8{
+				"photos/client/2026/a.png": 1, "sketches/client/2026/a.png": 1, "photos/client/2026/b.png": 2, "sketches/b.png": 2,
+				"photos/client/c.png": 3, "sketches/client/c.png": 3,
+			})
+			writeFile(t, directory, "styles/season.txt", []byte("photos/client/2026"))
+			writeFile(t, directory, "styles/spring.txt", []byte("sketches/client/2026"))
+			_, err := DefineStyleWithDefinitions(t.Context(), directory, "secret", []string{line}, nil, func(string) bool { return false })
+			require.NoError(t, err)
+			require.Equal(t, expectedCounts, countPairsByStyle(t, directory))
+		})
+	}
+}

@@ -109,12 +109,16 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 			return err
 		}
 		named := dataset.NewPathSet(dataset.MakePathsRelative(directory, paths))
+		var scannedPairs []dataset.IdentifiedPair // Those of a conflicting or invalid definition are not under its name.
+		for _, scanned := range l.scanned {
+			scannedPairs = append(scannedPairs, scanned.pairs...)
+		}
 		err = l.updateMembership(func(next *membership) error {
 			next.TakenLines[name] = taken
 			for originName, lines := range taken {
 				// The owner may not know that her directory has photos of another private style, and may share the new one.
 				implied := dataset.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath))
-				for _, pair := range l.scanned[originName].pairs {
+				for _, pair := range scannedPairs {
 					if isPrivate(originName) && (implied.HasPath(pair.Paths[0]) || implied.HasPath(pair.Paths[1])) {
 						next.Holds[pair.ContentID] = []hold{newHold(name, pair)}
 					}

@@ -77,3 +77,20 @@ func TestStyleAroundAnUnmatchedLineKeepsItsPairsThroughAnOutageAndTakesNoNewOnes
 		f.requireSeeds("", "new", "public")
 	})
 }
+
+func TestNewStyleHoldsThePhotosOfConflictingOrInvalidPrivateDefinitions(t *testing.T) {
+	for _, fileNames := range [][]string{{"first.txt", "second.txt"}, {"bad name!.txt"}} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.writeDirectory(".", "client", "public")
+			f.writeDirectory(".", "client", "listed")
+			for _, fileName := range fileNames {
+				f.writeDefinition(fileName, "client/listed-0.png", "client/listed-1.png", "client/listed-2.png")
+			}
+			f.restartLibrary()
+			require.NoError(t, f.DefineStyle(t.Context(), "client", []string{"client"}))
+			f.requireSeeds("client", "public")
+			require.NoError(t, f.RemoveStyle(t.Context(), "client"))
+			f.requireSeeds("", "public")
+		})
+	}
+}
