@@ -45,28 +45,41 @@ func listDrawItems(arguments []string, outputDirectory, extension string, warnin
 			}
 		}
 	}
-	items = removeEarlierSketches(items, warnings)
+	items = removeEarlierSketches(items, arguments, warnings)
 	return items, assignSketchPaths(items, extension)
 }
 
 // removeEarlierSketches omits the files that an earlier run wrote among the photos, and names them on warnings. If items has only
-// such files, they are the intended input.
-func removeEarlierSketches(items []drawItem, warnings io.Writer) (photoItems []drawItem) {
-	var sketchPaths []string
+// such files, they are the intended input. So is a file in arguments, unless it is the output of one of the photos, as in a shell's
+// expansion of shoot/*.
+func removeEarlierSketches(items []drawItem, arguments []string, warnings io.Writer) []drawItem {
+	isArgument, isSketch, isOutputStem := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, argument := range arguments {
+		isArgument[filepath.Clean(argument)] = true
+	}
 	for _, item := range items {
-		if isSketchFile(item.photoPath) {
-			sketchPaths = append(sketchPaths, item.photoPath)
-		} else {
-			photoItems = append(photoItems, item)
+		if isSketch[item.photoPath] = isSketchFile(item.photoPath); !isSketch[item.photoPath] {
+			isOutputStem[item.sketchPath], isOutputStem[removeExtension(item.sketchPath)] = true, true
 		}
 	}
-	if len(photoItems) == 0 {
+	if len(isOutputStem) == 0 {
 		return items
 	}
-	for _, path := range sketchPaths {
-		fmt.Fprintln(warnings, "ignored", replaceControlCharacters(path+": it is a sketch that sketchmix drew"))
-	}
-	return photoItems
+	return slices.DeleteFunc(items, func(item drawItem) bool {
+		isIgnored := isSketch[item.photoPath] &&
+			(!isArgument[item.photoPath] || (isOutputStem[removeExtension(item.sketchPath)] && isAtSketchPath(item)))
+		if isIgnored {
+			fmt.Fprintln(warnings, "ignored", replaceControlCharacters(item.photoPath+": it is a sketch that sketchmix drew"))
+		}
+		return isIgnored
+	})
+}
+
+// isAtSketchPath reports whether item.photoPath and item.sketchPath are the same file.
+func isAtSketchPath(item drawItem) bool {
+	sketchInfo, sketchErr := os.Stat(item.sketchPath)
+	photoInfo, photoErr := os.Stat(item.photoPath)
+	return cmp.Or(sketchErr, photoErr) == nil && os.SameFile(sketchInfo, photoInfo)
 }
 
 // isSketchFile returns false for a file that is unreadable or not regular. Reading a pipe would consume it.
@@ -89,7 +102,7 @@ func hasSketchPrefix(file io.Reader) bool {
 }
 
 // listPhotoPaths returns the photos that argument names, and the directory that their sketches' paths are relative to.
-// A directory's listing omits an outputDirectory inside it, which holds the sketches of an earlier run.
+// A directory's listing omits the sketches of an earlier run in an outputDirectory inside it.
 func listPhotoPaths(argument, outputDirectory string, warnings io.Writer) (paths []string, root string, err error) {
 	info, err := os.Stat(argument)
 	if err != nil || !info.IsDir() {
@@ -111,7 +124,9 @@ func listPhotoPaths(argument, outputDirectory string, warnings io.Writer) (paths
 	inside, err := filepath.Rel(absoluteRoot, absoluteOutput)
 	if cmp.Or(rootErr, outputErr, err) == nil && inside != "." && filepath.IsLocal(inside) {
 		prefix := filepath.Join(argument, inside) + string(filepath.Separator)
-		paths = slices.DeleteFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Clean(path), prefix) })
+		paths = slices.DeleteFunc(paths, func(path string) bool {
+			return strings.HasPrefix(filepath.Clean(path), prefix) && isSketchFile(path)
+		})
 	}
 	if len(paths) == 0 {
 		return nil, "", fmt.Errorf("directory %s holds no image file", argument)

@@ -40,6 +40,38 @@ func TestEarlierSketchesAreNotListedAsPhotos(t *testing.T) {
 	require.Len(t, items, 1)
 }
 
+func TestDrawOmitsNoNamedSketchAndNoPhotoOfTheOutputDirectory(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for path, content := range map[string]string{
+		"in/coat.jpg": "", "in/out/dress.jpg": "", "in/old.png": earlierSketch, "in/out/coat.png": earlierSketch,
+		"in/out/dress.svg": earlierSketch, "in/out/dress.jpg.png": earlierSketch,
+	} {
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	}
+	for name, test := range map[string]struct {
+		arguments       []string
+		outputDirectory string
+		expectedPaths   []string
+	}{
+		"named sketch":               {[]string{"in/coat.jpg", "./in/old.png"}, "new", []string{"new/coat.png", "new/old.png"}},
+		"named and listed sketch":    {[]string{"in", "in/old.png"}, "new", []string{"new/coat.png", "new/old.png", "new/out/dress.png"}},
+		"sketch with a photo's stem": {[]string{"in/coat.jpg", "in/out/coat.png"}, "new", []string{"new/coat.jpg.png", "new/coat.png.png"}},
+		"outputs of a named photo":   {[]string{"in/out/dress.jpg", "in/out/dress.jpg.png", "in/out/dress.svg"}, "in/out", []string{"in/out/dress.png"}},
+		"photo in output directory":  {[]string{"in"}, "in/out", []string{"in/out/coat.png", "in/out/out/dress.png"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			items, err := listDrawItems(test.arguments, test.outputDirectory, ".png", io.Discard)
+			require.NoError(t, err)
+			var paths []string
+			for _, item := range items {
+				paths = append(paths, filepath.ToSlash(item.sketchPath))
+			}
+			require.Equal(t, test.expectedPaths, paths)
+		})
+	}
+}
+
 // A power loss damages a file that is written under its final name, and that file's second link shows such a write.
 func TestSketchIsNeverWrittenUnderItsFinalName(t *testing.T) {
 	directory := t.TempDir()

@@ -116,6 +116,7 @@ func TestEachPhotoGetsItsOwnSketchFile(t *testing.T) {
 		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 		require.NoError(t, os.WriteFile(path, []byte("image"), 0o600))
 	}
+	require.NoError(t, os.WriteFile("in/out/old.png", []byte(earlierSketch), 0o600))
 	var warnings strings.Builder
 	items, err := listDrawItems([]string{"in/", "other/dress.jpg", "./in/coat.jpg"}, "in/out", ".png", &warnings)
 	require.NoError(t, err)
