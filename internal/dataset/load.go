@@ -86,14 +86,14 @@ func (p *loadedPair) computeID() uint64 {
 // Import decodes the pairs that options.Cache lacks. An unusable file is a Problem and not an error.
 func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error) {
 	index := &Index{Problems: slices.Clone(s.problems)}
-	files, hasUnknownSides, err := s.orientPairs(ctx, options, index)
+	files, gaps, err := s.orientPairs(ctx, options, index)
 	if err != nil {
 		return nil, err
 	}
 	pairs, sketchDigests := make([]loadedPair, len(files)), make([][sha256.Size]byte, len(files))
 	err = options.processPairs(ctx, len(files), func(ctx context.Context, position int) error {
 		if pairs[position] = loadPair(ctx, s.directory, files[position], options); pairs[position].isComplete() {
-			if hasUnknownSides[files[position]] {
+			if s.invalidatesSideCheck(ctx, files[position], gaps[files[position]]) {
 				return fmt.Errorf("read the pair of %q: %w", files[position][0].path, errFileChanged)
 			}
 			images := pairs[position].images

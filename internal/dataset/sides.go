@@ -43,12 +43,34 @@ const (
 	maxWhiteDarkness = 30
 )
 
+// sideCheckGap says what the check of the sides has left open for a pair. Its zero value means nothing.
+type sideCheckGap int
+
+const (
+	// unjudgedLayout marks the pairs of a layout with irrelevantSide, which are loaded only for their decoding errors.
+	unjudgedLayout sideCheckGap = iota + 1
+	// omittedFromSample marks a pair that could not be read or decoded, so that its directory was judged without it.
+	omittedFromSample
+)
+
+// invalidatesSideCheck reports whether the sides must be checked again, given that pair has been loaded. A pair that only the cache
+// can supply would be omitted from the next sample too.
+func (s *Style) invalidatesSideCheck(ctx context.Context, pair filePair, gap sideCheckGap) bool {
+	if gap != omittedFromSample {
+		return gap == unjudgedLayout
+	}
+	var layout sourceLayout
+	layout.directory = s.directory
+	sample, _ := layout.measureAppearances(ctx, []filePair{pair})
+	return len(sample) > 0
+}
+
 // orientPairs returns the pairs with the photos on photoSide, and adds its problems and warnings to report. Each layout has its own
-// sides. hasUnknownSides holds the pairs of the layouts with irrelevantSide, which are returned only for their decoding errors.
+// sides. The keys of gaps are oriented like pairs.
 func (s *Style) orientPairs(
 	ctx context.Context, options LoadOptions, report *Index,
-) (pairs []filePair, hasUnknownSides map[filePair]bool, err error) {
-	hasUnknownSides = map[filePair]bool{}
+) (pairs []filePair, gaps map[filePair]sideCheckGap, err error) {
+	gaps = map[filePair]sideCheckGap{}
 	for _, layout := range s.layouts {
 		layoutPairs := layout.selectStylePairs(s).pairs
 		if len(layoutPairs) == 0 {
@@ -64,25 +86,25 @@ func (s *Style) orientPairs(
 		}
 		if decision.side == irrelevantSide {
 			for _, pair := range layoutPairs {
-				pairs, hasUnknownSides[pair] = append(pairs, pair), true
+				pairs, gaps[pair] = append(pairs, pair), unjudgedLayout
 			}
 			continue
 		}
-		if layoutPairs, err = subset.removeOppositeDirectories(ctx, layoutPairs, decision.side, options, report); err != nil {
+		if layoutPairs, err = subset.removeOppositeDirectories(ctx, layoutPairs, decision.side, options, report, gaps); err != nil {
 			return nil, nil, err
 		}
 		pairs = append(pairs, selectPhotoSide(layoutPairs, decision.side)...)
 		report.Warnings = append(report.Warnings, decision.warnings...)
 	}
-	return pairs, hasUnknownSides, nil
+	return pairs, gaps, nil
 }
 
 // removeOppositeDirectories removes from pairs, which are some or all of the layout's, each directory whose own pairs clearly have
 // their sketches on side, or that read errors leave unjudged, and adds it to report. The sample that chose side tolerates such a
 // minority. A directory with fewer than minVariationPairCount pairs is not judged, because signs that prevent a wrong guess need that
-// many.
+// many. It adds the pairs that a sample had to omit to gaps.
 func (l *sourceLayout) removeOppositeDirectories(
-	ctx context.Context, pairs []filePair, side int, options LoadOptions, report *Index,
+	ctx context.Context, pairs []filePair, side int, options LoadOptions, report *Index, gaps map[filePair]sideCheckGap,
 ) ([]filePair, error) {
 	if !l.hasUnnamedSides {
 		return pairs, nil
@@ -97,10 +119,11 @@ func (l *sourceLayout) removeOppositeDirectories(
 		return directory != photoDirectory && slices.Equal(group, pairsByDirectory[photoDirectory])
 	})
 	isOpposite, readErrors := make([]bool, len(directories)), make([]error, len(directories))
+	omittedPairs := make([][]filePair, len(directories))
 	err := options.processPairs(ctx, len(directories), func(ctx context.Context, index int) error {
 		subset := *l
 		subset.pairs = pairsByDirectory[directories[index]]
-		isOpposite[index], readErrors[index] = subset.contradictsPhotoSide(ctx, side)
+		isOpposite[index], omittedPairs[index], readErrors[index] = subset.contradictsPhotoSide(ctx, side)
 		if readErrors[index] != nil && subset.HasChangedFile(ctx) {
 			return readErrors[index] // Only another scan tells an outage from a deletion.
 		}
@@ -108,6 +131,9 @@ func (l *sourceLayout) removeOppositeDirectories(
 	})
 	if err != nil {
 		return nil, err
+	}
+	for _, pair := range selectPhotoSide(slices.Concat(omittedPairs...), side) {
+		gaps[pair] = omittedFromSample
 	}
 	isRemoved := map[string]bool{}
 	for index, directory := range directories {
@@ -142,9 +168,10 @@ func groupPairsByDirectory(pairs []filePair) map[string][]filePair {
 }
 
 // contradictsPhotoSide reports whether the content clearly has the sketches on side. Samples are not cached, so it decodes a full
-// one only if the first pair does not confirm side. It returns a pair's read error unless the other sampled pairs decide the sides,
-// and are the majority or at least minVariationPairCount.
-func (l *sourceLayout) contradictsPhotoSide(ctx context.Context, side int) (bool, error) {
+// one only if the first pair does not confirm side. omittedPairs holds those that it could not read or decode. It returns a pair's
+// read error unless the sampled pairs outnumber the unreadable ones, are a full sample, or are at least minVariationPairCount and
+// decide the sides.
+func (l *sourceLayout) contradictsPhotoSide(ctx context.Context, side int) (isOpposite bool, omittedPairs []filePair, err error) {
 	var sample [][sideCount]appearance
 	var readErrors []error
 	for _, pair := range l.samplePairsByHash(len(l.pairs)) {
@@ -152,18 +179,22 @@ func (l *sourceLayout) contradictsPhotoSide(ctx context.Context, side int) (bool
 		if err != nil {
 			readErrors = append(readErrors, err)
 		}
+		if len(measured) == 0 {
+			omittedPairs = append(omittedPairs, pair)
+		}
 		if sample = append(sample, measured...); len(sample) == 1 && len(readErrors) == 0 && isPhotoSide(sample, side) {
-			return false, nil
+			return false, omittedPairs, nil
 		} else if len(sample) == unnamedSideSampleCount || ctx.Err() != nil {
 			break
 		}
 	}
-	isOpposite := len(sample) > 0 && isPhotoSide(sample, sideCount-1-side)
-	hasEnoughPairs := len(sample) > len(readErrors) || len(sample) >= minVariationPairCount
-	if isDecided := hasEnoughPairs && (isOpposite || isPhotoSide(sample, side)); !isDecided && len(readErrors) > 0 {
-		return false, readErrors[0]
+	isOpposite = len(sample) > 0 && isPhotoSide(sample, sideCount-1-side)
+	hasEnoughPairs := len(sample) > len(readErrors) || len(sample) == unnamedSideSampleCount
+	isDecided := len(sample) >= minVariationPairCount && (isOpposite || isPhotoSide(sample, side))
+	if len(readErrors) > 0 && !hasEnoughPairs && !isDecided {
+		return false, nil, readErrors[0]
 	}
-	return isOpposite, ctx.Err()
+	return isOpposite, omittedPairs, ctx.Err()
 }
 
 // sideDecision says which side of a layout has the photos. If it has problems, no pair is used.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,7 +83,7 @@ func TestDirectoryIsJudgedOnItsReadablePairs(t *testing.T) {
 	layout := scanNamedStyle(t, directory, DefaultStyle).layouts[0]
 	require.NoError(t, os.Remove(filepath.Join(directory, layout.samplePairsByHash(1)[0][0].path)))
 	for side := range sideCount {
-		isContradicted, err := layout.contradictsPhotoSide(t.Context(), side)
+		isContradicted, _, err := layout.contradictsPhotoSide(t.Context(), side)
 		require.NoError(t, err)
 		require.Equal(t, side == 1, isContradicted)
 	}
@@ -157,4 +158,49 @@ func TestPairThatBecomesDecodableDuringAnImportGetsNoDefaultSide(t *testing.T) {
 		},
 	})
 	require.ErrorIs(t, err, errFileChanged)
+}
+
+func TestUnreadablePairLeavesTheOtherPairsOfAnUndecidedDirectory(t *testing.T) {
+	t.Parallel()
+	for _, pairCount := range []int{minVariationPairCount, unnamedSideSampleCount} {
+		directory := t.TempDir()
+		writeAmbiguousPairs(t, directory, "A/bridal", "B/bridal", pairCount+1)
+		writeOutlinedPairs(t, directory, "A/main", "B/main", 0, 1)
+		layout := scanNamedStyle(t, directory, DefaultStyle).layouts[0]
+		require.Equal(t, "A/bridal/0.png", layout.pairs[0][0].path)
+		require.NoError(t, os.Remove(filepath.Join(directory, layout.pairs[0][0].path)))
+		layout.pairs[0][0].status = fileStatus{}
+		report, gaps := Index{}, map[filePair]sideCheckGap{}
+		pairs, err := layout.removeOppositeDirectories(t.Context(), slices.Clone(layout.pairs), 0, LoadOptions{Size: 16}, &report, gaps)
+		require.NoError(t, err)
+		require.Empty(t, report.Problems)
+		require.Equal(t, layout.pairs, pairs)
+		require.False(t, layout.invalidatesSideCheck(t.Context(), pairs[0], gaps[pairs[0]]), "a cached pair that stays unreadable")
+		require.Equal(t, map[filePair]sideCheckGap{pairs[0]: omittedFromSample}, gaps)
+	}
+}
+
+func TestDirectoryThatBecomesDecodableDuringAnImportIsNotAdmitted(t *testing.T) {
+	t.Parallel()
+	for _, sides := range [][sideCount]string{{"A", "B"}, {"B", "A"}} {
+		directory := t.TempDir()
+		writeOutlinedPairs(t, directory, sides[0]+"/main", sides[1]+"/main", -70, majorityPairCount)
+		writeOppositePairs := func() {
+			writeOutlinedPairs(t, directory, sides[1]+"/vendor", sides[0]+"/vendor", 40, minVariationPairCount)
+		}
+		writeOppositePairs()
+		for _, pair := range groupPairsByDirectory(scanNamedStyle(t, directory, DefaultStyle).pairs)["A/vendor"] {
+			writeFile(t, directory, pair[0].path, make([]byte, pair[0].status.sizeBytes))
+		}
+		require.Len(t, importNamedStyle(t, directory, DefaultStyle, nil).Entries, majorityPairCount)
+		_, err := scanNamedStyle(t, directory, DefaultStyle).Import(t.Context(), LoadOptions{
+			Size: 16, ChannelCount: 1,
+			RunParallel: func(ctx context.Context, count int, process func(context.Context, int) error) error {
+				defer writeOppositePairs() // The first call checks the directories.
+				return runOnAllCores(ctx, count, process)
+			},
+		})
+		require.ErrorIs(t, err, errFileChanged)
+		require.Len(t, importNamedStyle(t, directory, DefaultStyle, nil).Entries, majorityPairCount)
+	}
 }
