@@ -2,6 +2,7 @@ package mixes
 
 import (
 	"archive/zip"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"testing"
@@ -44,4 +45,23 @@ func TestStoredEndLogHasTheFailuresOfARemovedStudio(t *testing.T) {
 		{number: 1, seed: 0xbd11cfe038fef78d}: loggedOtherOutcome,
 		{number: 2, seed: 0xea3f5ad04da85a09}: loggedUnknownOutcome,
 	}, values)
+}
+
+func TestStoredEndLogHasTheDisclosures(t *testing.T) {
+	archive, err := zip.OpenReader("../../compatibility/testdata/version-3-end-details.zip")
+	require.NoError(t, err)
+	defer archive.Close()
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, archive))
+	values, err := compactLog(getEndLogPath(filepath.Join(directory, "lagos")))
+	require.NoError(t, err)
+	runner := &Runner{loggedEnds: values}
+	var disclosures []apiv1.Disclosure
+	for key, value := range values {
+		if value == uint32(apiv1.MixState_MIX_STATE_COMPLETE) {
+			spec := &apiv1.MixSpec{Number: key.number, GenesisHash: binary.BigEndian.AppendUint64(nil, key.seed)}
+			disclosures = append(disclosures, runner.getLoggedDisclosure(spec))
+		}
+	}
+	require.Equal(t, []apiv1.Disclosure{apiv1.Disclosure_DISCLOSURE_STYLE}, disclosures)
 }
