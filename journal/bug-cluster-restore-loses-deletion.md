@@ -9,5 +9,5 @@ operator6/03, found by an independent tester (a model).
 - **Rejected by reasoning.** Clearing the confirmation: the number may belong to another mix, which the deletion would cancel. Storing that a cluster
   was compared: a studio backup can add deletions afterwards.
 - **Cost.** On such a cluster, one `GetMix` for each deleted mix at each start of the agent, in the background.
-- **Limit.** A restore by an earlier release is not reported to the agent.
+- **Limit.** A restore by an earlier release was not reported to the agent; see `bug-release-restore-loses-deletion.md`.
 - **Test.** `TestAgentRepeatsADeletionThatARestoreOfTheClusterHasLost`.

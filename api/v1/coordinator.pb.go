@@ -1482,6 +1482,7 @@ type ListMixesResponse struct {
 	// For a studio, as in SessionResponse: no absent mix has expired sooner than this after its end. 0 if the node does not report it.
 	ReceiptRetentionMs uint64 `protobuf:"varint,2,opt,name=receipt_retention_ms,json=receiptRetentionMs,proto3" json:"receipt_retention_ms,omitempty"`
 	// For a studio, when the latest restore, or recovery that may have lost writes, has created this cluster, or 0.
+	// A restore by release 178d49d recorded no time, so the value then is the number of restores.
 	RestoreUnixMs int64 `protobuf:"varint,3,opt,name=restore_unix_ms,json=restoreUnixMs,proto3" json:"restore_unix_ms,omitempty"`
 	// For a studio, as in LeaveResponse. It is set only with restore_unix_ms and without mixes, and also covers the mixes that were lost.
 	StyleHolders  []string `protobuf:"bytes,4,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`

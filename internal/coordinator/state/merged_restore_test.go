@@ -90,3 +90,31 @@ func TestRepeatedRemovalAnswersOnlyTheKeyThatTheOriginalOneEnded(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryRepeatsTheRemovalOfAStudioWhoseFirstJoinIsLost(t *testing.T) {
+	f := newFixture(t, 0, 1)
+	f.applyRollback(f.readRoster(), 100,
+		&apiv1.EndedAccess{Studio: "removed", RosterAuditEventCount: 100, RemovalUnixMs: 500, RemovedKeyFingerprint: []byte("new")},
+		&apiv1.EndedAccess{Studio: "readmitted", RosterAuditEventCount: 100, RemovalUnixMs: 500})
+	require.NotNil(t, f.machine.FindRemoval("removed", []byte("new")))
+	for _, member := range f.readRoster().Studios {
+		require.Equal(t, member.Id == "removed", member.IsRemoved)
+		require.Error(t, member.CheckUnused())
+	}
+}
+
+func TestEachRestoreWithoutARecordedTimeIsReportedToTheStudios(t *testing.T) {
+	f := newFixture(t, 0, 1)
+	previous, err := state.ReadRestoreUnixMs(f.store)
+	require.NoError(t, err)
+	require.Zero(t, previous)
+	for _, restoreCount := range []uint32{1, 2} {
+		epoch := &statepb.StartEpoch{UnixMs: 1000 * int64(restoreCount), RestoreCount: restoreCount}
+		f.requireApplied(&statepb.Command{Operation: &statepb.Command_StartEpoch{StartEpoch: epoch}})
+		f.reloadMachine()
+		reported, err := state.ReadRestoreUnixMs(f.store)
+		require.NoError(t, err)
+		require.Greater(t, reported, previous)
+		previous = reported
+	}
+}

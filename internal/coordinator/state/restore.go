@@ -35,10 +35,10 @@ func (m *Machine) GetRoster(store kv.Reader) (*apiv1.Roster, error) {
 	return roster, cmp.Or(err, restoreErr)
 }
 
-// ReadRestoreUnixMs returns Roster.restore_unix_ms.
+// ReadRestoreUnixMs returns ListMixesResponse.restore_unix_ms.
 func ReadRestoreUnixMs(store kv.Reader) (int64, error) {
 	lastRestore, err := readRecord[statepb.StartEpoch](store, newKey(lastRestorePrefix))
-	return lastRestore.GetUnixMs(), err
+	return cmp.Or(lastRestore.GetUnixMs(), int64(lastRestore.GetRestoreCount())), err
 }
 
 // CheckRestored refuses a studio's state from another authority, unless a restore has created this cluster.

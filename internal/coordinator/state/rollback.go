@@ -160,6 +160,10 @@ func (t *transaction) repeatLostRemovals(removals []*statepb.LostRemoval) error 
 		if err := index.addNewEventsLocked(t.Machine, t.batch); err != nil {
 			return err
 		}
+		if t.studios[removal.Studio] == nil && len(removal.RemovedKeyFingerprint) > 0 {
+			// Its first join is lost too. That join has raised the revision, which marks the ID as used.
+			t.addStudio(&statepb.StudioRecord{Studio: &apiv1.Studio{Id: removal.Studio, SharingRevision: 1}})
+		}
 		if member := t.studios[removal.Studio]; member != nil && removal.UnixMs > index.studios[removal.Studio].removalUnixMs {
 			if err := t.repeatRemoval(member.Studio, removal.UnixMs, false); err != nil {
 				return err
