@@ -506,9 +506,11 @@ type SetLocalSharingResponse struct {
 	// False if the coordinator was unreachable. The agent then sends the consent when it reconnects.
 	IsConfirmed bool `protobuf:"varint,1,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	// The unfinished mixes that the studio leaves because of the change.
-	EndedMixes    []*LocalMix `protobuf:"bytes,2,rep,name=ended_mixes,json=endedMixes,proto3" json:"ended_mixes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndedMixes []*LocalMix `protobuf:"bytes,2,rep,name=ended_mixes,json=endedMixes,proto3" json:"ended_mixes,omitempty"`
+	// The change is unconfirmed because the studio has left the consortium or was removed from it.
+	IsStudioRemoved bool `protobuf:"varint,3,opt,name=is_studio_removed,json=isStudioRemoved,proto3" json:"is_studio_removed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetLocalSharingResponse) Reset() {
@@ -553,6 +555,13 @@ func (x *SetLocalSharingResponse) GetEndedMixes() []*LocalMix {
 		return x.EndedMixes
 	}
 	return nil
+}
+
+func (x *SetLocalSharingResponse) GetIsStudioRemoved() bool {
+	if x != nil {
+		return x.IsStudioRemoved
+	}
+	return false
 }
 
 type ListUsesRequest struct {
@@ -628,7 +637,8 @@ type ListUsesResponse struct {
 	// edited and moved and are now among the selected pairs. holders does not cover these mixes, and limit does not apply.
 	UncertainMixNumbers []uint64 `protobuf:"varint,3,rep,packed,name=uncertain_mix_numbers,json=uncertainMixNumbers,proto3" json:"uncertain_mix_numbers,omitempty"`
 	// The studios that have received a style according to the coordinator, but in no mix that the agent knows. The style and its pairs
-	// are unknown, so the request's selection does not apply.
+	// are unknown, so the request's selection does not apply. If the agent has sent a head in a mix that it no longer knows, this lists
+	// each of the coordinator's holders for which holders has no head.
 	UnrecordedHolders []string `protobuf:"bytes,4,rep,name=unrecorded_holders,json=unrecordedHolders,proto3" json:"unrecorded_holders,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1403,11 +1413,12 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"is_dry_run\x18\x04 \x01(\bR\bisDryRun\x12%\n" +
 	"\vdescription\x18\x05 \x01(\tH\x00R\vdescription\x88\x01\x01B\x0e\n" +
-	"\f_description\"u\n" +
+	"\f_description\"\xa1\x01\n" +
 	"\x17SetLocalSharingResponse\x12!\n" +
 	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\x127\n" +
 	"\vended_mixes\x18\x02 \x03(\v2\x16.sketchmix.v1.LocalMixR\n" +
-	"endedMixes\"b\n" +
+	"endedMixes\x12*\n" +
+	"\x11is_studio_removed\x18\x03 \x01(\bR\x0fisStudioRemoved\"b\n" +
 	"\x0fListUsesRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x19\n" +
 	"\x05style\x18\x02 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x14\n" +

@@ -532,8 +532,10 @@ type LocalMix struct {
 	IsBlendUnverified bool `protobuf:"varint,21,opt,name=is_blend_unverified,json=isBlendUnverified,proto3" json:"is_blend_unverified,omitempty"`
 	// The mix needs approval because its requester's key is not the pinned one. An approval pins the mix's key for later mixes.
 	HasKeyChanged bool `protobuf:"varint,22,opt,name=has_key_changed,json=hasKeyChanged,proto3" json:"has_key_changed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The mix has succeeded, but its requester's agent lacks the generator and cannot train it again.
+	IsGeneratorUnrecoverable bool `protobuf:"varint,23,opt,name=is_generator_unrecoverable,json=isGeneratorUnrecoverable,proto3" json:"is_generator_unrecoverable,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *LocalMix) Reset() {
@@ -716,6 +718,13 @@ func (x *LocalMix) GetIsBlendUnverified() bool {
 func (x *LocalMix) GetHasKeyChanged() bool {
 	if x != nil {
 		return x.HasKeyChanged
+	}
+	return false
+}
+
+func (x *LocalMix) GetIsGeneratorUnrecoverable() bool {
+	if x != nil {
+		return x.IsGeneratorUnrecoverable
 	}
 	return false
 }
@@ -1810,7 +1819,7 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\fStudioWeight\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x14\n" +
-	"\x05style\x18\x03 \x01(\tR\x05style\"\xe9\x06\n" +
+	"\x05style\x18\x03 \x01(\tR\x05style\"\xa7\a\n" +
 	"\bLocalMix\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -1839,7 +1848,8 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x11has_unknown_pairs\x18\x13 \x01(\bR\x0fhasUnknownPairs\x12%\n" +
 	"\x0epreview_labels\x18\x14 \x03(\tR\rpreviewLabels\x12.\n" +
 	"\x13is_blend_unverified\x18\x15 \x01(\bR\x11isBlendUnverified\x12&\n" +
-	"\x0fhas_key_changed\x18\x16 \x01(\bR\rhasKeyChangedB\t\n" +
+	"\x0fhas_key_changed\x18\x16 \x01(\bR\rhasKeyChanged\x12<\n" +
+	"\x1ais_generator_unrecoverable\x18\x17 \x01(\bR\x18isGeneratorUnrecoverableB\t\n" +
 	"\a_eta_ms\"\x8d\x01\n" +
 	"\bMixStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +

@@ -38,6 +38,9 @@ func waitAndPrintMix(call agentCall, mix *apiv1.LocalMix) error {
 	if state != apiv1.MixState_MIX_STATE_COMPLETE && state != apiv1.MixState_MIX_STATE_PARTIAL {
 		return mixFailure{errors.New(replaceControlCharacters(fmt.Sprintf("mix %s did not finish. %s", id, mix.GetExplanation())))}
 	}
+	if mix.GetIsGeneratorUnrecoverable() {
+		return mixFailure{errors.New(replaceControlCharacters(fmt.Sprintf("mix %s has no generator. %s", id, mix.GetExplanation())))}
+	}
 	return nil
 }
 

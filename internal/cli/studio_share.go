@@ -74,6 +74,8 @@ func printSharingChange(output io.Writer, request *apiv1.SetLocalSharingRequest,
 	verb := "Leaving"
 	if request.GetIsDryRun() {
 		lines, verb = []string{"Nothing was changed."}, "Would leave"
+	} else if response.GetIsStudioRemoved() {
+		lines = []string{"The change is saved only in this home. This studio shares nothing, because it has left the consortium or was removed."}
 	} else if !response.GetIsConfirmed() {
 		lines = append(lines,
 			"The coordinator has not answered. The agent already enforces the change, and sends it when it reconnects.",

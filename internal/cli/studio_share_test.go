@@ -18,3 +18,14 @@ func TestSharePrefersTheExactNameToAnAbsentStyleOfAnotherCase(t *testing.T) {
 	home.waitForOutput(`"flats"`, "studio", "style", "list", "--json")
 	require.Contains(t, home.requireSuccess("studio", "share", "all", "--style", "flats"), "Now sharing flats with")
 }
+
+func TestShareReportsTheRemovalOfTheStudio(t *testing.T) {
+	cluster, _ := startIdleCluster(t)
+	home := testHome{t, cluster.EnrollStudio("a").Home}
+	_, err := cluster.Admin.RemoveStudio(t.Context(), "a")
+	require.NoError(t, err)
+	home.startAgent("--synthetic")
+	output := home.requireSuccess("studio", "share", "none")
+	require.Contains(t, output, "has left the consortium or was removed")
+	require.NotContains(t, output, "has not answered")
+}

@@ -29,11 +29,19 @@ const (
 // checkInForce fails while another agent may act for the studio, because that one lacks the decisions that this home has stored.
 // The session's state can be outdated, so it counts only if the coordinator does not answer within timeout.
 func (s *Server) checkInForce(ctx context.Context, timeout time.Duration) error {
+	_, err := s.checkMembership(ctx, timeout)
+	return err
+}
+
+// checkMembership returns the error of checkInForce, and whether the coordinator reports the studio as removed.
+func (s *Server) checkMembership(ctx context.Context, timeout time.Duration) (isRemoved bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var refusal string
 	switch _, err := s.client.GetSharing(ctx); {
-	case err == nil, rpc.FindDetail[*apiv1.LeaveResponse](err) != nil: // No agent acts for a removed studio.
+	case err == nil:
+	case rpc.FindDetail[*apiv1.LeaveResponse](err) != nil:
+		return true, nil // No agent acts for a removed studio.
 	case errors.Is(err, client.ErrNotAuthorized), errors.Is(err, client.ErrWrongAuthority):
 		refusal = err.Error()
 	case s.mixes.IsTentativelyFenced():
@@ -43,9 +51,9 @@ func (s *Server) checkInForce(ctx context.Context, timeout time.Duration) error 
 		refusal = s.mixes.GetSessionRefusal()
 	}
 	if refusal == "" {
-		return nil
+		return false, nil
 	}
-	return apiv1.NewInvalidRequest("the change is saved and enforced in this home, but is not in force for the studio if another "+
+	return false, apiv1.NewInvalidRequest("the change is saved and enforced in this home, but is not in force for the studio if another "+
 		"agent acts for it; the coordinator has refused this one: %s", refusal)
 }
 
@@ -102,7 +110,8 @@ func (s *agentService) SetSharing(
 		}
 	}
 	if response.IsConfirmed, err = opened.WaitForConfirmation(ctx); !response.IsConfirmed {
-		err = cmp.Or(s.checkInForce(ctx, recheckTimeout), err)
+		isRemoved, refusal := s.checkMembership(ctx, recheckTimeout)
+		response.IsStudioRemoved, err = isRemoved, cmp.Or(refusal, err)
 	}
 	return buildResponse(response, err)
 }

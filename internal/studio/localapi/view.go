@@ -46,6 +46,7 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 		(1-roundsFraction)*progress.GeneratorFraction
 	if mixes.HasSucceeded(status) {
 		view.CompletedFraction = 1
+		view.IsGeneratorUnrecoverable = s.mixes.NeedsRecovery(record) && (mixes.IsBlendLost(record) || record.GetRecoveryError() != "")
 		s.markOutdatedStyles(view)
 	}
 	view.QualityProblem = describeQuality(view.GetGenerator())

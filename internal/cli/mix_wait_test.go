@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+func TestWaitFailsIfTheGeneratorCannotBeTrainedAgain(t *testing.T) {
+	cluster, backupPath := coordinatortest.StartCluster(t, 1, gan.ListDefinitions()...), filepath.Join(t.TempDir(), "backup")
+	requester, member := testHome{t, cluster.EnrollStudio("a").Home}, testHome{t, cluster.EnrollStudio("b").Home}
+	dataDirectory := t.TempDir()
+	require.NoError(t, dataset.WritePairs(dataDirectory, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+8, 16)))
+	stopRequester := requester.startQuickAgent(dataDirectory)
+	requester.requireSuccess("mix", "create", "--with", "b", "--id", "coats")
+	require.NoError(t, cluster.Admin.WriteBackup(t.Context(), backupPath))
+	member.startQuickAgent(dataDirectory)
+	requester.requireSuccess("mix", "status", "coats", "--wait")
+
+	stopRequester()
+	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(requester.path)))
+	cluster.StopNode("node-1")
+	restored := cluster.Nodes[0]
+	restored.Name = "restored"
+	_, err := cluster.Admin.RestoreCluster(t.Context(),
+		admin.RestoreRequest{BackupPath: backupPath, OutputDirectory: cluster.Directory, Nodes: []pki.Node{restored}})
+	require.NoError(t, err)
+	cluster.StartNode(restored.Name)
+	requester.startQuickAgent(dataDirectory)
+	requester.waitForOutput("cannot be trained again: the coordinator lacks", "mix", "status", "coats")
+	_, err = requester.executeCommand(t.Context(), "mix", "status", "coats", "--wait")
+	require.ErrorAs(t, err, &mixFailure{})
+}
