@@ -144,3 +144,15 @@ func TestRestoreAndRecoveryTakeTheRemovedKeyFromTheNewestRoster(t *testing.T) {
 		require.Equal(t, fingerprint, listEndedAccesses(rosters)[0].GetRemovedKeyFingerprint())
 	}
 }
+
+// The studio has joined again before its removal. A change of its consent instead of that join gives the same studio record.
+func TestKnownBugVersion1RosterLacksTheRemovedKey(t *testing.T) {
+	newest := newVersion1Roster(0, 0, 5, &apiv1.Studio{Id: "a", IsRemoved: true, SharingRevision: 2})
+	merged, _ := mergeRosters(newVersion2Roster(2, newTestStudio("old", 1), 10, "old"), storeRosters(t, newest), 0, 1, 300)
+	require.True(t, merged.Studios[0].IsRemoved)
+	var violation error
+	if merged.Histories["a"].GetRemovedKeyFingerprint() == nil {
+		violation = errors.New("the repeated removal answers the backup's key, which a later join has replaced")
+	}
+	knownbug.ExpectFailure(t, "review6-home/04", violation)
+}

@@ -2,9 +2,13 @@ package studio
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,10 +16,13 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 // finishMixWithoutB requires that the agent of b is stopped, and that of c runs.
@@ -237,4 +244,91 @@ func TestUsesNameAHolderWhoseMixBothTheClusterAndTheStudioHaveLost(t *testing.T)
 	member.removeState()
 	startAgents(member)
 	require.Equal(t, []string{"a"}, listUnrecordedHolders())
+}
+
+// listHoldersAfterALaterMix returns the unrecorded holders of a selection without recorded mixes. Before that, a has received a
+// style of b in a mix that the cluster and b have lost, and then in a recorded one.
+func listHoldersAfterALaterMix(t *testing.T, isEndLogLost bool) []string {
+	cluster, studios := enrollStudios(t, 3)
+	requester, member := studios[0], studios[1]
+	directory := t.TempDir()
+	writeStyle(t, directory, 1, dataset.MinPairCount)
+	member.config.Data = styles.DirectorySource(directory)
+	writeStyle(t, filepath.Join(directory, "styles", "flats"), 2, dataset.MinPairCount)
+	startAgents(requester, member)
+	restoreCluster := backUpCluster(t, cluster)
+	requester.createMix("lost", "b")
+	requester.requireFinalState("lost", stateComplete)
+	_, err := cluster.Admin.RemoveStudio(requester.ctx, "c") // It also stores the newest roster in the administrator's home.
+	require.NoError(t, err)
+	restoreCluster()
+	member.removeState()
+	if isEndLogLost {
+		require.NoError(t, os.Remove(filepath.Join(member.config.Home, "ended-mixes-1")))
+	}
+	startAgents(member)
+	requester.createMix("recorded", "b")
+	requester.requireFinalState("recorded", stateComplete)
+	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
+	require.Empty(t, callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Style: new("")}).GetUnrecordedHolders())
+	uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Style: new("flats")})
+	require.Empty(t, uses.GetHolders())
+	return uses.GetUnrecordedHolders()
+}
+
+func TestRecordedMixDoesNotHideTheHolderOfALostOne(t *testing.T) {
+	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, false))
+}
+
+func TestKnownBugRecordedMixHidesTheHolderOfALostOneWithoutTheEndLog(t *testing.T) {
+	var violation error
+	if len(listHoldersAfterALaterMix(t, true)) == 0 {
+		violation = errors.New("unrecorded_holders omits the requester of the lost mix")
+	}
+	knownbug.ExpectFailure(t, "review6-home/01", violation)
+}
+
+func TestKnownBugRebuiltRecordHasTheCountsOfTheClusterBackup(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(requester)
+	requester.createMix("coats", "b")
+	restoreCluster := backUpCluster(t, cluster)
+	startAgents(studios[1])
+	expected := requester.requireFinalState("coats", stateComplete).GetMix().GetStatus().GetVersion()
+	requester.removeState()
+	restoreCluster()
+	startAgents(requester)
+	require.NoError(t, requester.agent.mixes.CopyMixList(requester.ctx))
+	rebuilt := callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"})
+	var violation error
+	if actual := rebuilt.GetMix().GetStatus().GetVersion(); actual != expected {
+		violation = fmt.Errorf("the rebuilt record has version %d instead of %d", actual, expected)
+	}
+	knownbug.ExpectFailure(t, "rebuilt-counts", violation)
+}
+
+func TestLoggedDropHidesAStoredGeneratorFromBeforeTheDrop(t *testing.T) {
+	cluster, studios := enrollStudios(t, 3)
+	requester := studios[0]
+	startAgents(requester)
+	spec := requester.createMix("coats", "b", "c").GetMix().GetSpec()
+	restoreCluster := backUpCluster(t, cluster)
+	startAgents(studios[1:]...)
+	requester.requireFinalState("coats", stateComplete)
+	requester.stopAgent()
+	restoreCluster()
+	require.NoError(t, os.RemoveAll(store.GetDirectory(requester.config.Home)))
+	var endLog []byte // As if member 2 had been dropped between the storage of the generator and the completion.
+	for seed, value := range map[uint64]uint32{spec.GetSeed(): uint32(statePartial), ^spec.GetSeed(): 1 << 2} {
+		entry := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, spec.GetNumber()), seed)
+		entry = binary.BigEndian.AppendUint32(entry, value)
+		endLog = append(endLog, binary.BigEndian.AppendUint32(entry, crc32.ChecksumIEEE(entry))...)
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(requester.config.Home, "ended-mixes-1"), endLog, 0o600))
+	startAgents(requester)
+	require.NoError(t, requester.agent.mixes.CopyMixList(requester.ctx))
+	rebuilt := callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"})
+	require.Contains(t, rebuilt.GetExplanation(), "Complete without c (")
+	require.Nil(t, rebuilt.GetGenerator())
 }

@@ -71,6 +71,9 @@ func explainState(mix *apiv1.Mix) string {
 	case apiv1.MixState_MIX_STATE_COMPLETE:
 		return "Complete."
 	case apiv1.MixState_MIX_STATE_PARTIAL:
+		if status.GetReason() == mixes.ReasonUnknownDrops {
+			return fmt.Sprintf("Complete without some members: %s.", status.GetReason())
+		}
 		return fmt.Sprintf("Complete without %s.",
 			describeMembers(mix, func(member *apiv1.MemberStatus) bool { return !member.IsActive() }))
 	case apiv1.MixState_MIX_STATE_FAILED:

@@ -16,21 +16,31 @@ func (s *Server) addRecordedHolders(studios []string) ([]string, error) {
 		s.addHolders(holders, record, successors)
 		return nil
 	})
+	return appendHeadHolders(studios, holders), err
+}
+
+// appendHeadHolders returns the sorted union of studios and those of holders that have received a head.
+func appendHeadHolders(studios []string, holders map[[2]string]*apiv1.StyleHolder) []string {
 	for _, holder := range holders {
 		if holder.GetDisclosure() == apiv1.Disclosure_DISCLOSURE_STYLE {
 			studios = append(studios, holder.GetStudio())
 		}
 	}
 	slices.Sort(studios)
-	return slices.Compact(studios), err
+	return slices.Compact(studios)
 }
 
 // listUnrecordedHolders returns the holders that only the coordinator knows, because both it and this agent have lost their mixes.
-func (s *Server) listUnrecordedHolders() ([]string, error) {
+// If a head was sent in a lost mix, any holder may have received it, so only the heads in selected exclude a holder.
+func (s *Server) listUnrecordedHolders(selected map[[2]string]*apiv1.StyleHolder) ([]string, error) {
 	reported, err := s.store.ListStyleHolders()
 	if len(reported) == 0 || err != nil {
 		return nil, err
 	}
-	recorded, err := s.addRecordedHolders(nil)
+	recorded := appendHeadHolders(nil, selected)
+	hasUnrecordedHead, err := s.mixes.HasUnrecordedHead()
+	if err == nil && !hasUnrecordedHead {
+		recorded, err = s.addRecordedHolders(nil)
+	}
 	return slices.DeleteFunc(reported, func(studio string) bool { return slices.Contains(recorded, studio) }), err
 }

@@ -32,6 +32,9 @@ const (
 // one bit for each member index that the final record shows as dropped.
 const disclosureShift = 24
 
+// ReasonUnknownDrops is the reason of a partial mix whose rebuilt record may show dropped members as active.
+const ReasonUnknownDrops = "a restore of the coordinator has lost which members were dropped"
+
 func getDetailKey(spec *apiv1.MixSpec) mixKey {
 	key := getMixKey(spec)
 	return mixKey{key.number, ^key.seed}
@@ -79,8 +82,13 @@ func (r *Runner) logEnd(record *storepb.MixRecord) {
 func (r *Runner) logDetails(record *storepb.MixRecord) {
 	spec, status := record.GetMix().GetSpec(), record.GetMix().GetStatus()
 	value := uint32(max(record.GetDisclosure(), r.getLoggedDisclosure(spec))) << disclosureShift
+	hasAllDrops := status.GetState().IsFinal()
+	if partial := apiv1.MixState_MIX_STATE_PARTIAL; r.loggedEnds[getMixKey(spec)] == uint32(partial) {
+		// applyEndLog takes any logged drops of a partial mix as complete, and a rebuilt record may have only those of a backup.
+		hasAllDrops = status.GetState() == partial && status.GetReason() != ReasonUnknownDrops
+	}
 	for index, member := range status.GetMembers() {
-		if r.hasLoggedDrop(spec, index) || (index < disclosureShift && status.GetState().IsFinal() && !member.IsActive()) {
+		if r.hasLoggedDrop(spec, index) || (index < disclosureShift && hasAllDrops && !member.IsActive()) {
 			value |= 1 << index
 		}
 	}
@@ -213,7 +221,30 @@ func (r *Runner) applyEndLog(record *storepb.MixRecord, reported *apiv1.MixStatu
 			member.DropReason = "dropped for a reason that a restore of the coordinator has lost"
 		}
 	}
+	hasLoggedDrops := r.loggedEnds[getDetailKey(spec)]&(1<<disclosureShift-1) != 0
+	if status.GetState() == apiv1.MixState_MIX_STATE_PARTIAL && !hasLoggedDrops && GetCurrentGenerator(record) == nil {
+		if status.Reason = ReasonUnknownDrops; r.NeedsRecovery(record) {
+			record.RecoveryError = ReasonUnknownDrops
+		}
+	}
 	if r.NeedsRecovery(record) && !status.GetHasFinishedRounds() {
 		record.RecoveryError = "the coordinator lacks its final version; it was probably restored from an older backup"
 	}
+}
+
+// HasUnrecordedHead reports whether the end log has the upload of a head for a mix that the store lacks.
+func (r *Runner) HasUnrecordedHead() (bool, error) {
+	keys := map[mixKey]bool{}
+	r.mutex.Lock()
+	for key, value := range r.loggedEnds {
+		if apiv1.Disclosure(value>>disclosureShift) >= apiv1.Disclosure_DISCLOSURE_STYLE {
+			keys[key] = true
+		}
+	}
+	r.mutex.Unlock()
+	err := r.store.VisitMixes(func(record *storepb.MixRecord) error {
+		delete(keys, getDetailKey(record.GetMix().GetSpec()))
+		return nil
+	})
+	return len(keys) > 0, err
 }

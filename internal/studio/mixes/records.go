@@ -104,7 +104,7 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	if mix != nil && !isFinal && !hasFailed {
 		return mix, nil
 	}
-	record := &storepb.MixRecord{}
+	record, reported := &storepb.MixRecord{}, latest.GetStatus()
 	if r.isRequester(latest.GetSpec()) {
 		record.OwnStyles, record.IsBlendUnverified = r.findOwnStyles(latest.GetSpec()), r.isBlendUnverified(latest.GetSpec())
 		record.RepeatedMix = r.findRepeatedMix(latest.GetSpec())
@@ -133,7 +133,7 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	} else if !isFinal {
 		return r.addLiveMix(record), r.saveRecord(record)
 	}
-	r.applyEndLog(record, latest.GetStatus())
+	r.applyEndLog(record, reported)
 	err := r.saveRecord(record)
 	if r.NeedsRecovery(record) {
 		lifecycle.SendTrigger(r.recoveryTrigger) // After the write, because the recovery loop reads the store without the mutex.

@@ -109,6 +109,9 @@ func listGeneratorStyles(record *storepb.MixRecord) (styles []*apiv1.GeneratorSt
 
 // isGeneratorCurrent reports whether a generator was trained for this version and these members.
 func isGeneratorCurrent(info *apiv1.GeneratorInfo, status *apiv1.MixStatus) bool {
+	if status.GetState() == apiv1.MixState_MIX_STATE_PARTIAL && status.CountActiveMembers() == len(status.GetMembers()) {
+		return false // status lacks a drop, so a generator that matches it has a dropped style.
+	}
 	studios := map[string]bool{}
 	for _, style := range info.GetStyles() {
 		studios[style.GetStudio()] = true
