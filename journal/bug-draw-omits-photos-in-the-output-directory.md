@@ -1,6 +1,6 @@
 # `draw` silently omitted the photos in an output directory below the input
 
-A lead without an ID, found by an independent tester (a model). 178d49d has it too.
+Found by a developer (a model) while reading the code. 178d49d has it too.
 
 - **Symptom.** `draw MIX shoot --output shoot/best` neither drew nor named `shoot/best/dress.jpg`, and exited with 0.
 - **Cause.** Every file below such an output directory counted as an earlier sketch.
