@@ -63,6 +63,8 @@ type node struct {
 	backups      *backup.Scheduler
 	// knownMembership is the content of the home's membership file.
 	knownMembership replica.KnownMembership
+	// addressChanges are those with which replica resolves the members' addresses in this run.
+	addressChanges []pki.AddressChange
 	// replacedNodes has as keys the addresses at which a node of a replaced cluster answers.
 	replacedNodes sync.Map
 	// statusChanged holds a value while a change of the replica's status has not been handled.
@@ -112,6 +114,7 @@ func Run(ctx context.Context, config Config) error {
 func (n *node) openReplica(listener net.Listener) (err error) {
 	var seeds []replica.Peer
 	profile := n.credentials.GetProfile()
+	n.addressChanges = profile.AddressChanges
 	for _, member := range profile.Nodes {
 		seeds = append(seeds, replica.Peer(member))
 	}
@@ -195,7 +198,6 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 
 // storeMembers keeps the profile's nodes current until ctx ends, so that a node that loses its state finds its peers.
 func (n *node) storeMembers(ctx context.Context) {
-	addressChanges := n.credentials.GetProfile().AddressChanges
 	for {
 		select {
 		case <-n.statusChanged:
@@ -210,13 +212,26 @@ func (n *node) storeMembers(ctx context.Context) {
 		}
 		slices.SortFunc(nodes, func(left, right pki.Node) int { return strings.Compare(left.Name, right.Name) })
 		isMember := slices.ContainsFunc(nodes, func(member pki.Node) bool { return member.Name == status.Name })
-		profile := n.credentials.GetProfile()
-		isMoving := !slices.Equal(profile.AddressChanges, addressChanges) // The new addresses await a restart.
-		if !status.CanServe || !isMember || isMoving || slices.Equal(nodes, profile.Nodes) {
+		if !status.CanServe || !isMember {
 			continue
 		}
-		if err := n.credentials.UpdateProfile(func(profile *pki.Profile) { profile.Nodes = nodes }); err != nil {
+		if err := storeProfileNodes(n.credentials, nodes, n.addressChanges); err != nil {
 			n.config.Logger.Warn("cannot store the members in the profile", "error", err)
 		}
 	}
+}
+
+// storeProfileNodes stores nodes, which were resolved with addressChanges, unless `cluster move` has since stored other addresses.
+func storeProfileNodes(credentials *pki.Credentials, nodes []pki.Node, addressChanges []pki.AddressChange) error {
+	needsUpdate := func(profile pki.Profile) bool {
+		return slices.Equal(profile.AddressChanges, addressChanges) && !slices.Equal(profile.Nodes, nodes)
+	}
+	if !needsUpdate(credentials.GetProfile()) {
+		return nil
+	}
+	return credentials.UpdateProfile(func(profile *pki.Profile) {
+		if needsUpdate(*profile) { // The profile can change until the home is locked.
+			profile.Nodes = nodes
+		}
+	})
 }
