@@ -30,8 +30,13 @@ plan knows, without any retained survivor, and no such majority exists.
 | Its record has no `continued_term` | It counts as a Replacement. |
 
 Writing this argument showed a gap in the old rule. A waiver counts a suspended survivor until it lapses, but its record was ignored once
-Source had any entry of its epoch. Such a survivor now counts as a lost voter until a membership of that epoch is committed. A unit test
-shows the gap; it was not reproduced on processes.
+Source had any entry of its epoch. This fix counted such a survivor as a lost voter until a membership of that epoch was committed.
+
+**That was wrong** (review6-core/01), because it did not meet the condition of rule 1, that lost voters count in every stage. The waiver
+also counted suspended voters that were missing, and it outlasts the first membership of its epoch. The condition now holds without an
+end: lost voters count in every stage once a waiver's record or a survivor's term shows an earlier recovery. Rule 3 was wrong too: a
+concurrent command with the same term could start the plan. A node now accepts one plan per epoch.
+[bug-waiver-hides-lost-majority.md](bug-waiver-hides-lost-majority.md) has both fixes and the whole argument.
 
 ## What remains
 

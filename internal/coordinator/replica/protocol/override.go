@@ -20,7 +20,7 @@ import (
 const (
 	// AcceptanceDuration is the time after a plan's acceptance within which it must start.
 	AcceptanceDuration = 5 * time.Second
-	// WaiverDuration is the lifetime of a waiver. The administrator's command renews it while it waits.
+	// WaiverDuration is the lifetime of a waiver, not counting pauses. The administrator's command renews it while it waits.
 	WaiverDuration = 30 * time.Second
 )
 
@@ -30,6 +30,8 @@ var ErrPlanNotAccepted = errors.New("the node has not accepted this recovery pla
 type overrideState struct {
 	plan      RecoveryPlan
 	isStarted bool
+	// countedIDs are the survivors that the waiver counts in any stage.
+	countedIDs []uint64
 	// acceptanceExpiryTick and waiverExpiryTick end the two steps.
 	acceptanceExpiryTick, waiverExpiryTick uint64
 }
@@ -39,7 +41,14 @@ func (c *Core) AcceptRecovery(plan RecoveryPlan) error {
 	if err := c.checkPlan(plan); err != nil {
 		return err
 	}
+	// StartRecovery names a plan by its term, and can arrive after the acceptance has lapsed.
+	accepted := c.override.plan
+	isRenewal := plan.Term == accepted.Term && plan.CreationTime.Equal(accepted.CreationTime)
+	if !isRenewal && getEpoch(plan.Term) <= getEpoch(accepted.Term) {
+		return fmt.Errorf("node %q has accepted another recovery plan since its state was shown; repeat the command", c.config.Name)
+	}
 	c.override = overrideState{plan: plan, acceptanceExpiryTick: c.tick + uint64(AcceptanceDuration/TickInterval)}
+	c.effects.IsStatusChanged = true
 	return nil
 }
 
@@ -64,7 +73,7 @@ func (c *Core) StartRecovery(term uint64) error {
 		c.raiseTerm(term)
 	}
 	if plan.Replacement == nil {
-		override.waiverExpiryTick = c.tick + uint64(WaiverDuration/TickInterval)
+		c.renewWaiver()
 	}
 	c.collectReady()
 	c.evaluateRecoveryReports()
@@ -99,6 +108,33 @@ func (c *Core) isAwaitingPlan() bool {
 }
 
 func (c *Core) isOverridden() bool { return c.tick < c.override.waiverExpiryTick }
+
+// renewWaiver counts the survivors that do not count according to this node's log, or to the entries that it awaits from Source.
+func (c *Core) renewWaiver() {
+	override, source := &c.override, c.override.plan.Source
+	override.waiverExpiryTick, override.countedIDs = c.tick+uint64(WaiverDuration/TickInterval), nil
+	for _, survivor := range override.plan.Survivors {
+		isInactive := func(membership Membership) bool {
+			member, isMember := membership.FindByID(survivor.ID)
+			return c.membership.Position.IsBefore(membership.Position) && (!isMember || member.Stage != StageActive)
+		}
+		if !c.isCounted(survivor.ID) || isInactive(source.Committed) || slices.ContainsFunc(source.Pending, isInactive) {
+			override.countedIDs = append(override.countedIDs, survivor.ID)
+		}
+	}
+}
+
+// narrowWaiver runs when c.membership changes, so that a waiver of any age covers no later suspension. A leader deletes
+// from countedIDs each survivor that it has resumed. A follower deletes all, because a snapshot can skip a resumption.
+func (c *Core) narrowWaiver() {
+	if c.membership.Position.Term < c.override.plan.Term {
+		return
+	}
+	c.override.countedIDs = slices.DeleteFunc(c.override.countedIDs, func(id uint64) bool {
+		member, _ := c.membership.FindByID(id)
+		return !c.isLeader() || member.Stage == StageActive
+	})
+}
 
 // tickOverride ends the waiver once the ordinary rules suffice.
 func (c *Core) tickOverride() {

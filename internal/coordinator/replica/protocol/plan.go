@@ -40,6 +40,8 @@ type LogSummary struct {
 	Committed Membership
 	// Pending are the later memberships in the node's log.
 	Pending []Membership `json:",omitempty"`
+	// AcceptedTerm is the Term of the last RecoveryPlan that this run has accepted.
+	AcceptedTerm uint64 `json:",omitempty"`
 }
 
 // HasData reports whether the node has a log.
@@ -49,6 +51,7 @@ func (c *Core) summarizeLog() LogSummary {
 	summary := LogSummary{
 		Name: c.config.Name, ClusterID: c.identity.ClusterID, ID: c.identity.ID, Incarnation: c.incarnation,
 		Term: c.hardState.Term, CommitIndex: c.hardState.Commit, Last: c.last, Applied: c.applied, Committed: c.latestMembership,
+		AcceptedTerm: c.override.plan.Term,
 	}
 	for _, membership := range c.members.unapplied {
 		if c.latestMembership.Position.IsBefore(membership.Position) {
@@ -72,8 +75,10 @@ type RecoveryRecord struct {
 // RecoveryPlan says how the survivors serve without the missing nodes. It rests on the administrator's assertion that those
 // are down and that no survivor's disk is an old copy, which no node can verify.
 type RecoveryPlan struct {
-	// Term begins the recovery's epoch, and identifies the plan.
+	// Term begins the recovery's epoch, and identifies the plan among those that a node has accepted.
 	Term uint64
+	// CreationTime distinguishes the plans of concurrent commands, which can have the same Term.
+	CreationTime time.Time `json:",omitzero"`
 	// Survivors are all nodes that answer, with or without data.
 	Survivors []LogSummary
 	// Source is the survivor with the most current log.
@@ -92,10 +97,10 @@ type RecoveryPlan struct {
 // BuildRecoveryPlan plans the recovery of a cluster without a leader. records are those of earlier recoveries.
 func BuildRecoveryPlan(survivors []LogSummary, records []RecoveryRecord, now time.Time) (RecoveryPlan, error) {
 	// The time ranks a recovery above one that neither the survivors nor the records know of.
-	plan, epoch := RecoveryPlan{Survivors: survivors}, uint64(max(now.Unix(), 0))
+	plan, epoch := RecoveryPlan{CreationTime: now, Survivors: survivors}, uint64(max(now.Unix(), 0))
 	var committed Membership
 	for _, survivor := range survivors {
-		epoch = max(epoch, getEpoch(max(survivor.Term, survivor.Committed.Position.Term))+1)
+		epoch = max(epoch, getEpoch(max(survivor.Term, survivor.AcceptedTerm, survivor.Committed.Position.Term))+1)
 		if survivor.HasData() && committed.Position.IsBefore(survivor.Committed.Position) {
 			committed = survivor.Committed
 		}
@@ -161,8 +166,18 @@ func (p *RecoveryPlan) listMissingMembers(memberships []Membership) {
 	}
 }
 
+// mayFollowWaiver reports whether records or the survivors' terms show a recovery that may have been a waiver. Neither a log nor
+// the time proves that a waiver has ended on a lost node.
+func (p *RecoveryPlan) mayFollowWaiver(records []RecoveryRecord) bool {
+	return slices.ContainsFunc(p.Survivors, func(survivor LogSummary) bool {
+		return getEpoch(max(survivor.Term, survivor.Committed.Position.Term)) > 0
+	}) || slices.ContainsFunc(records, func(record RecoveryRecord) bool {
+		return record.ClusterID == p.Source.ClusterID && record.ContinuedTerm != 0
+	})
+}
+
 // listRisks relies on this argument. The first committed entry that Source lacks had a quorum in one of memberships, without
-// any survivor. A suspended voter was no part of it, unless it is resuming in a later one or an earlier recovery counted it.
+// any survivor. A suspended voter was no part of it, unless it is resuming in a later one or a waiver counted it.
 // Only a Replacement commits without a quorum, so the argument covers an earlier plan without one, wherever that has started.
 func (p *RecoveryPlan) listRisks(memberships []Membership, records []RecoveryRecord) {
 	hasLostMajority := func(isCounted func(Member) bool) bool {
@@ -174,10 +189,7 @@ func (p *RecoveryPlan) listRisks(memberships []Membership, records []RecoveryRec
 		return slices.ContainsFunc(memberships, func(membership Membership) bool {
 			current, isMember := membership.FindByID(member.ID)
 			return isMember && (current.Stage == StageActive || current.Stage == StageResuming)
-		}) || slices.ContainsFunc(records, func(record RecoveryRecord) bool {
-			return record.ClusterID == p.Source.ClusterID && memberships[0].Position.Term < record.Term &&
-				record.SurvivorIDs[member.Name] == member.ID
-		})
+		}) || p.mayFollowWaiver(records)
 	}
 	if hasLostMajority(mayHaveCounted) {
 		p.Risks = append(p.Risks, "the lost nodes were a majority")

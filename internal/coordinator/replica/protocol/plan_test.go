@@ -206,7 +206,82 @@ func TestWaiverMayHaveCountedALostSuspendedVoter(t *testing.T) {
 	records, survivor := buildWaiverRecords(t, "bc", Position{2, 20}, "abC"), buildSummary("a", Position{2, 20}, "abC")
 	survivor.Last = Position{records[0].Term + 1, 21}
 	require.NotEmpty(t, requirePlan(t, records, survivor).Risks, "the waiver outlasts the first entry of its epoch")
-	require.Empty(t, requirePlan(t, records, buildSummary("a", Position{records[0].Term + 1, 90}, "abC")).Risks, "c was suspended again")
+	survivor = buildSummary("a", Position{records[0].Term + 1, 90}, "abC")
+	require.NotEmpty(t, requirePlan(t, records, survivor).Risks, "the waiver outlasts the first membership of its epoch")
+}
+
+func TestLostMajorityIncludesSuspendedVotersAfterAnyWaiver(t *testing.T) {
+	records := buildWaiverRecords(t, "abc", Position{2, 20}, "abCdE")
+	position := Position{records[0].Term + 1, 21}
+	for name, update := range map[string]func(*LogSummary){
+		"term":       func(*LogSummary) {},
+		"entry":      func(summary *LogSummary) { summary.Last = position },
+		"membership": func(summary *LogSummary) { summary.Last, summary.Committed.Position = position, position },
+	} {
+		survivors := buildSummaries("bd", Position{2, 20}, "abCdE")
+		survivors[0].Term = position.Term
+		update(&survivors[0])
+		require.Contains(t, requirePlan(t, records, survivors...).Risks, "the lost nodes were a majority", name)
+		require.Contains(t, requirePlan(t, nil, survivors...).Risks, "the lost nodes were a majority", "%s, in another home", name)
+	}
+}
+
+func TestReplacementThatNeverStartedCountsNoSuspendedVoter(t *testing.T) {
+	survivor := buildSummary("a", Position{2, 20}, "abC")
+	first := requirePlan(t, nil, survivor)
+	require.Empty(t, requirePlan(t, []RecoveryRecord{first.BuildRecord(time.Time{})}, survivor).Risks)
+}
+
+// buildSurvivors returns the summaries of this node and of the named peers, which have the same log.
+func (n restartedNode) buildSurvivors(peerNames string) []LogSummary {
+	survivors := []LogSummary{n.GetStatus().Log}
+	for _, name := range peerNames {
+		peer := survivors[0]
+		peer.Name, peer.ID = string(name), getMemberID(string(name))
+		survivors = append(survivors, peer)
+	}
+	return survivors
+}
+
+func TestWaiverCountsNoMissingVoterAndCoversNoLaterSuspension(t *testing.T) {
+	node := newRestartedNode(t, "abcde")
+	node.applyMembership(buildMembership(Position{2, 2}, "abCdE"))
+	plan := requirePlan(t, nil, node.buildSurvivors("bc")...)
+	require.NoError(t, node.AcceptRecovery(plan))
+	require.NoError(t, node.StartRecovery(plan.Term))
+	require.True(t, node.isCounted(getMemberID("c")))
+	require.False(t, node.isCounted(getMemberID("e")), "e is missing")
+
+	// No tick passes, as in a pause, while the others resume c and then suspend b and c.
+	node.applyMembership(buildMembership(Position{plan.Term + 1, 19}, "aBCde"))
+	require.True(t, node.isOverridden())
+	require.False(t, node.isCounted(getMemberID("b")))
+	require.False(t, node.isCounted(getMemberID("c")))
+
+	require.NoError(t, node.StartRecovery(plan.Term))
+	require.True(t, node.isCounted(getMemberID("c")), "a running command renews the waiver")
+}
+
+func TestNodeAcceptsOnePlanPerEpoch(t *testing.T) {
+	node := newRestartedNode(t, "abc")
+	buildPlan := func(nanoseconds int64, peerNames string) RecoveryPlan {
+		plan, err := BuildRecoveryPlan(node.buildSurvivors(peerNames), nil, time.Unix(100, nanoseconds))
+		require.NoError(t, err)
+		return plan
+	}
+	first, concurrent := buildPlan(1, "b"), buildPlan(2, "c")
+	require.Equal(t, first.Term, concurrent.Term)
+	require.NoError(t, node.AcceptRecovery(first))
+	require.ErrorContains(t, node.AcceptRecovery(concurrent), "another recovery plan")
+	require.NoError(t, node.AcceptRecovery(first))
+	node.advanceClock(uint64(AcceptanceDuration / TickInterval))
+	require.ErrorContains(t, node.AcceptRecovery(concurrent), "another recovery plan", "the start of first may be delayed")
+
+	repeated := buildPlan(3, "c")
+	require.NoError(t, node.AcceptRecovery(repeated))
+	require.ErrorContains(t, node.AcceptRecovery(concurrent), "another recovery plan")
+	require.ErrorIs(t, node.StartRecovery(first.Term), ErrPlanNotAccepted)
+	require.NoError(t, node.StartRecovery(repeated.Term))
 }
 
 func TestWaiverRevealsAnEpochThatTheSurvivorsLack(t *testing.T) {

@@ -39,7 +39,7 @@ const (
 
 // isCounted reports whether the votes and acknowledgements of a Raft ID count according to this node's log.
 func (c *Core) isCounted(id uint64) bool {
-	if c.isOverridden() {
+	if c.isOverridden() && slices.Contains(c.override.countedIDs, id) {
 		return true
 	}
 	isInactive := func(membership Membership) bool {
