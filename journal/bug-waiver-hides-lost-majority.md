@@ -52,7 +52,8 @@ Both were leads from reading the code. Unit tests show them; they were not repro
 - If the leader fails after the command has ended and before a suspended survivor is active, the command may have to be repeated.
 - Two concurrent commands can both be refused.
 - The optional fields `AcceptedTerm` in a node's summary and `CreationTime` in a plan. Neither is stored.
-- A waiver of 178d49d raised no term and wrote no record, so it leaves no evidence and falls under the assertion.
+- A waiver of 178d49d raised no term and wrote no record, so it leaves no evidence and falls under the assertion. This is the known
+  issue release-waiver, with the expected failure `TestKnownBugWaiverOfAReleaseLeavesNoEvidence`. Only always counting suspended voters would close it.
 
 ## Tests
 
