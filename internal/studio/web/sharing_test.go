@@ -162,3 +162,15 @@ func TestDescriptionThatIsClearedAfterALostReplyIsSaved(t *testing.T) {
 	page.WaitForText("#toast", "Saved")
 	require.Empty(t, paris.getStatus().GetStyles()[0].GetDescription())
 }
+
+func TestSharingFormTellsARemovedStudioThatItSharesNothing(t *testing.T) {
+	t.Parallel()
+	page, _ := openSharing(t)
+	browsertest.Evaluate[any](page, `((originalFetch) => {
+		globalThis.fetch = async (url, options) => url.endsWith("/SetSharing") && !options.body.includes("isDryRun")
+			? Response.json({ isStudioRemoved: true }) : originalFetch(url, options);
+	})(fetch)`)
+	page.Click("label", "Ask me before each mix")
+	page.Click("button", "Save")
+	page.WaitForText("#toast", "it has left the consortium or was removed")
+}

@@ -143,13 +143,14 @@ export function createSharingView(session, signal) {
 
   async function commitChange(request) {
     sentSharing = request.sharing;
-    const { isConfirmed } = await setSharing(request).catch((error) => {
+    const { isConfirmed, isStudioRemoved } = await setSharing(request).catch((error) => {
       throw error.code === "unreachable" ? new Error(`${error.message} The change may or may not have been saved.`) : error;
     });
     isEdited = false;
     await loadStatus().catch(reportLoadError);
     const subject = styles.length > 1 ? `Saved for “${formatStyleName(request.style)}”` : "Saved";
-    showToast(isConfirmed ? `${subject}. It applies from now on.`
+    if (isStudioRemoved) showToast(`${subject}, but only in your studio. It shares nothing, because it has left the consortium or was removed.`);
+    else showToast(isConfirmed ? `${subject}. It applies from now on.`
       : `${subject}, and in force in your studio. The consortium learns of it when the connection is back.`);
   }
 
