@@ -332,3 +332,54 @@ func TestLoggedDropHidesAStoredGeneratorFromBeforeTheDrop(t *testing.T) {
 	require.Contains(t, rebuilt.GetExplanation(), "Complete without c (")
 	require.Nil(t, rebuilt.GetGenerator())
 }
+
+func TestRebuiltSuccessIsNotTrainedAndTakesTheOriginalGenerator(t *testing.T) {
+	for name, testCase := range map[string]struct{ hasLoggedDrops, isRestored bool }{
+		"restore": {true, true}, "restore-unknown-drops": {false, true}, "copy": {true, false}, "copy-unknown-drops": {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, studios := enrollStudios(t, 3)
+			requester := studios[0]
+			blocker := requester.blockGenerators()
+			startAgents(studios...)
+			spec := requester.createMix("coats", "b", "c").GetMix().GetSpec()
+			blocker.waitUntilReached(t)
+			restoreCluster := backUpCluster(t, cluster)
+			request := &apiv1.DropMembersRequest{Mix: spec.GetNumber(), Studios: []string{"c"}, Reason: "vetoed"}
+			_, err := requester.agent.client.DropMembers(requester.ctx, request)
+			require.NoError(t, err)
+			close(blocker.opened)
+			expectedExplanation := requester.requireFinalState("coats", statePartial).GetExplanation()
+			var archive bytes.Buffer
+			require.NoError(t, backup.WriteArchive(&archive, requester.config.Home, requester.agent.store))
+			generatorDirectory, copyDirectory := store.GetGeneratorDirectory(store.GetDirectory(requester.config.Home)), t.TempDir()
+			require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(generatorDirectory)))
+			requester.removeState()
+			if !testCase.hasLoggedDrops {
+				entry := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, spec.GetNumber()), spec.GetSeed())
+				entry = binary.BigEndian.AppendUint32(entry, uint32(statePartial))
+				entry = binary.BigEndian.AppendUint32(entry, crc32.ChecksumIEEE(entry))
+				require.NoError(t, os.WriteFile(filepath.Join(requester.config.Home, "ended-mixes-1"), entry, 0o600))
+			}
+			restoreCluster()
+			startAgents(requester)
+			require.NoError(t, requester.agent.mixes.CopyMixList(requester.ctx))
+			selector := &apiv1.MixSelector{Mix: "coats"}
+			require.True(t, callAgent(requester, requester.api.GetMix, selector).GetIsGeneratorUnrecoverable())
+			requester.stopAgent()
+			if testCase.isRestored {
+				_, err = backup.RestoreArchive(&archive, requester.config.Home)
+			} else {
+				err = os.CopyFS(generatorDirectory, os.DirFS(copyDirectory))
+			}
+			require.NoError(t, err)
+			requester.blockGenerators()
+			startAgents(requester)
+			coordinatortest.WaitUntil(t, "the mix has a generator", func() bool {
+				return callAgent(requester, requester.api.GetMix, selector).GetGenerator() != nil
+			})
+			requester.requireGenerator("coats", "a", "b")
+			require.Equal(t, expectedExplanation, callAgent(requester, requester.api.GetMix, selector).GetExplanation())
+		})
+	}
+}

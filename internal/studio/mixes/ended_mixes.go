@@ -4,6 +4,7 @@ package mixes
 // log of them outside the state directory. A new home has only the evidence of the coordinator's list.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -205,7 +206,7 @@ func (r *Runner) applyEndLog(record *storepb.MixRecord, reported *apiv1.MixStatu
 	}
 	switch logged := apiv1.MixState(r.loggedEnds[getMixKey(spec)]); logged {
 	case apiv1.MixState_MIX_STATE_COMPLETE, apiv1.MixState_MIX_STATE_PARTIAL:
-		status.State, status.Reason = logged, ""
+		status.State, status.Reason, record.IsSuccessRebuilt = logged, "", true
 	case apiv1.MixState_MIX_STATE_CANCELLED:
 		status.State, status.Reason = logged, reasonCancelled
 	default:
@@ -223,13 +224,36 @@ func (r *Runner) applyEndLog(record *storepb.MixRecord, reported *apiv1.MixStatu
 	}
 	hasLoggedDrops := r.loggedEnds[getDetailKey(spec)]&(1<<disclosureShift-1) != 0
 	if status.GetState() == apiv1.MixState_MIX_STATE_PARTIAL && !hasLoggedDrops && GetCurrentGenerator(record) == nil {
-		if status.Reason = ReasonUnknownDrops; r.NeedsRecovery(record) {
-			record.RecoveryError = ReasonUnknownDrops
-		}
+		status.Reason = ReasonUnknownDrops
 	}
-	if r.NeedsRecovery(record) && !status.GetHasFinishedRounds() {
-		record.RecoveryError = "the coordinator lacks its final version; it was probably restored from an older backup"
+	if err := r.recoverRebuiltRecord(record); err != nil {
+		r.logger.Warn("cannot read a generator", "mix", spec.GetNumber(), "error", err) // runRecoveryLoop retries.
 	}
+}
+
+// recoverRebuiltRecord is the whole recovery of a record with IsSuccessRebuilt, which is never trained. It takes the generator and its
+// status from the generator's file, or sets RecoveryError if that is absent or precedes a drop.
+func (r *Runner) recoverRebuiltRecord(record *storepb.MixRecord) error {
+	if !record.GetIsSuccessRebuilt() || !r.NeedsRecovery(record) {
+		return nil
+	}
+	spec, rebuilt := record.GetMix().GetSpec(), record.GetMix().GetStatus()
+	stored, err := r.store.GetGeneratorRecord(spec.GetNumber())
+	if err != nil {
+		return err
+	}
+	record.RecoveryError = cmp.Or(rebuilt.GetReason(), "the coordinator lacks its end; it was probably restored from an older backup")
+	if stored == nil || !isSameMix(spec, stored.GetMix().GetSpec()) {
+		return nil
+	}
+	status := stored.GetMix().GetStatus()
+	status.State, status.EndedUnixMs = rebuilt.GetState(), rebuilt.GetEndedUnixMs()
+	if info := stored.GetGenerator(); isGeneratorCurrent(info, status) && !hasDroppedStyle(info, record.GetMix()) &&
+		status.GetVersion() >= rebuilt.GetVersion() {
+		record.Mix.Status, record.Generator = status, nil
+		r.setGenerator(record, info, nil)
+	}
+	return nil
 }
 
 // HasUnrecordedHead reports whether the end log has the upload of a head for a mix that the store lacks.

@@ -1,11 +1,16 @@
 package mixes
 
 import (
+	"errors"
+	"log/slog"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -25,8 +30,7 @@ func TestLoggedPartialStateWithoutItsDropsGivesNoGenerator(t *testing.T) {
 		"a generator precedes the drop":  {generator: fullGenerator},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runner := &Runner{studio: "a", config: Config{Home: t.TempDir()}}
-			runner.loggedEnds = map[mixKey]uint32{getMixKey(spec): uint32(apiv1.MixState_MIX_STATE_PARTIAL)}
+			runner := newRunnerWithLoggedPartialState(t, spec)
 			reported := &apiv1.MixStatus{
 				State: apiv1.MixState_MIX_STATE_FAILED, HasFinishedRounds: true,
 				Members: []*apiv1.MemberStatus{{}, {}, {}, {DropReason: testCase.dropReason}},
@@ -41,4 +45,45 @@ func TestLoggedPartialStateWithoutItsDropsGivesNoGenerator(t *testing.T) {
 			}
 		})
 	}
+}
+
+func newRunnerWithLoggedPartialState(t *testing.T, spec *apiv1.MixSpec) *Runner {
+	home := t.TempDir()
+	records, err := store.Open(vfs.Default, store.GetDirectory(home), "a", slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, records.Close()) })
+	return &Runner{
+		studio: "a", config: Config{Home: home}, store: records,
+		loggedEnds: map[mixKey]uint32{getMixKey(spec): uint32(apiv1.MixState_MIX_STATE_PARTIAL)},
+	}
+}
+
+// rebuildWithGeneratorFile returns the generator of a rebuilt partial mix of 4 members. Its file was written after the drop of
+// member 3, at a later version than the coordinator's. loggedDrops has one bit for each member index.
+func rebuildWithGeneratorFile(t *testing.T, loggedDrops uint32) *apiv1.GeneratorInfo {
+	cohort := []*apiv1.Share{{Studio: "a"}, {Studio: "b"}, {Studio: "c"}, {Studio: "d"}}
+	spec := &apiv1.MixSpec{Number: 1, Request: &apiv1.MixRequest{Cohort: cohort}}
+	runner := newRunnerWithLoggedPartialState(t, spec)
+	runner.loggedEnds[getDetailKey(spec)] = loggedDrops
+	trained := &apiv1.MixStatus{Version: 2, Members: []*apiv1.MemberStatus{{}, {}, {}, {DropReason: "vetoed"}}}
+	info := &apiv1.GeneratorInfo{Version: 2, Styles: []*apiv1.GeneratorStyle{{Studio: "a"}, {Studio: "b"}, {Studio: "c"}}}
+	require.NoError(t, runner.store.PutGenerator(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: spec, Status: trained}}, &storepb.Generator{Info: info}))
+	reported := &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_FAILED, Version: 1, Members: []*apiv1.MemberStatus{{}, {}, {}, {}}}
+	record := &storepb.MixRecord{Mix: &apiv1.Mix{Spec: spec, Status: reported}}
+	runner.applyEndLog(record, reported)
+	return GetCurrentGenerator(record)
+}
+
+func TestRebuiltRecordTakesAGeneratorFileUnlessItPrecedesALoggedDrop(t *testing.T) {
+	require.NotNil(t, rebuildWithGeneratorFile(t, 1<<3))
+	require.Nil(t, rebuildWithGeneratorFile(t, 1<<3|1<<2))
+}
+
+// Member 2 was dropped after the file was written, and the end log has lost both drops.
+func TestKnownBugGeneratorFileBetweenTwoUnloggedDropsIsShown(t *testing.T) {
+	var violation error
+	if rebuildWithGeneratorFile(t, 0) != nil {
+		violation = errors.New("the rebuilt record shows a generator with the style of member 2")
+	}
+	knownbug.ExpectFailure(t, "generator-between-drops", violation)
 }

@@ -174,6 +174,15 @@ func (r *Runner) getGeneratorMutex(number uint64) *sync.Mutex {
 // publishGenerator makes a durable generator visible in the mix's record. It also syncs that record: otherwise, after a
 // crash, a mix that was complete could not draw until the coordinator answered.
 func (r *Runner) publishGenerator(number uint64, info *apiv1.GeneratorInfo, sources []*apiv1.PairSource) error {
+	err := r.UpdateRecord(number, func(record *storepb.MixRecord) error {
+		r.setGenerator(record, info, sources)
+		return nil
+	})
+	return r.group.CheckStoreError(errors.Join(err, r.store.Sync()))
+}
+
+// setGenerator adds info to record if it is current, and the generator of record is not.
+func (r *Runner) setGenerator(record *storepb.MixRecord, info *apiv1.GeneratorInfo, sources []*apiv1.PairSource) {
 	info, sources = proto.CloneOf(info), slices.Clone(sources)
 	info.DurableUnixMs = cmp.Or(info.GetDurableUnixMs(), time.Now().UnixMilli())
 	for _, style := range info.GetStyles() {
@@ -181,16 +190,10 @@ func (r *Runner) publishGenerator(number uint64, info *apiv1.GeneratorInfo, sour
 			sources = append(sources, &apiv1.PairSource{Style: style.GetStyle(), Revision: style.GetRevision()})
 		}
 	}
-	err := r.UpdateRecord(number, func(record *storepb.MixRecord) error {
-		if status := record.GetMix().
-			GetStatus(); isGeneratorCurrent(info, status) &&
-			!isGeneratorCurrent(record.GetGenerator(), status) {
-			record.Generator, record.RecoveryError = info, ""
-			record.UsedRevisions = mergeRevisions(record.GetUsedRevisions(), r.studio, sources)
-		}
-		return nil
-	})
-	return r.group.CheckStoreError(errors.Join(err, r.store.Sync()))
+	if status := record.GetMix().GetStatus(); isGeneratorCurrent(info, status) && !isGeneratorCurrent(record.GetGenerator(), status) {
+		record.Generator, record.RecoveryError = info, ""
+		record.UsedRevisions = mergeRevisions(record.GetUsedRevisions(), r.studio, sources)
+	}
 }
 
 // ReadGenerator returns the finished generator of a mix, or nil. If its file is missing or damaged, it is trained again.

@@ -36,7 +36,9 @@ func (r *Runner) NeedsRecovery(record *storepb.MixRecord) bool {
 func (r *Runner) runScrubLoop(ctx context.Context) error {
 	for {
 		err := r.store.VisitMixes(func(record *storepb.MixRecord) (err error) {
-			if record.GetRecoveryError() != "" && r.NeedsRecovery(record) {
+			if record.GetIsSuccessRebuilt() && r.NeedsRecovery(record) {
+				err = r.UpdateRecord(record.GetMix().GetSpec().GetNumber(), r.recoverRebuiltRecord)
+			} else if record.GetRecoveryError() != "" && r.NeedsRecovery(record) {
 				_, err = r.adoptStoredGenerator(record.GetMix()) // The owner may have copied the file back.
 			} else if record.GetGenerator() != nil {
 				err = r.scrubGenerator(record.GetMix().GetSpec().GetNumber())
@@ -137,6 +139,9 @@ func (r *Runner) recoverGenerator(ctx context.Context, number uint64) error {
 	}
 	if isStored, err := r.rereadGenerator(ctx, record.GetMix()); isStored || err != nil {
 		return err
+	}
+	if record.GetIsSuccessRebuilt() {
+		return r.UpdateRecord(number, r.recoverRebuiltRecord)
 	}
 	spec := record.GetMix().GetSpec()
 	if name := spec.GetRequest().GetModel(); slices.Contains(r.config.RetiredModels, name) {

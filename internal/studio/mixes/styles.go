@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -112,11 +113,7 @@ func isGeneratorCurrent(info *apiv1.GeneratorInfo, status *apiv1.MixStatus) bool
 	if status.GetState() == apiv1.MixState_MIX_STATE_PARTIAL && status.CountActiveMembers() == len(status.GetMembers()) {
 		return false // status lacks a drop, so a generator that matches it has a dropped style.
 	}
-	studios := map[string]bool{}
-	for _, style := range info.GetStyles() {
-		studios[style.GetStudio()] = true
-	}
-	return info != nil && info.GetVersion() == status.GetVersion() && len(studios) == status.CountActiveMembers()
+	return info != nil && info.GetVersion() == status.GetVersion() && store.CountStudios(info) == status.CountActiveMembers()
 }
 
 // GetCurrentGenerator hides a generator that still draws the style of a member that has since been dropped, and one whose mix was

@@ -71,16 +71,27 @@ func (s *Store) PutGenerator(record *storepb.MixRecord, generator *storepb.Gener
 // GetGenerator returns the generator of a mix, without a second copy of its bytes. It also returns nil if the file is damaged, or
 // can be opened but not read, as on a bad sector.
 func (s *Store) GetGenerator(mix uint64) (*storepb.Generator, error) {
-	header, generator, err := s.readGeneratorFile(mix)
-	if pathError, _ := errors.AsType[*fs.PathError](err); errors.Is(err, blobfile.ErrDamaged) ||
-		(pathError != nil && pathError.Op == "read") {
-		s.logger.Error("a generator is damaged", "mix", mix, "error", err)
-		return nil, nil
-	}
+	header, generator, err := s.readIntactGenerator(mix)
 	if header == nil {
 		return nil, err
 	}
 	return &storepb.Generator{Info: header.GetRecord().GetGenerator(), Generator: generator}, nil
+}
+
+// GetGeneratorRecord returns the record that the result of GetGenerator was trained from, or nil if that result is nil.
+func (s *Store) GetGeneratorRecord(mix uint64) (*storepb.MixRecord, error) {
+	header, _, err := s.readIntactGenerator(mix)
+	return header.GetRecord(), err
+}
+
+func (s *Store) readIntactGenerator(mix uint64) (*storepb.GeneratorHeader, []byte, error) {
+	header, generator, err := s.readGeneratorFile(mix)
+	if pathError, _ := errors.AsType[*fs.PathError](err); errors.Is(err, blobfile.ErrDamaged) ||
+		(pathError != nil && pathError.Op == "read") {
+		s.logger.Error("a generator is damaged", "mix", mix, "error", err)
+		return nil, nil, nil
+	}
+	return header, generator, err
 }
 
 // HasGeneratorFile reports whether the mix has a generator, which may be damaged.

@@ -83,7 +83,10 @@ func (s *Store) mergeMix(archived *storepb.MixRecord, isLaterState bool) error {
 	}
 	merged := proto.CloneOf(existing)
 	if isStatusSuperseded(existing, archived) {
-		merged.Mix = archived.GetMix()
+		merged.Mix, merged.IsSuccessRebuilt = archived.GetMix(), archived.GetIsSuccessRebuilt()
+		if existing.GetIsSuccessRebuilt() {
+			merged.RecoveryError = ""
+		}
 	}
 	if !isLaterState { // In a later state, an empty name is the designer's choice.
 		merged.Name = cmp.Or(existing.GetName(), archived.GetName())
@@ -122,6 +125,12 @@ func isStatusSuperseded(existing, archived *storepb.MixRecord) bool {
 	if hasSucceeded := isSuccessState(archivedStatus.GetState()); hasSucceeded != isSuccessState(existingStatus.GetState()) {
 		return hasSucceeded
 	}
+	if existing.GetIsSuccessRebuilt() != archived.GetIsSuccessRebuilt() {
+		return existing.GetIsSuccessRebuilt()
+	}
+	if existing.GetIsSuccessRebuilt() && archivedStatus.GetVersion() == existingStatus.GetVersion() {
+		return archivedStatus.CountActiveMembers() < existingStatus.CountActiveMembers()
+	}
 	return archivedStatus.GetVersion() > existingStatus.GetVersion()
 }
 
@@ -129,12 +138,22 @@ func isSuccessState(state apiv1.MixState) bool {
 	return state == apiv1.MixState_MIX_STATE_COMPLETE || state == apiv1.MixState_MIX_STATE_PARTIAL
 }
 
-// isGeneratorSuperseded reports whether archived has a generator, and existing has none, that of an earlier version, or one that was
-// trained again without the division of the requester's share.
+// isGeneratorSuperseded reports whether archived has a generator, and existing has none, that of an earlier version, one from before
+// a drop, or one that was trained again without the division of the requester's share.
 func isGeneratorSuperseded(existing, archived *storepb.MixRecord) bool {
-	order := cmp.Compare(existing.GetGenerator().GetVersion(), archived.GetGenerator().GetVersion())
+	order := cmp.Or(cmp.Compare(existing.GetGenerator().GetVersion(), archived.GetGenerator().GetVersion()),
+		cmp.Compare(CountStudios(archived.GetGenerator()), CountStudios(existing.GetGenerator())))
 	return archived.GetGenerator() != nil &&
 		(existing.GetGenerator() == nil || order < 0 || (order == 0 && lacksOwnStyles(existing, archived)))
+}
+
+// CountStudios returns the number of studios whose styles a generator draws.
+func CountStudios(info *apiv1.GeneratorInfo) int {
+	studios := map[string]bool{}
+	for _, style := range info.GetStyles() {
+		studios[style.GetStudio()] = true
+	}
+	return len(studios)
 }
 
 func lacksOwnStyles(existing, archived *storepb.MixRecord) bool {

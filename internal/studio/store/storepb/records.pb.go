@@ -54,8 +54,11 @@ type MixRecord struct {
 	IsBlendUnverified bool `protobuf:"varint,14,opt,name=is_blend_unverified,json=isBlendUnverified,proto3" json:"is_blend_unverified,omitempty"`
 	// The agent has cleared generator, because its file was missing or damaged. It has no meaning while generator is set.
 	IsGeneratorLost bool `protobuf:"varint,15,opt,name=is_generator_lost,json=isGeneratorLost,proto3" json:"is_generator_lost,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The success in mix is from the end log, because a restored coordinator lacks it. The status may lack versions and drops, so no
+	// generator is trained from it, and a success that a coordinator has reported supersedes it.
+	IsSuccessRebuilt bool `protobuf:"varint,16,opt,name=is_success_rebuilt,json=isSuccessRebuilt,proto3" json:"is_success_rebuilt,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MixRecord) Reset() {
@@ -189,6 +192,13 @@ func (x *MixRecord) GetIsBlendUnverified() bool {
 func (x *MixRecord) GetIsGeneratorLost() bool {
 	if x != nil {
 		return x.IsGeneratorLost
+	}
+	return false
+}
+
+func (x *MixRecord) GetIsSuccessRebuilt() bool {
+	if x != nil {
+		return x.IsSuccessRebuilt
 	}
 	return false
 }
@@ -713,7 +723,7 @@ var File_internal_studio_store_storepb_records_proto protoreflect.FileDescriptor
 
 const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\n" +
-	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xc0\x05\n" +
+	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xee\x05\n" +
 	"\tMixRecord\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -734,7 +744,8 @@ const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\x16has_unrecorded_uploads\x18\f \x01(\bR\x14hasUnrecordedUploads\x126\n" +
 	"\x17uploaded_revision_count\x18\r \x01(\rR\x15uploadedRevisionCount\x12.\n" +
 	"\x13is_blend_unverified\x18\x0e \x01(\bR\x11isBlendUnverified\x12*\n" +
-	"\x11is_generator_lost\x18\x0f \x01(\bR\x0fisGeneratorLost\"Y\n" +
+	"\x11is_generator_lost\x18\x0f \x01(\bR\x0fisGeneratorLost\x12,\n" +
+	"\x12is_success_rebuilt\x18\x10 \x01(\bR\x10isSuccessRebuilt\"Y\n" +
 	"\rStyleRevision\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x1a\n" +

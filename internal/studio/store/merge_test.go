@@ -1,0 +1,18 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+func TestGeneratorFromAfterADropSupersedesOneFromBeforeIt(t *testing.T) {
+	styles := []*apiv1.GeneratorStyle{{Studio: "a"}, {Studio: "b"}, {Studio: "c"}}
+	earlier := &storepb.MixRecord{Generator: &apiv1.GeneratorInfo{Styles: styles}}
+	later := &storepb.MixRecord{Generator: &apiv1.GeneratorInfo{Styles: styles[:2]}}
+	require.True(t, isGeneratorSuperseded(earlier, later))
+	require.False(t, isGeneratorSuperseded(later, earlier))
+}
