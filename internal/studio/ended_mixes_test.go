@@ -383,3 +383,27 @@ func TestRebuiltSuccessIsNotTrainedAndTakesTheOriginalGenerator(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownBugRestoreKeepsARetrainedGenerator(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(studios...)
+	number := requester.createMix("coats", "b").GetMix().GetSpec().GetNumber()
+	requester.requireFinalState("coats", stateComplete)
+	var archive bytes.Buffer
+	require.NoError(t, backup.WriteArchive(&archive, requester.config.Home, requester.agent.store))
+	requester.removeState()
+	startAgents(requester)
+	coordinatortest.WaitUntil(t, "the generator is trained again", func() bool { return requester.agent.store.HasGeneratorFile(number) })
+	requester.stopAgent()
+	_, err := backup.RestoreArchive(&archive, requester.config.Home)
+	require.NoError(t, err)
+	startAgents(requester)
+	stored, err := requester.agent.store.GetGeneratorRecord(number)
+	require.NoError(t, err)
+	var violation error
+	if mixes.HasSucceeded(stored.GetMix().GetStatus()) { // The original was trained while the mix was live.
+		violation = errors.New("the restore has kept the retrained generator instead of the backup's original")
+	}
+	knownbug.ExpectFailure(t, "retrained-generator", violation)
+}
