@@ -22,9 +22,10 @@ import (
 // It names the directories' other files on warnings.
 func listDrawItems(arguments []string, outputDirectory, extension string, warnings io.Writer) ([]drawItem, error) {
 	var items []drawItem
-	isListed := map[string]bool{}
+	var nestedItems []drawItem // Those in an outputDirectory below their argument. Any other argument takes precedence.
 	for _, argument := range arguments {
-		paths, root, err := listPhotoPaths(filepath.Clean(argument), outputDirectory, warnings)
+		isNestedOutput := buildNestedOutputCheck(argument, outputDirectory)
+		paths, root, err := listPhotoPaths(filepath.Clean(argument), isNestedOutput, warnings)
 		if err != nil {
 			return nil, err
 		}
@@ -33,18 +34,25 @@ func listDrawItems(arguments []string, outputDirectory, extension string, warnin
 			if err != nil {
 				return nil, err
 			}
-			if !isListed[path] {
-				isListed[path] = true
-				item := drawItem{photoPath: path, sketchPath: filepath.Join(outputDirectory, relativePath)}
-				if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
-					item.sizeBytes = info.Size()
-				} else if err == nil { // Otherwise the item fails when it is read.
-					item.sizeBytes = drawing.MaxPhotoBytes // A pipe has no size in advance.
-				}
+			item := drawItem{photoPath: path, sketchPath: filepath.Join(outputDirectory, relativePath)}
+			if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+				item.sizeBytes = info.Size()
+			} else if err == nil { // Otherwise the item fails when it is read.
+				item.sizeBytes = drawing.MaxPhotoBytes // A pipe has no size in advance.
+			}
+			if isNestedOutput(path) {
+				nestedItems = append(nestedItems, item)
+			} else {
 				items = append(items, item)
 			}
 		}
 	}
+	isListed := map[string]bool{}
+	items = slices.DeleteFunc(append(items, nestedItems...), func(item drawItem) bool {
+		isDuplicate := isListed[item.photoPath]
+		isListed[item.photoPath] = true
+		return isDuplicate
+	})
 	items = removeEarlierSketches(items, arguments, warnings)
 	return items, assignSketchPaths(items, extension)
 }
@@ -101,9 +109,20 @@ func hasSketchPrefix(file io.Reader) bool {
 	return err == nil && drawing.IsSketch(prefix)
 }
 
+// buildNestedOutputCheck returns a function that reports whether a path of argument's listing is in an outputDirectory below argument.
+func buildNestedOutputCheck(argument, outputDirectory string) func(path string) bool {
+	absoluteRoot, rootErr := filepath.Abs(argument)
+	absoluteOutput, outputErr := filepath.Abs(outputDirectory)
+	relativePath, err := filepath.Rel(absoluteRoot, absoluteOutput)
+	isNested := cmp.Or(rootErr, outputErr, err) == nil && relativePath != "." && filepath.IsLocal(relativePath)
+	prefix := filepath.Join(argument, relativePath) + string(filepath.Separator)
+	return func(path string) bool { return isNested && strings.HasPrefix(filepath.Clean(path), prefix) }
+}
+
 // listPhotoPaths returns the photos that argument names, and the directory that their sketches' paths are relative to.
-// A directory's listing omits the sketches of an earlier run in an outputDirectory inside it.
-func listPhotoPaths(argument, outputDirectory string, warnings io.Writer) (paths []string, root string, err error) {
+// A directory's listing omits the sketches of an earlier run in an output directory inside it, and the unreadable files there, which
+// may be such sketches.
+func listPhotoPaths(argument string, isNestedOutput func(string) bool, warnings io.Writer) (paths []string, root string, err error) {
 	info, err := os.Stat(argument)
 	if err != nil || !info.IsDir() {
 		return []string{argument}, filepath.Dir(argument), nil
@@ -119,15 +138,16 @@ func listPhotoPaths(argument, outputDirectory string, warnings io.Writer) (paths
 			fmt.Fprintln(warnings, "ignored", replaceControlCharacters(path+": "+problem.Reason))
 		}
 	}
-	absoluteRoot, rootErr := filepath.Abs(argument)
-	absoluteOutput, outputErr := filepath.Abs(outputDirectory)
-	inside, err := filepath.Rel(absoluteRoot, absoluteOutput)
-	if cmp.Or(rootErr, outputErr, err) == nil && inside != "." && filepath.IsLocal(inside) {
-		prefix := filepath.Join(argument, inside) + string(filepath.Separator)
-		paths = slices.DeleteFunc(paths, func(path string) bool {
-			return strings.HasPrefix(filepath.Clean(path), prefix) && isSketchFile(path)
-		})
-	}
+	paths = slices.DeleteFunc(paths, func(path string) bool {
+		if !isNestedOutput(path) {
+			return false
+		}
+		if isUnreadable(path) || isUnreadableFile(path) {
+			fmt.Fprintln(warnings, "ignored", replaceControlCharacters(path+": it is in the output directory and cannot be read"))
+			return true
+		}
+		return isSketchFile(path)
+	})
 	if len(paths) == 0 {
 		return nil, "", fmt.Errorf("directory %s holds no image file", argument)
 	}
@@ -141,6 +161,15 @@ func isUnreadable(path string) bool {
 		_, err = os.ReadDir(path)
 	}
 	return err != nil
+}
+
+// isUnreadableFile reports a regular file that cannot be opened.
+func isUnreadableFile(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	file, err := os.Open(path)
+	return err != nil || file.Close() != nil
 }
 
 // assignSketchPaths replaces each extension. Photos that differ only in their extension keep it: coat.jpg.png.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -93,3 +94,27 @@ func TestSketchIsNeverWrittenUnderItsFinalName(t *testing.T) {
 }
 
 const earlierSketch = "<svg sketchmix_mix_id "
+
+func TestOutputDirectoryBelowTheInputAddsNoFailureAndOverridesNoArgument(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.MkdirAll("in/out", 0o700))
+	for _, path := range []string{"in/coat.jpg", "in/out/hat.jpg"} {
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+	}
+	var warnings strings.Builder
+	listSketchPaths := func(arguments ...string) (paths []string) {
+		items, err := listDrawItems(arguments, "in/out", ".png", &warnings)
+		require.NoError(t, err)
+		for _, item := range items {
+			paths = append(paths, filepath.ToSlash(item.sketchPath))
+		}
+		return paths
+	}
+	for _, arguments := range [][]string{{"in", "in/out/hat.jpg"}, {"in", "in/out"}, {"in/out", "in"}} {
+		require.ElementsMatch(t, []string{"in/out/coat.png", "in/out/hat.png"}, listSketchPaths(arguments...), arguments)
+	}
+	require.NoError(t, os.Symlink("deleted.png", "in/out/link.png"))
+	require.Equal(t, []string{"in/out/coat.png", "in/out/out/hat.png"}, listSketchPaths("in"))
+	require.Contains(t, warnings.String(), "link.png")
+	require.Contains(t, listSketchPaths("in", "in/out/link.png"), "in/out/link.png")
+}
