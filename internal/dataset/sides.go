@@ -169,8 +169,8 @@ func groupPairsByDirectory(pairs []filePair) map[string][]filePair {
 
 // contradictsPhotoSide reports whether the content clearly has the sketches on side. Samples are not cached, so it decodes a full
 // one only if the first pair does not confirm side. omittedPairs holds those that it could not read or decode. It returns a pair's
-// read error unless the sampled pairs outnumber the unreadable ones, are a full sample, or are at least minVariationPairCount and
-// decide the sides.
+// read error unless the sample meets two of three conditions: it is full or outnumbers the unreadable pairs, it has at least
+// minVariationPairCount pairs, and it decides the sides.
 func (l *sourceLayout) contradictsPhotoSide(ctx context.Context, side int) (isOpposite bool, omittedPairs []filePair, err error) {
 	var sample [][sideCount]appearance
 	var readErrors []error
@@ -189,8 +189,9 @@ func (l *sourceLayout) contradictsPhotoSide(ctx context.Context, side int) (isOp
 		}
 	}
 	isOpposite = len(sample) > 0 && isPhotoSide(sample, sideCount-1-side)
-	hasEnoughPairs := len(sample) > len(readErrors) || len(sample) == unnamedSideSampleCount
-	isDecided := len(sample) >= minVariationPairCount && (isOpposite || isPhotoSide(sample, side))
+	isRepresentative := len(sample) > len(readErrors) || len(sample) == unnamedSideSampleCount
+	hasEnoughPairs := isRepresentative && len(sample) >= minVariationPairCount
+	isDecided := (isRepresentative || len(sample) >= minVariationPairCount) && (isOpposite || isPhotoSide(sample, side))
 	if len(readErrors) > 0 && !hasEnoughPairs && !isDecided {
 		return false, nil, readErrors[0]
 	}

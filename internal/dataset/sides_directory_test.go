@@ -204,3 +204,13 @@ func TestDirectoryThatBecomesDecodableDuringAnImportIsNotAdmitted(t *testing.T) 
 		require.Len(t, importNamedStyle(t, directory, DefaultStyle, nil).Entries, majorityPairCount)
 	}
 }
+
+func TestUndecidedDirectoryWithTooFewReadablePairsIsNotAdmitted(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeAmbiguousPairs(t, directory, "A/vendor", "B/vendor", minVariationPairCount)
+	layout := scanNamedStyle(t, directory, DefaultStyle).layouts[0]
+	require.NoError(t, os.Remove(filepath.Join(directory, layout.pairs[0][0].path)))
+	_, _, err := layout.contradictsPhotoSide(t.Context(), 0)
+	require.ErrorIs(t, err, os.ErrNotExist)
+}
