@@ -43,6 +43,9 @@ type definition struct {
 // ValidateStyleName returns an error unless name can be that of a named style.
 func ValidateStyleName(name string) error { return apiv1.CheckStyleName(name) }
 
+// IsSameStyleName reports whether two names select the same definition file.
+func IsSameStyleName(first, second string) bool { return foldName(first) == foldName(second) }
+
 func readDefinition(path string) (prefixes []string, err error) {
 	if status, err := readFileStatus(path); err == nil && (!status.isRegular || status.sizeBytes > maxDefinitionBytes) {
 		return nil, fmt.Errorf("expected a regular file of at most %d bytes", maxDefinitionBytes)

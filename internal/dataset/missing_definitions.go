@@ -7,6 +7,9 @@ import (
 	"slices"
 )
 
+// UnlistedStylePrefix and a number form the name of a private style that keeps the lines of another definition in force.
+const UnlistedStylePrefix = "unlisted-"
+
 // Definitions holds the lines of style definitions, by style name.
 type Definitions map[string][]string
 
@@ -43,7 +46,7 @@ func (l *Listing) addMissingDefinitions(definitions []definition, roots []styleR
 		if remaining := linesByName[foldName(name)]; remaining != nil && len(unlisted) > 0 {
 			unlisted = l.selectEffectiveLines(unlisted, remaining, lines)
 			for number := 1; previous[name] != nil || linesByName[name] != nil || hasDirectory(name); number++ {
-				name = fmt.Sprint("unlisted-", number)
+				name = fmt.Sprint(UnlistedStylePrefix, number)
 			}
 		}
 		if len(unlisted) == 0 {

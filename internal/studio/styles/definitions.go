@@ -3,6 +3,7 @@ package styles
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -66,6 +67,13 @@ func (l *Library) scanStyles(ctx context.Context) (*Snapshot, error) {
 		return nil, err
 	}
 	if current := snapshot.listing.ListDefinitions(); !maps.EqualFunc(current, previous, slices.Equal) {
+		// This write comes first, because a stored definition no longer counts as new.
+		if err := l.updateMembership(func(next *membership) error {
+			next.invalidateOrigins(previous, current)
+			return nil
+		}); err != nil {
+			return nil, err
+		}
 		if err := l.writeDefinitions(current); err != nil {
 			return nil, err
 		}
@@ -114,6 +122,7 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 			scannedPairs = append(scannedPairs, scanned.pairs...)
 		}
 		err = l.updateMembership(func(next *membership) error {
+			next.invalidateOrigins(nil, dataset.Definitions{name: paths})
 			next.TakenLines[name] = taken
 			for originName, lines := range taken {
 				// The owner may not know that her directory has photos of another private style, and may share the new one.
@@ -141,7 +150,7 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 }
 
 // RemoveStyle reverts DefineStyle. The pairs return to the definition from which it took them, or else to the style in whose
-// directories they are, and take its sharing.
+// directories they are, and take its sharing. See selectReturnStyle for a definition that cannot take them back.
 func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 	return l.changeDefinition(ctx, func(directory string) error {
 		definitions, err := l.readDefinitions()
@@ -155,7 +164,8 @@ func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 			listed, current = listing.ListDefinitions(), listing.AddCounterparts(current)
 		}
 		return l.updateMembership(func(next *membership) error {
-			originNames, err := returnTakenLines(directory, name, current, next.TakenLines[name], definitions, listed)
+			next.invalidateOrigins(definitions, listed)
+			originNames, err := l.returnTakenLines(directory, name, current, next.TakenLines[name], definitions, listed)
 			if err != nil {
 				return err
 			}
@@ -185,20 +195,22 @@ func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 
 // returnTakenLines gives the taken lines that the style still has, in current, back to their definitions, in stored and in their files,
 // whose lines are listed. It returns the styles with a line that has been edited since, and whose pairs the style may still have.
-func returnTakenLines(
+func (l *Library) returnTakenLines(
 	directory, name string, current dataset.PathSet, taken, stored, listed dataset.Definitions,
 ) (originNames []string, err error) {
 	if stored[name] == nil {
 		return nil, nil
 	}
-	for originName, lines := range taken {
+	for _, originName := range slices.Sorted(maps.Keys(taken)) {
+		lines := taken[originName]
 		returned := slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return !current.ContainsLine(line) })
 		if len(returned) < len(lines) {
 			originNames = append(originNames, originName)
 		}
-		if len(returned) == 0 || dataset.ValidateStyleName(originName) != nil {
+		if len(returned) == 0 {
 			continue
 		}
+		originName = l.selectReturnStyle(originName, stored, listed)
 		// If no file can be written, as after a directory has taken the name, the stored lines stay in force.
 		if listed[originName] != nil {
 			err = errors.Join(err, dataset.WriteStyleDefinition(directory, originName, slices.Concat(listed[originName], returned)))
@@ -208,6 +220,27 @@ func returnTakenLines(
 		stored[originName] = slices.Concat(stored[originName], returned)
 	}
 	return originNames, err
+}
+
+// selectReturnStyle returns the style that receives the lines that were taken from originName. They must neither be dropped nor
+// enter another existing style, because either can widen their sharing. So if originName is invalid, as after invalidateOrigins,
+// or selects the file of another definition, the result is an unused private name. It requires a loaded membership.
+func (l *Library) selectReturnStyle(originName string, stored, listed dataset.Definitions) string {
+	usedNames := slices.AppendSeq(slices.Collect(maps.Keys(stored)), maps.Keys(listed))
+	usedNames = slices.DeleteFunc(usedNames, func(name string) bool { return name == originName })
+	if dataset.ValidateStyleName(originName) == nil && !containsStyleName(usedNames, originName) {
+		return originName
+	}
+	usedNames = slices.AppendSeq(usedNames, maps.Keys(l.scanned))
+	for styleName, taken := range l.membership.TakenLines {
+		usedNames = slices.AppendSeq(append(usedNames, styleName), maps.Keys(taken))
+	}
+	for number := 1; ; number++ {
+		name := fmt.Sprint(dataset.UnlistedStylePrefix, number)
+		if !containsStyleName(usedNames, name) && consent.IsPrivate(l.config.GetSharing(), name) {
+			return name
+		}
+	}
 }
 
 func (l *Library) changeDefinition(ctx context.Context, change func(directory string) error) error {

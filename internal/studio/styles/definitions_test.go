@@ -94,3 +94,66 @@ func TestNewStyleHoldsThePhotosOfConflictingOrInvalidPrivateDefinitions(t *testi
 		})
 	}
 }
+
+func TestRemovedStyleReturnsNoLineToANewStyleWithTheNameOfItsOrigin(t *testing.T) {
+	for _, newName := range []string{"client", "Client"} {
+		for _, creation := range []string{"command", "scanned file", "unscanned file", "command after removal"} {
+			t.Run(newName+"/"+creation, func(t *testing.T) {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					f.writeDirectory(".", "nda", "secret")
+					f.writeDirectory(".", "catalog", "public")
+					f.writeDefinition("client.txt", "nda")
+					if creation == "command after removal" {
+						f.writeDefinition("client.txt", "nda", "catalog")
+					}
+					f.restartLibrary()
+					require.NoError(t, f.DefineStyle(t.Context(), "trial", []string{"nda"}))
+					switch creation {
+					case "command after removal":
+						require.NoError(t, f.RemoveStyle(t.Context(), "client"))
+						fallthrough
+					case "command":
+						require.NoError(t, f.DefineStyle(t.Context(), newName, []string{"catalog"}))
+					case "scanned file":
+						f.writeDefinition(newName+".txt", "catalog")
+						f.restartLibrary()
+					default:
+						f.writeDefinition(newName+".txt", "catalog")
+					}
+					f.shareStyles("", newName)
+					require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
+					f.requireSeeds("")
+					require.NotContains(t, f.listSeeds(newName), "secret")
+					f.requireSeeds(newName, "public")
+					f.requireSeeds("unlisted-1", "secret")
+				})
+			})
+		}
+	}
+}
+
+func TestRemovedStyleKeepsTheLinesOfAnInvalidDefinitionPrivate(t *testing.T) {
+	for name, hasConflict := range map[string]bool{"only definition": false, "conflicting definition": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.writeDirectory(".", "nda", "secret")
+				f.writeDirectory(".", "main", "public")
+				f.writeDefinition("client nda.txt", "nda")
+				if hasConflict {
+					f.writeDefinition("season.txt", "nda")
+				}
+				f.restartLibrary()
+				f.shareStyles("", "season", "unlisted-1")
+				require.NoError(t, f.DefineStyle(t.Context(), "trial", []string{"nda"}))
+				require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
+				f.writeDirectory(".", "nda", "added")
+				f.requireSeeds("", "public")
+				f.requireSeeds("season")
+				f.requireSeeds("unlisted-1")
+				if !hasConflict {
+					f.requireSeeds("unlisted-2", "added", "secret")
+				}
+			})
+		})
+	}
+}

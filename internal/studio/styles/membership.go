@@ -155,6 +155,26 @@ func (m *membership) removeStyle(styleName string) (ids []uint64) {
 	return ids
 }
 
+// invalidateOrigins marks the origins in TakenLines whose name now belongs to another definition: one in current and not in previous.
+func (m *membership) invalidateOrigins(previous, current dataset.Definitions) {
+	newNames := slices.DeleteFunc(slices.Collect(maps.Keys(current)), func(name string) bool { return previous[name] != nil })
+	for styleName, taken := range m.TakenLines {
+		updated := dataset.Definitions{}
+		for _, originName := range slices.Sorted(maps.Keys(taken)) {
+			key := originName
+			if containsStyleName(newNames, originName) {
+				key += earlierStyleSuffix
+			}
+			updated[key] = slices.Concat(updated[key], taken[originName])
+		}
+		m.TakenLines[styleName] = updated
+	}
+}
+
+func containsStyleName(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(other string) bool { return dataset.IsSameStyleName(other, name) })
+}
+
 // deleteValues replaces the lists that have a selected value, and deletes those that become empty.
 func deleteValues[V any](lists map[uint64][]V, isSelected func(id uint64, value V) bool) {
 	for id, values := range lists {
