@@ -66,22 +66,28 @@ func (l *Library) scanStyles(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	if current := snapshot.listing.ListDefinitions(); !maps.EqualFunc(current, previous, slices.Equal) {
-		// This write comes first, because a stored definition no longer counts as new.
-		if err := l.updateMembership(func(next *membership) error {
-			next.invalidateOrigins(previous, current)
-			return nil
-		}); err != nil {
-			return nil, err
-		}
-		if err := l.writeDefinitions(current); err != nil {
-			return nil, err
-		}
+	if err := l.storeScannedDefinitions(previous, snapshot.listing.ListDefinitions()); err != nil {
+		return nil, err
 	}
 	if err := l.applyMembership(ctx, snapshot); err != nil {
 		return nil, err
 	}
 	return snapshot, nil
+}
+
+// storeScannedDefinitions requires definitionMutex.
+func (l *Library) storeScannedDefinitions(previous, current dataset.Definitions) error {
+	if maps.EqualFunc(current, previous, slices.Equal) {
+		return nil
+	}
+	// This write comes first, because a stored definition no longer counts as new.
+	if err := l.updateMembership(func(next *membership) error {
+		next.invalidateOrigins(previous, current)
+		return nil
+	}); err != nil {
+		return err
+	}
+	return l.writeDefinitions(current)
 }
 
 // DefineStyle is dataset.DefineStyleWithDefinitions for the studio's data directory. It returns once the library has the style.
@@ -112,6 +118,11 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 		if err := reserveName(usedNames); err != nil {
 			return err
 		}
+		// The next scan must not count an origin as a new definition.
+		if err := l.storeScannedDefinitions(definitions, listing.ListDefinitions()); err != nil {
+			return err
+		}
+		definitions = listing.ListDefinitions()
 		taken, err := dataset.DefineStyleWithDefinitions(ctx, directory, name, paths, definitions, isPrivate)
 		if err != nil {
 			return err
@@ -123,7 +134,7 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 		}
 		err = l.updateMembership(func(next *membership) error {
 			next.invalidateOrigins(nil, dataset.Definitions{name: paths})
-			next.TakenLines[name] = taken
+			next.recordTakenLines(name, taken, definitions)
 			for originName, lines := range taken {
 				// The owner may not know that her directory has photos of another private style, and may share the new one.
 				implied := dataset.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath))
@@ -165,6 +176,7 @@ func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 		}
 		return l.updateMembership(func(next *membership) error {
 			next.invalidateOrigins(definitions, listed)
+			next.invalidateReplacedOrigins(name, definitions, listed)
 			originNames, err := l.returnTakenLines(directory, name, current, next.TakenLines[name], definitions, listed)
 			if err != nil {
 				return err
@@ -176,6 +188,7 @@ func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 			}
 			delete(definitions, name)
 			delete(next.TakenLines, name)
+			delete(next.OriginLines, name)
 			for _, id := range next.removeStyle(name) {
 				for _, originName := range originNames {
 					next.addPair(originName, id)

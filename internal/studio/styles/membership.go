@@ -43,6 +43,9 @@ type membership struct {
 	AbsentStyles map[string]bool `json:"absent_styles"`
 	// TakenLines holds, for each style of DefineStyle, the lines that it took from other definitions. The values are immutable.
 	TakenLines map[string]dataset.Definitions `json:"taken_lines"`
+	// OriginLines identifies the definitions in TakenLines by all the lines that they had then, including those that other styles
+	// had taken. The values are immutable.
+	OriginLines map[string]dataset.Definitions `json:"origin_lines,omitempty"`
 }
 
 // hold is a photo that its directory or a definition puts in a style, and that this style does not use.
@@ -87,7 +90,7 @@ func newMembership() *membership {
 		FormatVersion: membershipFormatVersion, Styles: map[uint64][]string{}, Holds: map[uint64][]hold{},
 		HeldCopies: map[uint64][]hold{}, HoldingStyles: map[uint64][]holdingStyle{}, FrozenPairs: map[uint64]frozenPair{},
 		EmptiedStyles: map[uint64][]string{}, AbsentStyles: map[string]bool{}, TakenLines: map[string]dataset.Definitions{},
-		MovedPairs: map[uint64]bool{}, MergedWriteCounts: map[string]uint64{},
+		MovedPairs: map[uint64]bool{}, MergedWriteCounts: map[string]uint64{}, OriginLines: map[string]dataset.Definitions{},
 	}
 }
 
@@ -105,6 +108,7 @@ func (m *membership) cloneMembership() *membership {
 	maps.Copy(clone.Holds, m.Holds)
 	maps.Copy(clone.AbsentStyles, m.AbsentStyles)
 	maps.Copy(clone.TakenLines, m.TakenLines)
+	maps.Copy(clone.OriginLines, m.OriginLines)
 	return clone
 }
 
@@ -113,7 +117,7 @@ func (m *membership) isEqual(other *membership) bool {
 		maps.EqualFunc(m.HeldCopies, other.HeldCopies, slices.Equal) && maps.EqualFunc(m.HoldingStyles, other.HoldingStyles, slices.Equal) &&
 		maps.Equal(m.FrozenPairs, other.FrozenPairs) && maps.EqualFunc(m.EmptiedStyles, other.EmptiedStyles, slices.Equal) &&
 		maps.Equal(m.MovedPairs, other.MovedPairs) && maps.Equal(m.AbsentStyles, other.AbsentStyles) &&
-		reflect.DeepEqual(m.TakenLines, other.TakenLines)
+		reflect.DeepEqual(m.TakenLines, other.TakenLines) && reflect.DeepEqual(m.OriginLines, other.OriginLines)
 }
 
 // listStyleNames returns the set of styles to which a pair belongs.
@@ -158,17 +162,45 @@ func (m *membership) removeStyle(styleName string) (ids []uint64) {
 // invalidateOrigins marks the origins in TakenLines whose name now belongs to another definition: one in current and not in previous.
 func (m *membership) invalidateOrigins(previous, current dataset.Definitions) {
 	newNames := slices.DeleteFunc(slices.Collect(maps.Keys(current)), func(name string) bool { return previous[name] != nil })
-	for styleName, taken := range m.TakenLines {
-		updated := dataset.Definitions{}
-		for _, originName := range slices.Sorted(maps.Keys(taken)) {
-			key := originName
-			if containsStyleName(newNames, originName) {
-				key += earlierStyleSuffix
-			}
-			updated[key] = slices.Concat(updated[key], taken[originName])
-		}
-		m.TakenLines[styleName] = updated
+	for styleName := range m.TakenLines {
+		m.invalidateStyleOrigins(styleName, func(originName string) bool { return containsStyleName(newNames, originName) })
 	}
+}
+
+// invalidateReplacedOrigins marks the origins of styleName whose name belongs to a definition with none of their OriginLines.
+// A definition's lines are those in listed, or those in stored if it has no file.
+func (m *membership) invalidateReplacedOrigins(styleName string, stored, listed dataset.Definitions) {
+	m.invalidateStyleOrigins(styleName, func(originName string) bool {
+		lines := listed[originName]
+		if lines == nil {
+			lines = stored[originName]
+		}
+		return lines != nil && !slices.ContainsFunc(lines, dataset.NewPathSet(m.OriginLines[styleName][originName]).HasPath)
+	})
+}
+
+func (m *membership) invalidateStyleOrigins(styleName string, isSelected func(originName string) bool) {
+	taken, updated := m.TakenLines[styleName], dataset.Definitions{}
+	for _, originName := range slices.Sorted(maps.Keys(taken)) {
+		key := originName
+		if isSelected(originName) {
+			key += earlierStyleSuffix
+		}
+		updated[key] = slices.Concat(updated[key], taken[originName])
+	}
+	m.TakenLines[styleName] = updated
+}
+
+// recordTakenLines sets TakenLines and OriginLines for styleName. previous holds the definitions before the lines were taken.
+func (m *membership) recordTakenLines(styleName string, taken, previous dataset.Definitions) {
+	originLines := dataset.Definitions{}
+	for originName := range taken {
+		originLines[originName] = slices.Clone(previous[originName])
+		for _, otherName := range slices.Sorted(maps.Keys(m.TakenLines)) {
+			originLines[originName] = append(originLines[originName], m.TakenLines[otherName][originName]...)
+		}
+	}
+	m.TakenLines[styleName], m.OriginLines[styleName] = taken, originLines
 }
 
 func containsStyleName(names []string, name string) bool {
@@ -323,6 +355,8 @@ func (m *membership) mergeMembership(other *membership, isEarlierState bool) {
 		})
 		maps.Copy(m.MovedPairs, other.MovedPairs)
 		maps.Copy(m.AbsentStyles, other.AbsentStyles)
-		maps.Copy(m.TakenLines, other.TakenLines)
+		for styleName, taken := range other.TakenLines {
+			m.TakenLines[styleName], m.OriginLines[styleName] = taken, other.OriginLines[styleName]
+		}
 	}
 }
