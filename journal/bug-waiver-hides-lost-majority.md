@@ -21,6 +21,7 @@ resuming in one of those memberships. Or it had one, and then one of these holds
 |---|---|
 | This home | Its record, which is durable before the start |
 | Another home, and its start or its leader reached a survivor | That survivor's term |
+| Another home, and a survivor accepted its plan | That survivor's [marker](bug-accepted-waiver-leaves-no-evidence.md) |
 | Another home, and it reached no survivor | None. The administrator asserts that this did not happen, as for a Replacement. |
 
 The argument assumes nothing about whom a waiver counts or when it ends.
@@ -49,7 +50,8 @@ Both were leads from reading the code. Unit tests show them; they were not repro
 
 - Once a cluster has had a recovery, a later one warns whenever a majority of the voters is lost, even if some were suspended. That
   warning can be false, and it fails the unfinished mixes.
-- If the leader fails after the command has ended and before a suspended survivor is active, the command may have to be repeated.
+  That does not break B10, which applies only if the lost nodes were no majority.
+- The command could end before a suspended survivor was active: see [the later fix](bug-recovery-ends-before-resumption.md).
 - Two concurrent commands can both be refused.
 - The optional fields `AcceptedTerm` in a node's summary and `CreationTime` in a plan. Neither is stored.
 - A waiver of 178d49d raised no term and wrote no record, so it leaves no evidence and falls under the assertion. This is the known
@@ -66,3 +68,6 @@ does not check this argument.
 `TestRecoveriesLoseOnlyWhatTheyAnnounce` passes with 3,000 seeds, and the whole cluster test with 300. In all four variants of the script,
 the write is no longer acknowledged, because the missing suspended node does not count, and the second recovery warns. A build whose waiver
 still counts every voter acknowledges it and warns, in the two variants without a pause. The script of load6/04 passes on 3 and 5 nodes.
+
+An independent tester (a model) judged the changed assertion as strict as the old one, and the adapted script as fair.
+`TestWaiverOfAnotherClusterCountsNoSuspendedVoter` covers the comparison of `ClusterID` in `mayFollowWaiver`.

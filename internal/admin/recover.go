@@ -31,6 +31,8 @@ const (
 	recoveriesFormatVersion = 1
 	// leaderConfirmationTimeout is far above the time for which a leader outlasts its quorum.
 	leaderConfirmationTimeout = 30 * time.Second
+	// resumptionTimeout bounds the wait for suspended survivors to become active, from the time at which one survivor serves.
+	resumptionTimeout = 30 * time.Second
 )
 
 // ErrRecoveryNotNeeded reports that the cluster has a leader.
@@ -318,27 +320,58 @@ func (c *Client) updateRecoveries(update func([]protocol.RecoveryRecord) []proto
 	})
 }
 
-func (c *Client) runPlan(ctx context.Context, plan *RecoveryPlan) error {
+// startPlan starts plan, or renews its waiver.
+func (c *Client) startPlan(ctx context.Context, plan *RecoveryPlan) error {
 	starters := slices.DeleteFunc(slices.Clone(plan.nodes), func(node pki.Node) bool {
 		return !slices.Contains(plan.ListStarters(), node.Name)
 	})
+	return c.callNodes(ctx, starters, func(ctx context.Context, service apiv1connect.AdminServiceClient) error {
+		_, err := service.StartRecovery(ctx, connect.NewRequest(&apiv1.StartRecoveryRequest{Term: plan.Term}))
+		return err
+	})
+}
+
+func (c *Client) runPlan(ctx context.Context, plan *RecoveryPlan) error {
 	for {
-		err := c.callNodes(ctx, starters, func(ctx context.Context, service apiv1connect.AdminServiceClient) error {
-			_, err := service.StartRecovery(ctx, connect.NewRequest(&apiv1.StartRecoveryRequest{Term: plan.Term}))
-			return err
-		})
-		if err != nil {
+		if err := c.startPlan(ctx, plan); err != nil {
 			return err
 		}
 		for _, node := range c.listSurvivors(ctx, plan.nodes) {
 			if summary, err := node.decodeSummary(); err == nil && plan.IsCompleteOn(summary) && node.status.GetCanServe() {
-				return nil
+				return c.waitForResumption(ctx, plan)
 			}
 		}
 		if err := clock.Sleep(ctx, recoveryPollInterval); err != nil {
 			return fmt.Errorf("no survivor serves yet; check that they reach each other's peer ports, "+
 				"and repeat the command: %w", err)
 		}
+	}
+}
+
+// waitForResumption renews the waiver until every survivor that serves has applied a membership in which all survivors are active.
+// Before that, the election of another leader may need the waiver. A Replacement makes every survivor active itself.
+func (c *Client) waitForResumption(ctx context.Context, plan *RecoveryPlan) error {
+	if plan.Replacement != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, resumptionTimeout)
+	defer cancel()
+	needsWaiver := func(node survivor) bool {
+		summary, err := node.decodeSummary()
+		return err != nil || !plan.AreSurvivorsActiveOn(summary)
+	}
+	for {
+		serving := slices.DeleteFunc(c.listSurvivors(ctx, plan.nodes), func(node survivor) bool { return !node.status.GetCanServe() })
+		// With two, a node that counts all survivors remains after the leader's crash.
+		if len(serving) >= min(2, plan.CountRetainedVoters()) && len(serving) > 0 && !slices.ContainsFunc(serving, needsWaiver) {
+			return nil
+		}
+		if err := clock.Sleep(ctx, recoveryPollInterval); err != nil {
+			return fmt.Errorf("the recovery has taken effect, but not every survivor is active; see `sketchmix cluster status`, "+
+				"and repeat the command if the cluster has no leader: %w", err)
+		}
+		// A survivor that has restarted refuses the renewal, and can still become active.
+		_ = c.startPlan(ctx, plan)
 	}
 }
 

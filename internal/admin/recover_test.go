@@ -198,3 +198,27 @@ func TestRecoveryThatFailsBeforeItsStartLeavesNoRecord(t *testing.T) {
 	cluster.StartNode("node-2")
 	require.Empty(t, waitForPlan(t, cluster, 2).Risks)
 }
+
+func TestRecoveryReturnsOnlyOnceSuspendedSurvivorsAreActive(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+	cluster.StopNode("node-3")
+	coordinatortest.WaitUntil(t, "node-3 is suspended", func() bool {
+		status, _ := cluster.Admin.GetNodeStatus(ctx, "node-1")
+		return slices.ContainsFunc(status.GetReplica().GetMembers(), (*apiv1.ReplicaMember).GetIsSuspended)
+	})
+	cluster.StopNode("node-1")
+	cluster.StopNode("node-2")
+	cluster.StartNode("node-1")
+	cluster.StartNode("node-3")
+	var err error
+	// A plan is refused if node-3 learns of its suspension after it.
+	coordinatortest.WaitUntil(t, "the plan has the survivors' latest membership", func() bool {
+		err = cluster.Admin.RecoverCluster(ctx, waitForPlan(t, cluster, 2))
+		return err == nil || !strings.Contains(err.Error(), "has learned another membership")
+	})
+	require.NoError(t, err)
+	status, err := cluster.Admin.GetNodeStatus(ctx, "node-3")
+	require.NoError(t, err)
+	require.True(t, status.GetCanServe())
+}

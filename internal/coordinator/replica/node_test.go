@@ -371,3 +371,27 @@ func TestFirstNodeOfAGrownClusterRejoinsAfterCorruption(t *testing.T) {
 	})
 	cluster.requireKeyCount(3, first)
 }
+
+func TestAcceptanceOfAWaiverSurvivesACrash(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	cluster.writeKeys(leader, 0, 3)
+	cluster.requireKeyCount(3, followers...)
+	for _, node := range []*testNode{leader, followers[0], followers[1]} {
+		cluster.killNode(node)
+	}
+	cluster.startNode(followers[0])
+	cluster.startNode(followers[1])
+	cluster.waitUntil("a survivor accepts a waiver", func() bool {
+		summaries := []protocol.LogSummary{followers[0].GetStatus().Log, followers[1].GetStatus().Log}
+		plan, err := protocol.BuildRecoveryPlan(summaries, nil, time.Now())
+		return err == nil && plan.Replacement == nil && followers[0].AcceptRecovery(cluster.ctx, plan) == nil
+	})
+	for i, node := range followers {
+		cluster.killNode(node)
+		cluster.startNode(node)
+		cluster.waitUntil("the node has opened its log", func() bool { return node.GetStatus().Log.HasData() })
+		require.Equal(t, i == 0, node.GetStatus().Log.HasAcceptedWaiver)
+	}
+}

@@ -82,3 +82,25 @@ func TestKnownBugWholeHomeFromBeforeAGrowthServesWhileCutOff(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "replica/03", violation)
 }
+
+func TestKnownBugWholeHomeFromBeforeAWaiverServesWithTheMissingNode(t *testing.T) {
+	s := newScenario(t, 1, 3, 300*time.Millisecond)
+	s.keepsKnownMembership, s.allowsForks = false, true
+	old, missing, suspended := s.members[0], s.members[1], s.members[2]
+	s.stopUntilSuspended([]*node{suspended}, old)
+	s.advanceTime(exchangeDuration)
+	s.stopNodes(old, missing)
+	s.copyDisks()
+	s.startNodes(old, suspended)
+	if !(&administrator{scenario: s}).runCommand([]*node{old, suspended}, false) {
+		s.failRun("the recovery did not complete")
+	}
+	s.stopNodes(old, suspended)
+	old.fs, old.hasLostData = s.oldDisks[old], true
+	s.startNodes(old, missing)
+	var violation error
+	if s.runUntil(10*time.Second, func() bool { return old.process.core.GetStatus().CanServe }) {
+		violation = errors.New("the node serves the state from before the recovery")
+	}
+	knownbug.ExpectFailure(t, "review7-core/01", violation)
+}

@@ -80,6 +80,8 @@ type DiskState struct {
 	Checkpoint Checkpoint
 	// PurgedIndex is the Checkpoint.PurgeIndex of the last completed purge.
 	PurgedIndex uint64
+	// HasAcceptedWaiver is the durable value of LogSummary.HasAcceptedWaiver.
+	HasAcceptedWaiver bool
 }
 
 // AppendTask is one atomic, durable write to the log, performed in field order.

@@ -36,7 +36,8 @@ type overrideState struct {
 	acceptanceExpiryTick, waiverExpiryTick uint64
 }
 
-// AcceptRecovery checks that plan describes this node, and keeps it so for AcceptanceDuration.
+// AcceptRecovery checks that plan describes this node, and keeps it so for AcceptanceDuration. If plan has no Replacement, the
+// driver must make DiskState.HasAcceptedWaiver durable before it answers.
 func (c *Core) AcceptRecovery(plan RecoveryPlan) error {
 	if err := c.checkPlan(plan); err != nil {
 		return err
@@ -48,6 +49,7 @@ func (c *Core) AcceptRecovery(plan RecoveryPlan) error {
 		return fmt.Errorf("node %q has accepted another recovery plan since its state was shown; repeat the command", c.config.Name)
 	}
 	c.override = overrideState{plan: plan, acceptanceExpiryTick: c.tick + uint64(AcceptanceDuration/TickInterval)}
+	c.hasAcceptedWaiver = c.hasAcceptedWaiver || plan.Replacement == nil
 	c.effects.IsStatusChanged = true
 	return nil
 }

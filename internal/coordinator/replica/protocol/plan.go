@@ -42,6 +42,8 @@ type LogSummary struct {
 	Pending []Membership `json:",omitempty"`
 	// AcceptedTerm is the Term of the last RecoveryPlan that this run has accepted.
 	AcceptedTerm uint64 `json:",omitempty"`
+	// HasAcceptedWaiver reports that any run on this data directory has accepted a plan without a Replacement.
+	HasAcceptedWaiver bool `json:",omitempty"`
 }
 
 // HasData reports whether the node has a log.
@@ -51,7 +53,7 @@ func (c *Core) summarizeLog() LogSummary {
 	summary := LogSummary{
 		Name: c.config.Name, ClusterID: c.identity.ClusterID, ID: c.identity.ID, Incarnation: c.incarnation,
 		Term: c.hardState.Term, CommitIndex: c.hardState.Commit, Last: c.last, Applied: c.applied, Committed: c.latestMembership,
-		AcceptedTerm: c.override.plan.Term,
+		AcceptedTerm: c.override.plan.Term, HasAcceptedWaiver: c.hasAcceptedWaiver,
 	}
 	for _, membership := range c.members.unapplied {
 		if c.latestMembership.Position.IsBefore(membership.Position) {
@@ -166,11 +168,11 @@ func (p *RecoveryPlan) listMissingMembers(memberships []Membership) {
 	}
 }
 
-// mayFollowWaiver reports whether records or the survivors' terms show a recovery that may have been a waiver. Neither a log nor
+// mayFollowWaiver reports whether records or the survivors show a recovery that may have been a waiver. Neither a log nor
 // the time proves that a waiver has ended on a lost node.
 func (p *RecoveryPlan) mayFollowWaiver(records []RecoveryRecord) bool {
 	return slices.ContainsFunc(p.Survivors, func(survivor LogSummary) bool {
-		return getEpoch(max(survivor.Term, survivor.Committed.Position.Term)) > 0
+		return survivor.HasAcceptedWaiver || getEpoch(max(survivor.Term, survivor.Committed.Position.Term)) > 0
 	}) || slices.ContainsFunc(records, func(record RecoveryRecord) bool {
 		return record.ClusterID == p.Source.ClusterID && record.ContinuedTerm != 0
 	})
@@ -270,3 +272,23 @@ func (p *RecoveryPlan) ListStarters() (names []string) {
 
 // IsCompleteOn reports whether a node has applied an entry that a leader committed after the plan started.
 func (p *RecoveryPlan) IsCompleteOn(summary LogSummary) bool { return summary.Applied.Term > p.Term }
+
+// AreSurvivorsActiveOn reports whether the plan is complete on a node, and every survivor that is a member is active in its applied
+// membership. The node then counts them without a waiver.
+func (p *RecoveryPlan) AreSurvivorsActiveOn(summary LogSummary) bool {
+	isInactive := func(survivor LogSummary) bool {
+		member, isMember := summary.Committed.FindByID(survivor.ID)
+		return survivor.HasData() && isMember && member.Stage != StageActive
+	}
+	return p.IsCompleteOn(summary) && !summary.Applied.IsBefore(summary.Committed.Position) && !slices.ContainsFunc(p.Survivors, isInactive)
+}
+
+// CountRetainedVoters returns the number of survivors that are voters in the committed membership of Source.
+func (p *RecoveryPlan) CountRetainedVoters() (count int) {
+	for _, member := range p.Source.Committed.Members {
+		if member.IsVoter && p.isRetained(member) {
+			count++
+		}
+	}
+	return count
+}

@@ -288,3 +288,37 @@ func TestWaiverRevealsAnEpochThatTheSurvivorsLack(t *testing.T) {
 	records := buildWaiverRecords(t, "cd", Position{5*termsPerEpoch + 1, 40}, "cde")
 	require.NotEmpty(t, requirePlan(t, records, buildSummaries("ab", Position{2, 20}, "abc")...).Risks)
 }
+
+func TestAcceptedWaiverOfAnotherHomeCountsLostSuspendedVoters(t *testing.T) {
+	for peerNames, isWaiver := range map[string]bool{"bde": true, "b": false} {
+		node := newRestartedNode(t, "abcde")
+		node.applyMembership(buildMembership(Position{2, 2}, "abcDE"))
+		require.NoError(t, node.AcceptRecovery(requirePlan(t, nil, node.buildSurvivors(peerNames)...)))
+		for range 2 { // The acceptance of a Replacement keeps the evidence.
+			plan := requirePlan(t, nil, node.buildSurvivors("c")...)
+			require.Equal(t, isWaiver, len(plan.Risks) > 0, peerNames)
+			require.NoError(t, node.AcceptRecovery(plan))
+		}
+	}
+}
+
+func TestWaiverOfAnotherClusterCountsNoSuspendedVoter(t *testing.T) {
+	records, survivor := buildWaiverRecords(t, "bc", Position{2, 20}, "abC"), buildSummary("a", Position{2, 20}, "abC")
+	require.NotEmpty(t, requirePlan(t, records, survivor).Risks)
+	records[0].ClusterID = "another"
+	require.Empty(t, requirePlan(t, records, survivor).Risks)
+}
+
+func TestResumptionMustBeAppliedForEverySurvivor(t *testing.T) {
+	plan := requirePlan(t, nil, buildSummaries("abde", Position{2, 20}, "abcDE")...)
+	position := Position{plan.Term + 1, 30}
+	require.False(t, plan.AreSurvivorsActiveOn(buildSummary("a", position, "abcdE")))
+	require.False(t, plan.AreSurvivorsActiveOn(buildSummary("d", Position{2, 5}, "abcde")), "d predates its suspension")
+	summary := buildSummary("a", position, "abCde")
+	summary.Applied = Position{position.Term, 29}
+	require.False(t, plan.AreSurvivorsActiveOn(summary))
+	summary.Applied = position
+	require.True(t, plan.AreSurvivorsActiveOn(summary))
+	summary.Committed.Members[4].Stage = StageResuming
+	require.False(t, plan.AreSurvivorsActiveOn(summary))
+}

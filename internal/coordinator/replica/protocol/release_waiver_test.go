@@ -19,3 +19,17 @@ func TestKnownBugWaiverOfAReleaseLeavesNoEvidence(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "release-waiver", violation)
 }
+
+// Another home's Replacement, which c has accepted and then missed, lets a and b write alone.
+func TestKnownBugAcceptedReplacementLeavesNoEvidence(t *testing.T) {
+	first := requirePlan(t, nil, buildSummaries("abc", Position{2, 20}, "abcdef")...)
+	require.NotNil(t, first.Replacement)
+	survivors := buildSummaries("cdef", Position{2, 20}, "abcdef")
+	survivors[0].AcceptedTerm = first.Term
+	require.NotEmpty(t, requirePlan(t, []RecoveryRecord{first.BuildRecord(first.CreationTime)}, survivors...).Risks)
+	var violation error
+	if len(requirePlan(t, nil, survivors...).Risks) == 0 {
+		violation = errors.New("without the Replacement's record, the plan claims that the survivors have every write")
+	}
+	knownbug.ExpectFailure(t, "accepted-replacement", violation)
+}

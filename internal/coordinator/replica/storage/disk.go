@@ -43,6 +43,9 @@ type Disk struct {
 	lastGeneration atomic.Uint64
 	// openStores counts the current store and the replaced ones that readers still hold.
 	openStores sync.WaitGroup
+	// hasWaiverMarker is the value at Open. isWaiverMarkerDurable is set once this Disk has synced the marker.
+	hasWaiverMarker       bool
+	isWaiverMarkerDurable atomic.Bool
 }
 
 // Open opens and verifies the replica of the named node, and loads stateMachine from it. The caller holds the lock
@@ -68,11 +71,15 @@ func Open(options Options, name string, stateMachine StateMachine) (*Disk, error
 	if err != nil {
 		return nil, err
 	}
+	_, markerErr := options.FS.Stat(options.joinPath(replicaName, waiverMarkerName))
+	if markerErr != nil && !errors.Is(markerErr, iofs.ErrNotExist) {
+		return nil, markerErr
+	}
 	log, err := openLog(options.FS, options.joinPath(replicaName, logName), options.SegmentBytes, options.isReadOnly)
 	if err != nil {
 		return nil, err
 	}
-	disk := &Disk{options: options, identity: identity, log: log, stateMachine: stateMachine}
+	disk := &Disk{options: options, identity: identity, log: log, stateMachine: stateMachine, hasWaiverMarker: markerErr == nil}
 	disk.purgedIndex = slices.Max(append(purgedIndexes, 0))
 	disk.lastGeneration.Store(log.state.Generation)
 	if err = disk.switchStore(log.state.Generation); err == nil && !options.isReadOnly {
@@ -136,7 +143,7 @@ func (d *Disk) GetState() protocol.DiskState {
 	lastIndex, _ := d.log.LastIndex()
 	lastTerm, _ := d.log.Term(lastIndex)
 	return protocol.DiskState{
-		Identity: d.identity, Log: d.log, HardState: d.log.state.HardState,
+		Identity: d.identity, Log: d.log, HardState: d.log.state.HardState, HasAcceptedWaiver: d.hasWaiverMarker,
 		Last: protocol.Position{Term: lastTerm, Index: lastIndex}, Checkpoint: d.checkpoint, PurgedIndex: d.purgedIndex,
 	}
 }
