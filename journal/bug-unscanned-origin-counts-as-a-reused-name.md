@@ -7,4 +7,4 @@ review8/02, found by an independent tester (a model). It is a regression of 705d
 - **Fix.** `DefineNewStyle` first stores the definitions of its own scan, with `storeScannedDefinitions`.
 - **Cost.** Up to two more writes, if the definitions have changed since the last scan.
 - **Test.** `TestRemovedStyleReturnsALineTakenFromAnUnscannedDefinition`.
-- **Open: unscanned-first-definition.** If no scan has ever found a named style, the studio has no membership, and `updateMembership` stores no taken line. `style remove` then returns the pairs to the enclosing style. Storing an empty membership would skip `inferMembership`, so a fix has to build the first membership inside `style add`. That was not attempted. `TestKnownBugRemovedStyleDropsALineTakenFromTheUnscannedFirstDefinition` shows it.
+- **The same kind, found by a developer (a model).** If no scan had ever found a named style, the studio had no membership, so no taken line was stored, and `style remove` returned the pairs to the enclosing style. `style add` now waits for a scan first in that case. Storing an empty membership instead would skip `inferMembership`. `TestRemovedStyleReturnsALineTakenFromTheUnscannedFirstDefinition` shows it.

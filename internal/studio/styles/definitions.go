@@ -98,7 +98,8 @@ func (l *Library) DefineStyle(ctx context.Context, name string, paths []string) 
 // DefineNewStyle is DefineStyle that calls reserveName with the names of the data set's styles, once paths are known to be valid.
 // It changes nothing if reserveName fails.
 func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []string, reserveName func(usedNames []string) error) error {
-	return l.changeDefinition(ctx, func(directory string) error {
+	var isPostponed bool
+	define := func(directory string) error {
 		definitions, err := l.readDefinitions()
 		if err != nil {
 			return err
@@ -106,6 +107,13 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 		listing, err := dataset.ScanWithDefinitions(ctx, directory, definitions, nil)
 		if err != nil {
 			return err
+		}
+		if err := l.loadMembership(); err != nil {
+			return err
+		}
+		// Only a scan creates the membership, which must record the lines taken from these definitions.
+		if isPostponed = l.membership == nil && len(listing.ListDefinitions()) > 0; isPostponed {
+			return nil
 		}
 		isPrivate := func(styleName string) bool { return consent.IsPrivate(l.config.GetSharing(), styleName) }
 		if err := listing.CheckDefinitionPaths(directory, name, paths, isPrivate); err != nil {
@@ -157,7 +165,13 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 			}
 		}
 		return l.writeDefinitions(definitions)
-	})
+	}
+	for range 2 { // changeDefinition ends with a scan.
+		if err := l.changeDefinition(ctx, define); err != nil || !isPostponed {
+			return err
+		}
+	}
+	return apiv1.NewInvalidRequest("style %q is not added, because no scan of the definitions in styles/ has succeeded: see `sketchmix studio status`", name)
 }
 
 // RemoveStyle reverts DefineStyle. The pairs return to the definition from which it took them, or else to the style in whose

@@ -86,17 +86,14 @@ func TestRemovedStyleReturnsALineTakenFromAnUnscannedDefinition(t *testing.T) {
 	})
 }
 
-func TestKnownBugRemovedStyleDropsALineTakenFromTheUnscannedFirstDefinition(t *testing.T) {
+func TestRemovedStyleReturnsALineTakenFromTheUnscannedFirstDefinition(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "nda", "secret")
 		f.writeDirectory(".", "archive", "other")
 		f.takeAndReturnUnscannedLine()
 		f.advanceToNextScan()
-		var violation error
-		if slices.Contains(f.listSeeds(""), "secret") {
-			violation = errors.New("the pairs of nda are in the default style, expected client")
-		}
-		knownbug.ExpectFailure(t, "unscanned-first-definition", violation)
+		require.NotContains(t, f.listSeeds(""), "secret")
+		f.requireSeeds("client", "other", "secret")
 	})
 }
 
