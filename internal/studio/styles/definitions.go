@@ -112,7 +112,7 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 			return err
 		}
 		// Only a scan creates the membership, which must record the lines taken from these definitions.
-		if isPostponed = l.membership == nil && len(listing.ListDefinitions()) > 0; isPostponed {
+		if isPostponed = l.membership == nil && listing.HasNamedStyle(); isPostponed {
 			return nil
 		}
 		isPrivate := func(styleName string) bool { return consent.IsPrivate(l.config.GetSharing(), styleName) }
@@ -171,7 +171,7 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 			return err
 		}
 	}
-	return apiv1.NewInvalidRequest("style %q is not added, because no scan of the definitions in styles/ has succeeded: see `sketchmix studio status`", name)
+	return apiv1.NewInvalidRequest("style %q is not added, because no scan of the named styles has succeeded: see `sketchmix studio status`", name)
 }
 
 // RemoveStyle reverts DefineStyle. The pairs return to the definition from which it took them, or else to the style in whose

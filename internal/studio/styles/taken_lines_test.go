@@ -114,3 +114,16 @@ func TestKnownBugRemovedStyleHoldsPairsThatItsOriginNeverHad(t *testing.T) {
 		knownbug.ExpectFailure(t, "unrelated-holds", violation)
 	})
 }
+
+func TestLineOfAnUnscannedInvalidFirstDefinitionStaysPrivate(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "nda", "secret")
+		f.restartLibrary()
+		f.writeDefinition("My Client.txt", "nda")
+		require.NoError(t, f.DefineStyle(t.Context(), "trial", []string{"nda"}))
+		require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
+		f.advanceToNextScan()
+		require.NotContains(t, f.listSeeds(""), "secret")
+		f.requireSeeds("unlisted-1", "secret")
+	})
+}
