@@ -407,3 +407,19 @@ func TestKnownBugRestoreKeepsARetrainedGenerator(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "retrained-generator", violation)
 }
+
+func TestShownDropOutlivesARestoreOfTheCluster(t *testing.T) {
+	cluster, studios := enrollStudios(t, 3)
+	requester := studios[0]
+	startAgents(requester)
+	selector := getNumberSelector(requester.createMix("coats", "b", "c"))
+	restoreCluster := backUpCluster(t, cluster)
+	callAgent(requester, requester.api.FinishMix, &apiv1.FinishMixRequest{Mix: "coats", WithoutStudios: []string{"c"}})
+	requester.stopAgent()
+	restoreCluster()
+	startAgents(requester)
+	requester.requireFinalState(selector.GetMix(), apiv1.MixState_MIX_STATE_FAILED)
+	members := callAgent(requester, requester.api.GetMix, selector).GetMix().GetStatus().GetMembers()
+	require.True(t, members[1].IsActive())
+	require.False(t, members[2].IsActive())
+}

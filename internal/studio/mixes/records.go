@@ -112,7 +112,7 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	if mix != nil {
 		// The client has merged only the statuses of this process.
 		record, latest = proto.CloneOf(mix.record), proto.CloneOf(latest)
-		latest.Status = mix.keepLoggedSuccess(client.MergeStatus(mix.getStatus(), latest.GetStatus()))
+		latest.Status = mix.keepLoggedSuccess(mergeFinalStatus(mix.getStatus(), latest.GetStatus()))
 		mix.markUnrecordedUploads(record, latest.GetStatus())
 		mix.cancel()
 		delete(r.liveMixes, number)
@@ -141,13 +141,19 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	return nil, err
 }
 
-// mergeOutcome returns the final status that the coordinator has reported, with the state of held, which IsOutcomeUnknown accepts.
-// That state is final, so the reason names the other.
-func mergeOutcome(held, reported *apiv1.MixStatus) *apiv1.MixStatus {
+// mergeFinalStatus returns a copy of the newer status, with the drops of held that a restore or a recovery has lost.
+func mergeFinalStatus(held, reported *apiv1.MixStatus) *apiv1.MixStatus {
 	merged := proto.CloneOf(client.MergeStatus(held, reported))
 	if !HasSucceeded(reported) { // The active members of a success are those whose styles the generator has.
 		merged = mergeDrops(merged, held)
 	}
+	return merged
+}
+
+// mergeOutcome returns the final status that the coordinator has reported, with the state of held, which IsOutcomeUnknown accepts.
+// That state is final, so the reason names the other.
+func mergeOutcome(held, reported *apiv1.MixStatus) *apiv1.MixStatus {
+	merged := mergeFinalStatus(held, reported)
 	setFailedState(merged)
 	return merged
 }
