@@ -1,8 +1,11 @@
-# `style remove` holds pairs as those of a style that never had them
+# `style remove` held pairs as those of a style that never had them
 
-review8/04, found by an independent tester (a model). Open, as unrelated-holds.
+review8/04, found by an independent tester (a model). Its remainder is open, as unrelated-holds.
 
-- **Symptom.** After `style add client nda`, `style add trial nda public`, `style add final nda` and `style remove trial`, the 80 pairs of `public` are held as pairs of `client`. The message names `style release`.
-- **Cause.** `returnTakenLines` counts a line that another `style add` has taken as edited. `RemoveStyle` then assigns all pairs of the style to that line's origin.
-- **Why it is open.** No fix was attempted. Each one removes holds, and so shares more pairs, which needs an independent review. A candidate is to skip the lines that `TakenLines` records as taken from the removed style. It would release pairs of `client` that were moved from `nda` to `public` within `trial`.
-- **Test.** `TestKnownBugRemovedStyleHoldsPairsThatItsOriginNeverHad`.
+- **Symptom.** After `style add client nda`, `style add trial nda public`, `style add final nda` and `style remove trial`, the 80 pairs of `public` were held as pairs of `client`.
+- **Cause.** `returnTakenLines` counts a line that another `style add` has taken as edited. `RemoveStyle` then assigned all pairs of the style to that line's origin.
+- **Fix.** A `style add` that takes a line stores the earlier style and the path of each pair in `origin_pairs`, an optional field of `style-membership.json`. `RemoveStyle` scans again, and assigns a pair that is still at that path, and at no other, to its earlier style. The usual rules for holds then apply. A held pair gets no record, and a reused name or a merge with another membership discards it.
+- **Not chosen.** Skipping the lines that another style has taken. It would release pairs of `client` that were moved from `nda` to `public` within `trial`. Comparing only the content: it would release a pair that the owner has moved into `nda`.
+- **Still open.** Pairs that were added, edited or moved since the last scan before `style add` are held as before, and so are all after such a merge. A new content in `public` can be a pair of `client` that was moved and edited.
+- **Cost.** One ID and path per taken pair, and one ID per other pair of an origin, until the style is removed. Both commands compute content IDs, with the scans' cache.
+- **Tests.** `TestRemovedStyleHoldsNoPairsThatItsOriginNeverHad` fails without the fix. `TestRemovedStyleHoldsPairsThatWereMovedOutOfATakenLine` and `TestRemovedStyleHoldsPairsThatWereMovedIntoAnEditedLineAfterTheLastScan` cover the two rejected designs. `TestKnownBugRemovedStyleHoldsPairsThatWereAddedToItsOtherLines` is the expected failure.

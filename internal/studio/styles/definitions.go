@@ -123,6 +123,10 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 		for _, listed := range listing.Styles {
 			usedNames = append(usedNames, listed.Name)
 		}
+		earlierStyles, err := l.identifyPairs(ctx, listing)
+		if err != nil {
+			return err
+		}
 		if err := reserveName(usedNames); err != nil {
 			return err
 		}
@@ -142,7 +146,7 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 		}
 		err = l.updateMembership(func(next *membership) error {
 			next.invalidateOrigins(nil, dataset.Definitions{name: paths})
-			next.recordTakenLines(name, taken, definitions)
+			next.recordTakenLines(name, taken, definitions, next.collectOriginPairs(earlierStyles, named, taken))
 			for originName, lines := range taken {
 				// The owner may not know that her directory has photos of another private style, and may share the new one.
 				implied := dataset.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath))
@@ -189,8 +193,19 @@ func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 			listed, current = listing.ListDefinitions(), listing.AddCounterparts(current)
 		}
 		return l.updateMembership(func(next *membership) error {
+			var scanned map[string]scannedStyle
+			if scanErr == nil && len(next.OriginPairs[name]) > 0 {
+				if scanned, err = l.identifyPairs(ctx, listing); err != nil {
+					return err
+				}
+			}
 			next.invalidateOrigins(definitions, listed)
-			next.invalidateReplacedOrigins(name, definitions, listed)
+			next.invalidateReplacedOrigins(name, definitions, listed, func(originName string, lines []string) bool {
+				// A replacement can look like an edit, so it must not widen the sharing of the returned pairs.
+				return !consent.IsWider(l.config.GetSharing(), originName, name) &&
+					next.isEditedOrigin(name, originName, lines, scanned[originName].pairs)
+			})
+			earlierNames := next.findUnmovedPairs(name, scanned)
 			originNames, err := l.returnTakenLines(directory, name, current, next.TakenLines[name], definitions, listed)
 			if err != nil {
 				return err
@@ -203,8 +218,12 @@ func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 			delete(definitions, name)
 			delete(next.TakenLines, name)
 			delete(next.OriginLines, name)
+			delete(next.OriginPairs, name)
 			for _, id := range next.removeStyle(name) {
 				for _, originName := range originNames {
+					if earlierName, isUnmoved := earlierNames[id]; isUnmoved && !slices.Contains(originNames, earlierName) {
+						originName = earlierName
+					}
 					next.addPair(originName, id)
 				}
 				if next.Styles[id] == nil {

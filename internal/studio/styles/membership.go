@@ -43,9 +43,11 @@ type membership struct {
 	AbsentStyles map[string]bool `json:"absent_styles"`
 	// TakenLines holds, for each style of DefineStyle, the lines that it took from other definitions. The values are immutable.
 	TakenLines map[string]dataset.Definitions `json:"taken_lines"`
-	// OriginLines identifies the definitions in TakenLines by all the lines that they had then, including those that other styles
-	// had taken. The values are immutable.
+	// OriginLines identifies the definitions in TakenLines and OriginPairs by all the lines that they had then, including those that
+	// other styles had taken. The values are immutable.
 	OriginLines map[string]dataset.Definitions `json:"origin_lines,omitempty"`
+	// OriginPairs holds, for each style that took a line, the pairs of the styles from which it took any. The values are immutable.
+	OriginPairs map[string]map[string]originPairs `json:"origin_pairs,omitempty"`
 }
 
 // hold is a photo that its directory or a definition puts in a style, and that this style does not use.
@@ -91,6 +93,7 @@ func newMembership() *membership {
 		HeldCopies: map[uint64][]hold{}, HoldingStyles: map[uint64][]holdingStyle{}, FrozenPairs: map[uint64]frozenPair{},
 		EmptiedStyles: map[uint64][]string{}, AbsentStyles: map[string]bool{}, TakenLines: map[string]dataset.Definitions{},
 		MovedPairs: map[uint64]bool{}, MergedWriteCounts: map[string]uint64{}, OriginLines: map[string]dataset.Definitions{},
+		OriginPairs: map[string]map[string]originPairs{},
 	}
 }
 
@@ -109,6 +112,7 @@ func (m *membership) cloneMembership() *membership {
 	maps.Copy(clone.AbsentStyles, m.AbsentStyles)
 	maps.Copy(clone.TakenLines, m.TakenLines)
 	maps.Copy(clone.OriginLines, m.OriginLines)
+	maps.Copy(clone.OriginPairs, m.OriginPairs)
 	return clone
 }
 
@@ -117,7 +121,8 @@ func (m *membership) isEqual(other *membership) bool {
 		maps.EqualFunc(m.HeldCopies, other.HeldCopies, slices.Equal) && maps.EqualFunc(m.HoldingStyles, other.HoldingStyles, slices.Equal) &&
 		maps.Equal(m.FrozenPairs, other.FrozenPairs) && maps.EqualFunc(m.EmptiedStyles, other.EmptiedStyles, slices.Equal) &&
 		maps.Equal(m.MovedPairs, other.MovedPairs) && maps.Equal(m.AbsentStyles, other.AbsentStyles) &&
-		reflect.DeepEqual(m.TakenLines, other.TakenLines) && reflect.DeepEqual(m.OriginLines, other.OriginLines)
+		reflect.DeepEqual(m.TakenLines, other.TakenLines) && reflect.DeepEqual(m.OriginLines, other.OriginLines) &&
+		reflect.DeepEqual(m.OriginPairs, other.OriginPairs)
 }
 
 // listStyleNames returns the set of styles to which a pair belongs.
@@ -167,15 +172,17 @@ func (m *membership) invalidateOrigins(previous, current dataset.Definitions) {
 	}
 }
 
-// invalidateReplacedOrigins marks the origins of styleName whose name belongs to a definition with none of their OriginLines.
-// A definition's lines are those in listed, or those in stored if it has no file.
-func (m *membership) invalidateReplacedOrigins(styleName string, stored, listed dataset.Definitions) {
+// invalidateReplacedOrigins marks the origins of styleName whose name belongs to a definition with none of their OriginLines,
+// unless isEdited holds for it. A definition's lines are those in listed, or those in stored if it has no file.
+func (m *membership) invalidateReplacedOrigins(
+	styleName string, stored, listed dataset.Definitions, isEdited func(originName string, lines []string) bool,
+) {
 	m.invalidateStyleOrigins(styleName, func(originName string) bool {
 		lines := listed[originName]
 		if lines == nil {
 			lines = stored[originName]
 		}
-		return lines != nil && !slices.ContainsFunc(lines, dataset.NewPathSet(m.OriginLines[styleName][originName]).HasPath)
+		return lines != nil && !m.hasOriginLine(styleName, originName, lines) && !isEdited(originName, lines)
 	})
 }
 
@@ -188,19 +195,28 @@ func (m *membership) invalidateStyleOrigins(styleName string, isSelected func(or
 		}
 		updated[key] = slices.Concat(updated[key], taken[originName])
 	}
+	if origins := maps.Clone(m.OriginPairs[styleName]); origins != nil {
+		maps.DeleteFunc(origins, func(originName string, _ originPairs) bool { return isSelected(originName) })
+		m.OriginPairs[styleName] = origins
+	}
 	m.TakenLines[styleName] = updated
 }
 
-// recordTakenLines sets TakenLines and OriginLines for styleName. previous holds the definitions before the lines were taken.
-func (m *membership) recordTakenLines(styleName string, taken, previous dataset.Definitions) {
+// recordTakenLines sets TakenLines, OriginLines and OriginPairs for styleName. previous holds the definitions before the lines were taken.
+func (m *membership) recordTakenLines(styleName string, taken, previous dataset.Definitions, origins map[string]originPairs) {
 	originLines := dataset.Definitions{}
+	for originName := range origins {
+		if lines := previous[originName]; lines != nil {
+			originLines[originName] = slices.Clone(lines)
+		}
+	}
 	for originName := range taken {
 		originLines[originName] = slices.Clone(previous[originName])
 		for _, otherName := range slices.Sorted(maps.Keys(m.TakenLines)) {
 			originLines[originName] = append(originLines[originName], m.TakenLines[otherName][originName]...)
 		}
 	}
-	m.TakenLines[styleName], m.OriginLines[styleName] = taken, originLines
+	m.TakenLines[styleName], m.OriginLines[styleName], m.OriginPairs[styleName] = taken, originLines, origins
 }
 
 func containsStyleName(names []string, name string) bool {
@@ -357,6 +373,7 @@ func (m *membership) mergeMembership(other *membership, isEarlierState bool) {
 		maps.Copy(m.AbsentStyles, other.AbsentStyles)
 		for styleName, taken := range other.TakenLines {
 			m.TakenLines[styleName], m.OriginLines[styleName] = taken, other.OriginLines[styleName]
+			delete(m.OriginPairs, styleName) // Either record can be that of an earlier style with this name.
 		}
 	}
 }

@@ -97,21 +97,133 @@ func TestRemovedStyleReturnsALineTakenFromTheUnscannedFirstDefinition(t *testing
 	})
 }
 
-func TestKnownBugRemovedStyleHoldsPairsThatItsOriginNeverHad(t *testing.T) {
+// defineTrialStyle defines trial with nda, the only line of the private style client, and with catalog/new. sharedLines, if any,
+// form the shared style catalog.
+func (f *fixture) defineTrialStyle(sharedLines ...string) {
+	f.writeDirectory(".", "nda", "secret")
+	f.writeDirectory(".", "catalog/new", "public")
+	f.writeDefinition("client.txt", "nda")
+	if len(sharedLines) > 0 {
+		f.writeDefinition("catalog.txt", sharedLines...)
+	}
+	f.restartLibrary()
+	f.shareStyles("", "catalog")
+	require.NoError(f.t, f.DefineStyle(f.t.Context(), "trial", []string{"nda", "catalog/new"}))
+}
+
+// replaceTrialStyle moves the line nda to the new style final, and removes trial.
+func (f *fixture) replaceTrialStyle() {
+	require.NoError(f.t, f.DefineStyle(f.t.Context(), "final", []string{"nda"}))
+	f.restartLibrary()
+	require.NoError(f.t, f.RemoveStyle(f.t.Context(), "trial"))
+}
+
+func TestRemovedStyleHoldsNoPairsThatItsOriginNeverHad(t *testing.T) {
+	for _, test := range []struct {
+		earlierName string
+		sharedLines []string
+	}{{"", nil}, {"catalog", []string{"catalog"}}, {"catalog", []string{"catalog/new"}}} {
+		runWithFixture(t, func(_ *testing.T, f *fixture) {
+			f.defineTrialStyle(test.sharedLines...)
+			f.replaceTrialStyle()
+			f.requireSeeds("final", "secret")
+			f.requireSeeds(test.earlierName, "public")
+		})
+	}
+}
+
+func TestRemovedStyleHoldsPairsThatWereMovedOutOfATakenLine(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.defineTrialStyle()
+		f.renamePair("nda/secret-0.png", "catalog/new/secret-0.png")
+		f.renamePair("nda/secret-1.png", "catalog/new/public-1.png")
+		f.replaceTrialStyle()
+		f.requireSeeds("", "public")
+	})
+}
+
+func TestRemovedStyleHoldsPairsThatWereMovedIntoAnEditedLineAfterTheLastScan(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.writeDirectory(".", "nda", "secret")
-		f.writeDirectory(".", "catalog", "public")
-		f.writeDefinition("client.txt", "nda")
-		f.restartLibrary()
-		require.NoError(t, f.DefineStyle(t.Context(), "trial", []string{"nda", "catalog"}))
-		require.NoError(t, f.DefineStyle(t.Context(), "final", []string{"nda"}))
+		f.defineTrialStyle()
+		f.renamePair("nda", "nda-2026")
+		f.writeDefinition("trial.txt", "nda-2026", "catalog/new")
+		f.requireSeeds("trial", "public", "secret")
+		f.renamePair("catalog/new", "nda-2026/new")
 		require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
-		f.requireSeeds("final", "secret")
+		f.requireSeeds("")
+	})
+}
+
+func TestKnownBugRemovedStyleHoldsPairsThatWereAddedToItsOtherLines(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.defineTrialStyle()
+		f.writeDirectory(".", "catalog/new", "added")
+		f.replaceTrialStyle()
 		var violation error
-		if !slices.Contains(f.listSeeds(""), "public") {
-			violation = errors.New("the default style lacks the pairs of catalog")
+		if !slices.Contains(f.listSeeds(""), "added") {
+			violation = errors.New("the default style lacks the pairs that were added to catalog/new")
 		}
 		knownbug.ExpectFailure(t, "unrelated-holds", violation)
+	})
+}
+
+// takeLineOfClientStyle defines trial with nda, and leaves the line archive in the private style client.
+func (f *fixture) takeLineOfClientStyle() {
+	f.writeDirectory(".", "nda", "secret")
+	f.writeDirectory(".", "archive", "other")
+	f.writeDirectory(".", "catalog", "public")
+	f.writeDefinition("client.txt", "nda", "archive")
+	f.restartLibrary()
+	require.NoError(f.t, f.DefineStyle(f.t.Context(), "trial", []string{"nda"}))
+}
+
+func (f *fixture) renameArchiveOfClientStyle() {
+	f.renamePair("archive", "archive-2026")
+	f.writeDefinition("client.txt", "archive-2026")
+	f.restartLibrary()
+}
+
+func TestRemovedStyleReturnsALineToAnOriginWithCorrectedLines(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.takeLineOfClientStyle()
+		f.renameArchiveOfClientStyle()
+		require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
+		f.requireSeeds("client", "other", "secret")
+	})
+}
+
+func TestRemovedStyleReturnsALineToAnOriginWhoseOtherLineWasTakenLater(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.takeLineOfClientStyle()
+		f.writeDefinition("client.txt", "archive", "catalog")
+		require.NoError(t, f.DefineStyle(t.Context(), "final", []string{"archive"}))
+		require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
+		f.requireSeeds("client", "public", "secret")
+	})
+}
+
+func TestRemovedStyleReturnsNoLineToAPrivateReplacementWithOnePairOfItsOrigin(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.takeLineOfClientStyle()
+		f.renameFile("styles/client.txt", "styles/client-2025.txt")
+		f.writeDefinition("client.txt", "catalog", "archive/other-0.png")
+		require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
+		f.requireSeeds("unlisted-1", "secret")
+	})
+}
+
+func TestKnownBugRemovedStyleReturnsNoLineToASharedOriginWithCorrectedLines(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.takeLineOfClientStyle()
+		f.renameArchiveOfClientStyle()
+		f.shareStyles("", "client")
+		require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
+		f.requireSeeds("", "public")
+		var violation error
+		if !slices.Contains(f.listSeeds("client"), "secret") {
+			violation = errors.New("the style client lacks the pairs of nda")
+		}
+		knownbug.ExpectFailure(t, "review9/02", violation)
 	})
 }
 
