@@ -53,14 +53,14 @@ func listDrawItems(arguments []string, outputDirectory, extension string, warnin
 		isListed[item.photoPath] = true
 		return isDuplicate
 	})
-	items = removeEarlierSketches(items, arguments, warnings)
+	items = removeEarlierSketches(items, arguments, extension, warnings)
 	return items, assignSketchPaths(items, extension)
 }
 
 // removeEarlierSketches omits the files that an earlier run wrote among the photos, and names them on warnings. If items has only
-// such files, they are the intended input. So is a file in arguments, unless it is the output of one of the photos, as in a shell's
-// expansion of shoot/*.
-func removeEarlierSketches(items []drawItem, arguments []string, warnings io.Writer) []drawItem {
+// such files, they are the intended input. So is a file in arguments, unless it is the output of one of the photos or findOrphanedSketches
+// returns it, as in a shell's expansion of shoot/*.
+func removeEarlierSketches(items []drawItem, arguments []string, extension string, warnings io.Writer) []drawItem {
 	isArgument, isSketch, isOutputStem := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, argument := range arguments {
 		isArgument[filepath.Clean(argument)] = true
@@ -73,14 +73,45 @@ func removeEarlierSketches(items []drawItem, arguments []string, warnings io.Wri
 	if len(isOutputStem) == 0 {
 		return items
 	}
-	return slices.DeleteFunc(items, func(item drawItem) bool {
-		isIgnored := isSketch[item.photoPath] &&
-			(!isArgument[item.photoPath] || (isOutputStem[removeExtension(item.sketchPath)] && isAtSketchPath(item)))
-		if isIgnored {
+	removeItems := func(isIgnored func(drawItem) bool) {
+		items = slices.DeleteFunc(items, func(item drawItem) bool {
+			if !isIgnored(item) {
+				return false
+			}
 			fmt.Fprintln(warnings, "ignored", replaceControlCharacters(item.photoPath+": it is a sketch that sketchmix drew"))
-		}
-		return isIgnored
+			return true
+		})
+	}
+	removeItems(func(item drawItem) bool {
+		return isSketch[item.photoPath] &&
+			(!isArgument[item.photoPath] || (isOutputStem[removeExtension(item.sketchPath)] && isAtSketchPath(item)))
 	})
+	isOrphaned := findOrphanedSketches(items, isSketch, extension)
+	removeItems(func(item drawItem) bool { return isOrphaned[item.photoPath] })
+	return items
+}
+
+// findOrphanedSketches returns the set of the sketches in the output directory that cannot be drawn: SVG files, and those whose output
+// with extension is one of these sketches. It excludes one whose name another item has, because that item's output would replace it.
+func findOrphanedSketches(items []drawItem, isSketch map[string]bool, extension string) map[string]bool {
+	isEarlierOutput, isDrawnStem, isOrphaned := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, item := range items {
+		if isSketch[item.photoPath] && isAtSketchPath(item) {
+			isEarlierOutput[item.sketchPath], isOrphaned[item.photoPath] = true, true
+		}
+	}
+	for _, item := range items {
+		stem := removeExtension(item.sketchPath)
+		if !isOrphaned[item.photoPath] || (filepath.Ext(item.photoPath) != ".svg" && !isEarlierOutput[stem+extension]) {
+			isDrawnStem[strings.ToLower(stem)], isDrawnStem[strings.ToLower(item.sketchPath)] = true, true
+		}
+	}
+	for _, item := range items {
+		if isDrawnStem[strings.ToLower(removeExtension(item.sketchPath))] {
+			delete(isOrphaned, item.photoPath)
+		}
+	}
+	return isOrphaned
 }
 
 // isAtSketchPath reports whether item.photoPath and item.sketchPath are the same file.

@@ -118,3 +118,30 @@ func TestOutputDirectoryBelowTheInputAddsNoFailureAndOverridesNoArgument(t *test
 	require.Contains(t, warnings.String(), "link.png")
 	require.Contains(t, listSketchPaths("in", "in/out/link.png"), "in/out/link.png")
 }
+
+func TestNamedSketchOfADeletedPhotoIsIgnoredAndNotReplaced(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.Mkdir("other", 0o700))
+	require.NoError(t, os.WriteFile("coat.jpg", nil, 0o600))
+	for _, path := range []string{"hat.png", "hat.svg", "other/hat.png"} {
+		require.NoError(t, os.WriteFile(path, []byte(earlierSketch), 0o600))
+	}
+	for _, test := range []struct{ arguments, extension, expectedPaths string }{
+		{"coat.jpg hat.png", ".png", "coat.png"},
+		{"coat.jpg hat.svg", ".png", "coat.png"},
+		{"coat.jpg hat.png hat.svg", ".png", "coat.png"},
+		{"coat.jpg hat.png hat.svg", ".svg", "coat.svg"},
+		{"coat.jpg hat.png", ".svg", "coat.svg hat.svg"},
+		{"coat.jpg hat.svg other/hat.png", ".svg", "coat.svg hat.svg.svg hat.png.svg"},
+	} {
+		items, err := listDrawItems(strings.Fields(test.arguments), ".", test.extension, io.Discard)
+		require.NoError(t, err)
+		var paths []string
+		for _, item := range items {
+			paths = append(paths, item.sketchPath)
+		}
+		require.Equal(t, strings.Fields(test.expectedPaths), paths, test)
+	}
+	_, err := listDrawItems([]string{"coat.jpg", "hat.png", "other/hat.png"}, ".", ".png", io.Discard)
+	require.ErrorContains(t, err, "would both be drawn")
+}
