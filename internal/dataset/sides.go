@@ -49,7 +49,7 @@ type sideCheckGap int
 const (
 	// unjudgedLayout marks the pairs of a layout with irrelevantSide, which are loaded only for their decoding errors.
 	unjudgedLayout sideCheckGap = iota + 1
-	// omittedFromSample marks a pair that could not be read or decoded, so that its directory was judged without it.
+	// omittedFromSample marks a pair that could not be read or decoded, so that its directory or style was judged without it.
 	omittedFromSample
 )
 
@@ -61,7 +61,7 @@ func (s *Style) invalidatesSideCheck(ctx context.Context, pair filePair, gap sid
 	}
 	var layout sourceLayout
 	layout.directory = s.directory
-	sample, _ := layout.measureAppearances(ctx, []filePair{pair})
+	sample, _, _ := layout.measureAppearances(ctx, []filePair{pair})
 	return len(sample) > 0
 }
 
@@ -89,6 +89,9 @@ func (s *Style) orientPairs(
 				pairs, gaps[pair] = append(pairs, pair), unjudgedLayout
 			}
 			continue
+		}
+		for _, pair := range selectPhotoSide(decision.omittedPairs, decision.side) {
+			gaps[pair] = omittedFromSample
 		}
 		if layoutPairs, err = subset.removeOppositeDirectories(ctx, layoutPairs, decision.side, options, report, gaps); err != nil {
 			return nil, nil, err
@@ -175,7 +178,7 @@ func (l *sourceLayout) contradictsPhotoSide(ctx context.Context, side int) (isOp
 	var sample [][sideCount]appearance
 	var readErrors []error
 	for _, pair := range l.samplePairsByHash(len(l.pairs)) {
-		measured, err := l.measureAppearances(ctx, []filePair{pair})
+		measured, _, err := l.measureAppearances(ctx, []filePair{pair})
 		if err != nil {
 			readErrors = append(readErrors, err)
 		}
@@ -202,6 +205,8 @@ func (l *sourceLayout) contradictsPhotoSide(ctx context.Context, side int) (isOp
 type sideDecision struct {
 	side               int
 	problems, warnings []Problem
+	// omittedPairs lists the pairs that the style's sample lacks, because they could not be decoded.
+	omittedPairs []filePair
 }
 
 // decideSides decides for subset, which has one style's pairs of the layout. If the layout names the sides, it only warns of a
@@ -218,21 +223,28 @@ type sideDecision struct {
 //
 // A full sample has unnamedSideSampleCount pairs. The changed sides of a small subset are taken as corrected files.
 func (l *sourceLayout) decideSides(ctx context.Context, subset *sourceLayout, options LoadOptions) (decision sideDecision, err error) {
+	sample, omittedPairs, err := subset.sampleAppearances(ctx)
+	if err != nil {
+		return decision, err
+	}
 	if !l.hasUnnamedSides {
-		sample, err := subset.sampleAppearances(ctx)
 		if len(sample) > 0 && slices.Min(listQuotients(sample, sketchSide, appearance.getAreaScore)) > minSideQuotient {
 			decision.warnings = []Problem{{path.Dir(subset.pairs[0][sketchSide].path),
 				"the sketches are darker or more colorful than the photos; check that the two directories are not swapped"}}
 		}
-		return decision, err
+		return decision, nil
 	}
-	side, isWeak, err := subset.guessPhotoSide(ctx, options)
+	decision.omittedPairs = omittedPairs
+	side, isWeak, err := subset.guessPhotoSide(ctx, sample, options)
 	if err != nil || side == irrelevantSide {
 		return sideDecision{side: irrelevantSide}, err
 	}
 	layoutSide, isWholeLayout := side, len(subset.pairs) == len(l.pairs)
 	if side != undecidedSide && !isWholeLayout {
-		if layoutSide, _, err = l.guessPhotoSide(ctx, options); err != nil {
+		if sample, _, err = l.sampleAppearances(ctx); err != nil {
+			return decision, err
+		}
+		if layoutSide, _, err = l.guessPhotoSide(ctx, sample, options); err != nil {
 			return decision, err
 		}
 	}
@@ -266,11 +278,10 @@ func (l *sourceLayout) decideSides(ctx context.Context, subset *sourceLayout, op
 }
 
 // guessPhotoSide returns undecidedSide if neither the content nor an earlier import decides. isWeak is set if the import did.
-func (l *sourceLayout) guessPhotoSide(ctx context.Context, options LoadOptions) (side int, isWeak bool, err error) {
-	sample, err := l.sampleAppearances(ctx)
-	if err != nil {
-		return undecidedSide, false, err
-	} else if len(sample) == 0 {
+func (l *sourceLayout) guessPhotoSide(
+	ctx context.Context, sample [][sideCount]appearance, options LoadOptions,
+) (side int, isWeak bool, err error) {
+	if len(sample) == 0 {
 		return irrelevantSide, false, nil
 	}
 	for side := range sideCount {
@@ -539,19 +550,21 @@ func isPhotoSideByLines(photo, sketch sideSigns) bool {
 
 // sampleAppearances omits the pairs that cannot be decoded, which Import reports. If the sides are unnamed and no sampled pair
 // can be decoded, it tries all pairs.
-func (l *sourceLayout) sampleAppearances(ctx context.Context) (sample [][sideCount]appearance, err error) {
+func (l *sourceLayout) sampleAppearances(ctx context.Context) (sample [][sideCount]appearance, omittedPairs []filePair, err error) {
 	candidates := l.samplePairs(sideSampleCount)
 	if l.hasUnnamedSides {
 		candidates = l.samplePairsByHash(unnamedSideSampleCount)
 	}
-	sample, err = l.measureAppearances(ctx, candidates)
+	sample, omittedPairs, err = l.measureAppearances(ctx, candidates)
 	if err == nil && len(sample) == 0 && l.hasUnnamedSides && len(candidates) < len(l.pairs) {
 		return l.measureAppearances(ctx, l.pairs)
 	}
-	return sample, err
+	return sample, omittedPairs, err
 }
 
-func (l *sourceLayout) measureAppearances(ctx context.Context, pairs []filePair) (sample [][sideCount]appearance, err error) {
+func (l *sourceLayout) measureAppearances(
+	ctx context.Context, pairs []filePair,
+) (sample [][sideCount]appearance, omittedPairs []filePair, err error) {
 	for _, pair := range pairs {
 		var appearances [sideCount]appearance
 		isComplete := true
@@ -561,16 +574,18 @@ func (l *sourceLayout) measureAppearances(ctx context.Context, pairs []filePair)
 				return err
 			})
 			if isReadError(err) && l.hasUnnamedSides {
-				return nil, fmt.Errorf("read %q: %w", file.path, err)
+				return nil, nil, fmt.Errorf("read %q: %w", file.path, err)
 			}
 			isComplete = isComplete && err == nil
 		}
 		if isComplete {
 			sample = append(sample, appearances)
+		} else {
+			omittedPairs = append(omittedPairs, pair)
 		}
 		if len(sample) == unnamedSideSampleCount || ctx.Err() != nil {
 			break
 		}
 	}
-	return sample, ctx.Err()
+	return sample, omittedPairs, ctx.Err()
 }

@@ -214,3 +214,24 @@ func TestUndecidedDirectoryWithTooFewReadablePairsIsNotAdmitted(t *testing.T) {
 	_, _, err := layout.contradictsPhotoSide(t.Context(), 0)
 	require.ErrorIs(t, err, os.ErrNotExist)
 }
+
+func TestMajorityThatBecomesDecodableDuringAnImportDoesNotTakeTheSidesOfOnePair(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeMajority := func() { writeOutlinedPairs(t, directory, "A", "B", -70, majorityPairCount) }
+	writeMajority()
+	for _, pair := range scanNamedStyle(t, directory, DefaultStyle).pairs {
+		writeFile(t, directory, pair[0].path, make([]byte, pair[0].status.sizeBytes))
+	}
+	writeOutlinedPairs(t, directory, "B", "A", 40, 1)
+	require.Len(t, importNamedStyle(t, directory, DefaultStyle, nil).Entries, 1)
+	_, err := scanNamedStyle(t, directory, DefaultStyle).Import(t.Context(), LoadOptions{
+		Size: 16, ChannelCount: 1,
+		RunParallel: func(ctx context.Context, count int, process func(context.Context, int) error) error {
+			writeMajority()
+			return runOnAllCores(ctx, count, process)
+		},
+	})
+	require.ErrorIs(t, err, errFileChanged)
+	require.Zero(t, countPhotosByDirectory(importNamedStyle(t, directory, DefaultStyle, nil).Entries)["B"])
+}
