@@ -246,3 +246,20 @@ func TestPageFindsOneOfTenThousandMixesAndStoresNoTokenThatOutlivesTheAgent(t *t
 	page.TypeInto("aside input", "<b>")
 	page.WaitForText("aside", "No mix matches “<b>”")
 }
+
+func TestRecordsNameAHolderWhoseMixesAreLost(t *testing.T) {
+	t.Parallel()
+	page := browsertest.OpenPage(t)
+	paris := enrollSyntheticStudio(t, startSyntheticCluster(t), "paris")
+	credentials, err := pki.OpenCredentials(paris.config.Home)
+	require.NoError(t, err)
+	records, err := store.Open(vfs.Default, store.GetDirectory(paris.config.Home), store.FormatOwner(credentials), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.NoError(t, records.AddStyleHolders([]string{"osaka", "lagos"}))
+	require.NoError(t, records.Close())
+
+	page.Navigate(paris.startAgent().getOwnerLink())
+	page.Click("nav a", "What has left")
+	page.WaitForText("[role=status]", "One of your styles is also held by lagos, osaka. The records of those mixes are lost.")
+	page.WaitForCount("[role=status]", "No other studio has received", 0)
+}
