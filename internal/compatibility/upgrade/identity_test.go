@@ -35,6 +35,7 @@ func TestWriteNewIdentityFixture(t *testing.T) {
 	require.NoDirExists(t, outputDirectory)
 	writeRejoinedHomeFixture(t, binary, filepath.Join(outputDirectory, "rejoined"))
 	writeRemovedStudioFixture(t, binary, filepath.Join(outputDirectory, "removed"))
+	writeTakenLineFixture(t, binary, filepath.Join(outputDirectory, "taken"))
 	c := initCluster(t, binary, 3)
 	c.restartNodes(binary, c.nodes...)
 	c.startAgentWithHeldPair(binary)
@@ -149,6 +150,32 @@ func writeRemovedStudioFixture(t *testing.T, binary, outputDirectory string) {
 	waitForLogEntries(5)
 	c.processes["paris"].Kill()
 	copyFile(t, home, outputDirectory, "ended-mixes-1")
+}
+
+// writeTakenLineFixture kills the agent after the style trial has taken the line nda from the private style client, and the directory
+// catalog from the default style.
+func writeTakenLineFixture(t *testing.T, binary, outputDirectory string) {
+	c := initCluster(t, binary, 1)
+	c.restartNodes(binary, c.nodes...)
+	names := []string{"nda", "archive", "catalog"}
+	require.NoError(t, dataset.WritePairs(c.getPath("pairs"), synthetic.NewStudio(1, 0).RenderPairs(len(names), 16)))
+	for index, name := range names {
+		for _, side := range []string{"pairs/photos/", "pairs/sketches/"} {
+			require.NoError(t, os.Mkdir(c.getPath(side+name), 0o755))
+			require.NoError(t, os.Rename(c.getPath(fmt.Sprintf("%s%06d.png", side, index)), c.getPath(side+name+"/"+name+"-0.png")))
+		}
+	}
+	c.enrollStudio("paris")
+	c.restartProcess("paris", binary, "studio", "run", "--data", c.getPath("pairs"), "--listen", "127.0.0.1:0")
+	c.waitForStyleList(binary, "paris", "(default)")
+	runCommand(t, c.directory, binary, "studio", "style", "add", "client", "nda", "archive", "--home", "paris")
+	runCommand(t, c.directory, binary, "studio", "style", "add", "trial", "nda", "catalog", "--home", "paris")
+	c.processes["paris"].Kill()
+
+	require.NoError(t, os.CopyFS(filepath.Join(outputDirectory, "pairs"), os.DirFS(c.getPath("pairs"))))
+	for _, name := range []string{"style-membership.json", "style-definitions.json"} {
+		copyFile(t, pki.GetIdentityDirectory(c.getPath("paris")), pki.GetIdentityDirectory(outputDirectory), name)
+	}
 }
 
 // killAgentDuringChange kills the running agent between the record of a request for a change of the consent and its reply.
