@@ -13,9 +13,7 @@ of the voters is lost, so load6/04 is unaffected. Raising the term at the accept
 
 **Cost.** After a plan that never started, the loss of a majority that includes suspended nodes causes a false warning.
 
-**Open: accepted-replacement.** The acceptance of a Replacement is still no evidence. This is a lead from the code, not reproduced on
-processes. The survivor cannot know whether it started, and assuming so would roll back a healthy majority after every failed command, as in
-load6/04. No fix was attempted. The printed assertion now covers the case. Expected failure: `TestKnownBugAcceptedReplacementLeavesNoEvidence`.
+The acceptance of a Replacement had [the same fault](bug-accepted-replacement-leaves-no-evidence.md).
 
 **Tests.** `TestAcceptanceOfAWaiverSurvivesACrash`, `TestAcceptedWaiverOfAnotherHomeCountsLostSuspendedVoters`.
 Both fail without the fix. The scripts of this find and of load6/04 pass.

@@ -12,5 +12,5 @@ The safety argument assumes nothing about the end of a waiver.
 **Cost.** The command takes longer. It fails 30 s after the cluster serves if a survivor stays inactive, or if no second one serves.
 
 **Tests.** `TestRecoveryReturnsOnlyOnceSuspendedSurvivorsAreActive`, `TestResumptionMustBeAppliedForEverySurvivor`.
-The first also passes without the fix (12 of 12 runs; it has no link delay), and the second covers only the condition. Only the
-tester's script shows the bug. With the fix, it passes in 4 of 4 runs.
+The first also passes without the fix (12 of 12 runs; it has no link delay), and the second covers only the condition.
+`TestRecoveryRenewsItsWaiverUntilTheResumptionIsApplied` uses fake nodes, and fails without the fix. With the fix, the tester's script passes in 4 of 4 runs.

@@ -54,8 +54,7 @@ Both were leads from reading the code. Unit tests show them; they were not repro
 - The command could end before a suspended survivor was active: see [the later fix](bug-recovery-ends-before-resumption.md).
 - Two concurrent commands can both be refused.
 - The optional fields `AcceptedTerm` in a node's summary and `CreationTime` in a plan. Neither is stored.
-- A waiver of 178d49d raised no term and wrote no record, so it leaves no evidence and falls under the assertion. This is the known
-  issue release-waiver, with the expected failure `TestKnownBugWaiverOfAReleaseLeavesNoEvidence`. Only always counting suspended voters would close it.
+- A waiver of 178d49d raised no term and wrote no record: see [the later fix](bug-release-waiver-leaves-no-evidence.md).
 
 ## Tests
 

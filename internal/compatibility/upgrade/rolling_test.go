@@ -50,6 +50,8 @@ func verifyRollingUpgrade(t *testing.T, commit string) {
 	released, present := buildCommit(t, commit), buildBinary(t, repositoryDirectory)
 	if commit == level2Commit { // The subtest shares the builds, which take most of the time.
 		t.Run("recovery", func(t *testing.T) { verifyRecoveryDuringUpgrade(t, released, present) })
+		t.Run("suspension-level-2", func(t *testing.T) { verifyRecoveryAfterSuspension(t, released, present) })
+		t.Run("suspension-level-3", func(t *testing.T) { verifyRecoveryAfterSuspension(t, present, present) })
 		t.Run("known-bug", func(t *testing.T) { verifyKnownBugRevocationMissesACertificateOfALostGeneration(t, released, present) })
 	} else {
 		t.Run("known-bug", func(t *testing.T) { verifyKnownBugRecoveryLosesALevel1Revocation(t, released, present) })

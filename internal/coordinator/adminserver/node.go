@@ -20,7 +20,10 @@ const backupChunkBytes = 1 << 20
 func (s *Server) GetNodeStatus(
 	context.Context, *connect.Request[apiv1.GetNodeStatusRequest],
 ) (*connect.Response[apiv1.NodeStatus], error) {
+	// The level is read first, so that the log in status contains the entry that raised it.
+	featureLevel := s.config.StateMachine.GetFeatureLevel()
 	status := s.config.Node.GetStatus()
+	status.Log.IsBelowLevel3 = featureLevel < 3
 	response := &apiv1.NodeStatus{
 		Name:         status.Name,
 		Release:      s.config.Release,

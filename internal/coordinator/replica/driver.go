@@ -283,6 +283,9 @@ func (d *driver) startBackgroundWork(ctx context.Context, effects protocol.Effec
 	for _, generation := range effects.UnusedGenerations {
 		d.runInBackground(func() error { return disk.RemoveStore(generation) })
 	}
+	for _, term := range effects.ResolvedReplacementTerms {
+		d.runInBackground(func() error { return disk.RemoveAcceptedReplacement(term) })
+	}
 	for _, message := range effects.SnapshotMessages {
 		d.startSnapshotTransfer(ctx, message)
 	}

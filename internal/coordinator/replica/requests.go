@@ -70,20 +70,19 @@ func (n *Node) RemoveMember(ctx context.Context, name string, baseIndex uint64) 
 }
 
 // AcceptRecovery is the first step of an administrator's recovery. It lapses after protocol.AcceptanceDuration.
-// The acceptance of a plan without a Replacement is recorded durably, because the other survivors can start it without this node.
+// The acceptance is recorded durably, because the other survivors can start it without this node.
 func (n *Node) AcceptRecovery(ctx context.Context, plan RecoveryPlan) error {
 	recorded := make(chan error, 1)
 	err := n.runRequest(ctx, func(core *protocol.Core, request *protocol.Request) {
 		err := core.AcceptRecovery(plan)
 		if err == nil {
 			n.planDeadline = time.Now().Add(protocol.AcceptanceDuration)
-			if current := n.driver.Load(); plan.Replacement == nil {
-				current.workers.Go(func() { recorded <- current.disk.Load().RecordAcceptedWaiver() })
-			}
+			current := n.driver.Load()
+			current.workers.Go(func() { recorded <- current.disk.Load().RecordAcceptedPlan(plan) })
 		}
 		core.CompleteRequest(request, err)
 	})
-	if err != nil || plan.Replacement != nil {
+	if err != nil {
 		return err
 	}
 	select {

@@ -29,6 +29,9 @@ type StateMachine struct {
 // NewStateMachine returns a state machine that is empty until the replica calls Load.
 func NewStateMachine() *StateMachine { return &StateMachine{directory: newDirectory()} }
 
+// GetFeatureLevel returns the applied feature level, or 0 before Load. It does not wait for a running Apply.
+func (m *StateMachine) GetFeatureLevel() uint32 { return m.directory.featureLevel.Load() }
+
 // Load implements replica.StateMachine.
 func (m *StateMachine) Load(store kv.Reader) error {
 	machine, err := state.Load(store)

@@ -264,6 +264,9 @@ func (p *process) performEffects(effects protocol.Effects) {
 	for _, generation := range effects.UnusedGenerations {
 		s.requireNoError(p.disk.RemoveStore(generation))
 	}
+	for _, term := range effects.ResolvedReplacementTerms {
+		s.requireNoError(p.disk.RemoveAcceptedReplacement(term))
+	}
 	runCompletions(effects.Completions)
 	if effects.Admission != nil {
 		s.recordEvent("admission", p.peer.Name)
@@ -273,6 +276,13 @@ func (p *process) performEffects(effects protocol.Effects) {
 	if effects.Err != nil {
 		p.handleFailure(effects.Err)
 	}
+}
+
+func (p *process) acceptRecovery(plan protocol.RecoveryPlan) error {
+	if err := p.core.AcceptRecovery(plan); err != nil {
+		return err
+	}
+	return p.disk.RecordAcceptedPlan(plan)
 }
 
 func (p *process) storeKnownMembership() {

@@ -19,11 +19,16 @@ const (
 
 // Nodes fall behind, the membership changes, nodes are lost, and the administrator's command completes or is interrupted.
 // An acknowledged write may vanish only if a plan that started has named a risk, and no survivor had applied the write.
-func TestRecoveriesLoseOnlyWhatTheyAnnounce(t *testing.T) {
+func TestRecoveriesLoseOnlyWhatTheyAnnounce(t *testing.T) { runRecoveryEpisodes(t, false) }
+
+// Each command lacks the record of every earlier plan that one of its survivors has accepted.
+func TestRecoveriesOfSeveralHomesLoseOnlyWhatTheyAnnounce(t *testing.T) { runRecoveryEpisodes(t, true) }
+
+func runRecoveryEpisodes(t *testing.T, usesSeveralHomes bool) {
 	runSeeds(t, func(t *testing.T, seed uint64) *simulation {
 		s := newScenario(t, seed, []int{3, 5}[seed%2], []time.Duration{0, 300 * time.Millisecond, 300 * time.Millisecond}[seed%3])
 		s.allowsForks, s.keepsKnownMembership = true, true
-		a := &administrator{scenario: s}
+		a := &administrator{scenario: s, usesSeveralHomes: usesSeveralHomes}
 		for range recoveryEpisodeCount {
 			a.runEpisode()
 		}
@@ -33,7 +38,25 @@ func TestRecoveriesLoseOnlyWhatTheyAnnounce(t *testing.T) {
 
 type administrator struct {
 	*scenario
-	records []protocol.RecoveryRecord
+	usesSeveralHomes bool
+	recordedPlans    []protocol.RecoveryPlan
+}
+
+// listRecords returns the records of the home that recovers survivors.
+func (a *administrator) listRecords(survivors []*node) (records []protocol.RecoveryRecord) {
+	isSurvivor := func(acceptor protocol.LogSummary) bool {
+		return acceptor.HasData() &&
+			slices.ContainsFunc(survivors, func(survivor *node) bool {
+				summary := survivor.process.core.GetStatus().Log
+				return summary.HasData() && summary.ID == acceptor.ID
+			})
+	}
+	for _, plan := range a.recordedPlans {
+		if !a.usesSeveralHomes || !slices.ContainsFunc(plan.Survivors, isSurvivor) {
+			records = append(records, plan.BuildRecord(time.Time{}))
+		}
+	}
+	return records
 }
 
 func (s *scenario) planRecovery(survivors []*node, records []protocol.RecoveryRecord) protocol.RecoveryPlan {
@@ -201,15 +224,15 @@ func (a *administrator) runCommand(survivors []*node, isInterrupted bool) bool {
 	if hasLeader() || !hasStatus(func(status protocol.Status) bool { return !status.HasNoData }) {
 		return false
 	}
-	plan := a.planRecovery(survivors, a.records)
+	plan := a.planRecovery(survivors, a.listRecords(survivors))
 	var steps []func() error
 	for _, survivor := range survivors {
 		if !survivor.process.core.GetStatus().HasNoData {
-			steps = append(steps, func() error { return survivor.process.core.AcceptRecovery(plan) })
+			steps = append(steps, func() error { return survivor.process.acceptRecovery(plan) })
 		}
 	}
 	steps = append(steps, func() error {
-		a.records = append(a.records, plan.BuildRecord(time.Time{}))
+		a.recordedPlans = append(a.recordedPlans, plan)
 		return nil
 	})
 	for _, name := range plan.ListStarters() {

@@ -8,6 +8,11 @@
 #define RECOVERY_RECORD     5 /* A plan names a risk if its survivors predate a replacement of the members that had others. */
 #define HAS(rule) (REMOVED != rule)
 
+/* With 2 homes, a plan lacks the record of an earlier one that a survivor has accepted, and uses that survivor's instead. */
+#ifndef HOMES
+#define HOMES 1
+#endif
+
 #define MAX_PLANS     2
 #define EPOCH_TERMS   16
 #define BIT(i)        (1 << (i))
@@ -19,7 +24,7 @@
 
 /* The entries of all logs form a tree. A log is the number of its last entry. */
 typedef Entry { byte term, prefix, voters }
-typedef Record { byte term, survivors }
+typedef Record { byte term, survivors, acceptors, source }
 Entry entries[MAX_ENTRIES + 1];
 Record records[MAX_PLANS];
 byte logs[NODES], terms[NODES];
@@ -28,7 +33,7 @@ byte entry_count, plan_count;
 byte required;               /* The acknowledged entries whose loss no plan has announced. */
 byte retired;                /* These discard their data if they reach a survivor, and otherwise run only for a new plan. */
 byte survivors, source, accepted, plan_term, plan_logs[NODES];
-bit has_risk;
+bit has_risk, is_unresolved;
 hidden byte i, set, value;
 
 #define VOTERS_OF(i) (unlogged_voters[i] -> unlogged_voters[i] : entries[logs[i]].voters)
@@ -71,7 +76,14 @@ inline build_plan(answering, candidate) {
      plan_term = (HAS(NEW_EPOCH) -> (plan_count + 1) * EPOCH_TERMS : value + 1);
      has_risk = IS_MAJORITY(~survivors, entries[logs[source]].voters);
      for (i : 0 .. MAX_PLANS - 1) {
-       has_risk = has_risk || HAS(RECOVERY_RECORD) && entries[logs[source]].term < records[i].term && (records[i].survivors & ~survivors)
+       if
+       :: records[i].acceptors & survivors ->
+          value = entries[logs[source]].term < records[i].term && !IS_IN(records[i].source, survivors);
+          is_unresolved = is_unresolved || value;
+          has_risk = has_risk || value && IS_MAJORITY(~survivors, records[i].survivors)
+       :: else ->
+          has_risk = has_risk || HAS(RECOVERY_RECORD) && entries[logs[source]].term < records[i].term && (records[i].survivors & ~survivors)
+       fi
      }
      for (i : 0 .. NODES - 1) { plan_logs[i] = logs[i] }
      plan_count++
@@ -89,7 +101,7 @@ inline accept_plan(me) {
 }
 
 inline end_plan() {
-  survivors = 0; source = 0; accepted = 0; plan_term = 0; has_risk = 0;
+  survivors = 0; source = 0; accepted = 0; plan_term = 0; has_risk = 0; is_unresolved = 0;
   for (i : 0 .. NODES - 1) { plan_logs[i] = 0 }
   skip
 }
@@ -100,8 +112,9 @@ inline start_plan() {
   for (i : 0 .. NODES - 1) { value = value | entries[logs[i]].prefix * IS_IN(i, survivors) }
   required = (has_risk -> required & value : required);
   if
-  :: has_risk || !IS_MAJORITY(survivors, entries[logs[source]].voters) ->
+  :: has_risk || is_unresolved || !IS_MAJORITY(survivors, entries[logs[source]].voters) ->
      records[plan_count - 1].term = plan_term; records[plan_count - 1].survivors = set;
+     records[plan_count - 1].acceptors = survivors * (HOMES > 1); records[plan_count - 1].source = source * (HOMES > 1);
      append_entry(source, plan_term, set); logs[source] = entry_count; retired = ALL_NODES & ~set
   :: else -> retired = retired & ~set
   fi;

@@ -82,6 +82,8 @@ type DiskState struct {
 	PurgedIndex uint64
 	// HasAcceptedWaiver is the durable value of LogSummary.HasAcceptedWaiver.
 	HasAcceptedWaiver bool
+	// AcceptedReplacements is the durable value of LogSummary.AcceptedReplacements.
+	AcceptedReplacements []AcceptedReplacement
 }
 
 // AppendTask is one atomic, durable write to the log, performed in field order.
@@ -152,6 +154,8 @@ type Effects struct {
 	ShouldFlush bool
 	// PurgeIndex, if nonzero, asks to purge deleted values, and is answered with HandlePurged. At most one is outstanding.
 	PurgeIndex uint64
+	// ResolvedReplacementTerms identify the elements of DiskState.AcceptedReplacements to delete.
+	ResolvedReplacementTerms []uint64
 	// UnusedGenerations are received snapshots to delete.
 	UnusedGenerations []uint64
 	Completions       []Completion

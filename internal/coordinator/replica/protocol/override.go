@@ -36,8 +36,8 @@ type overrideState struct {
 	acceptanceExpiryTick, waiverExpiryTick uint64
 }
 
-// AcceptRecovery checks that plan describes this node, and keeps it so for AcceptanceDuration. If plan has no Replacement, the
-// driver must make DiskState.HasAcceptedWaiver durable before it answers.
+// AcceptRecovery checks that plan describes this node, and keeps it so for AcceptanceDuration. The driver must make
+// DiskState.HasAcceptedWaiver and DiskState.AcceptedReplacements durable before it answers.
 func (c *Core) AcceptRecovery(plan RecoveryPlan) error {
 	if err := c.checkPlan(plan); err != nil {
 		return err
@@ -50,6 +50,7 @@ func (c *Core) AcceptRecovery(plan RecoveryPlan) error {
 	}
 	c.override = overrideState{plan: plan, acceptanceExpiryTick: c.tick + uint64(AcceptanceDuration/TickInterval)}
 	c.hasAcceptedWaiver = c.hasAcceptedWaiver || plan.Replacement == nil
+	c.addAcceptedReplacement(plan)
 	c.effects.IsStatusChanged = true
 	return nil
 }
@@ -112,10 +113,14 @@ func (c *Core) isAwaitingPlan() bool {
 func (c *Core) isOverridden() bool { return c.tick < c.override.waiverExpiryTick }
 
 // renewWaiver counts the survivors that do not count according to this node's log, or to the entries that it awaits from Source.
+// Once the plan is complete on this node, it covers no survivor that was active when the plan was built.
 func (c *Core) renewWaiver() {
 	override, source := &c.override, c.override.plan.Source
 	override.waiverExpiryTick, override.countedIDs = c.tick+uint64(WaiverDuration/TickInterval), nil
 	for _, survivor := range override.plan.Survivors {
+		if c.applied.Term > override.plan.Term && !override.plan.isShownInactive(survivor) {
+			continue
+		}
 		isInactive := func(membership Membership) bool {
 			member, isMember := membership.FindByID(survivor.ID)
 			return c.membership.Position.IsBefore(membership.Position) && (!isMember || member.Stage != StageActive)
@@ -144,4 +149,20 @@ func (c *Core) tickOverride() {
 	if c.isOverridden() && len(c.members.unapplied) == 0 && c.canServe() && c.membership.hasMajority(isServing) {
 		c.override.waiverExpiryTick = 0
 	}
+}
+
+// isShownInactive reports whether survivor is suspended, in transition or being removed according to any of Survivors.
+func (p *RecoveryPlan) isShownInactive(survivor LogSummary) bool {
+	isInactive := func(membership Membership) bool {
+		member, isMember := membership.FindByID(survivor.ID)
+		return !isMember || member.Stage != StageActive
+	}
+	return survivor.HasData() && slices.ContainsFunc(p.Survivors, func(other LogSummary) bool {
+		return other.HasData() && (isInactive(other.Committed) || slices.ContainsFunc(other.Pending, isInactive))
+	})
+}
+
+// CountsInactiveSurvivor reports whether the plan is a waiver that may count a survivor whose report the missing nodes do not await.
+func (p *RecoveryPlan) CountsInactiveSurvivor() bool {
+	return p.Replacement == nil && len(p.MissingNames) > 0 && slices.ContainsFunc(p.Survivors, p.isShownInactive)
 }

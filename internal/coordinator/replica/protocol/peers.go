@@ -120,6 +120,7 @@ func (c *Core) announceMembership(to string, membership Membership) {
 func (c *Core) handlePing(from string, ping *Ping) {
 	peer := c.getPeer(from)
 	peer.ping, peer.pingExpiryTick, peer.isDown = ping, c.tick+healthTicks, false
+	c.resolveReplacements(from, ping)
 	own := c.latestMembership.Position
 	if ping.MembershipIndex != own.Index || ping.Version > 0 && ping.MembershipTerm != own.Term {
 		c.announceMembership(from, c.latestMembership)

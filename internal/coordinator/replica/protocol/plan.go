@@ -12,6 +12,8 @@ const (
 	// rollbackTermOffset is the first term of an epoch whose recovery may have lost writes. It exceeds the number of elections
 	// between two recoveries.
 	rollbackTermOffset = termsPerEpoch / 2
+	// maxReleaseEpoch separates the epochs of 178d49d, which count from 1, from those that are a Unix time.
+	maxReleaseEpoch = 1 << 20
 )
 
 // ErrNoSurvivor reports that no node with data takes part in a recovery.
@@ -44,6 +46,11 @@ type LogSummary struct {
 	AcceptedTerm uint64 `json:",omitempty"`
 	// HasAcceptedWaiver reports that any run on this data directory has accepted a plan without a Replacement.
 	HasAcceptedWaiver bool `json:",omitempty"`
+	// AcceptedReplacements are those that any run on this data directory has accepted, and that another node may have started.
+	AcceptedReplacements []AcceptedReplacement `json:",omitempty"`
+	// IsBelowLevel3 reports that the node has not applied feature level 3, so members may have run 178d49d after its last entry.
+	// The Core does not know the level, so the node's server sets it.
+	IsBelowLevel3 bool `json:",omitempty"`
 }
 
 // HasData reports whether the node has a log.
@@ -54,6 +61,7 @@ func (c *Core) summarizeLog() LogSummary {
 		Name: c.config.Name, ClusterID: c.identity.ClusterID, ID: c.identity.ID, Incarnation: c.incarnation,
 		Term: c.hardState.Term, CommitIndex: c.hardState.Commit, Last: c.last, Applied: c.applied, Committed: c.latestMembership,
 		AcceptedTerm: c.override.plan.Term, HasAcceptedWaiver: c.hasAcceptedWaiver,
+		AcceptedReplacements: slices.Clone(c.acceptedReplacements),
 	}
 	for _, membership := range c.members.unapplied {
 		if c.latestMembership.Position.IsBefore(membership.Position) {
@@ -103,6 +111,9 @@ func BuildRecoveryPlan(survivors []LogSummary, records []RecoveryRecord, now tim
 	var committed Membership
 	for _, survivor := range survivors {
 		epoch = max(epoch, getEpoch(max(survivor.Term, survivor.AcceptedTerm, survivor.Committed.Position.Term))+1)
+		for _, accepted := range survivor.AcceptedReplacements {
+			epoch = max(epoch, getEpoch(accepted.Term)+1)
+		}
 		if survivor.HasData() && committed.Position.IsBefore(survivor.Committed.Position) {
 			committed = survivor.Committed
 		}
@@ -139,7 +150,7 @@ func BuildRecoveryPlan(survivors []LogSummary, records []RecoveryRecord, now tim
 		return !source.IsVoter || !membership.hasMajority(plan.isRetained)
 	}
 	// A missing node that may hold another history must be retired, even if the survivors are a majority.
-	if len(plan.Risks) > 0 || slices.ContainsFunc(memberships, needsReplacement) {
+	if len(plan.Risks) > 0 || len(plan.listUnresolvedReplacements()) > 0 || slices.ContainsFunc(memberships, needsReplacement) {
 		plan.buildReplacement(committed)
 	}
 	return plan, nil
@@ -168,10 +179,37 @@ func (p *RecoveryPlan) listMissingMembers(memberships []Membership) {
 	}
 }
 
+// mayFollowRelease reports whether a recovery by 178d49d, which stores no record, may have affected an entry that Source lacks.
+// Such a recovery ends with the process, and the entry that raises the feature level to 3 follows every member's upgrade.
+func (p *RecoveryPlan) mayFollowRelease() bool {
+	return !slices.ContainsFunc(p.Survivors, func(survivor LogSummary) bool { return survivor.HasData() && !survivor.IsBelowLevel3 })
+}
+
+// mayHaveLostReleaseQuorum reports whether a survivor has the term of a recovery by 178d49d without a majority, and the lost nodes
+// may have been a quorum in it. That release kept at most half of the members as voters, before any log showed which.
+func (p *RecoveryPlan) mayHaveLostReleaseQuorum(membership Membership) bool {
+	lostCount := 0
+	for _, member := range membership.Members {
+		if member.ID != 0 && !p.isRetained(member) {
+			lostCount++
+		}
+	}
+	return p.mayFollowRelease() && slices.ContainsFunc(p.Survivors, func(survivor LogSummary) bool {
+		if epoch := getEpoch(survivor.Term); epoch == 0 || epoch > maxReleaseEpoch {
+			return false
+		}
+		if member, _ := membership.FindByID(survivor.ID); !member.IsVoter {
+			return lostCount >= 1
+		}
+		// The smallest quorum that excludes a voter is 2 of 3.
+		return lostCount >= 2 && len(membership.Members)/2 >= 3
+	})
+}
+
 // mayFollowWaiver reports whether records or the survivors show a recovery that may have been a waiver. Neither a log nor
 // the time proves that a waiver has ended on a lost node.
 func (p *RecoveryPlan) mayFollowWaiver(records []RecoveryRecord) bool {
-	return slices.ContainsFunc(p.Survivors, func(survivor LogSummary) bool {
+	return p.mayFollowRelease() || slices.ContainsFunc(p.Survivors, func(survivor LogSummary) bool {
 		return survivor.HasAcceptedWaiver || getEpoch(max(survivor.Term, survivor.Committed.Position.Term)) > 0
 	}) || slices.ContainsFunc(records, func(record RecoveryRecord) bool {
 		return record.ClusterID == p.Source.ClusterID && record.ContinuedTerm != 0
@@ -198,6 +236,12 @@ func (p *RecoveryPlan) listRisks(memberships []Membership, records []RecoveryRec
 	}
 	if position := memberships[0].Position; p.Source.Last.IsBefore(position) {
 		p.Risks = append(p.Risks, fmt.Sprintf("no survivor has the committed entry %d of term %d", position.Index, position.Term))
+	}
+	if slices.ContainsFunc(p.listUnresolvedReplacements(), p.hasLostQuorumOf) {
+		p.Risks = append(p.Risks, "the lost nodes were a majority in an earlier recovery that a survivor has accepted")
+	}
+	if slices.ContainsFunc(memberships, p.mayHaveLostReleaseQuorum) {
+		p.Risks = append(p.Risks, "the lost nodes may have been a majority in a recovery by an earlier release")
 	}
 	for _, record := range records {
 		// Another epoch in ContinuedTerm may have begun with a Replacement. A waiver counts a voter in any stage.

@@ -6,6 +6,7 @@
 //	                           which refers to values in them (see logvalues.go)
 //	replica/state-N/           Pebble stores: the current one, and snapshots being received
 //	replica/purged-N           records the last purge of deleted values (see purge.go)
+//	replica/accepted-*         the recovery plans that this node has accepted (see accepted.go and waiver.go)
 //	replica-discarded-N/       data that was corrupt or superseded; never read, and deleted only if the new copy needs the space
 //
 // All access goes through vfs.FS, so that tests can drop unsynced writes and fail calls.
@@ -252,13 +253,17 @@ func createLog(options Options, directory string, base protocol.Position, commit
 }
 
 func writeIdentity(fs vfs.FS, root string, identity protocol.Identity) error {
-	path := fs.PathJoin(root, identityName)
+	return writeJSONFile(fs, fs.PathJoin(root, identityName),
+		identityFile{FormatVersion: formatVersion, Identity: identity, Checksum: computeIdentityChecksum(identity)})
+}
+
+// writeJSONFile replaces the file at path atomically and durably.
+func writeJSONFile(fs vfs.FS, path string, value any) error {
 	file, err := fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	err = json.NewEncoder(file).
-		Encode(identityFile{FormatVersion: formatVersion, Identity: identity, Checksum: computeIdentityChecksum(identity)})
+	err = json.NewEncoder(file).Encode(value)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

@@ -46,6 +46,11 @@ type Disk struct {
 	// hasWaiverMarker is the value at Open. isWaiverMarkerDurable is set once this Disk has synced the marker.
 	hasWaiverMarker       bool
 	isWaiverMarkerDurable atomic.Bool
+	// acceptedReplacements is the value at Open.
+	acceptedReplacements []protocol.AcceptedReplacement
+	// replacementMutex guards recordedReplacementTerm, the term of the last accepted Replacement that this Disk has synced.
+	replacementMutex        sync.Mutex
+	recordedReplacementTerm uint64
 }
 
 // Open opens and verifies the replica of the named node, and loads stateMachine from it. The caller holds the lock
@@ -75,12 +80,16 @@ func Open(options Options, name string, stateMachine StateMachine) (*Disk, error
 	if markerErr != nil && !errors.Is(markerErr, iofs.ErrNotExist) {
 		return nil, markerErr
 	}
+	acceptedReplacements, err := readAcceptedReplacements(options)
+	if err != nil {
+		return nil, err
+	}
 	log, err := openLog(options.FS, options.joinPath(replicaName, logName), options.SegmentBytes, options.isReadOnly)
 	if err != nil {
 		return nil, err
 	}
 	disk := &Disk{options: options, identity: identity, log: log, stateMachine: stateMachine, hasWaiverMarker: markerErr == nil}
-	disk.purgedIndex = slices.Max(append(purgedIndexes, 0))
+	disk.purgedIndex, disk.acceptedReplacements = slices.Max(append(purgedIndexes, 0)), acceptedReplacements
 	disk.lastGeneration.Store(log.state.Generation)
 	if err = disk.switchStore(log.state.Generation); err == nil && !options.isReadOnly {
 		err = disk.removeOrphanedFiles()
@@ -145,6 +154,7 @@ func (d *Disk) GetState() protocol.DiskState {
 	return protocol.DiskState{
 		Identity: d.identity, Log: d.log, HardState: d.log.state.HardState, HasAcceptedWaiver: d.hasWaiverMarker,
 		Last: protocol.Position{Term: lastTerm, Index: lastIndex}, Checkpoint: d.checkpoint, PurgedIndex: d.purgedIndex,
+		AcceptedReplacements: d.acceptedReplacements,
 	}
 }
 

@@ -1,0 +1,77 @@
+package protocol
+
+import "slices"
+
+// AcceptedReplacement is what a survivor stores of a plan with a Replacement. Source can start that plan without it, and the
+// RecoveryRecord is in one administrator's home only.
+type AcceptedReplacement struct {
+	Term uint64 `json:"term"`
+	// Index is that of the entry that Source commits at the start.
+	Index      uint64 `json:"index"`
+	SourceName string `json:"source_name"`
+	// VoterIDs holds, by name, the Raft IDs of the voters of the Replacement. They include Source.
+	VoterIDs map[string]uint64 `json:"voter_ids"`
+}
+
+// BuildAcceptedReplacement returns what the named survivor must store before it confirms the plan. Source stores nothing,
+// because its log shows whether it has started.
+func (p *RecoveryPlan) BuildAcceptedReplacement(name string) (accepted AcceptedReplacement, isNeeded bool) {
+	if p.Replacement == nil || name == p.Source.Name {
+		return accepted, false
+	}
+	accepted = AcceptedReplacement{Term: p.Term, Index: p.Source.Last.Index + 1, SourceName: p.Source.Name, VoterIDs: map[string]uint64{}}
+	for _, member := range p.Replacement.Members {
+		if member.IsVoter {
+			accepted.VoterIDs[member.Name] = member.ID
+		}
+	}
+	return accepted, true
+}
+
+func (a AcceptedReplacement) getVoter(name string) Member {
+	return Member{Peer: Peer{Name: name}, ID: a.VoterIDs[name], IsVoter: true}
+}
+
+// listUnresolvedReplacements returns the accepted plans that a lost node may have started after the last entry of Source.
+func (p *RecoveryPlan) listUnresolvedReplacements() (unresolved []AcceptedReplacement) {
+	for _, survivor := range p.Survivors {
+		for _, accepted := range survivor.AcceptedReplacements {
+			if p.Source.Last.Term < accepted.Term && !p.isRetained(accepted.getVoter(accepted.SourceName)) {
+				unresolved = append(unresolved, accepted)
+			}
+		}
+	}
+	return unresolved
+}
+
+// hasLostQuorumOf reports whether the lost voters of an unresolved plan could commit. No retained survivor has an entry of its epoch.
+func (p *RecoveryPlan) hasLostQuorumOf(accepted AcceptedReplacement) bool {
+	var membership Membership
+	for name := range accepted.VoterIDs {
+		membership.Members = append(membership.Members, accepted.getVoter(name))
+	}
+	return membership.hasMajority(func(member Member) bool { return !p.isRetained(member) })
+}
+
+func (c *Core) addAcceptedReplacement(plan RecoveryPlan) {
+	isKnown := slices.ContainsFunc(c.acceptedReplacements, func(known AcceptedReplacement) bool { return known.Term == plan.Term })
+	if accepted, isNeeded := plan.BuildAcceptedReplacement(c.config.Name); isNeeded && !isKnown {
+		c.acceptedReplacements = append(c.acceptedReplacements, accepted)
+	}
+}
+
+// resolveReplacements deletes each accepted plan whose epoch this node has reached, or which ping shows to have lapsed: its Source
+// serves in an earlier epoch, with a log that checkPlan refuses. At a commit index of Index, it may have started and not yet applied.
+func (c *Core) resolveReplacements(from string, ping *Ping) {
+	c.acceptedReplacements = slices.DeleteFunc(c.acceptedReplacements, func(accepted AcceptedReplacement) bool {
+		sender, _ := c.latestMembership.FindByName(from)
+		hasLapsed := from == accepted.SourceName && sender.ID == accepted.VoterIDs[from] && ping.CanServe &&
+			Position{ping.MembershipTerm, ping.MembershipIndex} == c.latestMembership.Position &&
+			ping.MembershipTerm < accepted.Term && ping.CommitIndex > accepted.Index
+		if !hasLapsed && c.applied.Term < accepted.Term {
+			return false
+		}
+		c.effects.ResolvedReplacementTerms = append(c.effects.ResolvedReplacementTerms, accepted.Term)
+		return true
+	})
+}

@@ -1,0 +1,87 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The first plan belongs to another home, and its Source is a.
+func TestAcceptedReplacementIsARiskOnlyIfItsQuorumIsLost(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		memberNames, firstNames, secondNames string
+		hasRisk, hasReplacement              bool
+	}{
+		"two of three voters are lost": {"abcdef", "cba", "cdef", true, true},
+		"only the source is lost":      {"abcdef", "cba", "bcdef", false, true},
+		"one of two voters is lost":    {"abcde", "ba", "bcd", false, true},
+		"the source has not started":   {"abcdef", "cba", "acde", false, false},
+	} {
+		first := requirePlan(t, nil, buildSummaries(testCase.firstNames, Position{2, 20}, testCase.memberNames)...)
+		survivors := buildSummaries(testCase.secondNames, Position{2, 20}, testCase.memberNames)
+		for i, survivor := range survivors {
+			accepted, isNeeded := first.BuildAcceptedReplacement(survivor.Name)
+			if _, hasAccepted := first.findSurvivor(survivor.Name); hasAccepted && isNeeded {
+				survivors[i].AcceptedReplacements = []AcceptedReplacement{accepted}
+			}
+		}
+		second := requirePlan(t, nil, survivors...)
+		require.Equal(t, testCase.hasRisk, len(second.Risks) > 0, name)
+		require.Equal(t, testCase.hasReplacement, slices.Contains(second.RetiredNames, "a"), name)
+		require.Equal(t, testCase.hasReplacement, second.Replacement != nil, name)
+		require.Greater(t, getEpoch(second.Term), getEpoch(first.Term), name)
+
+		survivors[len(survivors)-1].Last = Position{second.Term + 1, 22}
+		require.Nil(t, requirePlan(t, nil, survivors...).Replacement, "%s, and a later recovery has superseded the plan", name)
+	}
+}
+
+func TestOnlyASourceThatServesWithoutTheReplacementResolvesIt(t *testing.T) {
+	for name, update := range map[string]func(restartedNode, *Message){
+		"resolved":           func(restartedNode, *Message) {},
+		"another sender":     func(_ restartedNode, message *Message) { message.From = "c" },
+		"not serving":        func(_ restartedNode, message *Message) { message.Ping.CanServe = false },
+		"not yet applied":    func(_ restartedNode, message *Message) { message.Ping.CommitIndex = 3 },
+		"another membership": func(_ restartedNode, message *Message) { message.Ping.MembershipIndex = 3 },
+		"another Raft ID": func(node restartedNode, message *Message) {
+			readmitted := buildMembership(Position{2, 3}, "abcde")
+			readmitted.Members[1].ID = 7
+			node.receiveMembership(readmitted)
+			message.Ping.MembershipTerm, message.Ping.MembershipIndex = 2, 3
+		},
+		"started": func(node restartedNode, message *Message) {
+			node.receiveMembership(buildMembership(Position{node.override.plan.Term, 3}, "ab"))
+			message.Ping.MembershipTerm, message.Ping.MembershipIndex = node.override.plan.Term, 3
+		},
+	} {
+		node := newRestartedNode(t, "abcde")
+		survivors := node.buildSurvivors("b")
+		plan := requirePlan(t, nil, survivors...)
+		require.Equal(t, "b", plan.Source.Name)
+		require.NoError(t, node.AcceptRecovery(plan))
+		require.NoError(t, node.AcceptRecovery(plan))
+		require.Len(t, node.GetStatus().Log.AcceptedReplacements, 1)
+		message := Message{From: "b", ClusterID: "test", Ping: &Ping{CanServe: true, CommitIndex: 4, MembershipTerm: 1, MembershipIndex: 1}}
+		update(node, &message)
+		node.HandleMessage(message)
+		require.Equal(t, name == "resolved", len(node.GetStatus().Log.AcceptedReplacements) == 0, name)
+		require.Equal(t, name == "resolved", slices.Contains(node.TakeEffects().ResolvedReplacementTerms, plan.Term), name)
+	}
+}
+
+func TestRenewedWaiverCountsNoSurvivorThatWasActiveInThePlan(t *testing.T) {
+	node := newRestartedNode(t, "abcde")
+	node.applyMembership(buildMembership(Position{2, 2}, "abCde"))
+	plan := requirePlan(t, nil, node.buildSurvivors("bcd")...)
+	require.True(t, plan.CountsInactiveSurvivor())
+	require.False(t, new(requirePlan(t, nil, node.buildSurvivors("bd")...)).CountsInactiveSurvivor())
+	require.NoError(t, node.AcceptRecovery(plan))
+	require.NoError(t, node.StartRecovery(plan.Term))
+
+	node.applied = Position{plan.Term + 1, 19}
+	node.applyMembership(buildMembership(node.applied, "aBCde"))
+	require.NoError(t, node.StartRecovery(plan.Term))
+	require.True(t, node.isCounted(getMemberID("c")))
+	require.False(t, node.isCounted(getMemberID("b")))
+}
