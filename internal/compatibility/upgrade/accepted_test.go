@@ -3,17 +3,24 @@
 package upgrade
 
 import (
+	"archive/zip"
 	"context"
+	"encoding/json"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
+	"github.com/sketchmix/sketchmix/internal/coordinator/server"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -90,4 +97,38 @@ func TestWriteNewAcceptedFixture(t *testing.T) {
 	c.restartOnly(binary)
 	copyFile(t, pki.GetIdentityDirectory(c.getPath(admin.AdminHomeName)), outputDirectory, "recoveries.json")
 	c.archiveState(filepath.Join(outputDirectory, "state.zip"))
+}
+
+func TestKilledNodeKeepsItsAcceptedPlans(t *testing.T) {
+	directories, err := filepath.Glob("testdata/accepted/*")
+	require.NoError(t, err)
+	require.NotEmpty(t, directories)
+	for _, directory := range directories {
+		var stored struct{ Recoveries []protocol.RecoveryRecord }
+		encoded, err := os.ReadFile(filepath.Join(directory, "recoveries.json"))
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(encoded, &stored))
+		require.Len(t, stored.Recoveries, 1)
+		require.Positive(t, stored.Recoveries[0].ContinuedTerm)
+
+		archive, err := zip.OpenReader(filepath.Join(directory, "state.zip"))
+		require.NoError(t, err)
+		options := storage.Options{
+			FS: vfs.Default, Directory: t.TempDir(), SegmentBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+			OnBackgroundError: func(err error) { t.Error(err) },
+		}
+		require.NoError(t, os.CopyFS(options.Directory, archive))
+		require.NoError(t, archive.Close())
+		disk, err := storage.Open(options, "node-1", server.NewStateMachine())
+		require.NoError(t, err)
+		state := disk.GetState()
+		require.NoError(t, disk.Close())
+		require.True(t, state.HasAcceptedWaiver)
+		require.Len(t, state.AcceptedReplacements, 1)
+		accepted := state.AcceptedReplacements[0]
+		require.Equal(t, "node-2", accepted.SourceName)
+		require.Equal(t, map[string]uint64{"node-1": 1, "node-2": 2}, accepted.VoterIDs)
+		require.Greater(t, accepted.Term, stored.Recoveries[0].Term)
+		require.Greater(t, accepted.Index, state.Last.Index)
+	}
 }
