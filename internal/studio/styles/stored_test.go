@@ -64,3 +64,25 @@ func TestStoredRecordsOfARejoinedHomeAreRead(t *testing.T) {
 	require.ErrorContains(t, library.checkFirstRevision(dataset.DefaultStyle, 1, &history{}), "does not know which were held back")
 	require.NoError(t, library.checkFirstRevision(dataset.DefaultStyle, 1270777978, &history{}))
 }
+
+func TestStoredOriginsStillReceiveTheirLinesAndPairs(t *testing.T) {
+	const fixtureDirectory = "../../compatibility/upgrade/testdata/identity/6021c4e/taken"
+	for _, test := range []struct {
+		changeStyles func(*fixture)
+		clientSeeds  []string
+	}{
+		{func(f *fixture) { f.shareStyles("", "client") }, []string{"archive", "nda"}}, // Only origin_lines identifies a shared origin.
+		{(*fixture).renameArchiveOfClientStyle, []string{"archive", "nda"}},
+		{func(f *fixture) { require.NoError(f.t, f.DefineStyle(f.t.Context(), "final", []string{"nda"})) }, []string{"archive"}},
+	} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			require.NoError(t, os.CopyFS(f.home, os.DirFS(fixtureDirectory)))
+			f.directory = filepath.Join(f.home, "pairs")
+			f.restartLibrary()
+			test.changeStyles(f)
+			require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
+			f.requireSeeds("client", test.clientSeeds...)
+			f.requireSeeds("", "catalog")
+		})
+	}
+}
