@@ -10,12 +10,11 @@ without a problem or a warning. The agent trained the shared style on them, also
 **Fix.** After that guess, `removeOppositeDirectories` judges each directory with 4 or more of the style's pairs alone, and skips it with a problem
 if `isPhotoSide` holds for the other side. `dataset check` and the agent now use 600 pairs and name `trainA/client`.
 
-**Still open.** Opposite pairs are swapped if they are a minority within one directory, if their directory has fewer than 4 pairs or undecided content, or if its first sampled pair
-alone points to the style's sides. Judging single pairs or refusing undecided directories was not tried: the first lacks the variation signs that prevent wrong guesses,
-and the second takes pairs from valid layouts, such as a directory of white garments.
+**Remainder.** This misses a minority within one directory, a directory with fewer than 4 pairs or undecided content, and one whose first sampled pair
+alone points to the style's sides. [A check of single pairs](bug-single-pairs-with-opposite-sides.md) covers most of those. Refusing undecided directories was not tried,
+because it takes pairs from valid layouts, such as a directory of white garments.
 
 **Cost.** Each import of such a style decodes one more pair per judged directory, without a cache, and a sample of up to 15 if that pair does not confirm the sides. A correct directory
 that the signs misjudge (review-fourth/07) is skipped until the sides are named.
 
-**Tests.** `TestDirectoryWithOppositeSidesIsSkipped` fails without the fix. `TestDirectoryThatIsNotClearlyOppositeKeepsItsPairs` covers a valid layout, and
-`TestOppositePairsWithinOneDirectoryAreNotSwapped` is the expected failure.
+**Tests.** `TestDirectoryWithOppositeSidesIsSkipped` fails without the fix. `TestDirectoryThatIsNotClearlyOppositeKeepsItsPairs` covers a valid layout.

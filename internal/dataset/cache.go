@@ -24,7 +24,7 @@ import (
 // a kill loses only the images in progress. The format version and N are in the file name.
 const (
 	// cacheNameFormat takes the side, the image size and N. Its version must increase with any change to the record layout
-	// or to the pixels that a file decodes to.
+	// or to the pixels or the appearance that a file decodes to.
 	cacheNameFormat = "images-v3-%d-%d-%d.cache"
 	digestOffset    = len(versionKey{})
 	widthOffset     = digestOffset + 8

@@ -58,6 +58,8 @@ type loadedImage struct {
 var (
 	errFileChanged     = errors.New("the file changed while it was read")
 	errGeneratedSketch = errors.New("the sketch was drawn by sketchmix, so it holds other studios' styles; remove it")
+	errSwappedPair     = errors.New("the photo looks like the style's sketches, and the sketch like its photos; exchange them if they are " +
+		"swapped, and otherwise put the style's images in directories named " + PhotosDirectory + " and " + SketchesDirectory)
 )
 
 // isReadError reports whether err comes from the file system. It says nothing of the file's content, so it may be temporary.

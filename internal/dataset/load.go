@@ -61,6 +61,8 @@ type loadedPair struct {
 	images           [sideCount]*loadedImage
 	failures         [sideCount]error
 	decodedFileCount int
+	// inkSum is the sum of the sketch's ink over its pixels. Only Import sets it.
+	inkSum float64
 }
 
 func loadPair(ctx context.Context, directory string, files filePair, options LoadOptions) (pair loadedPair) {
@@ -86,7 +88,7 @@ func (p *loadedPair) computeID() uint64 {
 // Import decodes the pairs that options.Cache lacks. An unusable file is a Problem and not an error.
 func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error) {
 	index := &Index{Problems: slices.Clone(s.problems)}
-	files, gaps, err := s.orientPairs(ctx, options, index)
+	files, gaps, references, err := s.orientPairs(ctx, options, index)
 	if err != nil {
 		return nil, err
 	}
@@ -98,12 +100,18 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 			}
 			images := pairs[position].images
 			sketchDigests[position] = sha256.Sum256(images[sketchSide].pixels)
+			pairs[position].inkSum = sumInk(images[sketchSide].pixels)
 			images[photoSide].pixels, images[sketchSide].pixels = nil, nil
 		}
 		return ctx.Err()
 	})
 	if err != nil {
 		return nil, err
+	}
+	for _, reference := range references {
+		if err := reference.rejectSwappedPairs(ctx, s.directory, files, pairs, options); err != nil {
+			return nil, err
+		}
 	}
 	distinctSketches := map[[sha256.Size]byte]bool{}
 	for position, pair := range pairs {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"path"
 	"slices"
@@ -69,7 +68,7 @@ func (s *Style) invalidatesSideCheck(ctx context.Context, pair filePair, gap sid
 // sides. The keys of gaps are oriented like pairs.
 func (s *Style) orientPairs(
 	ctx context.Context, options LoadOptions, report *Index,
-) (pairs []filePair, gaps map[filePair]sideCheckGap, err error) {
+) (pairs []filePair, gaps map[filePair]sideCheckGap, references []sideReference, err error) {
 	gaps = map[filePair]sideCheckGap{}
 	for _, layout := range s.layouts {
 		layoutPairs := layout.selectStylePairs(s).pairs
@@ -79,7 +78,7 @@ func (s *Style) orientPairs(
 		subset := layout.selectStylePairs(cmp.Or(s.sampledStyle, s))
 		decision, err := layout.decideSides(ctx, subset, options)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		if report.Problems = append(report.Problems, decision.problems...); len(decision.problems) > 0 {
 			continue
@@ -94,12 +93,13 @@ func (s *Style) orientPairs(
 			gaps[pair] = omittedFromSample
 		}
 		if layoutPairs, err = subset.removeOppositeDirectories(ctx, layoutPairs, decision.side, options, report, gaps); err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
+		references = append(references, sideReference{len(pairs), len(pairs) + len(layoutPairs), decision.confirmingPairs})
 		pairs = append(pairs, selectPhotoSide(layoutPairs, decision.side)...)
 		report.Warnings = append(report.Warnings, decision.warnings...)
 	}
-	return pairs, gaps, nil
+	return pairs, gaps, references, nil
 }
 
 // removeOppositeDirectories removes from pairs, which are some or all of the layout's, each directory whose own pairs clearly have
@@ -207,6 +207,8 @@ type sideDecision struct {
 	problems, warnings []Problem
 	// omittedPairs lists the pairs that the style's sample lacks, because they could not be decoded.
 	omittedPairs []filePair
+	// confirmingPairs is sideReference.sample. It is empty if the layout names the sides.
+	confirmingPairs [][sideCount]appearance
 }
 
 // decideSides decides for subset, which has one style's pairs of the layout. If the layout names the sides, it only warns of a
@@ -241,10 +243,11 @@ func (l *sourceLayout) decideSides(ctx context.Context, subset *sourceLayout, op
 	}
 	layoutSide, isWholeLayout := side, len(subset.pairs) == len(l.pairs)
 	if side != undecidedSide && !isWholeLayout {
-		if sample, _, err = l.sampleAppearances(ctx); err != nil {
+		layoutSample, _, err := l.sampleAppearances(ctx)
+		if err != nil {
 			return decision, err
 		}
-		if layoutSide, _, err = l.guessPhotoSide(ctx, sample, options); err != nil {
+		if layoutSide, _, err = l.guessPhotoSide(ctx, layoutSample, options); err != nil {
 			return decision, err
 		}
 	}
@@ -270,6 +273,7 @@ func (l *sourceLayout) decideSides(ctx context.Context, subset *sourceLayout, op
 				"cannot tell the photos from the sketches, because an earlier import took them the other way round")}}, err
 		}
 	}
+	decision.confirmingPairs = selectConfirmingPairs(sample, side)
 	if decision.side = side; isWeak {
 		decision.warnings = []Problem{describeSides(firstPair,
 			"the photos and the sketches are hard to tell apart, so they keep the sides of an earlier import")}
@@ -569,10 +573,7 @@ func (l *sourceLayout) measureAppearances(
 		var appearances [sideCount]appearance
 		isComplete := true
 		for side, file := range pair {
-			err := file.readContent(l.directory, func(content *io.SectionReader) (err error) {
-				appearances[side], err = measureAppearance(ctx, content, file.part)
-				return err
-			})
+			appearances[side], err = file.loadAppearance(ctx, l.directory, nil)
 			if isReadError(err) && l.hasUnnamedSides {
 				return nil, nil, fmt.Errorf("read %q: %w", file.path, err)
 			}

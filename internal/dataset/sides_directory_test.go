@@ -66,9 +66,56 @@ func TestDirectoryThatIsNotClearlyOppositeKeepsItsPairs(t *testing.T) {
 
 func TestOppositePairsWithinOneDirectoryAreNotSwapped(t *testing.T) {
 	t.Parallel()
+	for _, sides := range [][sideCount]string{{"A", "B"}, {"B", "A"}} {
+		directory, cache := t.TempDir(), NewCache(t.TempDir())
+		t.Cleanup(cache.Close)
+		writeOutlinedPairs(t, directory, sides[0], sides[1], -70, majorityPairCount)
+		writeOutlinedPairs(t, directory, sides[1], sides[0], 40, minVariationPairCount)
+		style, options := scanNamedStyle(t, directory, DefaultStyle), LoadOptions{Size: 16, ChannelCount: 1, Cache: cache}
+		index, err := style.Import(t.Context(), options)
+		require.NoError(t, err)
+		require.Equal(t, map[string]int{sides[0]: majorityPairCount}, countPhotosByDirectory(index.Entries))
+		expectedProblems := map[string]string{}
+		for offset := range minVariationPairCount {
+			expectedProblems[fmt.Sprintf("%s/%d.png", sides[0], 40+offset)] = "the photo looks like the style's sketches"
+		}
+		requireProblems(t, index.Problems, expectedProblems)
+		cached, err := style.Import(t.Context(), options)
+		require.NoError(t, err)
+		require.Equal(t, index.Problems, cached.Problems)
+	}
+}
+
+func TestCachedAppearanceEqualsTheMeasuredOne(t *testing.T) {
+	t.Parallel()
+	directory, cache := t.TempDir(), NewCache(t.TempDir())
+	t.Cleanup(cache.Close)
+	writeAmbiguousPairs(t, directory, "A", "B", 1)
+	for _, file := range scanNamedStyle(t, directory, DefaultStyle).pairs[0] {
+		measured, err := file.loadAppearance(t.Context(), directory, cache)
+		require.NoError(t, err)
+		cached, err := file.loadAppearance(t.Context(), t.TempDir(), cache)
+		require.NoError(t, err)
+		require.Equal(t, measured, cached)
+	}
+}
+
+func TestPaintingsOfPipedGarmentsAmongOtherPairsAreUsed(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	writeOutlinedPairs(t, directory, "A", "B", -70, majorityPairCount)
-	writeOutlinedPairs(t, directory, "B", "A", 40, minVariationPairCount)
+	for index := range minVariationPairCount {
+		writeFile(t, directory, fmt.Sprintf("A/piped-%d.png", index), encodePNG(t, drawGarment(250, color.Gray{25}, createFill(250))))
+		writeFile(t, directory, fmt.Sprintf("B/piped-%d.png", index), encodePNG(t, drawTexturedPainting(index)))
+	}
+	require.Len(t, importNamedStyle(t, directory, DefaultStyle, nil).Entries, majorityPairCount+minVariationPairCount)
+}
+
+func TestKnownBugOppositePairsWithPalerGarmentsAreSwapped(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeOutlinedPairs(t, directory, "A", "B", -70, majorityPairCount)
+	writeOutlinedPairs(t, directory, "B", "A", 140, minVariationPairCount)
 	var violation error
 	if photoCount := countPhotosByDirectory(importNamedStyle(t, directory, DefaultStyle, nil).Entries)["A"]; photoCount > majorityPairCount {
 		violation = fmt.Errorf("%d files of A are photos, expected at most %d", photoCount, majorityPairCount)
