@@ -115,12 +115,17 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 		config := client.Config{Addresses: addresses, TLS: credentials.GetClientTLS(), Dial: request.Dial}
 		return prepareHomeForKey(ctx, command, credentials, config)
 	}
+	isChangeLost := pki.ReadSharing(request.Home) == nil && consent.HasPendingSharing(request.Home)
 	credentials, err := enrollment.Join(ctx, request)
 	if err == nil && request.AcceptsNewAuthority {
 		err = backup.AdoptStoredConsortiumID(request.Home, credentials)
 	}
 	if err != nil {
 		return err
+	}
+	if isChangeLost {
+		command.PrintErrln("Warning: a change of the consent was lost before the coordinator confirmed it. The named styles are now " +
+			"private, and requests with unshared styles are forbidden. See `studio share` and `studio policy`.")
 	}
 	if isApprovalStated && credentials.GetProfile().Sharing.GetRequiresApproval() != o.requiresApproval {
 		if err := storeApprovalSetting(ctx, request, credentials); err != nil {

@@ -214,3 +214,34 @@ func TestJoinInAnOutdatedHomeDiscardsEarlierChoicesAndKeepsLaterOnes(t *testing.
 	})
 	require.Equal(t, []string{"", "flats"}, consent.ListStyleNames(pki.ReadSharing(owner.path)))
 }
+
+func TestJoinWithoutAProfileWithdrawsNamedStylesOnlyAfterAnUnconfirmedChange(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	administrator := testHome{t, cluster.GetHome(admin.AdminHomeName)}
+	for name, isPending := range map[string]bool{"confirmed": false, "pending": true} {
+		studio, shared := cluster.EnrollStudio(name), &apiv1.Sharing{}
+		owner, directory := testHome{t, studio.Home}, pki.GetIdentityDirectory(studio.Home)
+		consent.ReplaceStyle(shared, "flats", &apiv1.Sharing{IsSharedWithAll: true})
+		require.NoError(t, studio.NewClient(t).SetSharing(t.Context(), shared))
+		if isPending {
+			require.NoError(t, consent.StoreSharing(owner.path, studio.Credentials, &apiv1.Sharing{}))
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "profile.json"), nil, 0o600))
+		join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", name, "--replace"), "--share-with", "all"}
+		_, refusal := owner.executeCommand(t.Context(), join...)
+		require.NoError(t, os.Remove(filepath.Join(directory, "credentials.pem")))
+		owner.requireSuccess(join...)
+		owner.requireSuccess(join...)
+		owner.startAgent("--data", t.TempDir())
+		coordinatortest.WaitUntil(t, "the coordinator has confirmed the consent", func() bool {
+			_, err := os.Stat(filepath.Join(directory, consent.PendingSharingFile))
+			return os.IsNotExist(err)
+		})
+		sharing := pki.ReadSharing(owner.path)
+		require.True(t, sharing.GetIsSharedWithAll())
+		require.Equal(t, isPending, consent.IsPrivate(sharing, "flats"))
+		require.Equal(t, isPending, sharing.GetRequiresApproval())
+		require.Equal(t, isPending, sharing.GetForbidsPrivateRequests())
+		require.ErrorContains(t, refusal, "credentials.pem away")
+	}
+}

@@ -16,6 +16,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/nodepool"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
@@ -65,9 +66,9 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 		return nil, err
 	}
 	// After a repeated enrollment, the home's consent may be newer than the coordinator's.
-	if profile.Sharing == nil {
+	if profile.Sharing == nil && request.MergeSharing == nil {
 		profile.Sharing = response.GetSharing()
-	} else if !bytes.Equal(previousKey, credentials.GetIdentity().PublicKey) {
+	} else if profile.Sharing == nil || !bytes.Equal(previousKey, credentials.GetIdentity().PublicKey) {
 		if request.MergeSharing == nil {
 			return nil, fmt.Errorf("home %q already has a consent, and JoinRequest.MergeSharing is nil", request.Home)
 		}
@@ -113,7 +114,7 @@ func prepareProfile(request JoinRequest, token *pki.Token) (profile pki.Profile,
 				"has replaced it, or another --home for another consortium", request.Home)
 		}
 	} else if !errors.Is(err, pki.ErrNoIdentity) {
-		return profile, nil, err
+		return profile, nil, addProfileAdvice(err, request.Home, token.Studio)
 	} else if request.MergeSharing != nil {
 		profile.Sharing = pki.ReadSharing(request.Home) // A home that has lost its key may have an unsent withdrawal.
 	}
@@ -125,6 +126,17 @@ func prepareProfile(request JoinRequest, token *pki.Token) (profile pki.Profile,
 		profile.DataDirectory, err = filepath.Abs(request.DataDirectory)
 	}
 	return profile, publicKey, err
+}
+
+// addProfileAdvice extends cause, an error of pki.OpenCredentials, if home has a key of studio and a missing or damaged profile.
+func addProfileAdvice(cause error, home, studio string) error {
+	held, err := pki.ReadCertificates(home)
+	if err != nil || held.GetIdentity().Role != pki.RoleStudio || held.GetIdentity().Name != studio ||
+		errors.Is(cause, jsonfile.ErrNewerFormat) || errors.Is(cause, os.ErrPermission) {
+		return cause
+	}
+	return fmt.Errorf("%w\nrepair that file with `sketchmix studio restore`, or move identity/credentials.pem away and repeat the join "+
+		"with the same token", cause)
 }
 
 // enrollKey returns credentials without a home. consortiumID is that of the home's state, or empty.

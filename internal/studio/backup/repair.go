@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
@@ -95,25 +94,13 @@ func adaptArchivedProfile(home string, archived *pki.Credentials, isStoreKept bo
 	return archived.UpdateProfile(func(profile *pki.Profile) { profile.ConsortiumID = consortiumID })
 }
 
-// hasPendingSharing reports whether the consent of home may have a change that the coordinator has not confirmed.
-func hasPendingSharing(home string) bool {
-	_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(home), consent.PendingSharingFile))
-	return !errors.Is(err, fs.ErrNotExist)
-}
-
 // withdrawUnknownConsent makes archived share nothing if the lost profile of home had a change that the coordinator has not
 // confirmed, which may have been any restriction. Otherwise the agent intersects the consent with the coordinator's, which is the latest.
 func withdrawUnknownConsent(home string, archived *pki.Credentials) (isWithdrawn bool, err error) {
-	if !hasPendingSharing(home) {
+	if !consent.HasPendingSharing(home) {
 		return false, nil
 	}
-	return true, archived.UpdateProfile(func(profile *pki.Profile) {
-		withdrawn := &apiv1.Sharing{ForbidsPrivateRequests: true}
-		for _, style := range consent.ListStyleNames(profile.Sharing) {
-			consent.ReplaceStyle(withdrawn, style, &apiv1.Sharing{RequiresApproval: true})
-		}
-		profile.Sharing = withdrawn
-	})
+	return true, archived.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = consent.BuildWithdrawnSharing(profile.Sharing) })
 }
 
 // repairFiles prepares the damaged identity files of home for mergeIdentity.

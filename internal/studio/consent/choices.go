@@ -209,10 +209,32 @@ func StoreSharing(home string, credentials *pki.Credentials, sharing *apiv1.Shar
 	return storeSharing(home, credentials, sharing, findChoices(credentials.GetProfile().Sharing, sharing))
 }
 
-// MergeEnrolledSharing returns the consent of a home that held one and has enrolled a new key. enrolled is the coordinator's
-// answer, whose list for the default style the owner has just stated. Only the choices that AdoptEnrollment has
-// left pending widen anything else.
+// HasPendingSharing reports whether the consent of home may have a change that the coordinator has not confirmed.
+func HasPendingSharing(home string) bool {
+	_, err := os.Stat(getPendingSharingPath(home))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// BuildWithdrawnSharing returns the most restrictive consent for the styles of sharing. It replaces a lost consent with a pending
+// change, which may have been any restriction.
+func BuildWithdrawnSharing(sharing *apiv1.Sharing) *apiv1.Sharing {
+	withdrawn := &apiv1.Sharing{ForbidsPrivateRequests: true}
+	for _, style := range ListStyleNames(sharing) {
+		ReplaceStyle(withdrawn, style, &apiv1.Sharing{RequiresApproval: true})
+	}
+	return withdrawn
+}
+
+// MergeEnrolledSharing returns the consent of a home that has enrolled a new key. held is nil if home has no readable profile.
+// enrolled is the coordinator's answer, whose list for the default style the owner has just stated. Only the choices that
+// AdoptEnrollment has left pending widen anything else.
 func MergeEnrolledSharing(home string, held, enrolled *apiv1.Sharing) (*apiv1.Sharing, error) {
+	if held == nil {
+		if !HasPendingSharing(home) {
+			return enrolled, nil
+		}
+		held = BuildWithdrawnSharing(enrolled)
+	}
 	pending, err := readChoices(home, held)
 	if err != nil {
 		return nil, err
