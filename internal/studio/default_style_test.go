@@ -60,3 +60,22 @@ func TestAbsentDefaultStyleIsAProblemWhileAMixNeedsIt(t *testing.T) {
 	callAgent(requester, requester.api.CancelMix, selector)
 	coordinatortest.WaitUntil(t, "the problem has ended", func() bool { return member.getStatus().GetProblem() == "" })
 }
+
+func TestRefreshOfADefaultStyleThatIsNoLongerOfferedIsRefused(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	directory := member.useDefaultAndNamedStyle()
+	startAgents(studios...)
+	callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Style: "anna", Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+	requester.createMix("coats", "b")
+	requester.requireFinalState("coats", stateComplete)
+	for _, side := range []string{"photos", "sketches"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, side)))
+	}
+	coordinatortest.WaitUntil(t, "only the named style is offered", func() bool {
+		offered := callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}).GetPartners()[0].GetProfile().GetStyles()
+		return len(offered) == 1 && offered[0].GetStyle() == "anna"
+	})
+	require.ErrorContains(t, getCallError(requester, requester.api.PlanRepeatedMix, &apiv1.RepeatMixRequest{Mix: "coats", Id: "new"}), "b/anna")
+	callAgent(requester, requester.api.PlanRepeatedMix, &apiv1.RepeatMixRequest{Mix: "coats", Id: "coats"}) // It creates no mix.
+}

@@ -76,14 +76,23 @@ func (s *agentService) CreateMix(
 func (s *agentService) PlanMix(
 	ctx context.Context, request *connect.Request[apiv1.CreateLocalMixRequest],
 ) (*connect.Response[apiv1.MixPlan], error) {
+	return buildResponse(s.planMixWithCatalog(ctx, request.Msg))
+}
+
+// planMixWithCatalog is planMix that also checks the partners' styles, unless the request's ID already has a mix.
+func (s *Server) planMixWithCatalog(ctx context.Context, request *apiv1.CreateLocalMixRequest) (*apiv1.MixPlan, error) {
 	s.refreshCatalog(ctx)
-	if weights := request.Msg.GetWeights(); s.checkPartnerStyles(weights) != nil {
+	number, err := s.store.FindMix(request.GetId())
+	if err != nil {
+		return nil, err
+	}
+	if weights := request.GetWeights(); number == 0 && s.checkPartnerStyles(weights) != nil {
 		_, err := s.fetchCatalog(ctx) // A reused catalogue is no reason to refuse.
 		if err := cmp.Or(err, s.checkPartnerStyles(weights)); err != nil {
 			return nil, err
 		}
 	}
-	return buildResponse(s.planMix(ctx, request.Msg))
+	return s.planMix(ctx, request)
 }
 
 func checkEnded(record *storepb.MixRecord) error {
@@ -147,7 +156,7 @@ func (s *agentService) PlanRepeatedMix(
 	if err != nil {
 		return nil, err
 	}
-	return buildResponse(s.planMix(ctx, repetition))
+	return buildResponse(s.planMixWithCatalog(ctx, repetition))
 }
 
 func (s *agentService) GetMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {

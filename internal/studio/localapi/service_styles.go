@@ -90,7 +90,7 @@ func (s *Server) listStyles() (listed []*apiv1.LocalStyle) {
 	sharing, descriptions := s.consent.GetState().Sharing, s.consent.GetPolicy().GetStyleDescriptions()
 	statuses, names := s.compute.Styles.ListStyles(), s.listStyleNames()
 	for _, name := range consent.ListStyleNames(sharing) {
-		if name != "" && !slices.Contains(names, name) && !consent.IsPrivate(sharing, name) {
+		if !slices.Contains(names, name) && !consent.IsPrivate(sharing, name) && (name != "" || s.compute.Styles.IsDefaultStyleMissing()) {
 			statuses = append(statuses, styles.Status{Name: name, Problem: "it is not in the data directory"})
 		}
 	}

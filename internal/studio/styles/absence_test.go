@@ -49,3 +49,50 @@ func TestUndersizedStyleHasANewRevisionAndNoStoredBase(t *testing.T) {
 		require.NoFileExists(t, basePath)
 	})
 }
+
+func TestAbsentDefaultStyleIsMissingUntilItReturns(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.writePairs("styles/anna", pairCount)
+			f.setPaused(isPaused)
+			f.restartLibrary()
+			for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
+				f.renameFile("photos", "../photos")
+				f.renameFile("sketches", "../sketches")
+				observeChange()
+				require.True(t, f.IsDefaultStyleMissing())
+				f.renameFile("../photos", "photos")
+				f.renameFile("../sketches", "sketches")
+				f.advanceToNextScan()
+				require.False(t, f.IsDefaultStyleMissing())
+			}
+		})
+	}
+}
+
+func TestDefaultStyleWhosePairsHaveMovedIsNotMissing(t *testing.T) {
+	for name, prepareLibrary := range map[string]func(*fixture){
+		"before the first scan": func(*fixture) {},
+		"during a pause": func(f *fixture) {
+			f.restartLibrary()
+			f.setPaused(true)
+		},
+		"after deletions": func(f *fixture) {
+			f.writePairs(".", 2*pairCount)
+			f.restartLibrary()
+			f.removeFiles("photos")
+			f.writePairs(".", pairCount)
+			f.advanceToNextScan()
+		},
+	} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.writePairs("styles/anna", pairCount)
+			prepareLibrary(f)
+			require.NoError(t, os.Mkdir(filepath.Join(f.directory, "styles", "house"), 0o700))
+			f.renameFile("photos", "styles/house/photos")
+			f.renameFile("sketches", "styles/house/sketches")
+			f.restartLibrary()
+			require.False(t, f.IsDefaultStyleMissing(), name)
+		})
+	}
+}

@@ -161,7 +161,7 @@ func (l *Library) applyMembership(ctx context.Context, snapshot *Snapshot) error
 	if err := l.storeMembership(previous.assignPairs(scanned, l.config.GetSharing())); err != nil {
 		return err
 	}
-	snapshot.holds = map[string][]dataset.Problem{}
+	snapshot.holds, snapshot.defaultPairCount = map[string][]dataset.Problem{}, l.membership.countDefaultPairs()
 	for _, listed := range snapshot.listing.Styles {
 		heldPaths, newPaths := map[string]bool{}, map[string]bool{}
 		for _, pair := range scanned[listed.Name].pairs {

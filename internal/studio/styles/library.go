@@ -81,6 +81,8 @@ type Library struct {
 	// snapshot is nil before the first scan and while scanProblem is set.
 	snapshot    *Snapshot
 	scanProblem string
+	// defaultPairCount is that of the latest successful scan, also of an earlier process.
+	defaultPairCount int
 	// Uploads wait while finishedScanCount is below requiredScanCount.
 	finishedScanCount, requiredScanCount uint64
 	// waiterCounts holds the number of calls of WaitForBase that have found no base.
@@ -126,6 +128,7 @@ func Open(config Config) (*Library, error) {
 	histories, err := readHistories(config.Home, config.Logger)
 	recorded, _ := readMembership(config.Home) // The first scan reports the error.
 	hasPairs := cmp.Or(recorded, newMembership()).listStyleNames()
+	library.defaultPairCount = cmp.Or(recorded, newMembership()).countDefaultPairs()
 	for name, stored := range histories {
 		target := library.getStyle(name)
 		target.setHistory(stored)

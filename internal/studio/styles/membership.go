@@ -136,6 +136,16 @@ func (m *membership) listStyleNames() map[string]bool {
 	return isListed
 }
 
+// countDefaultPairs includes the deleted pairs of the default style, and excludes those that another style holds.
+func (m *membership) countDefaultPairs() (pairCount int) {
+	for id := range m.Styles {
+		if m.hasPair(dataset.DefaultStyle, id) && m.Holds[id] == nil {
+			pairCount++
+		}
+	}
+	return pairCount
+}
+
 func (m *membership) hasPair(styleName string, id uint64) bool {
 	return slices.Contains(m.Styles[id], styleName)
 }

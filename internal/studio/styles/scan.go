@@ -149,7 +149,7 @@ func (l *Library) measureImageSize(snapshot StyleSnapshot) int {
 func (l *Library) applyScan(snapshot *Snapshot, fingerprints map[string]string, err error) {
 	var scanned map[string]StyleSnapshot
 	if l.snapshot = snapshot; err == nil {
-		l.scanProblem, scanned = "", snapshot.Styles
+		l.scanProblem, scanned, l.defaultPairCount = "", snapshot.Styles, snapshot.defaultPairCount
 	} else if l.scanProblem != err.Error() {
 		l.scanProblem = err.Error()
 		l.config.Logger.Error("training is paused", "reason", l.scanProblem)

@@ -28,6 +28,8 @@ type Snapshot struct {
 	hasChangedFile map[string]bool
 	// holds describes the pairs that are held back, by style.
 	holds map[string][]dataset.Problem
+	// defaultPairCount is the result of countDefaultPairs after the scan, or 0 without a membership.
+	defaultPairCount int
 }
 
 // StyleSnapshot is one style of a Snapshot. Its methods are those of dataset.Style.

@@ -158,6 +158,29 @@ func (l *Library) ListAbsentSharedStyles() (names []string) {
 	return names
 }
 
+// IsDefaultStyleMissing reports whether the default style is absent, together with enough pairs to train that have not moved to
+// a named style. The membership shows a move before its import, and the history excludes the pairs that were deleted earlier.
+func (l *Library) IsDefaultStyleMissing() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	target := l.styles[dataset.DefaultStyle]
+	if l.defaultPairCount < dataset.MinPairCount || (target != nil && target.isListed) {
+		return false
+	}
+	if target == nil || len(target.history.Changes) == 0 {
+		return true
+	}
+	missingPairs := target.history.listLatestPairs()
+	for _, other := range l.styles {
+		if other.isListed {
+			for id := range other.history.listLatestPairs() {
+				delete(missingPairs, id)
+			}
+		}
+	}
+	return len(missingPairs) >= dataset.MinPairCount
+}
+
 // IsRestarting reports whether an earlier run has imported a style, and the first scan of this one has not ended.
 func (l *Library) IsRestarting() bool {
 	l.mutex.Lock()

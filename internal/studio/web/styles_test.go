@@ -15,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
+	"github.com/sketchmix/sketchmix/internal/studio/web"
 	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
 
@@ -82,4 +83,48 @@ func TestOwnerSeesDataProblemsSplitsAStyleAndBlendsItsParts(t *testing.T) {
 	page.WaitForText("h1", "With paris/filled")
 	page.WaitForCount(".tile .sketch", "", 6)
 	page.CheckLayout("own-blend")
+}
+
+// startStudioWithNamedStyle starts a studio with a shared default style and the private style "maria".
+func startStudioWithNamedStyle(t *testing.T) *testStudio {
+	data := t.TempDir()
+	for index, directory := range []string{data, filepath.Join(data, "styles", "maria")} {
+		require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(dataSeed, index).RenderPairs(dataset.MinPairCount, 16)))
+	}
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("paris").Home
+	paris := &testStudio{t: t, config: studio.Config{Home: home, DataDirectory: data, SlotCount: 1, Models: gan.ListTestModels()}}
+	paris.startAgent()
+	coordinatortest.WaitUntil(t, "both styles are listed", func() bool { return len(paris.getStatus().GetStyles()) == 2 })
+	return paris
+}
+
+func TestOwnerWithdrawsAnAbsentDefaultStyle(t *testing.T) {
+	t.Parallel()
+	page, paris := browsertest.OpenPage(t), startStudioWithNamedStyle(t)
+	for _, side := range []string{"photos", "sketches"} {
+		require.NoError(t, os.Rename(filepath.Join(paris.config.DataDirectory, side), filepath.Join(t.TempDir(), side)))
+	}
+	coordinatortest.WaitUntil(t, "the default style is absent", func() bool { return paris.getStatus().GetStyles()[0].GetName() == "maria" })
+	require.Len(t, paris.getStatus().GetStyles(), 2)
+	page.Navigate(paris.getOwnerLink())
+	page.Click("nav a", "Our styles")
+	page.Click("fieldset.scopes button:nth-child(2)", "")
+	page.Click("label", "No other studio")
+	page.Click("button", "Save")
+	page.WaitForText("#toast", "Saved for")
+	require.False(t, paris.getStatus().GetSharing().GetIsSharedWithAll())
+	page.WaitForText("fieldset.scopes:not([hidden]) button:only-child", "maria")
+}
+
+func TestNewMixKeepsTheAccountsAbsentStyle(t *testing.T) {
+	t.Parallel()
+	page, paris := browsertest.OpenPage(t), startStudioWithNamedStyle(t)
+	token := studiotest.CallMethod(t, paris.AddAccount, &apiv1.Account{Name: "maria", DefaultStyle: "maria"}).GetToken()
+	require.NoError(t, os.RemoveAll(filepath.Join(paris.config.DataDirectory, "styles")))
+	coordinatortest.WaitUntil(t, "the named style is absent", func() bool { return len(paris.getStatus().GetStyles()) == 1 })
+	page.Navigate(web.FormatSignInLink(paris.URL, token))
+	page.WaitForText(".account", "maria")
+	page.Navigate(paris.URL + "/#/new")
+	page.Click(".partner", "paris")
+	page.WaitForText("[role=alert]", "no style named")
 }

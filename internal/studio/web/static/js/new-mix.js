@@ -155,9 +155,11 @@ export function createNewMixView(session, signal) {
     if (!signal.aborted) location.hash = `#/mixes/${created.mix.spec.number}`;
   }
 
-  view.style.append(...ownStyles.map(({ name = "" }) =>
-    new Option(formatStyleName(name), name, false, name === account.defaultStyle)));
-  view.styleField.hidden = ownStyles.length < 2;
+  const { defaultStyle = "" } = account;
+  const styleNames = new Set(ownStyles.map(({ name = "" }) => name));
+  if (defaultStyle) styleNames.add(defaultStyle); // While it is absent, only the designer may select another.
+  view.style.append(...[...styleNames].map((name) => new Option(formatStyleName(name), name, false, name === defaultStyle)));
+  view.styleField.hidden = styleNames.size < 2;
   view.style.addEventListener("change", selectOwnStyle);
   view.model.append(new Option("Automatic", ""), ...models.map((model) => new Option(model)));
   view.model.addEventListener("change", refreshPlan);

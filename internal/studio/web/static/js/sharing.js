@@ -96,7 +96,7 @@ export function createSharingView(session, signal) {
       isDescriptionEdited = false;
     }
     view.form.inert = view.policy.inert = false;
-    view.styles.hidden = styles.length < 2;
+    view.styles.hidden = styles.length < 2 && !style.name;
     updateStyleButtons(styles);
     showStyleData({ ...style, groups: groupsByRevision.get(style.revision) });
   }
@@ -142,13 +142,13 @@ export function createSharingView(session, signal) {
   }
 
   async function commitChange(request) {
+    const subject = view.styles.hidden ? "Saved" : `Saved for “${formatStyleName(request.style)}”`;
     sentSharing = request.sharing;
     const { isConfirmed, isStudioRemoved } = await setSharing(request).catch((error) => {
       throw error.code === "unreachable" ? new Error(`${error.message} The change may or may not have been saved.`) : error;
     });
     isEdited = false;
     await loadStatus().catch(reportLoadError);
-    const subject = styles.length > 1 ? `Saved for “${formatStyleName(request.style)}”` : "Saved";
     if (isStudioRemoved) showToast(`${subject}, but only in your studio. It shares nothing, because it has left the consortium or was removed.`);
     else showToast(isConfirmed ? `${subject}. It applies from now on.`
       : `${subject}, and in force in your studio. The consortium learns of it when the connection is back.`);
