@@ -50,6 +50,8 @@ type Account struct {
 	// IsPredecessorListPending is set until PredecessorMixes covers the coordinator's list of mixes. The account sends no request to
 	// the coordinator before then.
 	IsPredecessorListPending bool `json:"is_predecessor_list_pending,omitempty"`
+	// IsTokenUnissued is set in an account from AddMissingAccounts until ResetToken is called.
+	IsTokenUnissued bool `json:"is_token_unissued,omitempty"`
 	// DurableSessions and transientSessions hold token hashes, oldest first. The latter end with the agent.
 	DurableSessions   [][]byte `json:"sessions,omitempty"`
 	transientSessions [][]byte
@@ -189,7 +191,10 @@ func (r *Registry) ResetToken(name string) (string, error) {
 		return "", errBuiltIn
 	}
 	token := rand.Text()
-	_, err := r.updateAccount(name, func(changed *Account) { changed.replaceToken(token) })
+	_, err := r.updateAccount(name, func(changed *Account) {
+		changed.replaceToken(token)
+		changed.IsTokenUnissued = false
+	})
 	return token, err
 }
 

@@ -100,3 +100,25 @@ func TestRestoreKeepsTheMixesOfARemovedAccountFromItsSuccessor(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"coats"}, registry.ListAccounts()[1].PredecessorMixes)
 }
+
+func TestPlaceholderRegainsTheOwnerRoleUnlessItsTokenWasIssued(t *testing.T) {
+	source := t.TempDir()
+	_, err := openRegistry(t, source).AddAccount(Account{Name: "kenji", IsOwner: true})
+	require.NoError(t, err)
+	id := openRegistry(t, source).ListAccounts()[1].GetID()
+	for _, isTokenIssued := range []bool{false, true} {
+		home := t.TempDir()
+		openRegistry(t, home)
+		require.NoError(t, AddMissingAccounts(home, []string{id}))
+		require.NoError(t, EndTokens(home))
+		if isTokenIssued {
+			_, err = openRegistry(t, home).ResetToken(formatPlaceholderName(id))
+			require.NoError(t, err)
+		}
+		_, err = RestoreWithoutTokens(source, home, true)
+		require.NoError(t, err)
+		restored := openRegistry(t, home).ListAccounts()[1]
+		require.Equal(t, "kenji", restored.Name)
+		require.Equal(t, !isTokenIssued, restored.IsOwner)
+	}
+}

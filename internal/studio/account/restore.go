@@ -47,7 +47,9 @@ func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) (renamedAcco
 				existing.DefaultStyle, existing.DefaultStyleUnixMs = restored.DefaultStyle, restored.DefaultStyleUnixMs
 			}
 			if existing.Name == formatPlaceholderName(restored.ID) && destination.findIndex(restored.Name) < 0 {
-				restored.TokenHash, restored.DurableSessions, restored.IsOwner = existing.TokenHash, existing.DurableSessions, false
+				restored.TokenHash, restored.DurableSessions = existing.TokenHash, existing.DurableSessions
+				// A token that was issued for a designer must not gain the owner role.
+				restored.IsOwner, restored.IsTokenUnissued = restored.IsOwner && existing.IsTokenUnissued, existing.IsTokenUnissued
 				*existing = restored
 			}
 			continue
@@ -113,7 +115,9 @@ func AddMissingAccounts(home string, ids []string) error {
 	accounts := slices.Clone(registry.accounts)
 	for _, id := range ids {
 		if !slices.ContainsFunc(accounts, func(other Account) bool { return other.GetID() == id }) {
-			accounts = append(accounts, Account{Name: formatPlaceholderName(id), ID: id, TokenHash: agentclient.HashToken(rand.Text())})
+			accounts = append(accounts, Account{
+				Name: formatPlaceholderName(id), ID: id, TokenHash: agentclient.HashToken(rand.Text()), IsTokenUnissued: true,
+			})
 		}
 	}
 	if len(accounts) == len(registry.accounts) {

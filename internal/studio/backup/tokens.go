@@ -89,7 +89,8 @@ func CheckTokensCanEnd(home string) error {
 	}
 	switch err := checkIdentityFile(home, "accounts.json"); {
 	case isDamageError(err):
-		return fmt.Errorf("%w\nthe join needs that file to end this home's tokens: repair it with `sketchmix studio restore`, or move it away", err)
+		return fmt.Errorf("%w\nthe join needs that file to end this home's tokens: repair it with `sketchmix studio restore`, or move it away. "+
+			"Each workspace then gets an account named restored-ID, which `sketchmix studio account list` shows", err)
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}

@@ -97,7 +97,7 @@ func Listen(config Config) (_ *Server, err error) {
 		statuses:   lru.NewCache[statusKey, *apiv1.MixStatus](maxCachedTimingCount),
 		bodyBudget: semaphore.NewWeighted(maxDrawRequestBytes), generatorSlots: semaphore.NewWeighted(generatorSlotCount),
 	}
-	if server.accounts, err = account.Open(config.Home); err != nil {
+	if server.accounts, err = openAccounts(config.Home); err != nil {
 		return nil, err
 	}
 	if server.hook, err = config.Events.OpenHook(config.HookCommand); err != nil {
@@ -108,6 +108,18 @@ func Listen(config Config) (_ *Server, err error) {
 		return nil, err
 	}
 	return server, server.openListeners()
+}
+
+// openAccounts leaves no workspace of home without an account, although accounts.json may have been lost.
+func openAccounts(home string) (*account.Registry, error) {
+	accountIDs, err := workspace.ListAccountIDs(home)
+	if err == nil {
+		err = account.AddMissingAccounts(home, accountIDs)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return account.Open(home)
 }
 
 func (s *Server) isRequester(spec *apiv1.MixSpec) bool { return spec.GetRequester() == s.studio }
