@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
@@ -222,4 +223,23 @@ func TestBlendThatWasRequestedBeforeLevel3AndAfterTheBackupIsMarked(t *testing.T
 	requester.restartWithout("own-styles.json")
 	requester.requireBlend("undivided", map[string]float64{"a/anna": 0.8, "b": 0.2})
 	require.Equal(t, "Complete.", requester.requireFinalState("undivided", stateComplete).GetExplanation())
+}
+
+func TestMixWhoseReplyWasLostKeepsItsNameAndItsPredecessor(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(requester)
+	original := requester.createMix("original", "b").GetMix().GetSpec()
+	request := mixes.Request{Mix: proto.CloneOf(original.GetRequest()), Name: "spring", RepeatedMix: original.GetNumber()}
+	request.Mix.Id, request.Mix.IsRefresh = "refreshed", true
+	requester.abandonRequest(request)
+	requester.stopAgent()
+	startAgents(requester)
+	mix, err := requester.agent.client.CreateMix(requester.ctx, request.Mix) // The abandoned request arrives late.
+	require.NoError(t, err)
+	require.NoError(t, requester.agent.mixes.RecordResponse(mix))
+	record, err := requester.agent.store.GetMix(mix.GetSpec().GetNumber())
+	require.NoError(t, err)
+	require.Equal(t, "spring", record.GetName())
+	require.Equal(t, original.GetNumber(), record.GetRepeatedMix())
 }

@@ -72,6 +72,9 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 	if len(request.OwnStyles) == 0 {
 		request.Mix.SealedOwnStyles = []byte(undividedShare)
 	}
+	if err := r.storePendingRequest(request); err != nil {
+		return nil, err
+	}
 	r.ownStyles.unansweredRequests.Store(request.Mix, request.RepeatedMix)
 	mix, err := r.client.CreateMix(ctx, request.Mix)
 	if err == nil {
@@ -81,6 +84,7 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 	}
 	if err == nil || apiv1.FindRefusal(err) != nil {
 		r.ownStyles.unansweredRequests.Delete(request.Mix)
+		err = cmp.Or(err, r.store.DeletePendingRequest(formatRequestKey(request.Mix)))
 	}
 	if err != nil {
 		return nil, err
@@ -90,6 +94,34 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 		return nil, newUsedIDError(request.Mix.GetId())
 	}
 	return mix, err
+}
+
+// storePendingRequest makes the fields that stay in the studio durable, because the mix can be created without an answer.
+func (r *Runner) storePendingRequest(request Request) error {
+	key := formatRequestKey(request.Mix)
+	if request.Name == "" && request.RepeatedMix == 0 {
+		return r.store.DeletePendingRequest(key) // An abandoned request may have had a name.
+	}
+	repeated, err := r.store.GetMix(request.RepeatedMix)
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.store.PutPendingRequest(key, &storepb.MixRecord{
+		Name: request.Name, RepeatedMix: request.RepeatedMix, OwnStyles: request.OwnStyles, IsBlendUnverified: repeated.GetIsBlendUnverified(),
+	}), r.store.Sync())
+}
+
+// applyPendingRequest adds the fields of storePendingRequest to the first record of a mix.
+func (r *Runner) applyPendingRequest(record *storepb.MixRecord, spec *apiv1.MixSpec) error {
+	if !r.isRequester(spec) {
+		return nil
+	}
+	pending, err := r.store.GetPendingRequest(formatRequestKey(spec.GetRequest()))
+	if pending != nil && areOwnStylesEqual(pending.GetOwnStyles(), record.GetOwnStyles()) {
+		record.Name, record.RepeatedMix = pending.GetName(), pending.GetRepeatedMix()
+		record.IsBlendUnverified = record.GetIsBlendUnverified() || pending.GetIsBlendUnverified()
+	}
+	return err
 }
 
 func newUsedIDError(id string) error {

@@ -127,6 +127,8 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 		return nil, r.saveRecord(stored)
 	} else if stored != nil || err != nil {
 		return nil, err
+	} else if err := r.applyPendingRequest(record, latest.GetSpec()); err != nil {
+		return nil, err
 	}
 	if record.Mix = latest; hasFailed {
 		record.Mix = keepLoggedFailure(latest)
@@ -141,11 +143,20 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	return nil, err
 }
 
-// mergeFinalStatus returns a copy of the newer status, with the drops of held that a restore or a recovery has lost.
+// mergeFinalStatus returns a copy of the newer status, with the drops, approvals and contributions of held that a restore or a
+// recovery has lost.
 func mergeFinalStatus(held, reported *apiv1.MixStatus) *apiv1.MixStatus {
 	merged := proto.CloneOf(client.MergeStatus(held, reported))
 	if !HasSucceeded(reported) { // The active members of a success are those whose styles the generator has.
 		merged = mergeDrops(merged, held)
+		for index, shown := range held.GetMembers() {
+			member := merged.GetMembers()[index]
+			member.NeedsApproval = member.GetNeedsApproval() && shown.GetNeedsApproval()
+			if shown.GetContributionCount() > member.GetContributionCount() {
+				member.ContributionCount, member.RowCount, member.ClippedCount = shown.ContributionCount, shown.RowCount, shown.ClippedCount
+				member.StyleRevision, member.AncestryDigest = shown.StyleRevision, shown.AncestryDigest
+			}
+		}
 	}
 	return merged
 }

@@ -42,3 +42,17 @@ func TestOutcomeKeepsTheDropThatARemovedStudioHasShown(t *testing.T) {
 	reported.State = apiv1.MixState_MIX_STATE_COMPLETE
 	require.True(t, mergeOutcome(held, reported).GetMembers()[1].IsActive(), "the generator has this member's style")
 }
+
+func TestFailureKeepsTheApprovalAndTheRoundsThatARestoreHasLost(t *testing.T) {
+	reported := &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_FAILED, Members: []*apiv1.MemberStatus{
+		{ContributionCount: 2}, {NeedsApproval: true}, {NeedsApproval: true}, {NeedsApproval: true},
+	}}
+	held := &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_RUNNING, Version: 4, Members: []*apiv1.MemberStatus{
+		{ContributionCount: 1}, {ContributionCount: 4, StyleRevision: 7}, {}, {NeedsApproval: true},
+	}}
+	members := mergeFinalStatus(held, reported).GetMembers()
+	require.EqualValues(t, 2, members[0].GetContributionCount())
+	for index := 1; index < len(members); index++ {
+		require.EqualExportedValues(t, held.GetMembers()[index], members[index])
+	}
+}

@@ -21,7 +21,7 @@
 //	t mix            storepb.TrainingState, while the mix is live
 //	e time sequence  apiv1.LedgerEntry
 //	a sequence       storepb.Event
-//	x name           the state from which the events continue (events.go), and the ledger's reservation
+//	x name           the state from which the events continue (events.go), the ledger's reservation, and unanswered requests
 package store
 
 import (
