@@ -12,6 +12,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
@@ -98,13 +99,17 @@ func startStudioWithNamedStyle(t *testing.T) *testStudio {
 	return paris
 }
 
+func (s *testStudio) removeDefaultStyle() {
+	for _, side := range []string{"photos", "sketches"} {
+		require.NoError(s.t, os.Rename(filepath.Join(s.config.DataDirectory, side), filepath.Join(s.t.TempDir(), side)))
+	}
+	coordinatortest.WaitUntil(s.t, "the default style is absent", func() bool { return s.getStatus().GetStyles()[0].GetName() == "maria" })
+}
+
 func TestOwnerWithdrawsAnAbsentDefaultStyle(t *testing.T) {
 	t.Parallel()
 	page, paris := browsertest.OpenPage(t), startStudioWithNamedStyle(t)
-	for _, side := range []string{"photos", "sketches"} {
-		require.NoError(t, os.Rename(filepath.Join(paris.config.DataDirectory, side), filepath.Join(t.TempDir(), side)))
-	}
-	coordinatortest.WaitUntil(t, "the default style is absent", func() bool { return paris.getStatus().GetStyles()[0].GetName() == "maria" })
+	paris.removeDefaultStyle()
 	require.Len(t, paris.getStatus().GetStyles(), 2)
 	page.Navigate(paris.getOwnerLink())
 	page.Click("nav a", "Our styles")
@@ -113,6 +118,9 @@ func TestOwnerWithdrawsAnAbsentDefaultStyle(t *testing.T) {
 	page.Click("button", "Save")
 	page.WaitForText("#toast", "Saved for")
 	require.False(t, paris.getStatus().GetSharing().GetIsSharedWithAll())
+	page.Navigate(paris.URL + "/#/new")
+	page.WaitForText("button", "Start mixing")
+	page.Click("nav a", "Our styles")
 	page.WaitForText("fieldset.scopes:not([hidden]) button:only-child", "maria")
 }
 
@@ -127,4 +135,36 @@ func TestNewMixKeepsTheAccountsAbsentStyle(t *testing.T) {
 	page.Navigate(paris.URL + "/#/new")
 	page.Click(".partner", "paris")
 	page.WaitForText("[role=alert]", "no style named")
+}
+
+func TestSharingFormKeepsItsStyleWhileThatIsAbsent(t *testing.T) {
+	t.Parallel()
+	page, paris := browsertest.OpenPage(t), startStudioWithNamedStyle(t)
+	studiotest.CallMethod(t, paris.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}})
+	page.Navigate(paris.getOwnerLink())
+	page.Click("nav a", "Our styles")
+	page.WaitForText("[aria-pressed=true]", "Default style")
+	paris.removeDefaultStyle()
+	page.WaitForText("p", "not in the data directory")
+	page.Click("label", "Every studio")
+	page.Click("button", "Save")
+	page.WaitForText("#toast", "Saved for “Default style”")
+	require.True(t, paris.getStatus().GetSharing().GetIsSharedWithAll())
+	require.Empty(t, paris.getStatus().GetSharing().GetStyles())
+}
+
+func TestKnownBugAbsentPrivateDefaultStyleIsNotTheStartingStyle(t *testing.T) {
+	t.Parallel()
+	page, paris := browsertest.OpenPage(t), startStudioWithNamedStyle(t)
+	studiotest.CallMethod(t, paris.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}})
+	paris.removeDefaultStyle()
+	page.Navigate(paris.getOwnerLink())
+	page.WaitForText(".account", "owner")
+	page.Navigate(paris.URL + "/#/new")
+	page.WaitForText("button", "Start mixing")
+	var violation error
+	if style := browsertest.Evaluate[string](page, `document.querySelector("form.new-mix select:has([value=maria])").value`); style != "" {
+		violation = fmt.Errorf("the mix starts from style %q, expected the default style", style)
+	}
+	knownbug.ExpectFailure(t, "absent-private-default", violation)
 }

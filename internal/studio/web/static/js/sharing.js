@@ -54,6 +54,7 @@ export function createSharingView(session, signal) {
   const view = cloneTemplate("sharing");
   const showStyleData = createStyleData(view.data);
   let styles = [];
+  let shownStatus;
   let groupsByRevision = new Map();
   // The LocalStyle that the form was filled from. Saving is refused once its tag is outdated.
   let base;
@@ -85,9 +86,19 @@ export function createSharingView(session, signal) {
     return { element: button, update: () => (button.ariaPressed = String(name === base.name)) };
   });
 
+  /** Returns a LocalStyle for base, which the status no longer lists. The form must not apply its consent to another style. */
+  function describeAbsentStyle() {
+    const [{ name }, { sharing: studioSharing, policy }] = [base, shownStatus];
+    const description = policy.styleDescriptions?.[name ?? ""];
+    const sharing = (name ? studioSharing?.styles?.find((named) => named.style === name)?.sharing : studioSharing) ?? {};
+    const sharingTag = encodeSharing(sharing) === encodeSharing(base.sharing ?? {}) ? base.sharingTag : undefined;
+    return { name, description, sharing, sharingTag, problem: "it is not in the data directory" };
+  }
+
   function renderStyles() {
-    const style = styles.find((candidate) => candidate.name === base?.name) ?? styles[0];
+    const style = base ? styles.find((candidate) => candidate.name === base.name) ?? describeAbsentStyle() : styles[0];
     if (!style) return;
+    const shownStyles = styles.includes(style) ? styles : [...styles, style];
     if (sentSharing && style.name === base.name && encodeSharing(style.sharing) === encodeSharing(sentSharing)) {
       [base, sentSharing] = [style, undefined];
     }
@@ -96,8 +107,8 @@ export function createSharingView(session, signal) {
       isDescriptionEdited = false;
     }
     view.form.inert = view.policy.inert = false;
-    view.styles.hidden = styles.length < 2 && !style.name;
-    updateStyleButtons(styles);
+    view.styles.hidden = shownStyles.length < 2 && !style.name;
+    updateStyleButtons(shownStyles);
     showStyleData({ ...style, groups: groupsByRevision.get(style.revision) });
   }
 
@@ -106,6 +117,7 @@ export function createSharingView(session, signal) {
     const status = await callAgent("GetStatus");
     if (number < shownStatusNumber) return; // It can predate a save.
     shownStatusNumber = number;
+    shownStatus = status;
     styles = status.styles ?? [];
     if (!view.forbidsUnshared.ariaBusy) view.forbidsUnshared.checked = status.policy.forbidsUnsharedRequests;
     setMessage(view.loadError, "");
