@@ -144,7 +144,11 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	if owner, err = adoptStoreOwner(staging, storeStaging, home, owner); err != nil {
 		return result, err
 	}
-	target, err := store.CheckRestoreTarget(store.GetDirectory(storeStaging), store.GetDirectory(home), owner)
+	var homeOwner string
+	if existing, err := pki.OpenCredentials(home); err == nil {
+		homeOwner = store.FormatOwner(existing)
+	}
+	target, err := store.CheckRestoreTarget(store.GetDirectory(storeStaging), store.GetDirectory(home), owner, homeOwner)
 	if err != nil {
 		return result, err
 	}

@@ -49,8 +49,8 @@ type RestoreTarget struct {
 
 // CheckRestoreTarget fails unless directory is absent, or has a store into which the closed one of owner in sourceDirectory can be
 // merged. It also fails for a directory that the next start would rebuild the database from, or would delete. The caller holds the
-// Lock of directory.
-func CheckRestoreTarget(sourceDirectory, directory, owner string) (target RestoreTarget, err error) {
+// Lock of directory. homeOwner is FormatOwner of the home's credentials, or empty if it has none.
+func CheckRestoreTarget(sourceDirectory, directory, owner, homeOwner string) (target RestoreTarget, err error) {
 	for _, path := range []string{directory + sourceSuffix, directory + removedSuffix} {
 		if _, err := os.Stat(path); err == nil {
 			return target, fmt.Errorf("%s exists and may hold generators and a ledger; start the agent once if it has left that "+
@@ -60,12 +60,12 @@ func CheckRestoreTarget(sourceDirectory, directory, owner string) (target Restor
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
 		return target, nil
 	}
-	// A rebuild would give owner to a damaged database of any studio.
+	// A rebuild would give owner to a damaged database of any studio. Without an owner record, the credentials decide, as in Open.
 	records, isIntact, err := newClosedStore(directory, owner).readRawRecords(directory)
 	if err != nil {
 		return target, err
 	}
-	if actual := string(records[string(prefixOwner)].value); actual != owner && (len(records) > 0 || !isIntact) {
+	if actual := cmp.Or(string(records[string(prefixOwner)].value), homeOwner); actual != owner && (len(records) > 0 || !isIntact) {
 		return target, fmt.Errorf("the backup is of %s, but %s belongs to %s; restore into another --home, and if the authority "+
 			"has been replaced, join there with --new-authority", owner, directory, cmp.Or(actual, "an unknown studio"))
 	}
