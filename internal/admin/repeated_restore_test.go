@@ -210,3 +210,17 @@ func TestRestoreReusesNoMixNumberAfterAnOlderRosterHasRepairedTheRevocationList(
 	repeatRestore(t, f.Cluster, backupPath)
 	require.Greater(t, f.createMix("new"), lostMix)
 }
+
+func TestNewAuthorityRecordsItsRestoreInTheNewHome(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.StartCluster(t, 1)
+	home, request := cluster.GetHome("node-1"), newRestoreRequest(cluster, writeClusterBackup(t, cluster))
+	cluster.StopNode("node-1")
+	for expectedCount := 1; expectedCount <= 2; expectedCount++ {
+		request.OutputDirectory = t.TempDir()
+		_, err := admin.RestoreWithNewAuthority(home, request)
+		require.NoError(t, err)
+		home = filepath.Join(request.OutputDirectory, admin.AdminHomeName)
+		require.EqualValues(t, expectedCount, pki.ReadRestoreCount(home))
+	}
+}

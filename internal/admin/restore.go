@@ -188,7 +188,7 @@ func (p restorePlan) createHomes(administrator string, commit func(pki.Profile) 
 	}
 	err = createHomes(p.OutputDirectory, names, func(name, home string) error {
 		if name == AdminHomeName {
-			return saveAdminHome(p.authority, home, pki.Profile{Nodes: profile.Nodes, IsTrial: p.IsTrial})
+			return saveAdminHome(p.authority, home, pki.Profile{Nodes: profile.Nodes, IsTrial: p.IsTrial, RestoreCount: roster.RestoreCount})
 		}
 		if err := saveNodeHome(p.authority, home, name, profile, p.revocations); err != nil {
 			return err

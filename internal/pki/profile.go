@@ -36,7 +36,7 @@ type Profile struct {
 	// ReplacedAddresses are the client addresses of the clusters that restores have replaced, the latest at RestoreTime.
 	ReplacedAddresses []string  `json:"replaced_addresses,omitempty"`
 	RestoreTime       time.Time `json:"restore_time,omitzero"`
-	// RestoreCount is that of the latest restore from this home, whose only other record may be the revocation list.
+	// RestoreCount is that of the latest restore from or into this home, whose only other record may be the revocation list.
 	RestoreCount uint32 `json:"restore_count,omitempty"`
 	// IsTrial marks the homes of a trial restore, whose nodes write no scheduled backup.
 	IsTrial bool `json:"is_trial,omitempty"`
