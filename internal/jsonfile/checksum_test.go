@@ -63,3 +63,13 @@ func TestMigrationAddsTheChecksumAndKeepsEveryValue(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, bytes.Replace(content, []byte("54775809"), []byte("54775808"), 1), 0o600))
 	require.ErrorIs(t, ReadAndMigrateFile(path, 2, &actual), ErrChecksumMismatch)
 }
+
+func TestNewerFormatVersionReportsAChecksumMismatch(t *testing.T) {
+	path, _, content := writeSettings(t)
+	require.NotContains(t, ReadFile(path, 1, &storedSettings{}).Error(), "damaged")
+	require.NoError(t, os.WriteFile(path, bytes.Replace(content, []byte(`"format_version": 2`), []byte(`"format_version": 6`), 1), 0o600))
+	err := ReadFile(path, 2, &storedSettings{})
+	require.ErrorContains(t, err, "damaged")
+	require.ErrorIs(t, err, ErrNewerFormat)
+	require.NotErrorIs(t, err, ErrChecksumMismatch)
+}

@@ -31,8 +31,12 @@ func ReadFile(path string, maxFormatVersion int, value any) error {
 	encoded = bytes.TrimPrefix(encoded, []byte("\ufeff"))
 	var stored header
 	if err = json.Unmarshal(encoded, &stored); stored.FormatVersion > maxFormatVersion {
-		return fmt.Errorf("%s has format_version %d, and this release reads up to %d: %w",
-			path, stored.FormatVersion, maxFormatVersion, ErrNewerFormat)
+		advice := ErrNewerFormat
+		// A newer format may compute its checksum differently, so callers must not treat the file as damaged and replace it.
+		if stored.Checksum != "" && verifyChecksum(encoded, stored.Checksum) != nil {
+			advice = fmt.Errorf("its checksum does not match, so it is probably damaged and must be restored; otherwise %w", ErrNewerFormat)
+		}
+		return fmt.Errorf("%s has format_version %d, and this release reads up to %d: %w", path, stored.FormatVersion, maxFormatVersion, advice)
 	}
 	if err == nil && stored.Checksum != "" {
 		err = verifyChecksum(encoded, stored.Checksum)
