@@ -74,6 +74,9 @@ func printMixStatus(output io.Writer, mix *apiv1.LocalMix) error {
 }
 
 func formatRoundCounts(status *apiv1.MixStatus, plannedCount uint32) string {
+	if plannedCount == 0 { // The mix is local, or its model is not enabled.
+		return fmt.Sprintf("%d committed, %d refused", status.GetVersion(), status.GetRefusedRoundCount())
+	}
 	text := fmt.Sprintf("%d committed of %d planned", min(status.GetVersion(), plannedCount), plannedCount)
 	if status.GetVersion() > plannedCount {
 		text += fmt.Sprintf(", %d more for late members", status.GetVersion()-plannedCount)

@@ -107,6 +107,7 @@ func (f *fixture) requireRequesterData(requester *studiotest.Agent) {
 		studiotest.CallMethod(t, requester.GetMix, &apiv1.MixSelector{Mix: "Spring coats"})
 	requireMessage(t, expected.GetMix(), actual.GetMix())
 	requireMessage(t, expected.GetGenerator(), actual.GetGenerator()) // One that was trained again has another time.
+	require.Equal(t, expected.GetPlannedRoundCount(), actual.GetPlannedRoundCount())
 	const maxRoundingError = 2
 	require.InDeltaSlice(t, decodeSketch(t, f.readFile(expectedSketchFile)),
 		decodeSketch(t, drawSketch(t, requester, finishedMixID, f.readFile(photoFile))), maxRoundingError)

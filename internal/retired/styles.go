@@ -14,6 +14,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
+// PlannedRoundCount is the number of rounds in each retired model's plan.
+const PlannedRoundCount = 5
+
 // ListModelNames returns the names of the retired models. Each has twice the image size of the one before it.
 func ListModelNames() []string { return []string{"sketch16-v1", "sketch32-v1", "sketch64-v1"} }
 

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/retired"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -41,6 +42,8 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 	}
 	if layout, err := s.compute.FindLayout(spec.GetRequest().GetModel()); err == nil && !mixes.IsLocal(spec) {
 		view.PlannedRoundCount = layout.ResolvePlan(spec).GetRoundCount()
+	} else if _, isRetired := retired.GetImageSize(spec.GetRequest().GetModel()); isRetired {
+		view.PlannedRoundCount = retired.PlannedRoundCount
 	}
 	view.CompletedFraction = roundsFraction*min(1, float64(status.GetVersion())/float64(max(1, view.GetPlannedRoundCount()))) +
 		(1-roundsFraction)*progress.GeneratorFraction
