@@ -11,6 +11,7 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 )
 
 const waitFlagUsage = "show progress until the mix ends, also across restarts of the agent; exit with 3 if it gives no generator"
@@ -27,7 +28,13 @@ func waitAndPrintMix(call agentCall, mix *apiv1.LocalMix) error {
 	}
 	var latest atomic.Pointer[apiv1.LocalMix]
 	latest.Store(mix)
-	if err := repeatAcrossOutages(call, func(call agentCall) error { return watchMixProgress(call, &latest) }); err != nil {
+	err := repeatAcrossOutages(call, func(call agentCall) error {
+		if err := watchMixProgress(call, &latest); err != nil {
+			return err
+		}
+		return waitForGenerator(call, &latest)
+	})
+	if err != nil {
 		return fmt.Errorf("stopped waiting for mix %s, which continues; see `sketchmix mix status %s --wait`: %w", id, id, err)
 	}
 	mix = latest.Load()
@@ -42,6 +49,40 @@ func waitAndPrintMix(call agentCall, mix *apiv1.LocalMix) error {
 		return mixFailure{errors.New(replaceControlCharacters(fmt.Sprintf("mix %s has no generator. %s", id, mix.GetExplanation())))}
 	}
 	return nil
+}
+
+// waitForGenerator waits while this studio's agent trains the lost generator of latest again. WatchMixes ends at a final state.
+func waitForGenerator(call agentCall, latest *atomic.Pointer[apiv1.LocalMix]) error {
+	const pollInterval = 250 * time.Millisecond
+	if !isGeneratorPending(latest.Load()) {
+		return nil
+	}
+	status, err := call.getStatus()
+	if err != nil || status.GetStudio() != latest.Load().GetMix().GetSpec().GetRequester() {
+		return err
+	}
+	for explanation := ""; isGeneratorPending(latest.Load()); {
+		if current := latest.Load().GetExplanation(); current != explanation && !call.printsJSON() {
+			explanation = current
+			call.printNotice("Waiting for the generator. %s", replaceControlCharacters(explanation))
+		}
+		if err := clock.Sleep(call.ctx, pollInterval); err != nil {
+			return err
+		}
+		response, err := call.agent.GetMix(call.ctx, connect.NewRequest(&apiv1.MixSelector{Mix: formatNumberSelector(latest.Load())}))
+		if err != nil {
+			return err
+		}
+		latest.Store(response.Msg)
+	}
+	return nil
+}
+
+// isGeneratorPending reports whether mix has succeeded, and lacks a generator that its requester's agent can train again.
+func isGeneratorPending(mix *apiv1.LocalMix) bool {
+	state := mix.GetMix().GetStatus().GetState()
+	return (state == apiv1.MixState_MIX_STATE_COMPLETE || state == apiv1.MixState_MIX_STATE_PARTIAL) &&
+		mix.GetGenerator() == nil && !mix.GetIsDeleted() && !mix.GetIsGeneratorUnrecoverable()
 }
 
 func watchMixProgress(call agentCall, latest *atomic.Pointer[apiv1.LocalMix]) error {

@@ -40,3 +40,19 @@ func TestWaitFailsIfTheGeneratorCannotBeTrainedAgain(t *testing.T) {
 	_, err = requester.executeCommand(t.Context(), "mix", "status", "coats", "--wait")
 	require.ErrorAs(t, err, &mixFailure{})
 }
+
+func TestWaitEndsOnlyAfterALostGeneratorIsTrainedAgain(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1, gan.ListDefinitions()...)
+	requester, member := testHome{t, cluster.EnrollStudio("a").Home}, testHome{t, cluster.EnrollStudio("b").Home}
+	dataDirectory := t.TempDir()
+	require.NoError(t, dataset.WritePairs(dataDirectory, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+8, 16)))
+	stopRequester := requester.startQuickAgent(dataDirectory)
+	member.startQuickAgent(dataDirectory)
+	requester.requireSuccess("mix", "create", "--with", "b", "--id", "coats", "--wait")
+	member.requireSuccess("mix", "status", "1", "--wait") // A partner has no generator to wait for.
+	stopRequester()
+	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(requester.path)))
+	requester.startQuickAgent(dataDirectory)
+	requester.waitForOutput("coats", "mix", "list")
+	require.Regexp(t, `Generator\s+stored`, requester.requireSuccess("mix", "status", "coats", "--wait"))
+}
