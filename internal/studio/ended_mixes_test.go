@@ -3,7 +3,6 @@ package studio
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -17,7 +16,6 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -271,6 +269,7 @@ func listHoldersAfterALaterMix(t *testing.T, isEndLogLost bool) []string {
 	requester.requireFinalState("recorded", stateComplete)
 	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
 	require.Empty(t, callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Style: new("")}).GetUnrecordedHolders())
+	require.Equal(t, []string{"a"}, callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetUnrecordedHolders())
 	uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Style: new("flats")})
 	require.Empty(t, uses.GetHolders())
 	return uses.GetUnrecordedHolders()
@@ -280,32 +279,28 @@ func TestRecordedMixDoesNotHideTheHolderOfALostOne(t *testing.T) {
 	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, false))
 }
 
-func TestKnownBugRecordedMixHidesTheHolderOfALostOneWithoutTheEndLog(t *testing.T) {
-	var violation error
-	if len(listHoldersAfterALaterMix(t, true)) == 0 {
-		violation = errors.New("unrecorded_holders omits the requester of the lost mix")
-	}
-	knownbug.ExpectFailure(t, "review6-home/01", violation)
+func TestRecordedMixDoesNotHideTheHolderOfALostOneWithoutTheEndLog(t *testing.T) {
+	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, true))
 }
 
-func TestKnownBugRebuiltRecordHasTheCountsOfTheClusterBackup(t *testing.T) {
+func TestRebuiltRecordHasTheFinalCounts(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	requester := studios[0]
 	startAgents(requester)
 	requester.createMix("coats", "b")
 	restoreCluster := backUpCluster(t, cluster)
 	startAgents(studios[1])
-	expected := requester.requireFinalState("coats", stateComplete).GetMix().GetStatus().GetVersion()
+	expected := requester.requireFinalState("coats", stateComplete).GetMix().GetStatus()
 	requester.removeState()
 	restoreCluster()
 	startAgents(requester)
 	require.NoError(t, requester.agent.mixes.CopyMixList(requester.ctx))
 	rebuilt := callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"})
-	var violation error
-	if actual := rebuilt.GetMix().GetStatus().GetVersion(); actual != expected {
-		violation = fmt.Errorf("the rebuilt record has version %d instead of %d", actual, expected)
+	actual := rebuilt.GetMix().GetStatus()
+	require.Equal(t, expected.GetVersion(), actual.GetVersion())
+	for index, member := range expected.GetMembers() {
+		require.Equal(t, member.GetContributionCount(), actual.GetMembers()[index].GetContributionCount())
 	}
-	knownbug.ExpectFailure(t, "rebuilt-counts", violation)
 }
 
 func TestLoggedDropHidesAStoredGeneratorFromBeforeTheDrop(t *testing.T) {
@@ -384,28 +379,28 @@ func TestRebuiltSuccessIsNotTrainedAndTakesTheOriginalGenerator(t *testing.T) {
 	}
 }
 
-func TestKnownBugRestoreKeepsARetrainedGenerator(t *testing.T) {
+func TestRestoreReplacesARetrainedGeneratorWithTheOriginal(t *testing.T) {
 	_, studios := enrollStudios(t, 2)
 	requester := studios[0]
 	startAgents(studios...)
 	number := requester.createMix("coats", "b").GetMix().GetSpec().GetNumber()
-	requester.requireFinalState("coats", stateComplete)
+	expected := requester.requireFinalState("coats", stateComplete).GetGenerator()
 	var archive bytes.Buffer
 	require.NoError(t, backup.WriteArchive(&archive, requester.config.Home, requester.agent.store))
 	requester.removeState()
 	startAgents(requester)
-	coordinatortest.WaitUntil(t, "the generator is trained again", func() bool { return requester.agent.store.HasGeneratorFile(number) })
+	selector := &apiv1.MixSelector{Mix: "coats"}
+	coordinatortest.WaitUntil(t, "the generator is trained again", func() bool {
+		return requester.agent.store.HasGeneratorFile(number) && callAgent(requester, requester.api.GetMix, selector).GetGenerator() != nil
+	})
 	requester.stopAgent()
 	_, err := backup.RestoreArchive(&archive, requester.config.Home)
 	require.NoError(t, err)
 	startAgents(requester)
 	stored, err := requester.agent.store.GetGeneratorRecord(number)
 	require.NoError(t, err)
-	var violation error
-	if mixes.HasSucceeded(stored.GetMix().GetStatus()) { // The original was trained while the mix was live.
-		violation = errors.New("the restore has kept the retrained generator instead of the backup's original")
-	}
-	knownbug.ExpectFailure(t, "retrained-generator", violation)
+	require.False(t, mixes.HasSucceeded(stored.GetMix().GetStatus()), "the original was trained while the mix was live")
+	require.Equal(t, expected.GetDurableUnixMs(), callAgent(requester, requester.api.GetMix, selector).GetGenerator().GetDurableUnixMs())
 }
 
 func TestShownDropOutlivesARestoreOfTheCluster(t *testing.T) {

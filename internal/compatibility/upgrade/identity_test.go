@@ -96,7 +96,7 @@ func writeRejoinedHomeFixture(t *testing.T, binary, outputDirectory string) {
 	c.waitForStyleList(binary, "rejoined", "does not know which were held back")
 	coordinatortest.WaitUntil(t, "the agent has logged the end of the mix", func() bool {
 		contents, _ := os.ReadFile(filepath.Join(home, "ended-mixes-1"))
-		return len(contents) > 0
+		return len(contents) > 24 // One entry marks the log as complete.
 	})
 	c.killAgentDuringChange(binary, "rejoined")
 
@@ -138,7 +138,7 @@ func writeRemovedStudioFixture(t *testing.T, binary, outputDirectory string) {
 		})
 	}
 	runCommand(t, c.directory, binary, "studio", "leave", "paris", "--home", home)
-	waitForLogEntries(4) // Each mix has an entry for its state and one for its drop.
+	waitForLogEntries(5) // Each mix has an entry for its state and one for its drop, and one marks the log as complete.
 	c.processes["paris"].Kill()
 	_, err := requester.CancelMix(ctx, 1)
 	require.NoError(t, err)
@@ -147,7 +147,7 @@ func writeRemovedStudioFixture(t *testing.T, binary, outputDirectory string) {
 	require.NoError(t, err)
 	runCommand(t, c.directory, binary, "studio", "join", invitation.Token, "--share-with", "all", "--home", home)
 	c.restartProcess("paris", binary, "studio", "run", "--data", c.getPath("pairs"), "--listen", "127.0.0.1:0")
-	waitForLogEntries(5)
+	waitForLogEntries(6)
 	c.processes["paris"].Kill()
 	copyFile(t, home, outputDirectory, "ended-mixes-1")
 }
@@ -234,4 +234,29 @@ func (c *cluster) startAgentWithHeldPair(binary string) {
 		require.NoError(c.t, os.Rename(c.getPath("pairs/styles/anna/"+side+"/000000.png"), c.getPath("pairs/"+side+"/moved.png")))
 	}
 	c.waitForStyleList(binary, "paris", "held back")
+}
+
+// TestWriteNewEndLogFixture kills the requester of a mix that has ended without member 2, and stores its log of ended mixes.
+func TestWriteNewEndLogFixture(t *testing.T) {
+	if *commitFlag == "" {
+		t.Skip("needs -new-fixture")
+	}
+	binary, outputDirectory := buildCommit(t, *commitFlag), filepath.Join("testdata", "identity", *commitFlag, "partial")
+	require.NoDirExists(t, outputDirectory)
+	c := initCluster(t, binary, 1)
+	c.restartNodes(binary, c.nodes...)
+	require.NoError(t, dataset.WritePairs(c.getPath("pairs"), synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+8, 16)))
+	for _, id := range []string{"paris", "lagos", "osaka"} {
+		c.enrollStudio(id)
+		c.restartProcess(id, binary, "studio", "run", "--data", c.getPath("pairs"), "--listen", "127.0.0.1:0")
+		coordinatortest.WaitUntil(t, "the agent shares its style", func() bool {
+			return exec.CommandContext(t.Context(), binary, "studio", "share", "all", "--home", c.getPath(id)).Run() == nil
+		})
+	}
+	runCommand(t, c.directory, binary, "studio", "pause", "--home", "osaka")
+	runCommand(t, c.directory, binary, "mix", "create", "--with", "lagos,osaka", "--id", "partial", "--rounds", "2", "--home", "paris")
+	runCommand(t, c.directory, binary, "mix", "finish", "partial", "--without", "osaka", "--home", "paris")
+	t.Log(runCommand(t, c.directory, binary, "mix", "status", "partial", "--wait", "--home", "paris"))
+	c.processes["paris"].Kill()
+	copyFile(t, c.getPath("paris"), outputDirectory, "ended-mixes-1")
 }

@@ -115,6 +115,9 @@ func (s *Server) explainRecovery(record *storepb.MixRecord) string {
 	case mixes.IsBlendLost(record):
 		return "Its generator is not on this machine, and this studio's share is divided among further styles, which only a lost key " +
 			"can decrypt. Restore a backup."
+	case record.GetRecoveryError() == mixes.ReasonUnknownDrops && s.store.HasGeneratorFile(record.GetMix().GetSpec().GetNumber()):
+		return "Its generator file cannot be used, because it may have the style of a dropped member. " +
+			"Restore a backup from after the end of the mix, or request the mix again."
 	case record.GetRecoveryError() != "":
 		return fmt.Sprintf("Its generator is not on this machine and cannot be trained again: %s. "+
 			"Restore a backup or request the mix again.", record.GetRecoveryError())

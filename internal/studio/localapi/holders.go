@@ -31,13 +31,17 @@ func appendHeadHolders(studios []string, holders map[[2]string]*apiv1.StyleHolde
 }
 
 // listUnrecordedHolders returns the holders that only the coordinator knows, because both it and this agent have lost their mixes.
-// If a head was sent in a lost mix, any holder may have received it, so only the heads in selected exclude a holder.
-func (s *Server) listUnrecordedHolders(selected map[[2]string]*apiv1.StyleHolder) ([]string, error) {
+// If a head may be in a lost mix, any holder may have received it, so only the heads in selected exclude a holder.
+// Without a selection none does, because a holder of one style may hold another.
+func (s *Server) listUnrecordedHolders(selected map[[2]string]*apiv1.StyleHolder, hasSelection bool) ([]string, error) {
 	reported, err := s.store.ListStyleHolders()
 	if len(reported) == 0 || err != nil {
 		return nil, err
 	}
-	recorded := appendHeadHolders(nil, selected)
+	var recorded []string
+	if hasSelection {
+		recorded = appendHeadHolders(nil, selected)
+	}
 	hasUnrecordedHead, err := s.mixes.HasUnrecordedHead()
 	if err == nil && !hasUnrecordedHead {
 		recorded, err = s.addRecordedHolders(nil)

@@ -67,7 +67,7 @@ func (s *agentService) ListUses(
 		return nil
 	})
 	if err == nil {
-		response.UnrecordedHolders, err = s.listUnrecordedHolders(holders)
+		response.UnrecordedHolders, err = s.listUnrecordedHolders(holders, style != nil || len(request.Msg.GetPaths()) > 0)
 	}
 	response.Holders = slices.SortedFunc(maps.Values(holders), func(first, second *apiv1.StyleHolder) int {
 		return cmp.Or(strings.Compare(first.GetStudio(), second.GetStudio()), strings.Compare(first.GetStyle(), second.GetStyle()))

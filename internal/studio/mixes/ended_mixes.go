@@ -41,6 +41,31 @@ func getDetailKey(spec *apiv1.MixSpec) mixKey {
 	return mixKey{key.number, ^key.seed}
 }
 
+// getCountKey returns the key of the entry for the count at index in listCounts.
+func getCountKey(spec *apiv1.MixSpec, index int) mixKey {
+	key := getMixKey(spec)
+	return mixKey{key.number, key.seed + 1 + uint64(index)}
+}
+
+// listCounts returns the counts of status that the end log keeps. Their order is part of its format.
+func listCounts(status *apiv1.MixStatus) []*uint32 {
+	counts := []*uint32{&status.Version, &status.RefusedRoundCount}
+	for _, member := range status.GetMembers() {
+		counts = append(counts, &member.ContributionCount)
+	}
+	return counts
+}
+
+// hasLoggedCounts reports whether the end log keeps the counts of a mix in the state of status.
+func hasLoggedCounts(status *apiv1.MixStatus) bool {
+	return HasSucceeded(status) || status.GetState() == apiv1.MixState_MIX_STATE_CANCELLED
+}
+
+// canSurviveDrop reports whether a mix with status can lose another member and succeed, which needs the requester and a partner.
+func canSurviveDrop(status *apiv1.MixStatus) bool {
+	return status.CountActiveMembers() > apiv1.MinCohortSize
+}
+
 // getLoggedDisclosure requires the mutex.
 func (r *Runner) getLoggedDisclosure(spec *apiv1.MixSpec) apiv1.Disclosure {
 	return apiv1.Disclosure(r.loggedEnds[getDetailKey(spec)] >> disclosureShift)
@@ -67,6 +92,7 @@ func (r *Runner) loadEndLog() (err error) {
 func (r *Runner) logEnd(record *storepb.MixRecord) {
 	spec, state := record.GetMix().GetSpec(), record.GetMix().GetStatus().GetState()
 	key, value := getMixKey(spec), uint32(state)
+	r.logCounts(record.GetMix())
 	r.logDetails(record)
 	if IsOutcomeUnknown(record, r.studio) {
 		value = loggedUnknownOutcome
@@ -77,6 +103,19 @@ func (r *Runner) logEnd(record *storepb.MixRecord) {
 		return
 	}
 	r.appendEndLog(key, value)
+}
+
+// logCounts appends the counts of an ended mix with partners that exceed the logged ones. The caller holds the mutex.
+func (r *Runner) logCounts(mix *apiv1.Mix) {
+	if !hasLoggedCounts(mix.GetStatus()) || IsLocal(mix.GetSpec()) {
+		return
+	}
+	for index, count := range listCounts(mix.GetStatus()) {
+		// HasUnrecordedHead would read a larger value as a disclosure.
+		if key, value := getCountKey(mix.GetSpec(), index), min(*count, 1<<disclosureShift-1); value > r.loggedEnds[key] {
+			r.appendEndLog(key, value)
+		}
+	}
 }
 
 // logDetails appends the mix's second entry if record adds to it. The caller holds the mutex.
@@ -192,7 +231,7 @@ func keepLoggedFailure(reported *apiv1.Mix) *apiv1.Mix {
 	return mix
 }
 
-// applyEndLog completes record, which is about to become final, with the state, the drops and the disclosure that a lost store had
+// applyEndLog completes record, which is about to become final, with the state, counts, drops and disclosure that a lost store had
 // recorded. A coordinator that was restored from before the end of a mix fails it, and lacks its later uploads and drops. The caller
 // holds the mutex.
 func (r *Runner) applyEndLog(record *storepb.MixRecord, reported *apiv1.MixStatus) {
@@ -222,8 +261,13 @@ func (r *Runner) applyEndLog(record *storepb.MixRecord, reported *apiv1.MixStatu
 			member.DropReason = "dropped for a reason that a restore of the coordinator has lost"
 		}
 	}
+	if hasLoggedCounts(status) {
+		for index, count := range listCounts(status) {
+			*count = max(*count, r.loggedEnds[getCountKey(spec, index)])
+		}
+	}
 	hasLoggedDrops := r.loggedEnds[getDetailKey(spec)]&(1<<disclosureShift-1) != 0
-	if status.GetState() == apiv1.MixState_MIX_STATE_PARTIAL && !hasLoggedDrops && GetCurrentGenerator(record) == nil {
+	if status.GetState() == apiv1.MixState_MIX_STATE_PARTIAL && !hasLoggedDrops && (GetCurrentGenerator(record) == nil || canSurviveDrop(status)) {
 		status.Reason = ReasonUnknownDrops
 	}
 	if err := r.recoverRebuiltRecord(record); err != nil {
@@ -232,7 +276,7 @@ func (r *Runner) applyEndLog(record *storepb.MixRecord, reported *apiv1.MixStatu
 }
 
 // recoverRebuiltRecord is the whole recovery of a record with IsSuccessRebuilt, which is never trained. It takes the generator and its
-// status from the generator's file, or sets RecoveryError if that is absent or precedes a drop.
+// status from the generator's file, or sets RecoveryError if that is absent or may precede a drop.
 func (r *Runner) recoverRebuiltRecord(record *storepb.MixRecord) error {
 	if !record.GetIsSuccessRebuilt() || !r.NeedsRecovery(record) {
 		return nil
@@ -247,6 +291,9 @@ func (r *Runner) recoverRebuiltRecord(record *storepb.MixRecord) error {
 		return nil
 	}
 	status := stored.GetMix().GetStatus()
+	if rebuilt.GetReason() == ReasonUnknownDrops && !HasSucceeded(status) && canSurviveDrop(status) {
+		return nil
+	}
 	status.State, status.EndedUnixMs = rebuilt.GetState(), rebuilt.GetEndedUnixMs()
 	if info := stored.GetGenerator(); isGeneratorCurrent(info, status) && !hasDroppedStyle(info, record.GetMix()) &&
 		status.GetVersion() >= rebuilt.GetVersion() {
@@ -256,10 +303,21 @@ func (r *Runner) recoverRebuiltRecord(record *storepb.MixRecord) error {
 	return nil
 }
 
-// HasUnrecordedHead reports whether the end log has the upload of a head for a mix that the store lacks.
+// markEndLogComplete appends the entry with the zero key. It requires a copied list from a coordinator that reports no holders of a
+// restore: then no head is in a mix that both the coordinator and the log lack.
+func (r *Runner) markEndLogComplete() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.loggedEnds[mixKey{}] == 0 {
+		r.appendEndLog(mixKey{}, 1)
+	}
+}
+
+// HasUnrecordedHead reports whether the end log has the upload of a head for a mix that the store lacks, or cannot exclude one.
 func (r *Runner) HasUnrecordedHead() (bool, error) {
 	keys := map[mixKey]bool{}
 	r.mutex.Lock()
+	isLogComplete := r.loggedEnds[mixKey{}] != 0
 	for key, value := range r.loggedEnds {
 		if apiv1.Disclosure(value>>disclosureShift) >= apiv1.Disclosure_DISCLOSURE_STYLE {
 			keys[key] = true
@@ -270,5 +328,5 @@ func (r *Runner) HasUnrecordedHead() (bool, error) {
 		delete(keys, getDetailKey(record.GetMix().GetSpec()))
 		return nil
 	})
-	return len(keys) > 0, err
+	return len(keys) > 0 || !isLogComplete, err
 }

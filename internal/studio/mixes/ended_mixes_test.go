@@ -1,7 +1,6 @@
 package mixes
 
 import (
-	"errors"
 	"log/slog"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -28,6 +26,7 @@ func TestLoggedPartialStateWithoutItsDropsGivesNoGenerator(t *testing.T) {
 		"the backup has no drop":         {},
 		"the backup has an earlier drop": {dropReason: "vetoed"},
 		"a generator precedes the drop":  {generator: fullGenerator},
+		"a generator is between drops":   {dropReason: "vetoed", generator: &apiv1.GeneratorInfo{Styles: fullGenerator.GetStyles()[:3]}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runner := newRunnerWithLoggedPartialState(t, spec)
@@ -80,10 +79,23 @@ func TestRebuiltRecordTakesAGeneratorFileUnlessItPrecedesALoggedDrop(t *testing.
 }
 
 // Member 2 was dropped after the file was written, and the end log has lost both drops.
-func TestKnownBugGeneratorFileBetweenTwoUnloggedDropsIsShown(t *testing.T) {
-	var violation error
-	if rebuildWithGeneratorFile(t, 0) != nil {
-		violation = errors.New("the rebuilt record shows a generator with the style of member 2")
+func TestGeneratorFileBetweenTwoUnloggedDropsIsHidden(t *testing.T) {
+	require.Nil(t, rebuildWithGeneratorFile(t, 0))
+}
+
+func TestRebuiltCancellationHasTheFinalCounts(t *testing.T) {
+	spec := &apiv1.MixSpec{Number: 1, Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: "a"}, {Studio: "b"}}}}
+	runner := &Runner{studio: "a", config: Config{Home: t.TempDir()}, loggedEnds: map[mixKey]uint32{}}
+	expected := &apiv1.MixStatus{
+		State: apiv1.MixState_MIX_STATE_CANCELLED, Version: 4, RefusedRoundCount: 1,
+		Members: []*apiv1.MemberStatus{{ContributionCount: 3}, {ContributionCount: 2}},
 	}
-	knownbug.ExpectFailure(t, "generator-between-drops", violation)
+	runner.logEnd(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: spec, Status: expected}})
+	var err error
+	runner.loggedEnds, err = compactLog(getEndLogPath(runner.config.Home))
+	require.NoError(t, err)
+	reported := &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_FAILED, Members: []*apiv1.MemberStatus{{}, {}}}
+	record := &storepb.MixRecord{Mix: &apiv1.Mix{Spec: spec, Status: reported}}
+	runner.applyEndLog(record, reported)
+	require.Equal(t, listCounts(expected), listCounts(record.GetMix().GetStatus()))
 }

@@ -213,5 +213,9 @@ func (r *Runner) CopyMixList(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.store.AddStyleHolders(r.client.GetStyleHolders()), r.markHistoryCopied())
+	holders := r.client.GetStyleHolders()
+	if len(holders) == 0 {
+		r.markEndLogComplete()
+	}
+	return errors.Join(r.store.AddStyleHolders(holders), r.markHistoryCopied())
 }

@@ -110,8 +110,9 @@ func listGeneratorStyles(record *storepb.MixRecord) (styles []*apiv1.GeneratorSt
 
 // isGeneratorCurrent reports whether a generator was trained for this version and these members.
 func isGeneratorCurrent(info *apiv1.GeneratorInfo, status *apiv1.MixStatus) bool {
-	if status.GetState() == apiv1.MixState_MIX_STATE_PARTIAL && status.CountActiveMembers() == len(status.GetMembers()) {
-		return false // status lacks a drop, so a generator that matches it has a dropped style.
+	if status.GetState() == apiv1.MixState_MIX_STATE_PARTIAL &&
+		(status.CountActiveMembers() == len(status.GetMembers()) || status.GetReason() == ReasonUnknownDrops) {
+		return false // status may lack a drop, so a generator that matches it may have a dropped style.
 	}
 	return info != nil && info.GetVersion() == status.GetVersion() && store.CountStudios(info) == status.CountActiveMembers()
 }

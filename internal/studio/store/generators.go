@@ -147,7 +147,8 @@ func (s *Store) VisitGenerators(visit func(record *storepb.MixRecord, generator 
 }
 
 // SelectRestoredGenerators returns the file names of the generators that the closed store in sourceDirectory has, and that the
-// one in directory lacks, has damaged, or has in a superseded state. It fails if the two use one number for different mixes.
+// one in directory lacks, has damaged, has trained again, or has in a superseded state. It fails if the two use one number for
+// different mixes.
 func SelectRestoredGenerators(sourceDirectory, directory string) (names []string, err error) {
 	var readErr error
 	source, destination := &Store{directory: sourceDirectory}, &Store{directory: directory}
@@ -162,7 +163,7 @@ func SelectRestoredGenerators(sourceDirectory, directory string) (names []string
 			return fmt.Errorf("%s belongs to another mix than the backup's mix %d; restore into another --home, "+
 				"or move that file away", path, spec.GetNumber())
 		}
-		if existing == nil || isGeneratorSuperseded(existing.GetRecord(), record) {
+		if existing == nil || isGeneratorSuperseded(existing.GetRecord(), record) || isRetrainedGenerator(existing.GetRecord(), record) {
 			names = append(names, filepath.Base(path))
 		}
 		return err

@@ -91,8 +91,9 @@ func (s *Store) mergeMix(archived *storepb.MixRecord, isLaterState bool) error {
 	if !isLaterState { // In a later state, an empty name is the designer's choice.
 		merged.Name = cmp.Or(existing.GetName(), archived.GetName())
 	}
+	isGeneratorReplaced := isGeneratorSuperseded(existing, archived) || s.hasRestoredOriginal(existing, archived)
 	// A generator that stays must not be labelled with styles that it was trained without.
-	isGeneratorKept := existing.GetGenerator() != nil && !isGeneratorSuperseded(existing, archived)
+	isGeneratorKept := existing.GetGenerator() != nil && !isGeneratorReplaced
 	if (lacksOwnStyles(existing, archived) && !isGeneratorKept) ||
 		(existing.GetIsBlendUnverified() && len(existing.GetOwnStyles())+len(archived.GetOwnStyles()) == 0) {
 		merged.OwnStyles, merged.IsBlendUnverified = archived.GetOwnStyles(), archived.GetIsBlendUnverified()
@@ -102,7 +103,7 @@ func (s *Store) mergeMix(archived *storepb.MixRecord, isLaterState bool) error {
 	mergeDisclosure(merged, archived)
 	if existing.GetIsDeleted() || archived.GetIsDeleted() {
 		merged.IsDeleted, merged.Generator, merged.Name = true, nil, ""
-	} else if isGeneratorSuperseded(existing, archived) {
+	} else if isGeneratorReplaced {
 		// The agent handles an unreadable file as a lost generator.
 		if header, _, _ := s.readGeneratorFile(number); header.GetRecord().GetGenerator() != nil {
 			merged.Generator, merged.RecoveryError = header.GetRecord().GetGenerator(), ""
@@ -131,6 +132,10 @@ func isStatusSuperseded(existing, archived *storepb.MixRecord) bool {
 	if existing.GetIsSuccessRebuilt() && archivedStatus.GetVersion() == existingStatus.GetVersion() {
 		return archivedStatus.CountActiveMembers() < existingStatus.CountActiveMembers()
 	}
+	if cancelled := apiv1.MixState_MIX_STATE_CANCELLED; existingStatus.GetState() == cancelled && archivedStatus.GetState() == cancelled &&
+		archivedStatus.GetVersion() == existingStatus.GetVersion() {
+		return archivedStatus.GetEndedUnixMs() < existingStatus.GetEndedUnixMs() // A rebuilt status has the time of the restore.
+	}
 	return archivedStatus.GetVersion() > existingStatus.GetVersion()
 }
 
@@ -141,10 +146,36 @@ func isSuccessState(state apiv1.MixState) bool {
 // isGeneratorSuperseded reports whether archived has a generator, and existing has none, that of an earlier version, one from before
 // a drop, or one that was trained again without the division of the requester's share.
 func isGeneratorSuperseded(existing, archived *storepb.MixRecord) bool {
-	order := cmp.Or(cmp.Compare(existing.GetGenerator().GetVersion(), archived.GetGenerator().GetVersion()),
-		cmp.Compare(CountStudios(archived.GetGenerator()), CountStudios(existing.GetGenerator())))
+	order := compareGenerators(existing.GetGenerator(), archived.GetGenerator())
 	return archived.GetGenerator() != nil &&
 		(existing.GetGenerator() == nil || order < 0 || (order == 0 && lacksOwnStyles(existing, archived)))
+}
+
+// compareGenerators orders two generators of a mix by their versions, and then by their drops.
+func compareGenerators(first, second *apiv1.GeneratorInfo) int {
+	return cmp.Or(cmp.Compare(first.GetVersion(), second.GetVersion()), cmp.Compare(CountStudios(second), CountStudios(first)))
+}
+
+// isRetrainedGenerator reports whether existing was trained after the mix's success as a replacement of archived, which was trained
+// before it. Both are the records in generator files.
+func isRetrainedGenerator(existing, archived *storepb.MixRecord) bool {
+	return isSuccessState(existing.GetMix().GetStatus().GetState()) && !isSuccessState(archived.GetMix().GetStatus().GetState()) &&
+		compareGenerators(existing.GetGenerator(), archived.GetGenerator()) == 0 && !lacksOwnStyles(archived, existing)
+}
+
+// hasRestoredOriginal reports whether existing and archived describe two trainings of one generator, and the file is that of archived.
+func (s *Store) hasRestoredOriginal(existing, archived *storepb.MixRecord) bool {
+	info := archived.GetGenerator()
+	if info == nil || compareGenerators(existing.GetGenerator(), info) != 0 || proto.Equal(existing.GetGenerator(), info) {
+		return false
+	}
+	header, _, _ := s.readGeneratorFile(archived.GetMix().GetSpec().GetNumber())
+	stored := header.GetRecord().GetGenerator()
+	if stored == nil {
+		return false
+	}
+	stored.DurableUnixMs = cmp.Or(stored.GetDurableUnixMs(), info.GetDurableUnixMs())
+	return proto.Equal(stored, info)
 }
 
 // CountStudios returns the number of studios whose styles a generator draws.

@@ -16,3 +16,12 @@ func TestGeneratorFromAfterADropSupersedesOneFromBeforeIt(t *testing.T) {
 	require.True(t, isGeneratorSuperseded(earlier, later))
 	require.False(t, isGeneratorSuperseded(later, earlier))
 }
+
+func TestReportedCancellationSupersedesARebuiltOneOfTheSameVersion(t *testing.T) {
+	newRecord := func(endedUnixMs int64) *storepb.MixRecord {
+		return &storepb.MixRecord{Mix: &apiv1.Mix{Status: &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_CANCELLED, EndedUnixMs: endedUnixMs}}}
+	}
+	reported, rebuilt := newRecord(1), newRecord(2)
+	require.True(t, isStatusSuperseded(rebuilt, reported))
+	require.False(t, isStatusSuperseded(reported, rebuilt))
+}
