@@ -11,8 +11,6 @@ review7-home/01 and review7-home/02, found by an independent tester (a model). T
 - **Same kind.** A restore kept a generator from before a drop instead of the backup's later one of the same version.
 - **Rejected by reasoning.** Guarding only unknown drops: a generator that is trained again would still replace the backup's original.
 - **Cost.** Without the file or a backup, such a mix has no generator, even if the cluster's backup has all heads. The file is read under the runner's mutex.
-- **Open (generator-between-drops).** Without logged drops, nothing distinguishes a file from between two drops from the final one. Refusing both would hide originals.
-- **Open (retrained-generator).** If the coordinator reports the success, the agent trains a lost generator again, and a restore keeps an intact
-  file. No fix was attempted: it would replace a generator that may be in use. `TestKnownBugRestoreKeepsARetrainedGenerator` shows it.
+- **Remainders.** See bug-generator-between-drops.md and bug-restore-keeps-retrained-generator.md.
 - **Tests.** `TestRebuiltSuccessIsNotTrainedAndTakesTheOriginalGenerator`, `TestRebuiltRecordTakesAGeneratorFileUnlessItPrecedesALoggedDrop`,
-  `TestGeneratorFromAfterADropSupersedesOneFromBeforeIt`, `TestKnownBugGeneratorFileBetweenTwoUnloggedDropsIsShown`.
+  `TestGeneratorFromAfterADropSupersedesOneFromBeforeIt`.

@@ -637,8 +637,8 @@ type ListUsesResponse struct {
 	// edited and moved and are now among the selected pairs. holders does not cover these mixes, and limit does not apply.
 	UncertainMixNumbers []uint64 `protobuf:"varint,3,rep,packed,name=uncertain_mix_numbers,json=uncertainMixNumbers,proto3" json:"uncertain_mix_numbers,omitempty"`
 	// The studios that have received a style according to the coordinator, but in no mix that the agent knows. The style and its pairs
-	// are unknown, so the request's selection does not apply. If the agent has sent a head in a mix that it no longer knows, this lists
-	// each of the coordinator's holders for which holders has no head.
+	// are unknown, so the request's selection does not apply. If the agent may have sent a head in a mix that it no longer knows, this
+	// lists each of the coordinator's holders, except those with a head in holders if the request has a style or paths.
 	UnrecordedHolders []string `protobuf:"bytes,4,rep,name=unrecorded_holders,json=unrecordedHolders,proto3" json:"unrecorded_holders,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,13 +48,23 @@ func TestWaitEndsOnlyAfterALostGeneratorIsTrainedAgain(t *testing.T) {
 	requester, member := testHome{t, cluster.EnrollStudio("a").Home}, testHome{t, cluster.EnrollStudio("b").Home}
 	dataDirectory := t.TempDir()
 	require.NoError(t, dataset.WritePairs(dataDirectory, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+8, 16)))
-	stopRequester := requester.startQuickAgent(dataDirectory)
+	requester.startQuickAgent(dataDirectory)
 	member.startQuickAgent(dataDirectory)
 	requester.requireSuccess("mix", "create", "--with", "b", "--id", "coats", "--wait")
 	member.requireSuccess("mix", "status", "1", "--wait") // A partner has no generator to wait for.
-	stopRequester()
-	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(requester.path)))
-	requester.startQuickAgent(dataDirectory)
-	requester.waitForOutput("coats", "mix", "list")
+	requester.requireSuccess("studio", "pause")
+	paths, err := filepath.Glob(filepath.Join(pki.GetStateDirectory(requester.path), "generators", "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	require.NoError(t, os.Remove(paths[0]))
+	_, err = requester.executeCommand(t.Context(), "draw", "coats", filepath.Join(dataDirectory, "photos", "000000.png"), "--output", t.TempDir())
+	require.ErrorContains(t, err, "generator")
+	requester.waitForOutput("Its generator is not on this machine", "mix", "status", "coats")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = requester.executeCommand(ctx, "mix", "status", "coats", "--wait")
+	require.Error(t, err)
+	require.NotErrorAs(t, err, &mixFailure{})
+	requester.requireSuccess("studio", "resume")
 	require.Regexp(t, `Generator\s+stored`, requester.requireSuccess("mix", "status", "coats", "--wait"))
 }

@@ -101,8 +101,8 @@ func newStudioUsesCommand() *cobra.Command {
 					"the agent cannot tell a deleted pair from one that was both edited and moved. Ask for the earlier paths too.", numbers)
 			}
 			if studios := response.GetUnrecordedHolders(); len(studios) > 0 {
-				call.printNotice("These studios may hold further styles or pairs, including any that you have selected: %s. Each holds "+
-					"some style of this studio, and after a restore of the coordinator the agent cannot tell which.", strings.Join(studios, ", "))
+				call.printNotice("A style of this studio is also held by %s. After a restore of the coordinator, the agent cannot tell "+
+					"which styles and pairs each has received: it may hold those that you ask about, or only others.", strings.Join(studios, ", "))
 			}
 			var rows [][]any
 			for _, holder := range response.GetHolders() {

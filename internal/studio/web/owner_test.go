@@ -260,6 +260,7 @@ func TestRecordsNameAHolderWhoseMixesAreLost(t *testing.T) {
 
 	page.Navigate(paris.startAgent().getOwnerLink())
 	page.Click("nav a", "What has left")
-	page.WaitForText("[role=status]", "One of your styles is also held by lagos, osaka. The records of those mixes are lost.")
+	page.WaitForText("[role=status]", "One of your styles is also held by lagos, osaka. "+
+		"Records of their mixes may be lost, so they may hold styles that are not listed here.")
 	page.WaitForCount("[role=status]", "No other studio has received", 0)
 }

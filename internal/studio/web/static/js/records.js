@@ -38,8 +38,8 @@ export function createRecordsView(session, signal) {
       [holder.studio, formatStyleName(holder.style), HOLDING_TEXTS[holder.disclosure], holder.mixCount,
         formatTime(holder.latestUnixMs)]));
     if (unrecordedHolders.length) {
-      setMessage(view.holderMessage, `These studios may hold styles that are not listed here: ${unrecordedHolders.join(", ")}. `
-        + "Each holds one of your styles, but records of its mixes may be lost.");
+      setMessage(view.holderMessage, `One of your styles is also held by ${unrecordedHolders.join(", ")}. `
+        + "Records of their mixes may be lost, so they may hold styles that are not listed here.");
     } else {
       setMessage(view.holderMessage, holders.length ? "" : "No other studio has received anything of your styles.");
     }
