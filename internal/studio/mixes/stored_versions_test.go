@@ -65,3 +65,24 @@ func TestStoredEndLogHasTheDisclosures(t *testing.T) {
 	}
 	require.Equal(t, []apiv1.Disclosure{apiv1.Disclosure_DISCLOSURE_STYLE}, disclosures)
 }
+
+func TestStoredEndLogHasTheDropsAndCounts(t *testing.T) {
+	home := t.TempDir()
+	require.NoError(t, os.CopyFS(home, os.DirFS("../../compatibility/upgrade/testdata/identity/d94286f/partial")))
+	values, err := compactLog(getEndLogPath(home))
+	require.NoError(t, err)
+	var seed uint64
+	for key, value := range values {
+		if value>>disclosureShift != 0 {
+			seed = ^key.seed
+		}
+	}
+	require.Equal(t, map[mixKey]uint32{
+		{}:            1,
+		{1, seed}:     uint32(apiv1.MixState_MIX_STATE_PARTIAL),
+		{1, ^seed}:    values[mixKey{1, ^seed}]>>disclosureShift<<disclosureShift | 1<<2,
+		{1, seed + 1}: 3,
+		{1, seed + 3}: 3,
+		{1, seed + 4}: 3,
+	}, values)
+}
