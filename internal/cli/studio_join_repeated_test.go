@@ -24,7 +24,7 @@ func TestKnownBugCopyOfAHomeRepeatsItsJoinAfterARestoreOfTheCluster(t *testing.T
 	require.NoError(t, os.CopyFS(copied.path, os.DirFS(lost.path)))
 	stopAgent := lost.startAgent("--data", t.TempDir())
 	coordinatortest.WaitUntil(t, "the agent has connected", func() bool {
-		return strings.Contains(administrator.requireSuccess("admin", "studio", "list"), "online")
+		return strings.Contains(lost.requireSuccess("studio", "status", "--json"), `"is_connected": true`)
 	})
 	stopAgent()
 	copied.requireFailure("has already joined with this token", join...)

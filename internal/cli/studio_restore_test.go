@@ -112,7 +112,8 @@ func TestCopyOfAHomeCannotRepeatItsJoinOnceTheAgentHasConnected(t *testing.T) {
 	copied.requireSuccess(join...)
 	stopAgent := lost.startAgent("--data", t.TempDir())
 	coordinatortest.WaitUntil(t, "the agent has connected", func() bool {
-		return strings.Contains(administrator.requireSuccess("admin", "studio", "list"), "online")
+		// The session of a join can also bring the studio online.
+		return strings.Contains(lost.requireSuccess("studio", "status", "--json"), `"is_connected": true`)
 	})
 	stopAgent()
 	copied.requireFailure("has already joined with this token", join...)
