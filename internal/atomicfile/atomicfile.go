@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -191,4 +192,15 @@ func CopyAccess(path string, replacement *os.File) {
 		copyOwnership(path, replacement)
 		_ = replacement.Chmod(info.Mode().Perm())
 	}
+}
+
+// ListMissingFiles returns, in order, the paths that are true in isExpectedByPath and do not exist.
+func ListMissingFiles(isExpectedByPath map[string]bool) (paths []string) {
+	for path, isExpected := range isExpectedByPath {
+		if _, err := os.Stat(path); isExpected && errors.Is(err, fs.ErrNotExist) {
+			paths = append(paths, path)
+		}
+	}
+	slices.Sort(paths)
+	return paths
 }

@@ -155,6 +155,15 @@ func (r *Registry) ListAccounts() []Account {
 	return slices.Clone(r.accounts)
 }
 
+// ListMissingFiles returns the path of the registry's file if that is missing, and has held more than sessions.
+func (r *Registry) ListMissingFiles() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return atomicfile.ListMissingFiles(map[string]bool{
+		r.path: len(r.accounts) > 1 || r.accounts[0].DefaultStyle != "" || len(r.removedMixes)+len(r.ownedMixes) > 0,
+	})
+}
+
 // AddAccount stores an account that has no token yet, and returns its token.
 func (r *Registry) AddAccount(added Account) (string, error) {
 	r.mutex.Lock()

@@ -46,10 +46,17 @@ func WriteModel(home string, definition *apiv1.Model) error {
 // RemoveModel reverts WriteModel. It renames the file first, because only that is durable.
 func RemoveModel(home, name string) error {
 	path := getModelPath(home, name)
-	if err := atomicfile.Rename(path, path+".removed"); err != nil {
+	if err := atomicfile.Rename(path, path+".removed"); errors.Is(err, os.ErrNotExist) {
+		return atomicfile.SyncDirectory(filepath.Dir(path))
+	} else if err != nil {
 		return err
 	}
 	return os.Remove(path + ".removed")
+}
+
+// ListMissingModelFiles returns the path of the file of the enabled model name if that is missing.
+func ListMissingModelFiles(home, name string) []string {
+	return atomicfile.ListMissingFiles(map[string]bool{getModelPath(home, name): true})
 }
 
 // ReadModels returns the enabled models, and gives each file of format version 1 a checksum.

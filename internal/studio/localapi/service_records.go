@@ -231,10 +231,15 @@ func (s *agentService) CreateBackup(
 	_ context.Context, _ *connect.Request[apiv1.CreateBackupRequest], stream *connect.ServerStream[apiv1.BackupChunk],
 ) error {
 	output := bufio.NewWriterSize(backupWriter{stream}, streamChunkBytes)
+	// These files are optional, so only their readers can tell a lost one from one that never existed.
+	missingPaths := slices.Concat(s.accounts.ListMissingFiles(), s.compute.ListMissingFiles(), s.mixes.ListMissingFiles())
 	err := backup.WriteArchive(output, s.config.Home, s.store, consent.PendingSharingFile)
 	omissions, isValid := errors.AsType[backup.OmissionError](err)
 	if err != nil && !isValid {
 		return err
+	}
+	for _, path := range missingPaths {
+		omissions = append(omissions, strings.ToValidUTF8(path, "?")+" is missing")
 	}
 	return cmp.Or(output.Flush(), stream.Send(&apiv1.BackupChunk{Omissions: omissions}))
 }

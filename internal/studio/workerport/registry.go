@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
@@ -64,6 +65,11 @@ func (r *Registry) ListNames() (names []string) {
 		names = append(names, worker.Name)
 	}
 	return names
+}
+
+// ListMissingFiles returns the path of the registry's file if that is missing, and has held a worker.
+func (r *Registry) ListMissingFiles() []string {
+	return atomicfile.ListMissingFiles(map[string]bool{r.path: len(r.ListNames()) > 0})
 }
 
 // AddWorker admits the holder of token.
