@@ -8,6 +8,7 @@ rebuilt-counts, the remainder of operator6/05, found by an independent tester (a
   those of stored mixes. A rebuilt cancellation now has the version of a backup's record, so a restore takes the one that ended first.
 - **Rejected by reasoning.** Taking the version from `shown-versions-1`: it has only the versions that were shown, and no member's count.
 - **Cost.** Up to 48 bytes for each mix and 24 for each member, and as many entries in memory.
-- **Limit.** A failed mix has the status that the restored coordinator reports, with its counts.
+- **Still open.** A failed mix has the status that the restored coordinator reports, with its counts. No fix was tried:
+  `TestKnownBugRebuiltFailureHasTheCountsOfTheClusterBackup`.
 - **Tests.** `TestRebuiltRecordHasTheFinalCounts`, `TestRebuiltCancellationHasTheFinalCounts`,
   `TestReportedCancellationSupersedesARebuiltOneOfTheSameVersion`, `TestStoredEndLogHasTheDropsAndCounts`.

@@ -3,6 +3,7 @@ package studio
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -16,6 +17,7 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -303,7 +305,9 @@ func TestRebuiltRecordHasTheFinalCounts(t *testing.T) {
 	}
 }
 
-func TestLoggedDropHidesAStoredGeneratorFromBeforeTheDrop(t *testing.T) {
+// loseStoreAfterALoggedDrop returns a stopped requester without a store, whose generator file of "coats" precedes the drop of c in
+// its end log. The cluster has been restored to the start of that mix.
+func loseStoreAfterALoggedDrop(t *testing.T) (*coordinatortest.Cluster, *testStudio) {
 	cluster, studios := enrollStudios(t, 3)
 	requester := studios[0]
 	startAgents(requester)
@@ -321,6 +325,22 @@ func TestLoggedDropHidesAStoredGeneratorFromBeforeTheDrop(t *testing.T) {
 		endLog = append(endLog, binary.BigEndian.AppendUint32(entry, crc32.ChecksumIEEE(entry))...)
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(requester.config.Home, "ended-mixes-1"), endLog, 0o600))
+	return cluster, requester
+}
+
+func TestKnownBugGeneratorFromBeforeALoggedDropIsShownDuringAnOutage(t *testing.T) {
+	cluster, requester := loseStoreAfterALoggedDrop(t)
+	cluster.StopNode("restored")
+	requester.startAgent()
+	var violation error
+	if callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetGenerator() != nil {
+		violation = errors.New("the mix has a generator with the dropped style of c")
+	}
+	knownbug.ExpectFailure(t, "generator-between-drops", violation)
+}
+
+func TestLoggedDropHidesAStoredGeneratorFromBeforeTheDrop(t *testing.T) {
+	_, requester := loseStoreAfterALoggedDrop(t)
 	startAgents(requester)
 	require.NoError(t, requester.agent.mixes.CopyMixList(requester.ctx))
 	rebuilt := callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"})

@@ -1,6 +1,7 @@
 package mixes
 
 import (
+	"fmt"
 	"log/slog"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -83,11 +85,12 @@ func TestGeneratorFileBetweenTwoUnloggedDropsIsHidden(t *testing.T) {
 	require.Nil(t, rebuildWithGeneratorFile(t, 0))
 }
 
-func TestRebuiltCancellationHasTheFinalCounts(t *testing.T) {
+// rebuildCounts returns the counts of a mix that has ended in state, and those of its record after a restore and a loss of the store.
+func rebuildCounts(t *testing.T, state apiv1.MixState) (expectedCounts, actualCounts []*uint32) {
 	spec := &apiv1.MixSpec{Number: 1, Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: "a"}, {Studio: "b"}}}}
 	runner := &Runner{studio: "a", config: Config{Home: t.TempDir()}, loggedEnds: map[mixKey]uint32{}}
 	expected := &apiv1.MixStatus{
-		State: apiv1.MixState_MIX_STATE_CANCELLED, Version: 4, RefusedRoundCount: 1,
+		State: state, Version: 4, RefusedRoundCount: 1,
 		Members: []*apiv1.MemberStatus{{ContributionCount: 3}, {ContributionCount: 2}},
 	}
 	runner.logEnd(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: spec, Status: expected}})
@@ -97,5 +100,18 @@ func TestRebuiltCancellationHasTheFinalCounts(t *testing.T) {
 	reported := &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_FAILED, Members: []*apiv1.MemberStatus{{}, {}}}
 	record := &storepb.MixRecord{Mix: &apiv1.Mix{Spec: spec, Status: reported}}
 	runner.applyEndLog(record, reported)
-	require.Equal(t, listCounts(expected), listCounts(record.GetMix().GetStatus()))
+	return listCounts(expected), listCounts(record.GetMix().GetStatus())
+}
+
+func TestRebuiltCancellationHasTheFinalCounts(t *testing.T) {
+	expected, actual := rebuildCounts(t, apiv1.MixState_MIX_STATE_CANCELLED)
+	require.Equal(t, expected, actual)
+}
+
+func TestKnownBugRebuiltFailureHasTheCountsOfTheClusterBackup(t *testing.T) {
+	var violation error
+	if expected, actual := rebuildCounts(t, apiv1.MixState_MIX_STATE_FAILED); *actual[0] != *expected[0] {
+		violation = fmt.Errorf("the rebuilt record has version %d instead of %d", *actual[0], *expected[0])
+	}
+	knownbug.ExpectFailure(t, "rebuilt-counts", violation)
 }
