@@ -196,6 +196,9 @@ func (a *Agent) closeComponents() error {
 	if a.ledger != nil {
 		err = a.ledger.Close(time.Now())
 	}
+	if err := backup.RecordPendingArchives(a.config.Home); err != nil {
+		a.logger.Warn("cannot record a backup in the home; restoring it here ends later tokens, workers and sharing", "error", err)
+	}
 	return errors.Join(err, a.store.Close())
 }
 

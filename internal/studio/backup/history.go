@@ -56,16 +56,31 @@ func readHistory(home string) (history backupHistory, err error) {
 // historyMutex orders the updates by an agent's concurrent backups.
 var historyMutex sync.Mutex
 
+// unrecordedDigests holds, by home, the digests that addToHistory has failed to store. Its next call repeats them.
+var unrecordedDigests = map[string][]string{}
+
 func addToHistory(home string, archiveDigests ...string) error {
 	historyMutex.Lock()
 	defer historyMutex.Unlock()
+	archiveDigests = slices.Concat(unrecordedDigests[home], archiveDigests)
+	if len(archiveDigests) == 0 {
+		return nil
+	}
+	unrecordedDigests[home] = archiveDigests
 	history, err := readHistory(home)
 	if err != nil {
 		return err
 	}
 	history.ArchiveDigests = slices.Compact(slices.Sorted(slices.Values(slices.Concat(history.ArchiveDigests, archiveDigests))))
-	return jsonfile.WriteFile(getHistoryPath(home), history)
+	if err := jsonfile.WriteFile(getHistoryPath(home), history); err != nil {
+		return err
+	}
+	delete(unrecordedDigests, home)
+	return nil
 }
+
+// RecordPendingArchives adds the archives that this process has written while home was not writable to the history of home.
+func RecordPendingArchives(home string) error { return addToHistory(home) }
 
 // recordRestoredArchive adds the archive in staging and its predecessors to the history of home.
 func recordRestoredArchive(staging, home, archiveDigest string) error {
