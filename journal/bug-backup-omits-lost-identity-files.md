@@ -7,6 +7,7 @@ operator10/03, found by an independent tester (a model).
 - **Fix.** The agent names each missing file whose entries it has in memory: accounts, workers, limits, models, decisions, deletions and own styles.
   `studio model disable` now also succeeds without the model's file.
 - **Rejected, untried.** Writing those files again from memory. A backup would then undo an intended deletion.
-- **Limits.** A file that was lost before the agent's start is not named. Nor are the descriptions, the revisions and the definitions of local mixes.
+- **Still open.** A file that was lost before the agent's start is not named. Nor are the descriptions, the revisions and the definitions of local mixes.
+  That needs a stored list of the expected files, which was not built: `TestKnownBugBackupOmitsAFileThatWasLostBeforeTheAgentStarted`.
 - **Cost.** None.
 - **Test.** `TestBackupNamesTheIdentityFilesThatARunningAgentHasLost`.

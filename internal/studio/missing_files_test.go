@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,25 +11,42 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
+
+func (s *testStudio) listBackupOmissions() (omissions []string) {
+	stream, err := s.api.CreateBackup(s.ctx, connect.NewRequest(&apiv1.CreateBackupRequest{}))
+	require.NoError(s.t, err)
+	defer stream.Close()
+	for stream.Receive() {
+		omissions = append(omissions, stream.Msg().GetOmissions()...)
+	}
+	require.NoError(s.t, stream.Err())
+	return omissions
+}
+
+func TestKnownBugBackupOmitsAFileThatWasLostBeforeTheAgentStarted(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	studio := studios[0]
+	startAgents(studio)
+	callAgent(studio, studio.api.AddAccount, &apiv1.Account{Name: "maria", Role: apiv1.AccountRole_ACCOUNT_ROLE_DESIGNER})
+	studio.stopAgent()
+	require.NoError(t, os.Remove(filepath.Join(pki.GetIdentityDirectory(studio.config.Home), "accounts.json")))
+	startAgents(studio)
+	var violation error
+	if len(studio.listBackupOmissions()) == 0 {
+		violation = errors.New("the backup lacks accounts.json and names no omission")
+	}
+	knownbug.ExpectFailure(t, "operator10/03", violation)
+}
 
 func TestBackupNamesTheIdentityFilesThatARunningAgentHasLost(t *testing.T) {
 	_, studios := enrollStudios(t, 2, newTestModel(t, testModelName, time.Hour), newTestModel(t, externalModelName, time.Hour))
 	requester, member := studios[0], studios[1]
 	member.config.WorkerListenAddress = "127.0.0.1:0"
 	startAgents(studios...)
-	listOmissions := func() (omissions []string) {
-		stream, err := member.api.CreateBackup(member.ctx, connect.NewRequest(&apiv1.CreateBackupRequest{}))
-		require.NoError(t, err)
-		defer stream.Close()
-		for stream.Receive() {
-			omissions = append(omissions, stream.Msg().GetOmissions()...)
-		}
-		require.NoError(t, stream.Err())
-		return omissions
-	}
-	require.Empty(t, listOmissions())
+	require.Empty(t, member.listBackupOmissions())
 	member.setSharing(newApprovalSharing())
 	selector := getNumberSelector(requester.createMix("coats", "b"))
 	member.waitForMix(selector.GetMix(), "needs approval", (*apiv1.LocalMix).GetNeedsApproval)
@@ -39,7 +57,7 @@ func TestBackupNamesTheIdentityFilesThatARunningAgentHasLost(t *testing.T) {
 	require.NoError(t, err)
 	_, err = member.agent.compute.AddWorker("desk-3")
 	require.NoError(t, err)
-	require.Empty(t, listOmissions())
+	require.Empty(t, member.listBackupOmissions())
 
 	var expected []string
 	for _, pattern := range []string{"*.model", "accounts.json", "limits.json", "mix-decisions.json", "workers.json"} {
@@ -48,7 +66,7 @@ func TestBackupNamesTheIdentityFilesThatARunningAgentHasLost(t *testing.T) {
 		require.NoError(t, os.Remove(paths[0]))
 		expected = append(expected, paths[0]+" is missing")
 	}
-	require.ElementsMatch(t, expected, listOmissions())
+	require.ElementsMatch(t, expected, member.listBackupOmissions())
 	callAgent(member, member.api.DisableModel, &apiv1.ModelSelector{Name: externalModelName})
-	require.ElementsMatch(t, expected[1:], listOmissions())
+	require.ElementsMatch(t, expected[1:], member.listBackupOmissions())
 }
