@@ -58,6 +58,9 @@ func TestNodeConfirmsAPlanOnlyOnceItsAcceptanceIsDurable(t *testing.T) {
 			cluster.waitUntil("the log is open", func() bool { return acceptor.GetStatus().Log.HasData() })
 			require.Equal(t, name == "waiver", acceptor.GetStatus().Log.HasAcceptedWaiver)
 			require.Equal(t, name == "replacement", len(acceptor.GetStatus().Log.AcceptedReplacements) == 1)
+			laterPlan, err := protocol.BuildRecoveryPlan([]protocol.LogSummary{acceptor.GetStatus().Log}, nil, time.Now().Add(-time.Hour))
+			require.NoError(t, err)
+			require.Greater(t, laterPlan.Term, plan.Term, "a home with an earlier clock outranks the accepted plan")
 
 			for _, node := range cluster.nodes[2:] {
 				cluster.startNode(node)

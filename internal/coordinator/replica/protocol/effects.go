@@ -80,6 +80,8 @@ type DiskState struct {
 	Checkpoint Checkpoint
 	// PurgedIndex is the Checkpoint.PurgeIndex of the last completed purge.
 	PurgedIndex uint64
+	// AcceptedTerm is the durable value of LogSummary.AcceptedTerm.
+	AcceptedTerm uint64
 	// HasAcceptedWaiver is the durable value of LogSummary.HasAcceptedWaiver.
 	HasAcceptedWaiver bool
 	// AcceptedReplacements is the durable value of LogSummary.AcceptedReplacements.

@@ -37,7 +37,7 @@ type overrideState struct {
 }
 
 // AcceptRecovery checks that plan describes this node, and keeps it so for AcceptanceDuration. The driver must make
-// DiskState.HasAcceptedWaiver and DiskState.AcceptedReplacements durable before it answers.
+// DiskState.AcceptedTerm, DiskState.HasAcceptedWaiver and DiskState.AcceptedReplacements durable before it answers.
 func (c *Core) AcceptRecovery(plan RecoveryPlan) error {
 	if err := c.checkPlan(plan); err != nil {
 		return err
@@ -49,6 +49,7 @@ func (c *Core) AcceptRecovery(plan RecoveryPlan) error {
 		return fmt.Errorf("node %q has accepted another recovery plan since its state was shown; repeat the command", c.config.Name)
 	}
 	c.override = overrideState{plan: plan, acceptanceExpiryTick: c.tick + uint64(AcceptanceDuration/TickInterval)}
+	c.acceptedTerm = max(c.acceptedTerm, plan.Term)
 	c.hasAcceptedWaiver = c.hasAcceptedWaiver || plan.Replacement == nil
 	c.addAcceptedReplacement(plan)
 	c.effects.IsStatusChanged = true

@@ -42,7 +42,7 @@ type LogSummary struct {
 	Committed Membership
 	// Pending are the later memberships in the node's log.
 	Pending []Membership `json:",omitempty"`
-	// AcceptedTerm is the Term of the last RecoveryPlan that this run has accepted.
+	// AcceptedTerm is the highest Term of a RecoveryPlan that any run on this data directory has accepted.
 	AcceptedTerm uint64 `json:",omitempty"`
 	// HasAcceptedWaiver reports that any run on this data directory has accepted a plan without a Replacement.
 	HasAcceptedWaiver bool `json:",omitempty"`
@@ -60,7 +60,7 @@ func (c *Core) summarizeLog() LogSummary {
 	summary := LogSummary{
 		Name: c.config.Name, ClusterID: c.identity.ClusterID, ID: c.identity.ID, Incarnation: c.incarnation,
 		Term: c.hardState.Term, CommitIndex: c.hardState.Commit, Last: c.last, Applied: c.applied, Committed: c.latestMembership,
-		AcceptedTerm: c.override.plan.Term, HasAcceptedWaiver: c.hasAcceptedWaiver,
+		AcceptedTerm: c.acceptedTerm, HasAcceptedWaiver: c.hasAcceptedWaiver,
 		AcceptedReplacements: slices.Clone(c.acceptedReplacements),
 	}
 	for _, membership := range c.members.unapplied {

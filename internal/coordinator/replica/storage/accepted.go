@@ -12,6 +12,9 @@ import (
 // replacementNameFormat takes the term of the plan.
 const replacementNameFormat = "accepted-replacement-%d.json"
 
+// acceptedTermNameFormat names an empty file for each accepted plan. The highest term is DiskState.AcceptedTerm.
+const acceptedTermNameFormat = "accepted-term-%d"
+
 type replacementFile struct {
 	Replacement protocol.AcceptedReplacement `json:"replacement"`
 	Checksum    uint32                       `json:"checksum"`
@@ -26,8 +29,15 @@ func (o Options) getReplacementPath(term uint64) string {
 	return o.joinPath(replicaName, fmt.Sprintf(replacementNameFormat, term))
 }
 
-// RecordAcceptedPlan durably adds plan to DiskState.HasAcceptedWaiver or DiskState.AcceptedReplacements for every later Open.
+// RecordAcceptedPlan durably adds plan to DiskState.AcceptedTerm, and to DiskState.HasAcceptedWaiver or
+// DiskState.AcceptedReplacements, for every later Open.
 func (d *Disk) RecordAcceptedPlan(plan protocol.RecoveryPlan) error {
+	if d.recordedPlanTerm.Load() != plan.Term {
+		if err := d.createMarker(fmt.Sprintf(acceptedTermNameFormat, plan.Term)); err != nil {
+			return err
+		}
+		d.recordedPlanTerm.Store(plan.Term)
+	}
 	if plan.Replacement == nil {
 		return d.RecordAcceptedWaiver()
 	}

@@ -46,6 +46,9 @@ type Disk struct {
 	// hasWaiverMarker is the value at Open. isWaiverMarkerDurable is set once this Disk has synced the marker.
 	hasWaiverMarker       bool
 	isWaiverMarkerDurable atomic.Bool
+	// acceptedTerm is the value at Open. recordedPlanTerm is the last term whose marker this Disk has synced.
+	acceptedTerm     uint64
+	recordedPlanTerm atomic.Uint64
 	// acceptedReplacements is the value at Open.
 	acceptedReplacements []protocol.AcceptedReplacement
 	// replacementMutex guards recordedReplacementTerm, the term of the last accepted Replacement that this Disk has synced.
@@ -80,6 +83,10 @@ func Open(options Options, name string, stateMachine StateMachine) (*Disk, error
 	if markerErr != nil && !errors.Is(markerErr, iofs.ErrNotExist) {
 		return nil, markerErr
 	}
+	acceptedTerms, err := listNumberedFiles(options.FS, options.joinPath(replicaName), acceptedTermNameFormat)
+	if err != nil {
+		return nil, err
+	}
 	acceptedReplacements, err := readAcceptedReplacements(options)
 	if err != nil {
 		return nil, err
@@ -90,6 +97,7 @@ func Open(options Options, name string, stateMachine StateMachine) (*Disk, error
 	}
 	disk := &Disk{options: options, identity: identity, log: log, stateMachine: stateMachine, hasWaiverMarker: markerErr == nil}
 	disk.purgedIndex, disk.acceptedReplacements = slices.Max(append(purgedIndexes, 0)), acceptedReplacements
+	disk.acceptedTerm = slices.Max(append(acceptedTerms, 0))
 	disk.lastGeneration.Store(log.state.Generation)
 	if err = disk.switchStore(log.state.Generation); err == nil && !options.isReadOnly {
 		err = disk.removeOrphanedFiles()
@@ -154,7 +162,7 @@ func (d *Disk) GetState() protocol.DiskState {
 	return protocol.DiskState{
 		Identity: d.identity, Log: d.log, HardState: d.log.state.HardState, HasAcceptedWaiver: d.hasWaiverMarker,
 		Last: protocol.Position{Term: lastTerm, Index: lastIndex}, Checkpoint: d.checkpoint, PurgedIndex: d.purgedIndex,
-		AcceptedReplacements: d.acceptedReplacements,
+		AcceptedTerm: d.acceptedTerm, AcceptedReplacements: d.acceptedReplacements,
 	}
 }
 

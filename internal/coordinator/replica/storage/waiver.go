@@ -14,13 +14,18 @@ func (d *Disk) RecordAcceptedWaiver() error {
 	if d.isWaiverMarkerDurable.Load() {
 		return nil
 	}
-	file, err := d.options.FS.Create(d.options.joinPath(replicaName, waiverMarkerName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(file.Sync(), file.Close(), syncDirectory(d.options.FS, d.options.joinPath(replicaName))); err != nil {
+	if err := d.createMarker(waiverMarkerName); err != nil {
 		return err
 	}
 	d.isWaiverMarkerDurable.Store(true)
 	return nil
+}
+
+// createMarker durably creates the empty file name in the replica's directory.
+func (d *Disk) createMarker(name string) error {
+	file, err := d.options.FS.Create(d.options.joinPath(replicaName, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), syncDirectory(d.options.FS, d.options.joinPath(replicaName)))
 }
