@@ -210,7 +210,7 @@ func (c *Client) RecoverCluster(ctx context.Context, plan *RecoveryPlan) error {
 		return fmt.Errorf("no node was changed: %w", err)
 	}
 	if err := c.runPlan(ctx, plan); err != nil && plan.Replacement != nil {
-		return fmt.Errorf("the recovery may have taken effect on node %q, so start no missing node until the cluster serves: %w",
+		return fmt.Errorf("the recovery may have taken effect on node %q, so start no missing node until every survivor serves: %w",
 			plan.Source.Name, err)
 	} else if err != nil {
 		return err
@@ -218,7 +218,41 @@ func (c *Client) RecoverCluster(ctx context.Context, plan *RecoveryPlan) error {
 	// A later restore must continue above the recovered cluster's mix numbers, even if its disks are lost. The cluster has
 	// recovered, so a failure is no error: the next command stores the roster too.
 	_, _ = c.refreshRoster(ctx)
-	return nil
+	return c.waitForReplacement(ctx, plan)
+}
+
+// waitForReplacement returns once every survivor that the Replacement retains has applied it, and no other one answers with its old
+// data. A survivor that is unaware of it would help the retired nodes to serve the old history. A survivor that knows the new
+// membership may be copying a snapshot, so resumptionTimeout does not apply to it.
+func (c *Client) waitForReplacement(ctx context.Context, plan *RecoveryPlan) error {
+	if plan.Replacement == nil {
+		return nil
+	}
+	pendingNodes := slices.Clone(plan.nodes)
+	for startTime := time.Now(); ; {
+		summaries := map[string]protocol.LogSummary{}
+		for _, node := range c.listSurvivors(ctx, pendingNodes) {
+			summaries[node.Name], _ = node.decodeSummary() // A summary that cannot be decoded counts as no answer.
+		}
+		pendingNodes = slices.DeleteFunc(pendingNodes, func(node pki.Node) bool {
+			member, _ := protocol.Membership{Members: plan.Replacement.Members}.FindByName(node.Name)
+			return plan.IsCompleteOn(summaries[node.Name]) || member.ID == 0 && !summaries[node.Name].HasData() && ctx.Err() == nil
+		})
+		if len(pendingNodes) == 0 {
+			return nil
+		}
+		var pendingNames []string
+		hasUnawareNode := false
+		for _, node := range pendingNodes {
+			pendingNames = append(pendingNames, node.Name)
+			hasUnawareNode = hasUnawareNode || summaries[node.Name].Committed.Position.Term < plan.Term
+		}
+		if hasUnawareNode && time.Since(startTime) > resumptionTimeout || clock.Sleep(ctx, recoveryPollInterval) != nil {
+			return fmt.Errorf("the recovery has taken effect, but the survivors %q have not applied it, and can serve the old history "+
+				"together with the missing nodes; check that they run and reach the other survivors' peer ports, and start no "+
+				"missing node until `sketchmix cluster status` shows them as healthy", pendingNames)
+		}
+	}
 }
 
 // distributePlan returns once every survivor with data has accepted the plan, and at least half of the acceptance remains.

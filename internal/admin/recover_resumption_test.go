@@ -61,19 +61,18 @@ func (s *fakeSurvivor) GetNodeStatus(
 	return connect.NewResponse(&apiv1.NodeStatus{CanServe: canServe, Replica: &apiv1.ReplicaStatus{LogSummary: summary}}), err
 }
 
-func TestRecoveryRenewsItsWaiverUntilTheResumptionIsApplied(t *testing.T) {
-	t.Parallel()
-	directory, ctx := t.TempDir(), coordinatortest.NewContext(t)
-	survivors := []*fakeSurvivor{{id: 1}, {id: 2}, {id: 3}}
+// startFakeSurvivors serves survivors as node-1, node-2 and so on, and returns the administrator's client.
+func startFakeSurvivors[Handler apiv1connect.AdminServiceHandler](t *testing.T, survivors []Handler) *admin.Client {
+	directory := t.TempDir()
 	var servers []*httptest.Server
 	var nodes []pki.Node
-	for _, survivor := range survivors {
+	for i, survivor := range survivors {
 		_, handler := apiv1connect.NewAdminServiceHandler(survivor)
 		server := httptest.NewUnstartedServer(handler)
 		t.Cleanup(server.Close)
 		servers, nodes = append(servers, server), append(nodes, pki.Node{
-			Name: fmt.Sprint("node-", survivor.id), ClientAddress: server.Listener.Addr().String(),
-			PeerAddress: fmt.Sprint("peer.invalid:", survivor.id),
+			Name: fmt.Sprint("node-", i+1), ClientAddress: server.Listener.Addr().String(),
+			PeerAddress: fmt.Sprint("peer.invalid:", i+1),
 		})
 	}
 	_, err := admin.InitCluster(directory, nodes)
@@ -86,8 +85,14 @@ func TestRecoveryRenewsItsWaiverUntilTheResumptionIsApplied(t *testing.T) {
 	}
 	client, err := admin.NewClient(filepath.Join(directory, admin.AdminHomeName), nil)
 	require.NoError(t, err)
-	defer client.Close()
+	t.Cleanup(func() { client.Close() })
+	return client
+}
 
+func TestRecoveryRenewsItsWaiverUntilTheResumptionIsApplied(t *testing.T) {
+	t.Parallel()
+	survivors := []*fakeSurvivor{{id: 1}, {id: 2}, {id: 3}}
+	client, ctx := startFakeSurvivors(t, survivors), coordinatortest.NewContext(t)
 	plan, err := client.PlanRecovery(ctx)
 	require.NoError(t, err)
 	require.Len(t, plan.Survivors, 3)
