@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
@@ -71,4 +72,36 @@ func TestNodeConfirmsAPlanOnlyOnceItsAcceptanceIsDurable(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHealthyClusterResolvesAPlanWhoseSourceLostItsDisk(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 5)
+	for _, node := range cluster.nodes {
+		cluster.killNode(node)
+	}
+	acceptor, source := cluster.nodes[0], cluster.nodes[1]
+	cluster.startNode(acceptor)
+	cluster.startNode(source)
+	cluster.waitUntil("the logs are open", func() bool { return acceptor.GetStatus().Log.HasData() && source.GetStatus().Log.HasData() })
+	plan, err := protocol.BuildRecoveryPlan([]protocol.LogSummary{acceptor.GetStatus().Log, source.GetStatus().Log}, nil, time.Now())
+	require.NoError(t, err)
+	if plan.Source.Name != source.peer.Name {
+		acceptor, source = source, acceptor
+	}
+	require.NoError(t, acceptor.AcceptRecovery(cluster.ctx, plan))
+	countRecords := func() int {
+		paths, err := filepath.Glob(filepath.Join(acceptor.directory, "replica", "accepted-replacement-*"))
+		require.NoError(t, err)
+		return len(paths)
+	}
+	require.Equal(t, 1, countRecords())
+
+	cluster.killNode(source)
+	require.NoError(t, os.RemoveAll(source.directory))
+	cluster.startNode(source)
+	for _, node := range cluster.nodes[2:] {
+		cluster.startNode(node)
+	}
+	cluster.waitUntil("the record is deleted", func() bool { return countRecords() == 0 })
 }

@@ -62,16 +62,27 @@ func (c *Core) addAcceptedReplacement(plan RecoveryPlan) {
 
 // resolveReplacements deletes each accepted plan whose epoch this node has reached, or which ping shows to have lapsed: its Source
 // serves in an earlier epoch, with a log that checkPlan refuses. At a commit index of Index, it may have started and not yet applied.
+// It also deletes a plan once all members serve in an earlier epoch, because no member then holds an entry of that plan.
 func (c *Core) resolveReplacements(from string, ping *Ping) {
 	c.acceptedReplacements = slices.DeleteFunc(c.acceptedReplacements, func(accepted AcceptedReplacement) bool {
 		sender, _ := c.latestMembership.FindByName(from)
-		hasLapsed := from == accepted.SourceName && sender.ID == accepted.VoterIDs[from] && ping.CanServe &&
-			Position{ping.MembershipTerm, ping.MembershipIndex} == c.latestMembership.Position &&
-			ping.MembershipTerm < accepted.Term && ping.CommitIndex > accepted.Index
-		if !hasLapsed && c.applied.Term < accepted.Term {
+		hasLapsed := from == accepted.SourceName && sender.ID == accepted.VoterIDs[from] && c.isServingWithout(*ping, accepted)
+		if !hasLapsed && c.applied.Term < accepted.Term && !c.areAllMembersServingWithout(accepted) {
 			return false
 		}
 		c.effects.ResolvedReplacementTerms = append(c.effects.ResolvedReplacementTerms, accepted.Term)
 		return true
+	})
+}
+
+// isServingWithout reports whether the sender of ping serves in the latest membership, before the epoch and beyond the index of accepted.
+func (c *Core) isServingWithout(ping Ping, accepted AcceptedReplacement) bool {
+	return ping.CanServe && Position{ping.MembershipTerm, ping.MembershipIndex} == c.latestMembership.Position &&
+		ping.MembershipTerm < accepted.Term && ping.CommitIndex > accepted.Index
+}
+
+func (c *Core) areAllMembersServingWithout(accepted AcceptedReplacement) bool {
+	return len(c.latestMembership.Members) > 0 && !slices.ContainsFunc(c.latestMembership.Members, func(member Member) bool {
+		return !c.isRunning(member.Name) || !c.isServingWithout(c.getLastPing(member.Name), accepted)
 	})
 }
