@@ -18,5 +18,5 @@ recovery would be missing after an interruption.
 **Tests.** `TestSecondRecoveryFromAnOlderSurvivorRepeatsNoNumber`, `TestRecoveryContinuesAboveTheNumbersOfTheLostHistory`,
 `TestTickOfARecoveryIsIgnoredBelowLevel3`.
 
-**Cost.** A second recovery from an older survivor skips 15,000,000 numbers. A recovery from another home still counts for nothing,
-which the command makes the administrator assert.
+**Cost.** A second recovery from an older survivor skips 15,000,000 numbers. A recovery from another home counts
+[if a survivor has accepted it](bug-accepted-rollback-repeats-mix-numbers.md). The administrator asserts that there was no other.

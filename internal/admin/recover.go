@@ -273,13 +273,8 @@ func (c *Client) distributePlan(ctx context.Context, plan *RecoveryPlan) error {
 func (c *Client) buildAcceptance(plan *RecoveryPlan) (*apiv1.AcceptRecoveryRequest, error) {
 	encoded, err := json.Marshal(plan.RecoveryPlan)
 	records, readErr := c.readRecoveries()
-	request := &apiv1.AcceptRecoveryRequest{Plan: encoded}
-	for _, record := range records {
-		if record.ClusterID == plan.Source.ClusterID && record.Term != plan.Term &&
-			protocol.IsRollbackBetween(plan.Source.Last.Term, record.Term) {
-			request.RollbackCount++
-		}
-	}
+	bound := plan.ComputeMixNumberBound(records)
+	request := &apiv1.AcceptRecoveryRequest{Plan: encoded, LastMixNumber: bound.LastMixNumber, RollbackCount: bound.RollbackCount}
 	rosters, rostersErr := c.readRecoveryRosters(plan)
 	var ownRosters []*apiv1.Roster
 	for _, roster := range rosters {

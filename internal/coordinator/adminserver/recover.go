@@ -22,6 +22,9 @@ func (s *Server) AcceptRecovery(
 	var plan replica.RecoveryPlan
 	err := json.Unmarshal(request.Msg.GetPlan(), &plan)
 	if err == nil && plan.Replacement != nil {
+		plan.MixNumberBound = protocol.MixNumberBound{
+			LastMixNumber: request.Msg.GetLastMixNumber(), RollbackCount: request.Msg.GetRollbackCount(),
+		}
 		plan.Replacement.Command, err = s.encodeRollbackTick(plan, request.Msg)
 	}
 	if err == nil {

@@ -11,6 +11,33 @@ type AcceptedReplacement struct {
 	SourceName string `json:"source_name"`
 	// VoterIDs holds, by name, the Raft IDs of the voters of the Replacement. They include Source.
 	VoterIDs map[string]uint64 `json:"voter_ids"`
+	// MixNumberBound is that of the plan, which the home of a later recovery may not know.
+	MixNumberBound MixNumberBound `json:"mix_number_bound,omitzero"`
+}
+
+// MixNumberBound bounds the mix numbers of a lost history: they are at most RollbackCount skipped ranges above LastMixNumber.
+type MixNumberBound struct {
+	LastMixNumber uint64 `json:"last_mix_number"`
+	RollbackCount uint32 `json:"rollback_count"`
+}
+
+// ComputeMixNumberBound covers each rollback after the last entry of Source that records or the survivors show.
+func (p *RecoveryPlan) ComputeMixNumberBound(records []RecoveryRecord) (bound MixNumberBound) {
+	isCounted := map[uint64]bool{}
+	for _, record := range records {
+		if record.ClusterID == p.Source.ClusterID && record.Term != p.Term && IsRollbackBetween(p.Source.Last.Term, record.Term) {
+			isCounted[record.Term] = true
+			bound.RollbackCount++
+		}
+	}
+	for _, accepted := range p.listUnresolvedReplacements() {
+		if !isCounted[accepted.Term] && IsRollbackBetween(p.Source.Last.Term, accepted.Term) {
+			isCounted[accepted.Term] = true
+			bound.RollbackCount += accepted.MixNumberBound.RollbackCount + 1
+			bound.LastMixNumber = max(bound.LastMixNumber, accepted.MixNumberBound.LastMixNumber)
+		}
+	}
+	return bound
 }
 
 // BuildAcceptedReplacement returns what the named survivor must store before it confirms the plan. Source stores nothing,
@@ -20,6 +47,7 @@ func (p *RecoveryPlan) BuildAcceptedReplacement(name string) (accepted AcceptedR
 		return accepted, false
 	}
 	accepted = AcceptedReplacement{Term: p.Term, Index: p.Source.Last.Index + 1, SourceName: p.Source.Name, VoterIDs: map[string]uint64{}}
+	accepted.MixNumberBound = p.MixNumberBound
 	for _, member := range p.Replacement.Members {
 		if member.IsVoter {
 			accepted.VoterIDs[member.Name] = member.ID

@@ -3,6 +3,7 @@ package protocol
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -84,4 +85,20 @@ func TestRenewedWaiverCountsNoSurvivorThatWasActiveInThePlan(t *testing.T) {
 	require.NoError(t, node.StartRecovery(plan.Term))
 	require.True(t, node.isCounted(getMemberID("c")))
 	require.False(t, node.isCounted(getMemberID("b")))
+}
+
+func TestMixNumberBoundCountsEachAcceptedRollbackOnce(t *testing.T) {
+	first := requirePlan(t, nil, buildSummaries("cba", Position{2, 20}, "abcdefg")...)
+	first.MixNumberBound = MixNumberBound{LastMixNumber: 5_010_001, RollbackCount: 1}
+	accepted, _ := first.BuildAcceptedReplacement("b")
+	computeBound := func(names string, records ...RecoveryRecord) MixNumberBound {
+		survivors := buildSummaries(names, Position{2, 20}, "abcdefg")
+		for i := range 2 {
+			survivors[i].AcceptedReplacements = []AcceptedReplacement{accepted}
+		}
+		return new(requirePlan(t, records, survivors...)).ComputeMixNumberBound(records)
+	}
+	require.Equal(t, MixNumberBound{LastMixNumber: 5_010_001, RollbackCount: 2}, computeBound("bc"))
+	require.Equal(t, MixNumberBound{RollbackCount: 1}, computeBound("bc", first.BuildRecord(time.Time{})), "the same home")
+	require.Zero(t, computeBound("bca"), "Source has not started")
 }

@@ -102,6 +102,8 @@ type RecoveryPlan struct {
 	RetiredNames []string
 	// Risks are the reasons for which Source may lack acknowledged writes. Without one, the assertion proves that it has all.
 	Risks []string
+	// MixNumberBound is that of the request with which a node accepts the plan. The node's server sets it.
+	MixNumberBound MixNumberBound `json:",omitzero"`
 }
 
 // BuildRecoveryPlan plans the recovery of a cluster without a leader. records are those of earlier recoveries.
