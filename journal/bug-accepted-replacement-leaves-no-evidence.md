@@ -30,7 +30,7 @@ That keeps load6/04 fixed. The printed assertion again covers only recoveries th
 
 ## Cost
 
-- One synced file per survivor and plan. If it is damaged, the data directory counts as corrupt.
+- One synced file per survivor and plan. If it is damaged, [a recovery warns](bug-damaged-acceptance-discards-survivor.md).
 - A false warning if a plan never started, and its Source and a majority of its voters are lost before that Source serves again. That needs a
   plan with three voters, or a survivor that was no voter. If only its Source is lost, the missing nodes copy the state needlessly.
 

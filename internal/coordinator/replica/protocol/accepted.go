@@ -13,6 +13,8 @@ type AcceptedReplacement struct {
 	VoterIDs map[string]uint64 `json:"voter_ids"`
 	// MixNumberBound is that of the plan, which the home of a later recovery may not know.
 	MixNumberBound MixNumberBound `json:"mix_number_bound,omitzero"`
+	// IsDamaged reports that the stored record fails its checksum, so only Term is known. Any lost node may have been Source.
+	IsDamaged bool `json:"is_damaged,omitempty"`
 }
 
 // MixNumberBound bounds the mix numbers of a lost history: they are at most RollbackCount skipped ranges above LastMixNumber.

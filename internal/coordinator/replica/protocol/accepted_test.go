@@ -102,3 +102,15 @@ func TestMixNumberBoundCountsEachAcceptedRollbackOnce(t *testing.T) {
 	require.Equal(t, MixNumberBound{RollbackCount: 1}, computeBound("bc", first.BuildRecord(time.Time{})), "the same home")
 	require.Zero(t, computeBound("bca"), "Source has not started")
 }
+
+func TestDamagedRecordIsARiskUntilALogReachesItsTerm(t *testing.T) {
+	survivors := buildSummaries("abc", Position{2, 20}, "abcde")
+	survivors[0].AcceptedReplacements = []AcceptedReplacement{{Term: 7 * termsPerEpoch, IsDamaged: true}}
+	plan := requirePlan(t, nil, survivors...)
+	require.Len(t, plan.Risks, 1)
+	require.Equal(t, []string{"d", "e"}, plan.RetiredNames)
+	require.EqualValues(t, 8, getEpoch(plan.Term))
+
+	survivors[1].Last = Position{7*termsPerEpoch + 1, 22}
+	require.Empty(t, requirePlan(t, nil, survivors...).Risks)
+}

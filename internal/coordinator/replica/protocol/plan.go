@@ -242,6 +242,9 @@ func (p *RecoveryPlan) listRisks(memberships []Membership, records []RecoveryRec
 	if slices.ContainsFunc(p.listUnresolvedReplacements(), p.hasLostQuorumOf) {
 		p.Risks = append(p.Risks, "the lost nodes were a majority in an earlier recovery that a survivor has accepted")
 	}
+	if slices.ContainsFunc(p.listUnresolvedReplacements(), func(accepted AcceptedReplacement) bool { return accepted.IsDamaged }) {
+		p.Risks = append(p.Risks, "the lost nodes may have been a majority in an earlier recovery whose record on a survivor is damaged")
+	}
 	if slices.ContainsFunc(memberships, p.mayHaveLostReleaseQuorum) {
 		p.Risks = append(p.Risks, "the lost nodes may have been a majority in a recovery by an earlier release")
 	}

@@ -77,7 +77,9 @@ func readAcceptedReplacements(options Options) (replacements []protocol.Accepted
 		}
 		var stored replacementFile
 		if json.Unmarshal(data, &stored) != nil || stored.Checksum != computeReplacementChecksum(stored.Replacement) {
-			return nil, newCorruptionError("%s fails its checksum", path)
+			options.Logger.Warn("the record of an accepted recovery plan fails its checksum; a recovery assumes that the plan has started",
+				"path", path)
+			stored.Replacement = protocol.AcceptedReplacement{Term: term, IsDamaged: true}
 		}
 		replacements = append(replacements, stored.Replacement)
 	}

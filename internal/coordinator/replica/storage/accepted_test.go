@@ -36,6 +36,8 @@ func TestAcceptedPlansSurviveAPowerLossAndDamageIsDetected(t *testing.T) {
 	rewriteFile(t, options.FS, options.getReplacementPath(7), func(data []byte) []byte {
 		return bytes.Replace(data, []byte(`"term":7`), []byte(`"term":1`), 1)
 	})
-	_, err = Open(options, testName, &setMachine{})
-	require.ErrorIs(t, err, ErrCorrupt)
+	disk, err = Open(options, testName, &setMachine{})
+	require.NoError(t, err)
+	require.Equal(t, []protocol.AcceptedReplacement{{Term: 7, IsDamaged: true}}, disk.GetState().AcceptedReplacements)
+	require.NoError(t, disk.Close())
 }
