@@ -22,6 +22,11 @@ var ErrNoSurvivor = errors.New("no node with data answers: start the nodes, or r
 // getEpoch returns the epoch of a term. Each recovery begins one, whose history outranks those of all earlier epochs.
 func getEpoch(term uint64) uint64 { return term / termsPerEpoch }
 
+// isReleaseRecoveryTerm reports whether a recovery by 178d49d began the epoch of term.
+func isReleaseRecoveryTerm(term uint64) bool {
+	return getEpoch(term) > 0 && getEpoch(term) <= maxReleaseEpoch
+}
+
 // IsRollbackBetween reports whether term belongs to a recovery after previousTerm that may have lost acknowledged writes.
 func IsRollbackBetween(previousTerm, term uint64) bool {
 	return getEpoch(term) > getEpoch(previousTerm) && term%termsPerEpoch >= rollbackTermOffset
@@ -51,6 +56,8 @@ type LogSummary struct {
 	// IsBelowLevel3 reports that the node has not applied feature level 3, so members may have run 178d49d after its last entry.
 	// The Core does not know the level, so the node's server sets it.
 	IsBelowLevel3 bool `json:",omitempty"`
+	// ReleaseLearnerEpochs holds, by Raft ID, the epoch of 178d49d in which the node's committed log promotes a learner.
+	ReleaseLearnerEpochs map[uint64]uint64 `json:",omitempty"`
 }
 
 // HasData reports whether the node has a log.
@@ -61,7 +68,7 @@ func (c *Core) summarizeLog() LogSummary {
 		Name: c.config.Name, ClusterID: c.identity.ClusterID, ID: c.identity.ID, Incarnation: c.incarnation,
 		Term: c.hardState.Term, CommitIndex: c.hardState.Commit, Last: c.last, Applied: c.applied, Committed: c.latestMembership,
 		AcceptedTerm: c.acceptedTerm, HasAcceptedWaiver: c.hasAcceptedWaiver,
-		AcceptedReplacements: slices.Clone(c.acceptedReplacements),
+		AcceptedReplacements: slices.Clone(c.acceptedReplacements), ReleaseLearnerEpochs: c.releaseLearnerEpochs,
 	}
 	for _, membership := range c.members.unapplied {
 		if c.latestMembership.Position.IsBefore(membership.Position) {
@@ -189,6 +196,7 @@ func (p *RecoveryPlan) mayFollowRelease() bool {
 
 // mayHaveLostReleaseQuorum reports whether a survivor has the term of a recovery by 178d49d without a majority, and the lost nodes
 // may have been a quorum in it. That release kept at most half of the members as voters, before any log showed which.
+// It retired only voters, so each quorum also counts the voters that were promoted since.
 func (p *RecoveryPlan) mayHaveLostReleaseQuorum(membership Membership) bool {
 	lostCount := 0
 	for _, member := range membership.Members {
@@ -197,7 +205,7 @@ func (p *RecoveryPlan) mayHaveLostReleaseQuorum(membership Membership) bool {
 		}
 	}
 	return p.mayFollowRelease() && slices.ContainsFunc(p.Survivors, func(survivor LogSummary) bool {
-		if epoch := getEpoch(survivor.Term); epoch == 0 || epoch > maxReleaseEpoch {
+		if !isReleaseRecoveryTerm(survivor.Term) || lostCount <= p.countPromotedSurvivors(membership, getEpoch(survivor.Term)) {
 			return false
 		}
 		if member, _ := membership.FindByID(survivor.ID); !member.IsVoter {
@@ -206,6 +214,17 @@ func (p *RecoveryPlan) mayHaveLostReleaseQuorum(membership Membership) bool {
 		// The smallest quorum that excludes a voter is 2 of 3.
 		return lostCount >= 2 && len(membership.Members)/2 >= 3
 	})
+}
+
+// countPromotedSurvivors returns the number of retained voters of membership that were learners in epoch or a later one.
+func (p *RecoveryPlan) countPromotedSurvivors(membership Membership, epoch uint64) (count int) {
+	for _, member := range membership.Members {
+		wasLearner := slices.ContainsFunc(p.Survivors, func(survivor LogSummary) bool { return survivor.ReleaseLearnerEpochs[member.ID] >= epoch })
+		if wasLearner && member.IsVoter && p.isRetained(member) {
+			count++
+		}
+	}
+	return count
 }
 
 // mayFollowWaiver reports whether records or the survivors show a recovery that may have been a waiver. Neither a log nor

@@ -1,9 +1,14 @@
 package protocol
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 func buildSummariesBelowLevel3(names, memberNames string) []LogSummary {
@@ -47,4 +52,62 @@ func TestTermOfAReleaseRecoveryRevealsASmallerQuorum(t *testing.T) {
 		}
 		require.Equal(t, testCase.hasRisk, len(requirePlan(t, nil, survivors...).Risks) > 0, name)
 	}
+}
+
+// sliceLog holds entries from index 1, and returns one per call.
+type sliceLog struct {
+	Log
+	entries []*raftpb.Entry
+}
+
+func (sliceLog) FirstIndex() (uint64, error) { return 1, nil }
+
+func (l sliceLog) Entries(index, _, _ uint64) ([]*raftpb.Entry, error) {
+	return l.entries[index-1 : index], nil
+}
+
+func buildSummariesAfterReleaseRecovery(epoch uint64) []LogSummary {
+	survivors := buildSummaries("cdef", Position{epoch*termsPerEpoch + 1, 20}, "abcdef")
+	for i := range survivors {
+		survivors[i].IsBelowLevel3 = true
+	}
+	return survivors
+}
+
+func TestVotersPromotedSinceAReleaseRecoveryCountInItsQuorums(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		joinedNames                  string
+		epoch, commitIndex, termStep uint64
+		hasRisk                      bool
+	}{
+		"two survivors have joined":      {joinedNames: "ef", epoch: 2, commitIndex: 6},
+		"one of the two is lost":         {joinedNames: "af", epoch: 2, commitIndex: 6, hasRisk: true},
+		"one promotion is not committed": {joinedNames: "ef", epoch: 2, commitIndex: 5, hasRisk: true},
+		"they joined before":             {joinedNames: "ef", epoch: 1, commitIndex: 6, hasRisk: true},
+		"the leader has changed":         {joinedNames: "ef", epoch: 2, commitIndex: 6, termStep: 1, hasRisk: true},
+	} {
+		var log sliceLog
+		for _, letter := range testCase.joinedNames {
+			id := getMemberID(string(letter))
+			for _, member := range []Member{{}, {ID: id}, {ID: id, IsVoter: true}} {
+				data, err := proto.Marshal(&raftpb.ConfChange{Context: encodeJSON(MemberChange{Member: member})})
+				require.NoError(t, err)
+				term := testCase.epoch*termsPerEpoch + testCase.termStep*uint64(len(log.entries))
+				log.entries = append(log.entries, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &term, Data: data})
+			}
+		}
+		survivors := buildSummariesAfterReleaseRecovery(2)
+		core := Core{log: log, last: survivors[0].Last, hardState: HardState{Commit: testCase.commitIndex}}
+		survivors[0].ReleaseLearnerEpochs = core.readReleaseLearnerEpochs()
+		require.Equal(t, testCase.hasRisk, len(requirePlan(t, nil, survivors...).Risks) > 0, name)
+	}
+}
+
+// A recovery of 178d49d has completed, d, e and f have joined again, and every log has since dropped those entries.
+func TestCompletedReleaseRecoveryIsNoRiskAfterLogTruncation(t *testing.T) {
+	var violation error
+	if plan := requirePlan(t, nil, buildSummariesAfterReleaseRecovery(1)...); len(plan.Risks) > 0 {
+		violation = fmt.Errorf("a majority with every write has the risks %q", plan.Risks)
+	}
+	knownbug.ExpectFailure(t, "review10-core/04", violation)
 }
