@@ -96,8 +96,8 @@ func writeRecoveryPlan(output io.Writer, plan *admin.RecoveryPlan) error {
 		fmt.Fprintf(output, "- The missing nodes (%s) are stopped, and not just cut off.\n",
 			strings.Join(plan.MissingNames, ", "))
 	}
-	fmt.Fprintln(output, "- No other administrator's home, and no earlier release, has started a recovery without these survivors. "+
-		"A node that was empty then or since does not count.")
+	fmt.Fprintln(output, "- No other administrator's home, and no earlier release, has started a recovery that reached none of "+
+		"these survivors. A node that was empty then or since does not count.")
 	if plan.CountsInactiveSurvivor() {
 		fmt.Fprintln(output, "- Until the missing nodes have caught up, start them only where they reach every survivor. "+
 			"They do not wait for one that was suspended.")

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -110,4 +111,13 @@ func TestCompletedReleaseRecoveryIsNoRiskAfterLogTruncation(t *testing.T) {
 		violation = fmt.Errorf("a majority with every write has the risks %q", plan.Risks)
 	}
 	knownbug.ExpectFailure(t, "review10-core/04", violation)
+}
+
+// A recovery of 178d49d has listed a, b and c, and has failed on c before it changed its term. Then a and b have written alone.
+func TestReleaseRecoveryThatMissedAListedSurvivorIsARisk(t *testing.T) {
+	var violation error
+	if plan := requirePlan(t, nil, buildSummariesBelowLevel3("cdef", "abcdef")...); len(plan.Risks) == 0 {
+		violation = errors.New("the plan has no risk, and loses the writes of a and b")
+	}
+	knownbug.ExpectFailure(t, "review10-core/07", violation)
 }
