@@ -130,5 +130,8 @@ func TestKilledNodeKeepsItsAcceptedPlans(t *testing.T) {
 		require.Equal(t, map[string]uint64{"node-1": 1, "node-2": 2}, accepted.VoterIDs)
 		require.Greater(t, accepted.Term, stored.Recoveries[0].Term)
 		require.Greater(t, accepted.Index, state.Last.Index)
+		if filepath.Base(directory) != "0eecaf3" { // That commit stores no accepted-term file.
+			require.Equal(t, accepted.Term, state.AcceptedTerm)
+		}
 	}
 }
