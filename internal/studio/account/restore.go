@@ -95,13 +95,17 @@ func AddRestoredPredecessorMixes(sourceHome, home string, mixIDsByName map[strin
 }
 
 // IsRemoved reports whether the registry records the removal of the account with id. It is false for an account that it still has,
-// whose removal is known from a backup.
+// whose removal is known from a backup. A placeholder counts as such an account only after its token was issued.
 func (r *Registry) IsRemoved(id string) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	_, hasRemoval := r.ownedMixes[id]
-	return hasRemoval && !slices.ContainsFunc(r.accounts, func(other Account) bool { return other.GetID() == id })
+	return hasRemoval && !slices.ContainsFunc(r.accounts, func(other Account) bool {
+		return other.GetID() == id && (!other.isPlaceholder() || !other.IsTokenUnissued)
+	})
 }
+
+func (a Account) isPlaceholder() bool { return a.Name == formatPlaceholderName(a.GetID()) }
 
 func formatPlaceholderName(id string) string { return "restored-" + id }
 
