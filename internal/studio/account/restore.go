@@ -78,15 +78,19 @@ func (r *Registry) findRemovedHolder(restored Account) *Account {
 }
 
 // AddRestoredPredecessorMixes keeps the accounts of home that sourceHome, an extracted backup, lacks from owning the mixes that the
-// backup has under their names and without a designer_id. No agent may run in home.
-func AddRestoredPredecessorMixes(sourceHome, home string, mixIDsByName map[string][]string) error {
+// backup has under their names and without a designer_id. isRelated is set if the two homes share a key. No agent may run in home.
+func AddRestoredPredecessorMixes(sourceHome, home string, mixIDsByName map[string][]string, isRelated bool) error {
 	source, sourceErr := Open(sourceHome)
 	destination, err := Open(home)
 	if err := errors.Join(sourceErr, err); err != nil {
 		return err
 	}
+	hasLostAccounts := isRelated && slices.ContainsFunc(source.accounts, Account.isPlaceholder)
 	for index := range destination.accounts {
 		existing := &destination.accounts[index]
+		if hasLostAccounts && source.findIndex(existing.Name) < 0 && len(source.removedMixes[existing.Name]) == 0 {
+			continue // The backup shows no other holder of the name, and may have lost this account.
+		}
 		if !slices.ContainsFunc(source.accounts, func(other Account) bool { return other.GetID() == existing.GetID() }) {
 			existing.PredecessorMixes = mergeIDs(existing.PredecessorMixes, mixIDsByName[existing.Name])
 		}

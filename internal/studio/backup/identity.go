@@ -247,7 +247,7 @@ func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo,
 	}
 	// A backup whose accounts.json was damaged or lost lacks every account, so it shows no successor among those of a related home.
 	if _, statErr := os.Stat(filepath.Join(source, "accounts.json")); !isRelated || !errors.Is(statErr, os.ErrNotExist) {
-		if err := account.AddRestoredPredecessorMixes(staging, home, mixIDsByName); err != nil {
+		if err := account.AddRestoredPredecessorMixes(staging, home, mixIDsByName, isRelated); err != nil {
 			return err
 		}
 	}
