@@ -46,19 +46,23 @@ func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) (renamedAcco
 			if restored.DefaultStyleUnixMs > existing.DefaultStyleUnixMs {
 				existing.DefaultStyle, existing.DefaultStyleUnixMs = restored.DefaultStyle, restored.DefaultStyleUnixMs
 			}
-			if existing.Name == formatPlaceholderName(restored.ID) && destination.findIndex(restored.Name) < 0 {
-				restored.TokenHash, restored.DurableSessions = existing.TokenHash, existing.DurableSessions
-				// A token that was issued for a designer must not gain the owner role.
-				restored.IsOwner, restored.IsTokenUnissued = restored.IsOwner && existing.IsTokenUnissued, existing.IsTokenUnissued
-				*existing = restored
+			if !existing.isPlaceholder() || restored.isPlaceholder() {
+				continue
 			}
-			continue
 		}
 		if destination.findIndex(restored.Name) >= 0 {
 			restored.Name = fmt.Sprintf("%.24s-restored-%.6s", restored.Name, restored.ID)
 		}
 		restored.PredecessorMixes = mergeIDs(restored.PredecessorMixes,
 			subtractIDs(destination.removedMixes[restored.Name], destination.ownedMixes[restored.ID]))
+		if index >= 0 {
+			existing := &destination.accounts[index]
+			restored.TokenHash, restored.DurableSessions = existing.TokenHash, existing.DurableSessions
+			// A token that was issued for a designer must not gain the owner role.
+			restored.IsOwner, restored.IsTokenUnissued = restored.IsOwner && existing.IsTokenUnissued, existing.IsTokenUnissued
+			*existing = restored
+			continue
+		}
 		restored.replaceToken(rand.Text())
 		destination.accounts = append(destination.accounts, restored)
 	}
