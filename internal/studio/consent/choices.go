@@ -86,7 +86,8 @@ func readChoices(home string, held *apiv1.Sharing) (stored choices, err error) {
 		return choices{Lists: ListStyleNames(held), Approvals: ListStyleNames(held), Policy: true}, nil
 	}
 	err = jsonfile.ReadFile(getPendingSharingPath(home), choicesFormatVersion, &stored)
-	if _, isDamaged := errors.AsType[*json.SyntaxError](err); isDamaged || errors.Is(err, jsonfile.ErrChecksumMismatch) {
+	if _, isDamaged := errors.AsType[*json.SyntaxError](err); isDamaged || errors.Is(err, jsonfile.ErrChecksumMismatch) ||
+		(errors.Is(err, jsonfile.ErrNewerFormat) && jsonfile.HasDamagedVersion(getPendingSharingPath(home), choicesFormatVersion)) {
 		return choices{}, nil
 	} else if err != nil || stored.DirectoryID == 0 {
 		return stored, err
