@@ -152,14 +152,17 @@ func (s *Store) VisitGenerators(visit func(record *storepb.MixRecord, generator 
 func SelectRestoredGenerators(sourceDirectory, directory string) (names []string, err error) {
 	var readErr error
 	source, destination := &Store{directory: sourceDirectory}, &Store{directory: directory}
-	err = source.VisitGenerators(func(record *storepb.MixRecord, _ []byte) error {
+	err = source.VisitGenerators(func(record *storepb.MixRecord, generator []byte) error {
 		spec := record.GetMix().GetSpec()
 		path := getMixPath(GetGeneratorDirectory(directory), spec.GetNumber())
-		existing, _, err := destination.readGeneratorFile(spec.GetNumber())
+		existing, existingGenerator, err := destination.readGeneratorFile(spec.GetNumber())
 		if errors.Is(err, blobfile.ErrDamaged) {
 			err = nil
 		}
-		if existing != nil && !bytes.Equal(existing.GetRecord().GetMix().GetSpec().GetGenesisHash(), spec.GetGenesisHash()) {
+		existingHash := existing.GetRecord().GetMix().GetSpec().GetGenesisHash()
+		// A generator that was migrated without its mix record has no genesis hash.
+		isMigratedCopy := (len(existingHash) == 0 || len(spec.GetGenesisHash()) == 0) && bytes.Equal(existingGenerator, generator)
+		if existing != nil && !isMigratedCopy && !bytes.Equal(existingHash, spec.GetGenesisHash()) {
 			return fmt.Errorf("%s belongs to another mix than the backup's mix %d; restore into another --home, "+
 				"or move that file away", path, spec.GetNumber())
 		}

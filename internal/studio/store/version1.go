@@ -38,6 +38,7 @@ func (s *Store) readVersion1Records(directory string) (map[string]envelope, erro
 		}
 	}
 	if !isIntact {
+		delete(raw, string(prefixCursor)) // The coordinator must list the mixes whose records are lost again.
 		s.logger.Warn(
 			"the database of the previous release is damaged; its intact records are migrated",
 			"copy",
