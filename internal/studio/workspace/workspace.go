@@ -42,20 +42,23 @@ type Store struct {
 	logger     *slog.Logger
 	// readBudget bounds the bytes of the files that are in memory.
 	readBudget *semaphore.Weighted
-	// mutex guards the indexes, the files' presence and removedAccounts.
+	// mutex guards the indexes, the files' presence, removedAccounts and isExpectedByPath.
 	mutex sync.Mutex
 	// removedAccounts keeps a call in progress from creating the workspace of a removed account again.
 	removedAccounts map[string]bool
+	// isExpectedByPath has the directory of each workspace that has existed since Open, and was not removed.
+	isExpectedByPath map[string]bool
 }
 
 // Open returns the store in home, and completes the removals and deletes the uploads that a crash interrupted.
 func Open(home string, quotaBytes uint64, logger *slog.Logger) (*Store, error) {
 	store := &Store{
 		directory: filepath.Join(home, directoryName), quotaBytes: quotaBytes, logger: logger,
-		readBudget: semaphore.NewWeighted(2 * MaxFileBytes), removedAccounts: map[string]bool{},
+		readBudget: semaphore.NewWeighted(2 * MaxFileBytes), removedAccounts: map[string]bool{}, isExpectedByPath: map[string]bool{},
 	}
 	accountIDs, err := ListAccountIDs(home)
 	for _, accountID := range accountIDs {
+		store.isExpectedByPath[store.getPath(accountID, "")] = true
 		if err := store.removeUnlistedFiles(accountID); err != nil {
 			logger.Warn("cannot delete a workspace's removed files", "error", err)
 		}
@@ -138,6 +141,13 @@ func (s *Store) GetWorkspace(accountID string) (*apiv1.Workspace, error) {
 	return s.readIndex(accountID)
 }
 
+// ListMissingDirectories returns the paths of the workspaces that were lost since Open.
+func (s *Store) ListMissingDirectories() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return atomicfile.ListMissingFiles(s.isExpectedByPath)
+}
+
 // updateIndex requires mutex.
 func (s *Store) updateIndex(accountID string, update func(*apiv1.Workspace) error) (*apiv1.Workspace, error) {
 	if s.removedAccounts[accountID] {
@@ -150,6 +160,7 @@ func (s *Store) updateIndex(accountID string, update func(*apiv1.Workspace) erro
 			return nil, err
 		}
 	}
+	s.isExpectedByPath[s.getPath(accountID, "")] = true
 	index, err := s.readIndex(accountID)
 	if err == nil {
 		err = update(index)
@@ -199,6 +210,7 @@ func (s *Store) RemoveWorkspace(accountID string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.removedAccounts[accountID] = true
+	delete(s.isExpectedByPath, s.getPath(accountID, ""))
 	changeMutex.RLock()
 	defer changeMutex.RUnlock()
 	return atomicfile.RemoveAll(s.getPath(accountID, ""))
