@@ -70,3 +70,15 @@ func TestBackupNamesTheIdentityFilesThatARunningAgentHasLost(t *testing.T) {
 	callAgent(member, member.api.DisableModel, &apiv1.ModelSelector{Name: externalModelName})
 	require.ElementsMatch(t, expected[1:], member.listBackupOmissions())
 }
+
+func TestEnableModelWritesALostModelFileAgain(t *testing.T) {
+	_, studios := enrollStudios(t, 1, newTestModel(t, testModelName, time.Hour), newTestModel(t, externalModelName, time.Hour))
+	studio, selector := studios[0], &apiv1.ModelSelector{Name: externalModelName}
+	startAgents(studio)
+	callAgent(studio, studio.api.EnableModel, selector)
+	paths, _ := filepath.Glob(filepath.Join(pki.GetIdentityDirectory(studio.config.Home), "*.model"))
+	require.Len(t, paths, 1)
+	require.NoError(t, os.Remove(paths[0]))
+	callAgent(studio, studio.api.EnableModel, selector)
+	require.FileExists(t, paths[0])
+}

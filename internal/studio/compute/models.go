@@ -57,7 +57,8 @@ func (e *Engine) EnableModel(name string, downloadModel func() (*apiv1.Model, er
 	e.modelMutex.Lock()
 	defer e.modelMutex.Unlock()
 	enabled := e.findEntry(name)
-	if differing, _ := e.differingLayouts.Load(name); enabled.external != nil && differing != enabled.layout {
+	isFileMissing := len(external.ListMissingModelFiles(e.config.Home, name)) > 0
+	if differing, _ := e.differingLayouts.Load(name); enabled.external != nil && differing != enabled.layout && !isFileMissing {
 		return enabled.external.DescribeModel(), nil
 	}
 	if err := e.refuseBuiltInModel(name); err != nil {
@@ -76,7 +77,7 @@ func (e *Engine) EnableModel(name string, downloadModel func() (*apiv1.Model, er
 	}
 	if enabled.external != nil {
 		if bytes.Equal(layout.GetDigest(), enabled.layout.GetDigest()) {
-			return enabled.external.DescribeModel(), nil
+			return enabled.external.DescribeModel(), external.WriteModel(e.config.Home, definition)
 		}
 		// The mixes of the earlier copy end durably first, so that none continues with the new one after a crash.
 		e.removeExternalModel(name)
