@@ -9,5 +9,6 @@ operator10/03, found by an independent tester (a model).
 - **Rejected, untried.** Writing those files again from memory. A backup would then undo an intended deletion.
 - **Still open.** A file that was lost before the agent's start is not named. Nor are the descriptions, the revisions and the definitions of local mixes.
   That needs a stored list of the expected files, which was not built: `TestKnownBugBackupOmitsAFileThatWasLostBeforeTheAgentStarted`.
+  The testers' review10-join/04 and 05 are of this kind: see bug-restart-hides-lost-files.md.
 - **Cost.** None.
 - **Test.** `TestBackupNamesTheIdentityFilesThatARunningAgentHasLost`.

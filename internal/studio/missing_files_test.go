@@ -29,14 +29,17 @@ func (s *testStudio) listBackupOmissions() (omissions []string) {
 func TestKnownBugBackupOmitsAFileThatWasLostBeforeTheAgentStarted(t *testing.T) {
 	_, studios := enrollStudios(t, 1)
 	studio := studios[0]
+	workspacePath := filepath.Join(studio.config.Home, "workspaces", "owner")
+	require.NoError(t, os.MkdirAll(workspacePath, 0o700))
 	startAgents(studio)
 	callAgent(studio, studio.api.AddAccount, &apiv1.Account{Name: "maria", Role: apiv1.AccountRole_ACCOUNT_ROLE_DESIGNER})
 	studio.stopAgent()
+	require.NoError(t, os.RemoveAll(workspacePath))
 	require.NoError(t, os.Remove(filepath.Join(pki.GetIdentityDirectory(studio.config.Home), "accounts.json")))
 	startAgents(studio)
 	var violation error
 	if len(studio.listBackupOmissions()) == 0 {
-		violation = errors.New("the backup lacks accounts.json and names no omission")
+		violation = errors.New("the backup lacks accounts.json and a workspace, and names no omission")
 	}
 	knownbug.ExpectFailure(t, "operator10/03", violation)
 }
