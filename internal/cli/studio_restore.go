@@ -19,6 +19,7 @@ func newStudioRestoreCommand() *cobra.Command {
 		Short: "Restore a backup into a new home, or what a home has lost",
 		Long: "Restore a backup into --home. If the studio has already joined again in that home, its new key is kept.\n" +
 			"The backup is merged into what the home has: a mix takes the later status and generator, and a deleted one is deleted.\n" +
+			"An original generator also replaces one that was trained again from the same pairs.\n" +
 			"If the backup may be later than the home, only the tokens, workers, models and sharing of both remain.\n" +
 			"After losing a machine, also ask for a new invitation and run\n" +
 			"`studio join`, which revokes the old key and ends the old tokens and workers.",

@@ -157,10 +157,21 @@ func compareGenerators(first, second *apiv1.GeneratorInfo) int {
 }
 
 // isRetrainedGenerator reports whether existing was trained after the mix's success as a replacement of archived, which was trained
-// before it. Both are the records in generator files.
+// before it from the same pairs. Both are the records in generator files.
 func isRetrainedGenerator(existing, archived *storepb.MixRecord) bool {
 	return isSuccessState(existing.GetMix().GetStatus().GetState()) && !isSuccessState(archived.GetMix().GetStatus().GetState()) &&
-		compareGenerators(existing.GetGenerator(), archived.GetGenerator()) == 0 && !lacksOwnStyles(archived, existing)
+		compareGenerators(existing.GetGenerator(), archived.GetGenerator()) == 0 && !lacksOwnStyles(archived, existing) &&
+		hasSameRevisions(existing, archived)
+}
+
+// hasSameRevisions reports whether the generators of two records of a mix are from the same pairs. Only the requester's revisions must
+// be known, because a partner's head is final.
+func hasSameRevisions(existing, archived *storepb.MixRecord) bool {
+	isSameRevision := func(first, second *apiv1.GeneratorStyle) bool {
+		return first.GetRevision() == second.GetRevision() &&
+			(first.GetRevision() != 0 || first.GetStudio() != existing.GetMix().GetSpec().GetRequester())
+	}
+	return slices.EqualFunc(existing.GetGenerator().GetStyles(), archived.GetGenerator().GetStyles(), isSameRevision)
 }
 
 // hasRestoredOriginal reports whether existing and archived describe two trainings of one generator, and the file is that of archived.

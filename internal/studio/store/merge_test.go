@@ -25,3 +25,17 @@ func TestReportedCancellationSupersedesARebuiltOneOfTheSameVersion(t *testing.T)
 	require.True(t, isStatusSuperseded(rebuilt, reported))
 	require.False(t, isStatusSuperseded(reported, rebuilt))
 }
+
+func TestOriginalReplacesARetrainedGeneratorOnlyWithTheSameRevisions(t *testing.T) {
+	newRecord := func(state apiv1.MixState, revision uint64) *storepb.MixRecord {
+		spec := &apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: "a"}, {Studio: "b"}}}}
+		return &storepb.MixRecord{
+			Mix:       &apiv1.Mix{Spec: spec, Status: &apiv1.MixStatus{State: state}},
+			Generator: &apiv1.GeneratorInfo{Styles: []*apiv1.GeneratorStyle{{Studio: "a", Revision: revision}, {Studio: "b"}}},
+		}
+	}
+	complete, live := apiv1.MixState_MIX_STATE_COMPLETE, apiv1.MixState_MIX_STATE_WAITING
+	require.True(t, isRetrainedGenerator(newRecord(complete, 1), newRecord(live, 1)))
+	require.False(t, isRetrainedGenerator(newRecord(complete, 2), newRecord(live, 1)))
+	require.False(t, isRetrainedGenerator(newRecord(complete, 0), newRecord(live, 0)))
+}
