@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +46,7 @@ func waitAndPrintMix(call agentCall, mix *apiv1.LocalMix) error {
 	if state != apiv1.MixState_MIX_STATE_COMPLETE && state != apiv1.MixState_MIX_STATE_PARTIAL {
 		return mixFailure{errors.New(replaceControlCharacters(fmt.Sprintf("mix %s did not finish. %s", id, mix.GetExplanation())))}
 	}
-	if mix.GetIsGeneratorUnrecoverable() {
+	if isGeneratorUnrecoverable(mix) {
 		return mixFailure{errors.New(replaceControlCharacters(fmt.Sprintf("mix %s has no generator. %s", id, mix.GetExplanation())))}
 	}
 	return nil
@@ -82,7 +83,13 @@ func waitForGenerator(call agentCall, latest *atomic.Pointer[apiv1.LocalMix]) er
 func isGeneratorPending(mix *apiv1.LocalMix) bool {
 	state := mix.GetMix().GetStatus().GetState()
 	return (state == apiv1.MixState_MIX_STATE_COMPLETE || state == apiv1.MixState_MIX_STATE_PARTIAL) &&
-		mix.GetGenerator() == nil && !mix.GetIsDeleted() && !mix.GetIsGeneratorUnrecoverable()
+		mix.GetGenerator() == nil && !mix.GetIsDeleted() && !isGeneratorUnrecoverable(mix)
+}
+
+// isGeneratorUnrecoverable also reads the explanation, because an agent of an earlier release lacks is_generator_unrecoverable.
+func isGeneratorUnrecoverable(mix *apiv1.LocalMix) bool {
+	return mix.GetIsGeneratorUnrecoverable() || (mix.GetGenerator() == nil &&
+		strings.Contains(mix.GetExplanation(), "Its generator is not on this machine and cannot be trained again: "))
 }
 
 func watchMixProgress(call agentCall, latest *atomic.Pointer[apiv1.LocalMix]) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
@@ -67,4 +68,43 @@ func TestWaitEndsOnlyAfterALostGeneratorIsTrainedAgain(t *testing.T) {
 	require.NotErrorAs(t, err, &mixFailure{})
 	requester.requireSuccess("studio", "resume")
 	require.Regexp(t, `Generator\s+stored`, requester.requireSuccess("mix", "status", "coats", "--wait"))
+}
+
+// completeMixWithPartner returns the requester "a" of the complete mix "coats". restartWithout stops its agent, removes a path in its
+// state directory, and starts the agent.
+func completeMixWithPartner(t *testing.T) (requester testHome, restartWithout func(path string)) {
+	cluster := coordinatortest.StartCluster(t, 1, gan.ListDefinitions()...)
+	requester, member := testHome{t, cluster.EnrollStudio("a").Home}, testHome{t, cluster.EnrollStudio("b").Home}
+	dataDirectory := t.TempDir()
+	require.NoError(t, dataset.WritePairs(dataDirectory, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+8, 16)))
+	stopRequester := requester.startQuickAgent(dataDirectory)
+	member.startQuickAgent(dataDirectory)
+	requester.requireSuccess("mix", "create", "--with", "b", "--id", "coats", "--wait")
+	return requester, func(path string) {
+		stopRequester()
+		require.NoError(t, os.RemoveAll(filepath.Join(pki.GetStateDirectory(requester.path), path)))
+		stopRequester = requester.startQuickAgent(dataDirectory)
+	}
+}
+
+func TestWaitFailsForALostGeneratorOfARemovedStudio(t *testing.T) {
+	requester, _ := completeMixWithPartner(t)
+	requester.requireSuccess("studio", "leave", "a")
+	require.NoError(t, os.RemoveAll(filepath.Join(pki.GetStateDirectory(requester.path), "generators")))
+	directory := t.TempDir()
+	require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(1, 0).RenderPairs(1, 16)))
+	requester.requireFailure("generator", "draw", "coats", filepath.Join(directory, "photos", "000000.png"), "--output", t.TempDir())
+	_, err := requester.executeCommand(coordinatortest.NewContext(t), "mix", "status", "coats", "--wait")
+	require.ErrorContains(t, err, "no longer in the consortium. Restore a backup")
+	require.ErrorAs(t, err, &mixFailure{})
+}
+
+func TestUnrecoverableGeneratorOfAnEarlierReleaseIsNotPending(t *testing.T) {
+	mix := &apiv1.LocalMix{
+		Mix:         &apiv1.Mix{Status: &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_COMPLETE}},
+		Explanation: "Complete. Its generator is not on this machine, and the agent is training it again.",
+	}
+	require.True(t, isGeneratorPending(mix))
+	mix.Explanation = "Complete. Its generator is not on this machine and cannot be trained again: its weights have expired."
+	require.False(t, isGeneratorPending(mix))
 }

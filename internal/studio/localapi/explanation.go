@@ -122,6 +122,12 @@ func (s *Server) explainRecovery(record *storepb.MixRecord) string {
 		return fmt.Sprintf("Its generator is not on this machine and cannot be trained again: %s. "+
 			"Restore a backup or request the mix again.", record.GetRecoveryError())
 	}
+	if refusal, isRemoved := s.mixes.GetDownloadRefusal(record); isRemoved {
+		return "Its generator is not on this machine and cannot be trained again: this studio is no longer in the consortium. Restore a backup."
+	} else if refusal != "" {
+		return fmt.Sprintf("Its generator is not on this machine, and the coordinator, which has its weights, refuses this agent: %s.",
+			strings.ToValidUTF8(refusal, "?"))
+	}
 	spec := record.GetMix().GetSpec()
 	modelName := spec.GetRequest().GetModel()
 	if _, err := s.compute.FindLayout(modelName); err != nil {

@@ -49,12 +49,17 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 		(1-roundsFraction)*progress.GeneratorFraction
 	if mixes.HasSucceeded(status) {
 		view.CompletedFraction = 1
-		view.IsGeneratorUnrecoverable = s.mixes.NeedsRecovery(record) && (mixes.IsBlendLost(record) || record.GetRecoveryError() != "")
+		view.IsGeneratorUnrecoverable = s.mixes.NeedsRecovery(record) && s.isRecoveryImpossible(record)
 		s.markOutdatedStyles(view)
 	}
 	view.QualityProblem = describeQuality(view.GetGenerator())
 	view.Explanation = s.explainMix(record, view, progress)
 	return view
+}
+
+func (s *Server) isRecoveryImpossible(record *storepb.MixRecord) bool {
+	_, isRemoved := s.mixes.GetDownloadRefusal(record)
+	return isRemoved || mixes.IsBlendLost(record) || record.GetRecoveryError() != ""
 }
 
 func (s *Server) getOwnMember(mix *apiv1.Mix) *apiv1.MemberStatus {

@@ -32,6 +32,17 @@ func (r *Runner) NeedsRecovery(record *storepb.MixRecord) bool {
 		!isGeneratorCurrent(record.GetGenerator(), status)
 }
 
+// GetDownloadRefusal returns why the coordinator refuses the session, if the recovery of record needs its weights, and whether that is
+// the studio's removal. It is no RecoveryError, because the studio can join again.
+func (r *Runner) GetDownloadRefusal(record *storepb.MixRecord) (message string, isRemoved bool) {
+	if IsLocal(record.GetMix().GetSpec()) {
+		return "", false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.sessionProblem, r.isRemoved
+}
+
 // runScrubLoop reads every generator, so that a damaged one is trained again while that is possible.
 func (r *Runner) runScrubLoop(ctx context.Context) error {
 	for {

@@ -100,6 +100,8 @@ type Runner struct {
 	// hasSynchronized stays set once isConnected has been.
 	isConnected, hasSynchronized    bool
 	sessionProblem, conflictProblem string
+	// isRemoved reports whether sessionProblem is the studio's removal.
+	isRemoved bool
 	// sessionRefusal is a tentative fence, or else sessionProblem, unless that is the studio's removal.
 	sessionRefusal string
 }

@@ -48,7 +48,7 @@ func (r *Runner) runSessionLoop(ctx context.Context) error {
 
 // setSessionProblem also sets the result of GetSessionRefusal. The caller holds the mutex.
 func (r *Runner) setSessionProblem(message string, isRemoval bool) {
-	if r.sessionProblem = message; isRemoval {
+	if r.sessionProblem, r.isRemoved = message, isRemoval; isRemoval {
 		message = ""
 	}
 	r.setSessionRefusal(message)
