@@ -2,11 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -58,14 +61,15 @@ func TestWaitEndsOnlyAfterALostGeneratorIsTrainedAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
 	require.NoError(t, os.Remove(paths[0]))
-	_, err = requester.executeCommand(t.Context(), "draw", "coats", filepath.Join(dataDirectory, "photos", "000000.png"), "--output", t.TempDir())
-	require.ErrorContains(t, err, "generator")
-	requester.waitForOutput("Its generator is not on this machine", "mix", "status", "coats")
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	_, err = requester.executeCommand(ctx, "mix", "status", "coats", "--wait")
-	require.Error(t, err)
-	require.NotErrorAs(t, err, &mixFailure{})
+	coordinatortest.WaitUntil(t, "the command has detected the missing file", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err = requester.executeCommand(ctx, "mix", "status", "coats", "--wait")
+		require.True(t, errors.Is(err, context.DeadlineExceeded) || connect.CodeOf(err) == connect.CodeDeadlineExceeded,
+			"the error is %v, expected an exceeded deadline", err)
+		require.NotErrorAs(t, err, &mixFailure{})
+		return strings.Contains(requester.requireSuccess("mix", "status", "coats"), "Its generator is not on this machine")
+	})
 	requester.requireSuccess("studio", "resume")
 	require.Regexp(t, `Generator\s+stored`, requester.requireSuccess("mix", "status", "coats", "--wait"))
 }
@@ -107,4 +111,11 @@ func TestUnrecoverableGeneratorOfAnEarlierReleaseIsNotPending(t *testing.T) {
 	require.True(t, isGeneratorPending(mix))
 	mix.Explanation = "Complete. Its generator is not on this machine and cannot be trained again: its weights have expired."
 	require.False(t, isGeneratorPending(mix))
+}
+
+func TestWaitEndsOnlyAfterTheGeneratorOfALostStateIsTrainedAgain(t *testing.T) {
+	requester, restartWithout := completeMixWithPartner(t)
+	restartWithout(".")
+	requester.waitForOutput("coats", "mix", "list")
+	require.Regexp(t, `Generator\s+stored`, requester.requireSuccess("mix", "status", "coats", "--wait"))
 }

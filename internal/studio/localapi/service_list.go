@@ -142,6 +142,12 @@ func (s *agentService) WatchMixes(
 			return err
 		}
 		watchedMix = getMixNumber(record)
+		if mixes.HasSucceeded(record.GetMix().GetStatus()) {
+			// The only view of this call must not show a generator whose file is missing or damaged.
+			if _, err := s.mixes.ReadGenerator(watchedMix); err != nil {
+				return err
+			}
+		}
 	}
 	watcher := s.mixes.WatchMixes(watchedMix)
 	defer watcher.Close()
