@@ -246,9 +246,20 @@ func TestUsesNameAHolderWhoseMixBothTheClusterAndTheStudioHaveLost(t *testing.T)
 	require.Equal(t, []string{"a"}, listUnrecordedHolders())
 }
 
+// endLogFault is the state of the end log after a lost mix. WithHolder adds a mix of the same holder before the cluster's backup.
+type endLogFault int
+
+const (
+	endLogIntact endLogFault = iota
+	endLogLost
+	endLogOlder
+	endLogOlderWithHolder
+	endLogDamagedWithHolder
+)
+
 // listHoldersAfterALaterMix returns the unrecorded holders of a selection without recorded mixes. Before that, a has received a
 // style of b in a mix that the cluster and b have lost, and then in a recorded one.
-func listHoldersAfterALaterMix(t *testing.T, isEndLogLost bool) []string {
+func listHoldersAfterALaterMix(t *testing.T, fault endLogFault) []string {
 	cluster, studios := enrollStudios(t, 3)
 	requester, member := studios[0], studios[1]
 	directory := t.TempDir()
@@ -256,33 +267,75 @@ func listHoldersAfterALaterMix(t *testing.T, isEndLogLost bool) []string {
 	member.config.Data = styles.DirectorySource(directory)
 	writeStyle(t, filepath.Join(directory, "styles", "flats"), 2, dataset.MinPairCount)
 	startAgents(requester, member)
+	hasEarlierMix := fault == endLogOlderWithHolder || fault == endLogDamagedWithHolder
+	stateDirectory, stateCopy := filepath.Dir(store.GetDirectory(member.config.Home)), t.TempDir()
+	if hasEarlierMix {
+		requester.createMix("earlier", "b")
+		requester.requireFinalState("earlier", stateComplete)
+		require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
+		member.stopAgent()
+		require.NoError(t, os.CopyFS(stateCopy, os.DirFS(stateDirectory)))
+		startAgents(member)
+	}
+	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
+	logPath := filepath.Join(member.config.Home, "ended-mixes-1")
+	olderLog, err := os.ReadFile(logPath)
+	require.NoError(t, err)
 	restoreCluster := backUpCluster(t, cluster)
 	requester.createMix("lost", "b")
 	requester.requireFinalState("lost", stateComplete)
-	_, err := cluster.Admin.RemoveStudio(requester.ctx, "c") // It also stores the newest roster in the administrator's home.
+	_, err = cluster.Admin.RemoveStudio(requester.ctx, "c") // It also stores the newest roster in the administrator's home.
 	require.NoError(t, err)
 	restoreCluster()
 	member.removeState()
-	if isEndLogLost {
-		require.NoError(t, os.Remove(filepath.Join(member.config.Home, "ended-mixes-1")))
+	if hasEarlierMix {
+		require.NoError(t, os.CopyFS(stateDirectory, os.DirFS(stateCopy)))
+	}
+	switch fault {
+	case endLogIntact:
+	case endLogLost:
+		require.NoError(t, os.Remove(logPath))
+	case endLogOlder, endLogOlderWithHolder:
+		require.NoError(t, os.WriteFile(logPath, olderLog, 0o600))
+	case endLogDamagedWithHolder:
+		require.NoError(t, os.WriteFile(logPath, append(olderLog, make([]byte, 24)...), 0o600))
 	}
 	startAgents(member)
+	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
 	requester.createMix("recorded", "b")
 	requester.requireFinalState("recorded", stateComplete)
 	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
 	require.Empty(t, callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Style: new("")}).GetUnrecordedHolders())
-	require.Equal(t, []string{"a"}, callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetUnrecordedHolders())
+	if fault != endLogOlderWithHolder { // The known bug also affects this query.
+		require.Equal(t, []string{"a"}, callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetUnrecordedHolders())
+	}
 	uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Style: new("flats")})
 	require.Empty(t, uses.GetHolders())
 	return uses.GetUnrecordedHolders()
 }
 
+func TestOlderEndLogDoesNotHideTheHolderOfALostMix(t *testing.T) {
+	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, endLogOlder))
+}
+
+func TestDamagedEndLogDoesNotHideTheHolderOfALostMix(t *testing.T) {
+	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, endLogDamagedWithHolder))
+}
+
+func TestKnownBugOlderEndLogHidesALostMixOfARecordedHolder(t *testing.T) {
+	var violation error
+	if len(listHoldersAfterALaterMix(t, endLogOlderWithHolder)) == 0 {
+		violation = errors.New("unrecorded_holders omits the requester of the lost mix")
+	}
+	knownbug.ExpectFailure(t, "review10-home/02", violation)
+}
+
 func TestRecordedMixDoesNotHideTheHolderOfALostOne(t *testing.T) {
-	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, false))
+	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, endLogIntact))
 }
 
 func TestRecordedMixDoesNotHideTheHolderOfALostOneWithoutTheEndLog(t *testing.T) {
-	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, true))
+	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, endLogLost))
 }
 
 func TestRebuiltRecordHasTheFinalCounts(t *testing.T) {

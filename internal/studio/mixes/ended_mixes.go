@@ -9,6 +9,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,6 +28,12 @@ const (
 	loggedUnknownOutcome = 1
 	// loggedOtherOutcome follows loggedUnknownOutcome if the mix has not failed for the other studios.
 	loggedOtherOutcome = 2
+)
+
+// These are the values of the entry with the zero key, which says whether the log has every head.
+const (
+	loggedAllHeads    = 1
+	loggedMissingHead = 2
 )
 
 // A mix can have a second entry, under getDetailKey. Its value has the record's disclosure from bit disclosureShift, and below that
@@ -309,15 +316,41 @@ func (r *Runner) markEndLogComplete() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.loggedEnds[mixKey{}] == 0 {
-		r.appendEndLog(mixKey{}, 1)
+		r.appendEndLog(mixKey{}, loggedAllHeads)
 	}
+}
+
+// logMissingHead marks the log as incomplete if one of holders has a head that neither the store nor the log has, as in an older copy of
+// the home. A later mix of that holder would hide this evidence. It requires a copied list.
+func (r *Runner) logMissingHead(holders []string) error {
+	if len(holders) == 0 {
+		return nil
+	}
+	if isKnown, err := r.HasUnrecordedHead(); isKnown || err != nil {
+		return err
+	}
+	recordedHolders := map[string]bool{}
+	err := r.store.VisitMixes(func(record *storepb.MixRecord) error {
+		spec, members := record.GetMix().GetSpec(), record.GetMix().GetStatus().GetMembers()
+		if index := spec.FindMember(r.studio); index > 0 && index < len(members) &&
+			(record.GetDisclosure() >= apiv1.Disclosure_DISCLOSURE_STYLE || members[index].GetRowCount() > 0) {
+			recordedHolders[spec.GetRequester()] = true
+		}
+		return nil
+	})
+	if err == nil && slices.ContainsFunc(holders, func(holder string) bool { return !recordedHolders[holder] }) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.appendEndLog(mixKey{}, loggedMissingHead)
+	}
+	return err
 }
 
 // HasUnrecordedHead reports whether the end log has the upload of a head for a mix that the store lacks, or cannot exclude one.
 func (r *Runner) HasUnrecordedHead() (bool, error) {
 	keys := map[mixKey]bool{}
 	r.mutex.Lock()
-	isLogComplete := r.loggedEnds[mixKey{}] != 0
+	isLogComplete := r.loggedEnds[mixKey{}] == loggedAllHeads
 	for key, value := range r.loggedEnds {
 		if apiv1.Disclosure(value>>disclosureShift) >= apiv1.Disclosure_DISCLOSURE_STYLE {
 			keys[key] = true

@@ -217,5 +217,5 @@ func (r *Runner) CopyMixList(ctx context.Context) error {
 	if len(holders) == 0 {
 		r.markEndLogComplete()
 	}
-	return errors.Join(r.store.AddStyleHolders(holders), r.markHistoryCopied())
+	return errors.Join(r.logMissingHead(holders), r.store.AddStyleHolders(holders), r.markHistoryCopied())
 }

@@ -47,18 +47,24 @@ func compactVersionLog(home string) (map[mixKey]uint32, error) {
 }
 
 // compactLog returns the highest value of each mix. It rewrites the log without the superseded, damaged and truncated entries.
+// After damage it also omits the entry with the zero key, which marks a log as complete.
 func compactLog(path string) (map[mixKey]uint32, error) {
 	encoded, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	versions := map[mixKey]uint32{}
+	versions, isDamaged := map[mixKey]uint32{}, false
 	for entry := range slices.Chunk(encoded, versionEntryBytes) {
 		if len(entry) == versionEntryBytes &&
 			crc32.ChecksumIEEE(entry[:versionChecksumOffset]) == binary.BigEndian.Uint32(entry[versionChecksumOffset:]) {
 			key := mixKey{binary.BigEndian.Uint64(entry), binary.BigEndian.Uint64(entry[8:])}
 			versions[key] = max(versions[key], binary.BigEndian.Uint32(entry[16:]))
+		} else {
+			isDamaged = true
 		}
+	}
+	if isDamaged {
+		delete(versions, mixKey{})
 	}
 	if err == nil && len(encoded) == len(versions)*versionEntryBytes {
 		return versions, nil
