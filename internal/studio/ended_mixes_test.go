@@ -491,3 +491,21 @@ func TestShownDropOutlivesARestoreOfTheCluster(t *testing.T) {
 	require.True(t, members[1].IsActive())
 	require.False(t, members[2].IsActive())
 }
+
+func TestKnownBugUpgradedHomeNamesAHolderAfterALosslessRestore(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	startAgents(studios...)
+	requester.createMix("coats", "b")
+	requester.requireFinalState("coats", stateComplete)
+	member.stopAgent()
+	backUpCluster(t, cluster)()
+	require.NoError(t, os.Remove(filepath.Join(member.config.Home, "ended-mixes-1"))) // No earlier release writes it.
+	startAgents(member)
+	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
+	var violation error
+	if holders := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetUnrecordedHolders(); len(holders) > 0 {
+		violation = fmt.Errorf("unrecorded_holders is %q, although no mix was lost", holders)
+	}
+	knownbug.ExpectFailure(t, "review10-home/03", violation)
+}
