@@ -67,7 +67,8 @@ func drawBatch(ctx context.Context, request *apiv1.DrawRequest, items []drawItem
 		case sketch.GetError() != "":
 			item.failure = errors.New(sketch.GetError())
 		default:
-			item.failure, item.warning = writeSketchFile(*item, append(sketch.GetPng(), sketch.GetSvg()...)), sketch.GetWarning()
+			contents := drawing.AddDigest(append(sketch.GetPng(), sketch.GetSvg()...)) // An agent of release 178d49d adds none.
+			item.failure, item.warning = writeSketchFile(*item, contents), sketch.GetWarning()
 		}
 	}
 	return nil

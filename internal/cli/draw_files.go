@@ -226,12 +226,12 @@ func assignSketchPaths(items []drawItem, extension string) error {
 	return nil
 }
 
-// writeSketchFile is durable. It replaces an existing file only if it is an earlier sketch and is not the photo itself.
+// writeSketchFile is durable. It replaces an existing file only if it is an unedited sketch and is not the photo itself.
 func writeSketchFile(item drawItem, contents []byte) (err error) {
 	path := item.sketchPath
 	if _, err = os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		err = atomicfile.CreateDirectory(filepath.Dir(path), 0o777)
-	} else if err = checkEarlierSketch(item); err == nil {
+	} else if err = checkEarlierSketch(item, contents); err == nil {
 		path, err = filepath.EvalSymlinks(path)
 	}
 	if err != nil {
@@ -253,7 +253,7 @@ func writeSketchFile(item drawItem, contents []byte) (err error) {
 	return err
 }
 
-func checkEarlierSketch(item drawItem) error {
+func checkEarlierSketch(item drawItem, replacement []byte) error {
 	refusal := fmt.Errorf("%s exists and is not an earlier sketch of it; choose another --output", item.sketchPath)
 	sketchInfo, sketchErr := os.Stat(item.sketchPath)
 	photoInfo, photoErr := os.Stat(item.photoPath)
@@ -268,7 +268,12 @@ func checkEarlierSketch(item drawItem) error {
 	if !hasSketchPrefix(file) {
 		return refusal
 	}
-	return nil
+	existing, err := readBoundedFile(item.sketchPath, drawing.MaxPhotoBytes)
+	if err == nil && !drawing.IsReplaceable(existing, replacement) {
+		return fmt.Errorf("%s may have been edited, because its digest is missing or does not match; move it or choose another --output",
+			item.sketchPath)
+	}
+	return err
 }
 
 func removeExtension(path string) string { return strings.TrimSuffix(path, filepath.Ext(path)) }

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 )
 
 func TestUnreadablePhotosBecomeItemsThatFailAlone(t *testing.T) {
@@ -78,13 +80,13 @@ func TestSketchIsNeverWrittenUnderItsFinalName(t *testing.T) {
 	directory := t.TempDir()
 	item := drawItem{photoPath: filepath.Join(directory, "coat.jpg"), sketchPath: filepath.Join(directory, "out", "coat.png")}
 	require.NoError(t, os.WriteFile(item.photoPath, nil, 0o600))
-	first, link := []byte(earlierSketch+"first"), filepath.Join(directory, "link")
+	first, link := buildSVGSketch("first"), filepath.Join(directory, "link")
 	require.NoError(t, writeSketchFile(item, first))
 	require.NoError(t, os.Link(item.sketchPath, link))
 	require.NoError(t, os.Chmod(item.sketchPath, 0o660))
-	require.NoError(t, writeSketchFile(item, []byte(earlierSketch+"second")))
+	require.NoError(t, writeSketchFile(item, buildSVGSketch("second")))
 	require.Equal(t, first, readTestFile(t, link))
-	require.Equal(t, earlierSketch+"second", string(readTestFile(t, item.sketchPath)))
+	require.Equal(t, buildSVGSketch("second"), readTestFile(t, item.sketchPath))
 	entries, err := os.ReadDir(filepath.Dir(item.sketchPath))
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
@@ -144,4 +146,21 @@ func TestNamedSketchOfADeletedPhotoIsIgnoredAndNotReplaced(t *testing.T) {
 	}
 	_, err := listDrawItems([]string{"coat.jpg", "hat.png", "other/hat.png"}, ".", ".png", io.Discard)
 	require.ErrorContains(t, err, "would both be drawn")
+}
+
+func buildSVGSketch(content string) []byte {
+	return drawing.AddDigest([]byte(earlierSketch + content + "</svg>\n"))
+}
+
+func TestEditedSketchIsNotReplaced(t *testing.T) {
+	directory := t.TempDir()
+	item := drawItem{photoPath: filepath.Join(directory, "coat.jpg"), sketchPath: filepath.Join(directory, "coat.svg")}
+	require.NoError(t, os.WriteFile(item.photoPath, nil, 0o600))
+	withDigest := buildSVGSketch("first")
+	withDigest[len(earlierSketch)]++
+	for _, edited := range [][]byte{withDigest, []byte(earlierSketch + "first<circle/></svg>\n")} {
+		require.NoError(t, os.WriteFile(item.sketchPath, edited, 0o600))
+		require.ErrorContains(t, writeSketchFile(item, buildSVGSketch("first")), "may have been edited")
+		require.Equal(t, edited, readTestFile(t, item.sketchPath))
+	}
 }

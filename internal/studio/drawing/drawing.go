@@ -202,9 +202,9 @@ func (j drawJob) encodeItem(item *drawItem) (err error) {
 		item.sketch.Warning = builtIn.DescribePhotoProblem(item.photo.Pixels)
 	}
 	if format.GetIsSvg() {
-		item.sketch.Svg = encodeSVG(item.ink, output, format.GetIsTransparent(), j.metadata)
-	} else {
-		item.sketch.Png, err = encodePNG(output.enlargeInk(item.ink), format.GetIsTransparent(), j.metadata)
+		item.sketch.Svg = AddDigest(encodeSVG(item.ink, output, format.GetIsTransparent(), j.metadata))
+	} else if item.sketch.Png, err = encodePNG(output.enlargeInk(item.ink), format.GetIsTransparent(), j.metadata); err == nil {
+		item.sketch.Png = AddDigest(item.sketch.GetPng())
 	}
 	if err == nil && j.request.GetReturnsReducedPhotos() {
 		item.sketch.ReducedPhoto, err = EncodePhoto(item.photo.Pixels, size)
