@@ -1,15 +1,18 @@
 package studio
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -78,4 +81,51 @@ func TestRefreshOfADefaultStyleThatIsNoLongerOfferedIsRefused(t *testing.T) {
 	})
 	require.ErrorContains(t, getCallError(requester, requester.api.PlanRepeatedMix, &apiv1.RepeatMixRequest{Mix: "coats", Id: "new"}), "b/anna")
 	callAgent(requester, requester.api.PlanRepeatedMix, &apiv1.RepeatMixRequest{Mix: "coats", Id: "coats"}) // It creates no mix.
+}
+
+// planRefreshAfterRemoval removes a partner's default style, except remainingPairCount pairs, beside its private named style.
+func planRefreshAfterRemoval(t *testing.T, remainingPairCount int) (*apiv1.Partner, error) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	directory := member.useDefaultAndNamedStyle()
+	startAgents(studios...)
+	requester.createMix("coats", "b")
+	requester.requireFinalState("coats", stateComplete)
+	var partner *apiv1.Partner
+	hasRevision := func() bool {
+		partner = callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}).GetPartners()[0]
+		offered := partner.GetProfile().GetStyles()
+		return len(offered) > 0 && offered[0].GetRevision() != 0
+	}
+	coordinatortest.WaitUntil(t, "the default style has a revision", hasRevision)
+	member.stopAgent()
+	for _, side := range []string{"photos", "sketches"} {
+		paths, err := filepath.Glob(filepath.Join(directory, side, "*"))
+		require.NoError(t, err)
+		if remainingPairCount == 0 {
+			paths = []string{filepath.Join(directory, side)}
+		}
+		for _, path := range paths[remainingPairCount:] {
+			require.NoError(t, os.RemoveAll(path))
+		}
+	}
+	member.startAgent()
+	coordinatortest.WaitUntil(t, "the default style has no revision", func() bool { return !hasRevision() })
+	_, err := requester.api.PlanRepeatedMix(requester.ctx, connect.NewRequest(&apiv1.RepeatMixRequest{Mix: "coats", Id: "new"}))
+	return partner, err
+}
+
+func TestRefreshOfAnAbsentDefaultStyleBesidePrivateStylesIsRefused(t *testing.T) {
+	partner, err := planRefreshAfterRemoval(t, 0)
+	require.ErrorContains(t, err, "its default style has no pairs")
+	require.Empty(t, partner.GetProfile().GetStyles())
+	require.False(t, partner.GetIsSharedWithCaller())
+}
+
+func TestKnownBugRefreshOfAnUndersizedDefaultStyleIsAccepted(t *testing.T) {
+	var violation error
+	if _, err := planRefreshAfterRemoval(t, 5); err == nil {
+		violation = errors.New("the refresh of a default style with 5 pairs is accepted, expected a refusal")
+	}
+	knownbug.ExpectFailure(t, "undersized-partner-default", violation)
 }

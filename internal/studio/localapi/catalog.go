@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 const (
@@ -100,11 +101,20 @@ func (c *partnerCatalog) listStyles(studio string) []*apiv1.StyleProfile {
 }
 
 // removeAbsentStyles removes the styles that a partner's consent covers but that have no pairs, such as the default style of a
-// studio that has only named ones. If no style has a revision, the partner has not reported any, and all stay.
-func removeAbsentStyles(profile *apiv1.StudioProfile) {
+// studio that has only named ones. If no style has a revision, the partner may not have scanned them, and only a default style that
+// it reports as empty is removed.
+func removeAbsentStyles(partner *apiv1.Partner) {
+	profile := partner.GetProfile()
+	isEmptyDefault := func(style *apiv1.StyleProfile) bool {
+		return style.GetStyle() == "" && styles.IsEmptyRevision(style.GetUndersizedRevision())
+	}
 	isAbsent := func(style *apiv1.StyleProfile) bool { return style.GetRevision() == 0 }
 	if present := slices.DeleteFunc(slices.Clone(profile.GetStyles()), isAbsent); len(present) > 0 {
 		profile.Styles = present
+	} else if slices.ContainsFunc(profile.GetStyles(), isEmptyDefault) {
+		profile.Styles = slices.DeleteFunc(profile.GetStyles(), isEmptyDefault)
+		// Clients offer the default style of a partner that shares and lists no style.
+		partner.IsSharedWithCaller = partner.GetIsSharedWithCaller() && len(profile.GetStyles()) > 0
 	}
 }
 
@@ -119,7 +129,7 @@ func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse,
 				revisions[label] = cmp.Or(style.GetRevision(), style.GetUndersizedRevision())
 				imageSizes[label] = style.GetImageSize()
 			}
-			removeAbsentStyles(partner.GetProfile())
+			removeAbsentStyles(partner)
 			profiles[partner.GetStudio()] = partner.GetProfile()
 		}
 		s.catalog.storeFetch(fetchOrdinal, profiles, &partnerRevisions{byLabel: revisions, imageSizesByLabel: imageSizes, successCount: successCount})
@@ -158,6 +168,10 @@ func (s *Server) checkPartnerStyles(weights []*apiv1.StudioWeight) error {
 		if entry.GetStyle() == "" && len(offered) > 0 && !slices.ContainsFunc(offered, isDefault) {
 			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
 				"%s offers this studio no default style at present; name a style, such as %[1]s/%s", entry.GetStudio(), offered[0].GetStyle())
+		}
+		if len(offered) == 0 && styles.IsEmptyRevision(s.catalog.getRevisions().byLabel[apiv1.FormatLabel(entry)]) {
+			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
+				"%s offers this studio no style at present, because its default style has no pairs", entry.GetStudio())
 		}
 	}
 	return nil

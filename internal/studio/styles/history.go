@@ -35,6 +35,9 @@ func computeRevision(ids []uint64) uint64 {
 	return max(1, uint64(binary.LittleEndian.Uint32(digest[:])))
 }
 
+// IsEmptyRevision reports whether revision is that of a style without pairs.
+func IsEmptyRevision(revision uint64) bool { return revision == computeRevision(nil) }
+
 // addRevision returns a history whose latest revision has entries. It returns h itself if that is so already.
 func (h *history) addRevision(entries []dataset.Entry) *history {
 	previous, current := h.listLatestPairs(), map[uint64][]string{}
