@@ -142,6 +142,9 @@ func (s *Server) listRepeatedMixes(record *storepb.MixRecord) (chain []uint64, e
 		chain = append(chain, record.GetRepeatedMix())
 		record, err = s.store.GetMix(record.GetRepeatedMix())
 	}
+	if index := slices.Index(chain, record.GetRepeatedMix()); index >= 0 {
+		chain = chain[:slices.Index(chain, slices.Min(chain[index:]))+1] // Release 178d49d can store a cycle. Its oldest mix is the origin.
+	}
 	return chain, err
 }
 

@@ -196,11 +196,28 @@ func (r *Runner) registerRequest(request Request) (*apiv1.Mix, error) {
 	case existing != nil && !isSameRequest(existing, request):
 		return nil, newUsedIDError(id)
 	case existing != nil:
-		return existing.GetMix(), nil
+		return existing.GetMix(), r.checkRepetitionCycle(existing, request.RepeatedMix)
 	case len(request.Mix.GetCohort()) == 1:
 		return r.createLocalMix(request)
 	}
 	return nil, r.storeOwnStyles(request)
+}
+
+// checkRepetitionCycle refuses to make existing a repetition of repeatedMix if it is the first mix of that one's chain.
+func (r *Runner) checkRepetitionCycle(existing *storepb.MixRecord, repeatedMix uint64) error {
+	spec, isVisited := existing.GetMix().GetSpec(), map[uint64]bool{}
+	for existing.GetRepeatedMix() == 0 && repeatedMix != 0 && !isVisited[repeatedMix] {
+		if repeatedMix == spec.GetNumber() {
+			return newUsedIDError(spec.GetRequest().GetId())
+		}
+		record, err := r.store.GetMix(repeatedMix)
+		if err != nil {
+			return err
+		}
+		isVisited[repeatedMix] = true
+		repeatedMix = record.GetRepeatedMix()
+	}
+	return nil
 }
 
 // createLocalMix requires the mutex.
