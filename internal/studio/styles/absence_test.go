@@ -96,3 +96,19 @@ func TestDefaultStyleWhosePairsHaveMovedIsNotMissing(t *testing.T) {
 		})
 	}
 }
+
+func TestDefaultStyleThatShrankBeforeItsAbsenceIsMissing(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writePairs("styles/anna", pairCount)
+		f.restartLibrary()
+		f.removeFiles("photos")
+		f.writePairs(".", smallPairCount)
+		f.advanceToNextScan()
+		f.removeFiles("photos")
+		f.removeFiles("sketches")
+		for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
+			observeChange()
+			require.True(t, f.IsDefaultStyleMissing())
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -170,7 +171,7 @@ func (l *Library) IsDefaultStyleMissing() bool {
 	if target == nil || len(target.history.Changes) == 0 {
 		return true
 	}
-	missingPairs := target.history.listLatestPairs()
+	missingPairs := target.history.listPairsSinceTrainable()
 	for _, other := range l.styles {
 		if other.isListed {
 			for id := range other.history.listLatestPairs() {
@@ -179,6 +180,27 @@ func (l *Library) IsDefaultStyleMissing() bool {
 		}
 	}
 	return len(missingPairs) >= dataset.MinPairCount
+}
+
+// listPairsSinceTrainable returns the pairs of the last revision with at least dataset.MinPairCount, if any, and of all later ones.
+func (h *history) listPairsSinceTrainable() map[uint64][]string {
+	current, removed := map[uint64][]string{}, map[uint64][]string{}
+	wasTrainable := false
+	for _, step := range h.Changes {
+		maps.Copy(current, step.Added)
+		for _, id := range step.Removed {
+			removed[id] = current[id]
+			delete(current, id)
+		}
+		if len(current) >= dataset.MinPairCount {
+			wasTrainable = true
+			clear(removed)
+		}
+	}
+	if wasTrainable {
+		maps.Copy(current, removed)
+	}
+	return current
 }
 
 // IsRestarting reports whether an earlier run has imported a style, and the first scan of this one has not ended.
