@@ -168,3 +168,18 @@ func TestKnownBugAbsentPrivateDefaultStyleIsNotTheStartingStyle(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "absent-private-default", violation)
 }
+
+func TestSharingFormFollowsARenameThatChangesOnlyTheCase(t *testing.T) {
+	t.Parallel()
+	page, paris := browsertest.OpenPage(t), startStudioWithNamedStyle(t)
+	page.Navigate(paris.getOwnerLink())
+	page.Click("nav a", "Our styles")
+	page.Click("fieldset.scopes button", "maria")
+	page.Click("label", "Every studio")
+	directory := filepath.Join(paris.config.DataDirectory, dataset.StylesDirectory)
+	require.NoError(t, os.Rename(filepath.Join(directory, "maria"), filepath.Join(directory, "Maria")))
+	page.WaitForText("[aria-pressed=true]", "Maria")
+	page.Click("button", "Save")
+	page.WaitForText("#toast", "Saved for “Maria”")
+	require.Equal(t, "all", browsertest.Evaluate[string](page, `document.querySelector("[name=audience]:checked").value`))
+}

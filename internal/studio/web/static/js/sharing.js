@@ -44,6 +44,13 @@ function readForm(view) {
 const encodeSharing = ({ isSharedWithAll = false, studios = [], requiresApproval = false }) =>
   JSON.stringify([isSharedWithAll, studios.toSorted(), requiresApproval]);
 
+/** Resolves name as the agent does: to the only style that differs in case or Unicode normalization, unless one is equal. */
+function matchStyleName(styles, name) {
+  const foldName = (text = "") => text.normalize().toLowerCase();
+  const matches = styles.filter((style) => foldName(style.name) === foldName(name));
+  return matches.length === 1 ? matches[0].name : name;
+}
+
 function askToEndMixes(endedMixes, action) {
   const names = endedMixes.map(parseMix).map((mix) => `${mix.selector} of ${mix.members[0].studio}`);
   const text = `Your studio would leave ${formatList(names)}. A mix with no other partner then fails.`;
@@ -96,6 +103,7 @@ export function createSharingView(session, signal) {
   }
 
   function renderStyles() {
+    if (base?.name) base = { ...base, name: matchStyleName(styles, base.name) };
     const style = base ? styles.find((candidate) => candidate.name === base.name) ?? describeAbsentStyle() : styles[0];
     if (!style) return;
     const shownStyles = styles.includes(style) ? styles : [...styles, style];
