@@ -86,6 +86,10 @@ func (s *Server) selectModel(ctx context.Context, name string, weights []*apiv1.
 			if err != nil && ctx.Err() != nil {
 				return "", newScanPendingError(ctx.Err())
 			} else if err != nil {
+				if entry.GetStyle() == "" && s.compute.Styles.GetScanProblem() == "" && s.compute.Styles.IsDefaultStyleMissing() {
+					err = fmt.Errorf("%w; start from another style with --style, or, if the default style was removed permanently, "+
+						"have an owner run `sketchmix studio share none`", err)
+				}
 				return "", apiv1.NewAgentError(codeDataUnusable, "%s cannot train: %v", apiv1.FormatLabel(entry), err)
 			}
 			if name == "" || (isDefault && s.compute.GetImageSize(suitable) < s.compute.GetImageSize(name)) {
