@@ -72,6 +72,9 @@ func describeAgentError(err error) error {
 
 // isAgentOutage reports whether err can be the result of an agent that stops, sleeps or restarts.
 func isAgentOutage(err error) bool {
+	if getAgentErrorCode(err) == apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID {
+		return false // Over http, the client creates this error, so it is no wire error.
+	}
 	if _, isCall := errors.AsType[*connect.Error](err); isCall {
 		code := connect.CodeOf(err)
 		return !connect.IsWireError(err) || code == connect.CodeCanceled || code == connect.CodeUnavailable
