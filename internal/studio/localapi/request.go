@@ -31,17 +31,35 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	if request.Style != nil {
 		own.Style = request.GetStyle()
 	}
+	number, findErr := s.store.FindMix(request.GetId())
+	existing, err := s.store.GetMix(number)
+	if err := cmp.Or(findErr, err); err != nil {
+		return nil, err
+	}
+	var recordedStyles []string
+	if existing != nil {
+		for _, style := range mixes.ListStyles(existing) {
+			if style.GetStudio() == s.studio {
+				recordedStyles = append(recordedStyles, style.GetStyle())
+			}
+		}
+	}
 	requested := proto.CloneOf(request).GetWeights()
 	for _, entry := range append(requested, own) {
 		if entry.GetStudio() != s.studio {
 			entry.Style = s.matchPartnerStyle(entry)
-		} else if entry.Style, err = s.resolveStyle(ctx, entry.GetStyle()); err != nil {
+		} else if entry.Style, err = s.resolveStyle(ctx, entry.GetStyle(), recordedStyles...); err != nil {
 			return nil, err
 		}
 	}
 	plan := &apiv1.MixPlan{}
 	if plan.Weights, err = normalizeWeights(own, requested); err != nil {
 		return nil, err
+	}
+	if existing != nil { // Runner.CreateMix returns that mix or refuses the ID, so the current data and policy do not apply.
+		plan.Model = cmp.Or(request.GetModel(), existing.GetMix().GetSpec().GetRequest().GetModel())
+		_ = s.addNotice(plan)
+		return plan, nil
 	}
 	if plan.Model, err = s.selectModel(ctx, request.GetModel(), plan.GetWeights()); err != nil {
 		return nil, err
@@ -52,20 +70,14 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 			mixes.ReasonOwnStylesUnsupported)
 	}
 	if request.GetModel() == "" {
-		if plan.Model, err = s.limitModel(ctx, request.GetId(), plan); err != nil {
-			return nil, err
-		}
+		plan.Model = s.limitModel(ctx, plan)
 	}
 	return plan, s.addNotice(plan)
 }
 
 // limitModel returns the largest model, up to that of plan, for which every partner's files have enough pixels.
-// A larger one would learn a blurred style, after a further one-time training. A repeated request keeps its model.
-func (s *Server) limitModel(ctx context.Context, id string, plan *apiv1.MixPlan) (string, error) {
-	number, findErr := s.store.FindMix(id)
-	if existing, err := s.store.GetMix(number); existing != nil || findErr != nil || err != nil {
-		return existing.GetMix().GetSpec().GetRequest().GetModel(), cmp.Or(findErr, err)
-	}
+// A larger one would learn a blurred style, after a further one-time training.
+func (s *Server) limitModel(ctx context.Context, plan *apiv1.MixPlan) string {
 	if s.catalog.profiles.Load() == nil {
 		s.refreshCatalog(ctx)
 	}
@@ -73,7 +85,7 @@ func (s *Server) limitModel(ctx context.Context, id string, plan *apiv1.MixPlan)
 	for _, entry := range plan.GetWeights() {
 		name = s.compute.Styles.LimitModel(name, int(imageSizes[apiv1.FormatLabel(entry)]))
 	}
-	return name, nil
+	return name
 }
 
 // selectModel also checks that each of the studio's styles among weights can train the model. Without a name, it returns the
