@@ -125,7 +125,8 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	}
 	if isChangeLost {
 		command.PrintErrln("Warning: a change of the consent was lost before the coordinator confirmed it. The named styles are now " +
-			"private, and requests with unshared styles are forbidden. See `studio share` and `studio policy`.")
+			"private, and requests with unshared styles are forbidden. At the agent's start, the studio permanently leaves the " +
+			"unfinished mixes that this forbids. See `studio share` and `studio policy`.")
 	}
 	if isApprovalStated && credentials.GetProfile().Sharing.GetRequiresApproval() != o.requiresApproval {
 		if err := storeApprovalSetting(ctx, request, credentials); err != nil {
