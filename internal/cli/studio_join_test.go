@@ -243,5 +243,6 @@ func TestJoinWithoutAProfileWithdrawsNamedStylesOnlyAfterAnUnconfirmedChange(t *
 		require.Equal(t, isPending, sharing.GetRequiresApproval())
 		require.Equal(t, isPending, sharing.GetForbidsPrivateRequests())
 		require.ErrorContains(t, refusal, "credentials.pem away")
+		require.ErrorContains(t, refusal, "--new-authority")
 	}
 }

@@ -136,7 +136,7 @@ func addProfileAdvice(cause error, home, studio string) error {
 		return cause
 	}
 	return fmt.Errorf("%w\nrepair that file with `sketchmix studio restore`, or move identity/credentials.pem away and repeat the join "+
-		"with the same token", cause)
+		"with the same token; add --new-authority if this home has ever joined with that flag", cause)
 }
 
 // enrollKey returns credentials without a home. consortiumID is that of the home's state, or empty.
