@@ -31,3 +31,4 @@ without it. Added pairs change the sample, so that can also happen later.
 
 **Tests.** `TestOppositePairsWithinOneDirectoryAreNotSwapped` fails without the fix. `TestPaintingsOfPipedGarmentsAmongOtherPairsAreUsed` covers a mixed layout, and
 `TestKnownBugOppositePairsWithPalerGarmentsAreSwapped` is the expected failure.
+- **Independent measurement.** A tester (a model) swapped 10 pairs in each of 12 styles, 11 of them on real garment photos. One run of `dataset check --size 32` named 66, skipped 1 as dark, and used 53.
