@@ -14,4 +14,4 @@ No member then holds an entry of the plan, so a later recovery cannot lose one. 
 
 **Cost.** None at run time without a record. If Source has lost its disk, the record stays while any member is down.
 
-**Test.** `TestHealthyClusterResolvesAPlanWhoseSourceLostItsDisk`.
+**Tests.** `TestHealthyClusterResolvesAPlanWhoseSourceLostItsDisk`, `TestAcceptedReplacementIsNotResolvedWhileAMemberIsDown`.

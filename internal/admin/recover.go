@@ -117,13 +117,42 @@ func (c *Client) findLeaderlessSurvivors(ctx context.Context) ([]survivor, error
 		_, err := c.GetOverview(readCtx)
 		cancel()
 		if err == nil {
-			return nil, ErrRecoveryNotNeeded
+			return nil, cmp.Or(checkUnawareSurvivors(survivors), ErrRecoveryNotNeeded)
 		}
 		if time.Since(startTime) > leaderConfirmationTimeout || clock.Sleep(ctx, recoveryPollInterval) != nil {
 			return nil, fmt.Errorf("the nodes name a leader but answer no read; see `sketchmix cluster status`, "+
 				"and repeat the command: %w", err)
 		}
 	}
+}
+
+// checkUnawareSurvivors returns an error if a node has accepted a Replacement, and its membership predates that plan while the latest
+// membership does not. A retired or empty node has no Raft ID in the latest membership, and causes no error.
+func checkUnawareSurvivors(survivors []survivor) error {
+	var latest protocol.LogSummary
+	var summaries []protocol.LogSummary
+	for _, node := range survivors {
+		// A node of an earlier release has no summary, and has accepted no plan.
+		if summary, err := node.decodeSummary(); err == nil && summary.HasData() {
+			if summaries = append(summaries, summary); latest.Committed.Position.IsBefore(summary.Committed.Position) {
+				latest = summary
+			}
+		}
+	}
+	var unawareNames []string
+	for _, summary := range summaries {
+		_, isRetained := latest.Committed.FindByID(summary.ID)
+		isUnaware := slices.ContainsFunc(summary.AcceptedReplacements, func(accepted protocol.AcceptedReplacement) bool {
+			return summary.Committed.Position.Term < accepted.Term && accepted.Term <= latest.Committed.Position.Term
+		})
+		if isRetained && isUnaware && summary.ClusterID == latest.ClusterID {
+			unawareNames = append(unawareNames, summary.Name)
+		}
+	}
+	if len(unawareNames) == 0 {
+		return nil
+	}
+	return newPendingSurvivorsError(unawareNames)
 }
 
 // checkCertificates refuses a recovery while a certificate of the home or a survivor makes running nodes appear stopped.
@@ -222,8 +251,8 @@ func (c *Client) RecoverCluster(ctx context.Context, plan *RecoveryPlan) error {
 }
 
 // waitForReplacement returns once every survivor that the Replacement retains has applied it, and no other one answers with its old
-// data. A survivor that is unaware of it would help the retired nodes to serve the old history. A survivor that knows the new
-// membership may be copying a snapshot, so resumptionTimeout does not apply to it.
+// data. A survivor that is unaware of it would help the retired nodes to serve the old history. After resumptionTimeout, it
+// suffices that a survivor has learned the new membership: it may be copying a snapshot, or be partitioned from the leader.
 func (c *Client) waitForReplacement(ctx context.Context, plan *RecoveryPlan) error {
 	if plan.Replacement == nil {
 		return nil
@@ -247,12 +276,19 @@ func (c *Client) waitForReplacement(ctx context.Context, plan *RecoveryPlan) err
 			pendingNames = append(pendingNames, node.Name)
 			hasUnawareNode = hasUnawareNode || summaries[node.Name].Committed.Position.Term < plan.Term
 		}
+		if !hasUnawareNode && time.Since(startTime) > resumptionTimeout {
+			return nil // Each pending survivor announces the new membership to the retired nodes.
+		}
 		if hasUnawareNode && time.Since(startTime) > resumptionTimeout || clock.Sleep(ctx, recoveryPollInterval) != nil {
-			return fmt.Errorf("the recovery has taken effect, but the survivors %q have not applied it, and can serve the old history "+
-				"together with the missing nodes; check that they run and reach the other survivors' peer ports, and start no "+
-				"missing node until `sketchmix cluster status` shows them as healthy", pendingNames)
+			return newPendingSurvivorsError(pendingNames)
 		}
 	}
+}
+
+func newPendingSurvivorsError(names []string) error {
+	return fmt.Errorf("the recovery has taken effect, but the survivors %q have not applied it, and can serve the old history "+
+		"together with the missing nodes; check that they run and reach the other survivors' peer ports, and start no "+
+		"missing node until `sketchmix cluster status` shows them as healthy", names)
 }
 
 // distributePlan returns once every survivor with data has accepted the plan, and at least half of the acceptance remains.

@@ -1,11 +1,14 @@
 package protocol
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 // The first plan belongs to another home, and its Source is a.
@@ -113,4 +116,45 @@ func TestDamagedRecordIsARiskUntilALogReachesItsTerm(t *testing.T) {
 
 	survivors[1].Last = Position{7*termsPerEpoch + 1, 22}
 	require.Empty(t, requirePlan(t, nil, survivors...).Risks)
+}
+
+func TestDamagedRecordOfAPlanWhoseSourceSurvivesIsNoRisk(t *testing.T) {
+	unstarted := requirePlan(t, nil, buildSummaries("ab", Position{2, 20}, "abcde")...)
+	accepted, isNeeded := unstarted.BuildAcceptedReplacement("a")
+	require.True(t, isNeeded)
+	survivors := buildSummaries("abcd", Position{2, 20}, "abcde")
+	survivors[0].AcceptedReplacements = []AcceptedReplacement{accepted}
+	require.Empty(t, requirePlan(t, nil, survivors...).Risks)
+
+	survivors[0].AcceptedReplacements = []AcceptedReplacement{{Term: accepted.Term, IsDamaged: true}}
+	var violation error
+	if risks := requirePlan(t, nil, survivors...).Risks; len(risks) > 0 {
+		violation = fmt.Errorf("four of five nodes with every write have the risks %q", risks)
+	}
+	knownbug.ExpectFailure(t, "review11-core/03", violation)
+}
+
+// Source b has another Raft ID than in the plan. It may have committed entries of the plan with e before it lost its disk.
+func TestAcceptedReplacementIsNotResolvedWhileAMemberIsDown(t *testing.T) {
+	node := newRestartedNode(t, "abcde")
+	node.recovery.phase, node.leaderID, node.hardState.Commit = phaseRecovered, getMemberID("c"), node.last.Index
+	node.acceptedReplacements = []AcceptedReplacement{
+		{Term: 7 * termsPerEpoch, Index: node.hardState.Commit - 1, SourceName: "b", VoterIDs: map[string]uint64{"a": 1, "b": 9, "e": 5}},
+	}
+	receivePings := func(names string) {
+		for _, name := range names {
+			ping := node.buildPing()
+			require.True(t, ping.CanServe)
+			node.HandleMessage(Message{From: string(name), ClusterID: "test", Ping: &ping})
+		}
+	}
+	receivePings("bcd")
+	require.Len(t, node.GetStatus().Log.AcceptedReplacements, 1, "e has sent no ping")
+	node.tick += healthTicks
+	receivePings("e")
+	node.tick += healthTicks
+	receivePings("bcd")
+	require.Len(t, node.GetStatus().Log.AcceptedReplacements, 1, "the ping of e has expired")
+	receivePings("e")
+	require.Empty(t, node.GetStatus().Log.AcceptedReplacements)
 }
