@@ -202,7 +202,7 @@ func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 			next.invalidateOrigins(definitions, listed)
 			next.invalidateReplacedOrigins(name, definitions, listed, func(originName string, lines []string) bool {
 				// A replacement can look like an edit, so it must not widen the sharing of the returned pairs.
-				return !consent.IsWider(l.config.GetSharing(), originName, name) &&
+				return consent.IsPrivate(l.config.GetSharing(), originName) &&
 					next.isEditedOrigin(name, originName, lines, scanned[originName].pairs)
 			})
 			earlierNames := next.findUnmovedPairs(name, scanned)

@@ -63,7 +63,7 @@ func (m *membership) findUnmovedPairs(styleName string, scanned map[string]scann
 }
 
 // isEditedOrigin reports whether the definition originName, with lines and pairs, is the origin of styleName although it has none of
-// its OriginLines: it has most of the pairs that the origin kept, or is the definition from which another style took one of those lines.
+// its OriginLines: it has all of the pairs that the origin kept, or is the definition from which another style took one of those lines.
 func (m *membership) isEditedOrigin(styleName, originName string, lines []string, pairs []dataset.IdentifiedPair) bool {
 	for otherName, taken := range m.TakenLines {
 		if m.hasOriginLine(styleName, originName, taken[originName]) && m.hasOriginLine(otherName, originName, lines) {
@@ -76,7 +76,7 @@ func (m *membership) isEditedOrigin(styleName, originName string, lines []string
 	}
 	keptIDs := m.OriginPairs[styleName][originName].KeptIDs
 	missingIDs := slices.DeleteFunc(slices.Clone(keptIDs), func(id uint64) bool { return isPresent[id] })
-	return 2*len(missingIDs) < len(keptIDs)
+	return len(keptIDs) > 0 && len(missingIDs) == 0
 }
 
 func (m *membership) hasOriginLine(styleName, originName string, lines []string) bool {

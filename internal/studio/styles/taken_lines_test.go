@@ -239,3 +239,39 @@ func TestLineOfAnUnscannedInvalidFirstDefinitionStaysPrivate(t *testing.T) {
 		f.requireSeeds("unlisted-1", "secret")
 	})
 }
+
+// holdPhotosOfClientStyle defines trial with work, in which it holds the single photos of the private style client. client keeps keptLines.
+func (f *fixture) holdPhotosOfClientStyle(keptLines ...string) {
+	f.writeDirectory(".", "work", "secret")
+	f.writeDirectory(".", "work", "draft")
+	f.writeDirectory(".", "archive/public", "public")
+	f.writeDirectory(".", "archive/public", "published")
+	f.writeDirectory(".", "archive/old", "other")
+	f.writeDefinition("client.txt", append([]string{"work/secret-0.png", "work/secret-1.png", "work/secret-2.png"}, keptLines...)...)
+	f.restartLibrary()
+	require.NoError(f.t, f.DefineStyle(f.t.Context(), "trial", []string{"work"}))
+	f.requireSeeds("trial", "draft")
+}
+
+// checkReplacementReceivesNoHeldPairs replaces client.txt by one with archive/public, and shares that before or after the removal of trial.
+func checkReplacementReceivesNoHeldPairs(t *testing.T, keptLines, renamedLines []string) {
+	for name, sharedNames := range map[string][]string{"shared before": {"", "trial", "client"}, "shared after": {""}} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.holdPhotosOfClientStyle(keptLines...)
+				f.writeDefinition("client-2025.txt", renamedLines...)
+				f.writeDefinition("client.txt", "archive/public")
+				f.advanceToNextScan()
+				f.shareStyles(sharedNames...)
+				require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
+				f.shareStyles("", "client")
+				f.requireSeeds("", "draft")
+				require.NotContains(t, f.listSeeds("client"), "secret")
+			})
+		})
+	}
+}
+
+func TestRemovedStyleReturnsNoHeldPairsToAReplacementWithMostPairsOfItsOrigin(t *testing.T) {
+	checkReplacementReceivesNoHeldPairs(t, []string{"archive"}, []string{"archive"})
+}
