@@ -87,6 +87,7 @@ func isAgentOutage(err error) bool {
 func repeatAcrossOutages(first agentCall, run func(agentCall) error) error {
 	ctx, isReported := first.command.Context(), false
 	for {
+		_, earlierToken, _ := agentclient.ReadAddress(getHome(first.command))
 		err := runAgentCall(first.command, first.arguments, func(call agentCall) error {
 			if _, err := call.getStatus(); err != nil {
 				return err
@@ -94,6 +95,10 @@ func repeatAcrossOutages(first agentCall, run func(agentCall) error) error {
 			isReported = false
 			return run(call)
 		})
+		if _, token, _ := agentclient.ReadAddress(getHome(first.command)); token != earlierToken &&
+			getAgentErrorCode(err) == apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID {
+			continue // A restarted agent has published another token during the call.
+		}
 		if !isAgentOutage(err) || ctx.Err() != nil {
 			return err
 		}
