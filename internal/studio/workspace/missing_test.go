@@ -21,3 +21,21 @@ func TestLostWorkspaceIsMissingAndARemovedOneIsNot(t *testing.T) {
 	require.NoError(t, os.RemoveAll(store.getPath("bb", "")))
 	require.Equal(t, []string{store.getPath("bb", "")}, store.ListMissingDirectories())
 }
+
+func TestLaterChangeDoesNotHideALostWorkspace(t *testing.T) {
+	store, err := Open(t.TempDir(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	saveTwoBlends := func() {
+		for number := range uint64(2) {
+			_, err := store.SaveBlend("aa", &apiv1.SavedBlend{Mix: number + 1, Weights: []*apiv1.StudioWeight{{Studio: "b", Weight: 1}}})
+			require.NoError(t, err)
+		}
+	}
+	saveTwoBlends()
+	require.Empty(t, store.ListMissingDirectories())
+	require.NoError(t, os.RemoveAll(store.getPath("aa", "")))
+	saveTwoBlends()
+	require.Equal(t, []string{"the earlier content of " + store.getPath("aa", "")}, store.ListMissingDirectories())
+	require.NoError(t, store.RemoveWorkspace("aa"))
+	require.Empty(t, store.ListMissingDirectories())
+}

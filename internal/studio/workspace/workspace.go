@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,12 +43,14 @@ type Store struct {
 	logger     *slog.Logger
 	// readBudget bounds the bytes of the files that are in memory.
 	readBudget *semaphore.Weighted
-	// mutex guards the indexes, the files' presence, removedAccounts and isExpectedByPath.
+	// mutex guards the indexes, the files' presence, removedAccounts, isExpectedByPath and recreatedAccounts.
 	mutex sync.Mutex
 	// removedAccounts keeps a call in progress from creating the workspace of a removed account again.
 	removedAccounts map[string]bool
 	// isExpectedByPath has the directory of each workspace that has existed since Open, and was not removed.
 	isExpectedByPath map[string]bool
+	// recreatedAccounts has each account whose directory was lost since Open, and created again by a change.
+	recreatedAccounts map[string]bool
 }
 
 // Open returns the store in home, and completes the removals and deletes the uploads that a crash interrupted.
@@ -55,6 +58,7 @@ func Open(home string, quotaBytes uint64, logger *slog.Logger) (*Store, error) {
 	store := &Store{
 		directory: filepath.Join(home, directoryName), quotaBytes: quotaBytes, logger: logger,
 		readBudget: semaphore.NewWeighted(2 * MaxFileBytes), removedAccounts: map[string]bool{}, isExpectedByPath: map[string]bool{},
+		recreatedAccounts: map[string]bool{},
 	}
 	accountIDs, err := ListAccountIDs(home)
 	for _, accountID := range accountIDs {
@@ -141,11 +145,15 @@ func (s *Store) GetWorkspace(accountID string) (*apiv1.Workspace, error) {
 	return s.readIndex(accountID)
 }
 
-// ListMissingDirectories returns the paths of the workspaces that were lost since Open.
+// ListMissingDirectories returns the paths of the workspaces that were lost since Open, and a description of each that was created again.
 func (s *Store) ListMissingDirectories() []string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return atomicfile.ListMissingFiles(s.isExpectedByPath)
+	missing := atomicfile.ListMissingFiles(s.isExpectedByPath)
+	for _, accountID := range slices.Sorted(maps.Keys(s.recreatedAccounts)) {
+		missing = append(missing, "the earlier content of "+s.getPath(accountID, ""))
+	}
+	return missing
 }
 
 // updateIndex requires mutex.
@@ -156,6 +164,9 @@ func (s *Store) updateIndex(accountID string, update func(*apiv1.Workspace) erro
 	changeMutex.RLock()
 	defer changeMutex.RUnlock()
 	if err := os.Mkdir(s.getPath(accountID, ""), 0o700); !errors.Is(err, fs.ErrExist) {
+		if err == nil && s.isExpectedByPath[s.getPath(accountID, "")] {
+			s.recreatedAccounts[accountID] = true
+		}
 		if err := errors.Join(err, atomicfile.SyncDirectory(s.directory)); err != nil {
 			return nil, err
 		}
