@@ -1,11 +1,14 @@
 package studio
 
 import (
+	"errors"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -30,4 +33,32 @@ func TestRefreshWithTheOriginalIDKeepsTheNameUnambiguous(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, third, refreshMix("third"))
+}
+
+// completeEqualMixes returns a studio that has completed an unrelated mix of the same blend for each of ids, in order.
+func completeEqualMixes(t *testing.T, ids ...string) *testStudio {
+	_, studios := enrollStudios(t, 2)
+	startAgents(studios...)
+	for _, id := range ids {
+		studios[0].createMix(id, "b")
+		studios[0].requireFinalState(id, stateComplete)
+	}
+	return studios[0]
+}
+
+func TestRefreshWithTheIDOfAnOlderUnrelatedMixIsRefused(t *testing.T) {
+	studio := completeEqualMixes(t, "winter", "spring")
+	require.ErrorContains(t, getCallError(studio, studio.api.RepeatMix, &apiv1.RepeatMixRequest{Mix: "spring", Id: "winter"}), "another ID")
+	require.Zero(t, studio.requireFinalState("winter", stateComplete).GetRepeatedMix())
+}
+
+func TestKnownBugRefreshAdoptsANewerUnrelatedMix(t *testing.T) {
+	studio := completeEqualMixes(t, "winter", "spring")
+	_, err := studio.api.RepeatMix(studio.ctx, connect.NewRequest(&apiv1.RepeatMixRequest{Mix: "winter", Id: "spring"}))
+	violation := errors.New("the refresh returned an unrelated mix")
+	if err != nil {
+		require.ErrorContains(t, err, "another ID")
+		violation = nil
+	}
+	knownbug.ExpectFailure(t, "review11-agent/05", violation)
 }

@@ -196,7 +196,8 @@ func (r *Runner) registerRequest(request Request) (*apiv1.Mix, error) {
 	case existing != nil && !isSameRequest(existing, request):
 		return nil, newUsedIDError(id)
 	case existing != nil:
-		return existing.GetMix(), r.checkRepetitionCycle(existing, request.RepeatedMix)
+		return existing.GetMix(), cmp.Or(r.checkRepetitionCycle(existing, request.RepeatedMix),
+			r.checkRepetitionOrder(existing, request.RepeatedMix))
 	case len(request.Mix.GetCohort()) == 1:
 		return r.createLocalMix(request)
 	}
@@ -218,6 +219,20 @@ func (r *Runner) checkRepetitionCycle(existing *storepb.MixRecord, repeatedMix u
 		repeatedMix = record.GetRepeatedMix()
 	}
 	return nil
+}
+
+// checkRepetitionOrder refuses to make existing a repetition of repeatedMix if it is no refresh and precedes that mix.
+// Numbers and times must agree, because a restore can reorder the former, and a wrong clock the latter.
+func (r *Runner) checkRepetitionOrder(existing *storepb.MixRecord, repeatedMix uint64) error {
+	spec := existing.GetMix().GetSpec()
+	if existing.GetRepeatedMix() != 0 || spec.GetRequest().GetIsRefresh() || spec.GetNumber() >= repeatedMix {
+		return nil
+	}
+	repeated, err := r.store.GetMix(repeatedMix)
+	if repeated != nil && spec.GetCreatedUnixMs() <= repeated.GetMix().GetSpec().GetCreatedUnixMs() {
+		return newUsedIDError(spec.GetRequest().GetId())
+	}
+	return err
 }
 
 // createLocalMix requires the mutex.
