@@ -222,6 +222,7 @@ func (s *Store) RemoveWorkspace(accountID string) error {
 	defer s.mutex.Unlock()
 	s.removedAccounts[accountID] = true
 	delete(s.isExpectedByPath, s.getPath(accountID, ""))
+	delete(s.recreatedAccounts, accountID)
 	changeMutex.RLock()
 	defer changeMutex.RUnlock()
 	return atomicfile.RemoveAll(s.getPath(accountID, ""))
