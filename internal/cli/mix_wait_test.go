@@ -70,6 +70,8 @@ func TestWaitEndsOnlyAfterALostGeneratorIsTrainedAgain(t *testing.T) {
 		require.NotErrorAs(t, err, &mixFailure{})
 		return strings.Contains(requester.requireSuccess("mix", "status", "coats"), "Its generator is not on this machine")
 	})
+	_, err = requester.executeCommand(t.Context(), "draw", "coats", filepath.Join(dataDirectory, "photos", "000000.png"), "--output", t.TempDir())
+	require.ErrorContains(t, err, "generator")
 	requester.requireSuccess("studio", "resume")
 	require.Regexp(t, `Generator\s+stored`, requester.requireSuccess("mix", "status", "coats", "--wait"))
 }

@@ -277,10 +277,15 @@ func listHoldersAfterALaterMix(t *testing.T, fault endLogFault) []string {
 		require.NoError(t, os.CopyFS(stateCopy, os.DirFS(stateDirectory)))
 		startAgents(member)
 	}
-	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
+	needsOlderLog := fault != endLogIntact && fault != endLogLost // Those cases must hold whenever the agent copies the list.
 	logPath := filepath.Join(member.config.Home, "ended-mixes-1")
-	olderLog, err := os.ReadFile(logPath)
-	require.NoError(t, err)
+	var olderLog []byte
+	var err error
+	if needsOlderLog {
+		require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
+		olderLog, err = os.ReadFile(logPath)
+		require.NoError(t, err)
+	}
 	restoreCluster := backUpCluster(t, cluster)
 	requester.createMix("lost", "b")
 	requester.requireFinalState("lost", stateComplete)
@@ -301,7 +306,9 @@ func listHoldersAfterALaterMix(t *testing.T, fault endLogFault) []string {
 		require.NoError(t, os.WriteFile(logPath, append(olderLog, make([]byte, 24)...), 0o600))
 	}
 	startAgents(member)
-	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
+	if needsOlderLog {
+		require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
+	}
 	requester.createMix("recorded", "b")
 	requester.requireFinalState("recorded", stateComplete)
 	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))

@@ -1,9 +1,10 @@
 package studio
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,21 +28,24 @@ func (s *testStudio) listBackupOmissions() (omissions []string) {
 }
 
 func TestKnownBugBackupOmitsAFileThatWasLostBeforeTheAgentStarted(t *testing.T) {
-	_, studios := enrollStudios(t, 1)
-	studio := studios[0]
-	workspacePath := filepath.Join(studio.config.Home, "workspaces", "owner")
-	require.NoError(t, os.MkdirAll(workspacePath, 0o700))
-	startAgents(studio)
-	callAgent(studio, studio.api.AddAccount, &apiv1.Account{Name: "maria", Role: apiv1.AccountRole_ACCOUNT_ROLE_DESIGNER})
-	studio.stopAgent()
-	require.NoError(t, os.RemoveAll(workspacePath))
-	require.NoError(t, os.Remove(filepath.Join(pki.GetIdentityDirectory(studio.config.Home), "accounts.json")))
-	startAgents(studio)
-	var violation error
-	if len(studio.listBackupOmissions()) == 0 {
-		violation = errors.New("the backup lacks accounts.json and a workspace, and names no omission")
+	for name, relativePath := range map[string]string{"file": "identity/accounts.json", "workspace": "workspaces/owner"} {
+		t.Run(name, func(t *testing.T) {
+			_, studios := enrollStudios(t, 1)
+			studio := studios[0]
+			require.NoError(t, os.MkdirAll(filepath.Join(studio.config.Home, "workspaces", "owner"), 0o700))
+			startAgents(studio)
+			callAgent(studio, studio.api.AddAccount, &apiv1.Account{Name: "maria", Role: apiv1.AccountRole_ACCOUNT_ROLE_DESIGNER})
+			studio.stopAgent()
+			path := filepath.Join(studio.config.Home, relativePath)
+			require.NoError(t, os.Remove(path))
+			startAgents(studio)
+			var violation error
+			if !strings.Contains(strings.Join(studio.listBackupOmissions(), "\n"), path) {
+				violation = fmt.Errorf("the backup lacks %s and does not name it", relativePath)
+			}
+			knownbug.ExpectFailure(t, "operator10/03", violation)
+		})
 	}
-	knownbug.ExpectFailure(t, "operator10/03", violation)
 }
 
 func TestBackupNamesTheIdentityFilesThatARunningAgentHasLost(t *testing.T) {
