@@ -11,16 +11,24 @@ The two commits ran alternately, three times each, on an otherwise idle virtual 
 | The same p99, on a contended host | 7.14, 9.79, 7.95 | 9.64, 8.92, 6.99 | ace102c |
 | Seconds for which the vCPUs waited in those runs | 36, 257, 92 | 228, 144, 30 | ace102c |
 | Passing blends of 300 in those runs | 288, 289, 286 | 286, 290, 291 | ace102c |
+| The same p99, on a less contended host | 7.75, 7.47, 7.48 | 7.73, 6.54, 6.91 | 7822db9 |
+| Seconds for which the vCPUs waited in those runs | 103, 221, 102 | 201, 85, 33 | 7822db9 |
 | Uploads per second of 1 KB, with the flags in docs/performance.md | 45,483, 57,291, 59,236 | 53,089, 56,265, 56,204 | 7eb0898 |
 | Wall time of that benchmark, with its setup and the removal of its 1,000 studios, s | 28.7, 24.6, 24.1 | 34.9, 32.0, 32.1 | 7eb0898 |
 | Uploads per second of 1 KB, in a later series | 41,060, 55,937, 60,189 | 53,898, 56,545, 56,062 | 4d6a645 |
 | Of 16 KB | 14,046, 18,156, 18,061 | 17,854, 16,683, 16,747 | 4d6a645 |
 | Of 390 KB | 642, 396, 831 | 673, 808, 821 | 4d6a645 |
+| Uploads per second of 1 KB, on a heavily contended host | 14,332, 30,593, 24,358 | 16,646, 36,868, 25,024 | e1a0cad |
+| Of 16 KB | 2,874, 10,882, 8,931 | 4,220, 5,048, 7,633 | e1a0cad |
+| Of 390 KB | 256, 439, 402 | 526, 392, 469 | e1a0cad |
+| Of 16 KB, in four further runs on such a host | 5,701, 5,218, 6,059, 6,235 | 3,477, 6,748, 5,039, 6,576 | 7822db9 |
 
 The throughput and the first peak series are within the spread of 178d49d. Its first run of the later throughput series had a
 contended host; against its other two, the median at 16 KB is 7% lower. In the later peak series, the median p99 is 5% higher and about
 two fewer blends pass, which three runs do not separate from the noise. So the figures in the docs stand.
 At ace102c the median p99 is 12% higher, but each run's p99 follows its wait for the host, and the two least contended runs have 7.14 and 6.99 s.
+At 7822db9 it is 8% lower, with less waiting. In the last two throughput series the vCPUs waited about as long as they ran, so those show no
+difference beyond their noise. Their whole runs took 12% and 16% more CPU time with the fixes.
 Most of the benchmark's further 8 s
 come after its load, when it removes its studios and the nodes stop. We did not look for the cause. Larger images were not measured. Each
 `bug-*.md` has the costs of its own fix.
