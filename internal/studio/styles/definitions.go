@@ -123,10 +123,6 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 		for _, listed := range listing.Styles {
 			usedNames = append(usedNames, listed.Name)
 		}
-		earlierStyles, err := l.identifyPairs(ctx, listing)
-		if err != nil {
-			return err
-		}
 		if err := reserveName(usedNames); err != nil {
 			return err
 		}
@@ -146,7 +142,7 @@ func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []strin
 		}
 		err = l.updateMembership(func(next *membership) error {
 			next.invalidateOrigins(nil, dataset.Definitions{name: paths})
-			next.recordTakenLines(name, taken, definitions, next.collectOriginPairs(earlierStyles, named, taken))
+			next.recordTakenLines(name, taken, definitions, next.collectOriginPairs(l.scanned, named, taken))
 			for originName, lines := range taken {
 				// The owner may not know that her directory has photos of another private style, and may share the new one.
 				implied := dataset.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath))
@@ -205,6 +201,7 @@ func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 				return consent.IsPrivate(l.config.GetSharing(), originName) &&
 					next.isEditedOrigin(name, originName, lines, scanned[originName].pairs)
 			})
+			next.invalidateAmbiguousOrigins(name, listed)
 			earlierNames := next.findUnmovedPairs(name, scanned)
 			originNames, err := l.returnTakenLines(directory, name, current, next.TakenLines[name], definitions, listed)
 			if err != nil {

@@ -24,11 +24,13 @@ func (m *membership) collectOriginPairs(
 	if len(taken) == 0 {
 		return origins
 	}
+	isTakenFromOtherStyle := newOtherOriginPredicate(taken) // A definition can be newer than scanned.
 	for name, current := range scanned {
 		origin := originPairs{TakenPaths: map[uint64][]string{}}
 		for _, pair := range current.pairs {
 			switch id := pair.ContentID; {
 			case !slices.Equal(m.Styles[id], []string{name}) || m.Holds[id] != nil || m.HeldCopies[id] != nil:
+			case name != dataset.ConflictStyle && isTakenFromOtherStyle(name, pair):
 			case len(named.FindContaining(pair.Paths[0]))+len(named.FindContaining(pair.Paths[1])) > 0:
 				addValues(origin.TakenPaths, id, newHold(name, pair).Path)
 			case taken[name] != nil:
@@ -40,6 +42,21 @@ func (m *membership) collectOriginPairs(
 		}
 	}
 	return origins
+}
+
+// newOtherOriginPredicate returns a function that reports whether the longest line of taken that contains pair is not one of styleName.
+func newOtherOriginPredicate(taken dataset.Definitions) func(styleName string, pair dataset.IdentifiedPair) bool {
+	var lines, originNames []string
+	for originName, originLines := range taken {
+		lines, originNames = append(lines, originLines...), append(originNames, slices.Repeat([]string{originName}, len(originLines))...)
+	}
+	paths := dataset.NewPathSet(lines)
+	return func(styleName string, pair dataset.IdentifiedPair) bool {
+		return slices.ContainsFunc(pair.Paths[:], func(filePath string) bool {
+			groups := paths.FindContaining(filePath)
+			return len(groups) > 0 && !slices.ContainsFunc(groups[0], func(index int) bool { return originNames[index] == styleName })
+		})
+	}
 }
 
 // findUnmovedPairs returns the earlier style of each pair that scanned has only at the paths at which styleName took it.
@@ -77,6 +94,35 @@ func (m *membership) isEditedOrigin(styleName, originName string, lines []string
 	keptIDs := m.OriginPairs[styleName][originName].KeptIDs
 	missingIDs := slices.DeleteFunc(slices.Clone(keptIDs), func(id uint64) bool { return isPresent[id] })
 	return len(keptIDs) > 0 && len(missingIDs) == 0
+}
+
+// invalidateAmbiguousOrigins marks each origin whose pairs styleName holds, if a line that it kept is not in its file or is also
+// in another one, according to listed. The definition of that name can then be a replacement, for which nobody has released them.
+func (m *membership) invalidateAmbiguousOrigins(styleName string, listed dataset.Definitions) {
+	hasHeldPair := map[string]bool{}
+	for id, holds := range m.Holds {
+		if slices.ContainsFunc(holds, func(held hold) bool { return held.Style == styleName }) {
+			for _, originName := range m.Styles[id] {
+				hasHeldPair[originName] = true
+			}
+		}
+	}
+	m.invalidateStyleOrigins(styleName, func(originName string) bool {
+		if !hasHeldPair[originName] || listed[originName] == nil || m.TakenLines[styleName][originName] == nil {
+			return false
+		}
+		keptLines := slices.Clone(m.OriginLines[styleName][originName])
+		for _, taken := range m.TakenLines {
+			keptLines = slices.DeleteFunc(keptLines, dataset.NewPathSet(taken[originName]).HasPath)
+		}
+		for name, lines := range listed {
+			paths := dataset.NewPathSet(lines)
+			if slices.ContainsFunc(keptLines, func(line string) bool { return paths.HasPath(line) != (name == originName) }) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 func (m *membership) hasOriginLine(styleName, originName string, lines []string) bool {

@@ -253,14 +253,14 @@ func (f *fixture) holdPhotosOfClientStyle(keptLines ...string) {
 	f.requireSeeds("trial", "draft")
 }
 
-// checkReplacementReceivesNoHeldPairs replaces client.txt by one with archive/public, and shares that before or after the removal of trial.
-func checkReplacementReceivesNoHeldPairs(t *testing.T, keptLines, renamedLines []string) {
+// checkReplacementReceivesNoHeldPairs replaces client.txt by one with newLines, and shares that before or after the removal of trial.
+func checkReplacementReceivesNoHeldPairs(t *testing.T, keptLines, renamedLines []string, newLines ...string) {
 	for name, sharedNames := range map[string][]string{"shared before": {"", "trial", "client"}, "shared after": {""}} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				f.holdPhotosOfClientStyle(keptLines...)
 				f.writeDefinition("client-2025.txt", renamedLines...)
-				f.writeDefinition("client.txt", "archive/public")
+				f.writeDefinition("client.txt", newLines...)
 				f.advanceToNextScan()
 				f.shareStyles(sharedNames...)
 				require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
@@ -273,5 +273,53 @@ func checkReplacementReceivesNoHeldPairs(t *testing.T, keptLines, renamedLines [
 }
 
 func TestRemovedStyleReturnsNoHeldPairsToAReplacementWithMostPairsOfItsOrigin(t *testing.T) {
-	checkReplacementReceivesNoHeldPairs(t, []string{"archive"}, []string{"archive"})
+	checkReplacementReceivesNoHeldPairs(t, []string{"archive"}, []string{"archive"}, "archive/public")
+}
+
+func TestRemovedStyleReturnsNoHeldPairsToAReplacementWithOneLineOfItsOrigin(t *testing.T) {
+	checkReplacementReceivesNoHeldPairs(t, []string{"archive/public", "archive/old"}, []string{"archive"}, "archive/public")
+}
+
+func TestRemovedStyleReturnsNoHeldPairsToAReplacementBesideItsRenamedOrigin(t *testing.T) {
+	checkReplacementReceivesNoHeldPairs(t, []string{"archive"}, []string{"archive"}, "archive", "archive/public")
+}
+
+func TestRemovedStyleReturnsHeldPairsToAnOriginWhoseOtherLineWasTakenLater(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.holdPhotosOfClientStyle("archive/public", "archive/old")
+		require.NoError(t, f.DefineStyle(t.Context(), "final", []string{"archive/public"}))
+		require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
+		f.requireSeeds("client", "other", "secret")
+	})
+}
+
+func TestFirstStyleIsDefinedBeforeAnyContentDigestIsComputed(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "nda", "secret")
+		f.restartLibrary()
+		digestCount := -1
+		require.NoError(t, f.DefineNewStyle(t.Context(), "client", []string{"nda"}, func([]string) error {
+			digestCount = len(f.digests)
+			return nil
+		}))
+		require.Zero(t, digestCount)
+		f.requireSeeds("client", "secret")
+	})
+}
+
+func TestRemovedStyleHoldsThePairsOfAnEditedLineOfAnUnscannedDefinition(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "work/nda", "secret")
+		f.writeDirectory(".", "catalog", "public")
+		f.writeDefinition("catalog.txt", "catalog")
+		f.restartLibrary()
+		f.writeDefinition("client.txt", "work/nda")
+		require.NoError(t, f.DefineStyle(t.Context(), "trial", []string{"work/nda"}))
+		f.renamePair("work/nda", "work/nda-2026")
+		f.writeDefinition("trial.txt", "work/nda-2026")
+		f.requireSeeds("trial", "secret")
+		f.renamePair("work/nda-2026", "work/nda")
+		require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
+		f.requireSeeds("")
+	})
 }
