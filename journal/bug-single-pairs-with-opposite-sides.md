@@ -22,12 +22,13 @@ The first three reject white garments with dark lines opposite paintings.
 other set in the sample, it rejected no correct pair in 12,347 mixed layouts. It checks only a pair whose sketch has more than 1.5 times the median ink.
 
 Imports of 31 layouts with 5 swapped pairs each used 7 of those instead of 47, and rejected none of the 3,285 correct pairs. The other 108 were unusable before too.
+All these figures are for a sample by path. The sample is now selected by pair ID.
 
 **Still open.** A swapped pair is used if it is ambiguous alone, is unlike the sample, or has little ink, as with a pale garment.
 
 **Cost.** A checked pair is decoded once more, and the result is cached beside the images. `dataset check`, which has no cache, took 15.0 to 17.1 CPU seconds
 instead of 11.8 to 13.1 for 300 pairs with shaded sketches, in three alternating runs on a loaded machine. A style that had imported a swapped pair is trained again
-without it. Added pairs change the sample, so that can also happen later.
+without it. [Added pairs change the sample](bug-rename-changes-the-skipped-pairs.md), so that can also happen later.
 
 **Tests.** `TestOppositePairsWithinOneDirectoryAreNotSwapped` fails without the fix. `TestPaintingsOfPipedGarmentsAmongOtherPairsAreUsed` covers a mixed layout, and
 `TestKnownBugOppositePairsWithPalerGarmentsAreSwapped` is the expected failure.

@@ -95,7 +95,9 @@ func (s *Style) orientPairs(
 		if layoutPairs, err = subset.removeOppositeDirectories(ctx, layoutPairs, decision.side, options, report, gaps); err != nil {
 			return nil, nil, nil, err
 		}
-		references = append(references, sideReference{len(pairs), len(pairs) + len(layoutPairs), decision.confirmingPairs})
+		if layout.hasUnnamedSides {
+			references = append(references, sideReference{firstIndex: len(pairs), endIndex: len(pairs) + len(layoutPairs)})
+		}
 		pairs = append(pairs, selectPhotoSide(layoutPairs, decision.side)...)
 		report.Warnings = append(report.Warnings, decision.warnings...)
 	}
@@ -207,8 +209,6 @@ type sideDecision struct {
 	problems, warnings []Problem
 	// omittedPairs lists the pairs that the style's sample lacks, because they could not be decoded.
 	omittedPairs []filePair
-	// confirmingPairs is sideReference.sample. It is empty if the layout names the sides.
-	confirmingPairs [][sideCount]appearance
 }
 
 // decideSides decides for subset, which has one style's pairs of the layout. If the layout names the sides, it only warns of a
@@ -273,7 +273,6 @@ func (l *sourceLayout) decideSides(ctx context.Context, subset *sourceLayout, op
 				"cannot tell the photos from the sketches, because an earlier import took them the other way round")}}, err
 		}
 	}
-	decision.confirmingPairs = selectConfirmingPairs(sample, side)
 	if decision.side = side; isWeak {
 		decision.warnings = []Problem{describeSides(firstPair,
 			"the photos and the sketches are hard to tell apart, so they keep the sides of an earlier import")}

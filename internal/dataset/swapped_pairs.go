@@ -3,6 +3,7 @@ package dataset
 // This file finds single pairs whose sides are the opposite of their style's.
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"io"
@@ -70,7 +71,7 @@ func (r sideReference) listCandidates(pairs []loadedPair) (indexes []int) {
 			indexes, inkSums = append(indexes, index), append(inkSums, pairs[index].inkSum)
 		}
 	}
-	if len(indexes) == 0 || len(r.sample) < minVariationPairCount {
+	if len(indexes) == 0 {
 		return nil
 	}
 	threshold := minCandidateInkQuotient * computeMedian(inkSums)
@@ -91,21 +92,43 @@ func (r sideReference) rejectSwappedPairs(ctx context.Context, directory string,
 	if len(candidates) == 0 {
 		return nil
 	}
-	return options.processPairs(ctx, len(candidates), func(ctx context.Context, position int) error {
-		var measured [sideCount]appearance
-		pair := &pairs[candidates[position]]
-		for side, file := range files[candidates[position]] {
-			var err error
-			if measured[side], err = file.loadAppearance(ctx, directory, options.Cache); err != nil {
-				pair.images[side], pair.failures[side] = nil, err
-				return ctx.Err()
+	sampled := r.selectSampleIndexes(pairs)
+	indexes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(sampled, candidates))))
+	measured := make([][sideCount]appearance, len(pairs))
+	if err := options.processPairs(ctx, len(indexes), func(ctx context.Context, position int) (err error) {
+		index := indexes[position]
+		for side, file := range files[index] {
+			if measured[index][side], err = file.loadAppearance(ctx, directory, options.Cache); err != nil {
+				pairs[index].images[side], pairs[index].failures[side] = nil, err
+				break
 			}
 		}
-		if r.isSwapped(measured) {
-			pair.images[photoSide], pair.failures[photoSide] = nil, errSwappedPair
-		}
 		return ctx.Err()
-	})
+	}); err != nil {
+		return err
+	}
+	for _, index := range sampled {
+		if pairs[index].isComplete() {
+			r.sample = append(r.sample, selectConfirmingPairs(measured[index:index+1], photoSide)...)
+		}
+	}
+	for _, index := range candidates {
+		if pairs[index].isComplete() && len(r.sample) >= minVariationPairCount && r.isSwapped(measured[index]) {
+			pairs[index].images[photoSide], pairs[index].failures[photoSide] = nil, errSwappedPair
+		}
+	}
+	return nil
+}
+
+// selectSampleIndexes returns the indexes of the layout's loaded pairs with the lowest IDs, which no rename changes.
+func (r sideReference) selectSampleIndexes(pairs []loadedPair) (indexes []int) {
+	for index := r.firstIndex; index < r.endIndex; index++ {
+		if pairs[index].isComplete() {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.SortFunc(indexes, func(first, second int) int { return cmp.Compare(pairs[first].computeID(), pairs[second].computeID()) })
+	return indexes[:min(len(indexes), unnamedSideSampleCount)]
 }
 
 // loadAppearance is measureAppearance with a cache, in which the appearances are the images of a third side.
