@@ -10,7 +10,7 @@ Five loads had no report. The others had these:
 |---|---|
 | Nodes exited, in two loads | Their disks were full, or they had been removed. |
 | One upload preceded a required approval | That agent still ran 178d49d, which has history/01. |
-| A read returned another consent than the last `SetSharing` | The testers traced such reports in earlier runs to a new join, which replaces the consent. These three were not traced. |
+| A read returned another consent than the last `SetSharing` | The testers traced such reports in earlier runs to a new join, which replaces the consent. [A later check](promise-check-6021c4e.md) traced these three to it too. |
 | A studio showed `failed` for `partial` mixes | The known issue failed-then-partial, in the load that removes studios. |
 | A lossy recovery undid shown drops | A bug, [fixed since](bug-lossy-recovery-undoes-shown-drop.md). |
 
