@@ -93,6 +93,16 @@ func completeMixWithPartner(t *testing.T) (requester testHome, restartWithout fu
 	}
 }
 
+func TestFailedDrawMarksTheGeneratorAsLost(t *testing.T) {
+	requester, _ := completeMixWithPartner(t)
+	requester.requireSuccess("studio", "pause")
+	require.NoError(t, os.RemoveAll(filepath.Join(pki.GetStateDirectory(requester.path), "generators")))
+	directory := t.TempDir()
+	require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(1, 0).RenderPairs(1, 16)))
+	requester.requireFailure("generator", "draw", "coats", filepath.Join(directory, "photos", "000000.png"), "--output", t.TempDir())
+	requester.waitForOutput("Its generator is not on this machine", "mix", "status", "coats")
+}
+
 func TestWaitFailsForALostGeneratorOfARemovedStudio(t *testing.T) {
 	requester, _ := completeMixWithPartner(t)
 	requester.requireSuccess("studio", "leave", "a")

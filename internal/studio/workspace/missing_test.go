@@ -1,6 +1,7 @@
 package workspace
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 func TestLostWorkspaceIsMissingAndARemovedOneIsNot(t *testing.T) {
@@ -38,4 +40,17 @@ func TestLaterChangeDoesNotHideALostWorkspace(t *testing.T) {
 	require.Equal(t, []string{"the earlier content of " + store.getPath("aa", "")}, store.ListMissingDirectories())
 	require.NoError(t, store.RemoveWorkspace("aa"))
 	require.Empty(t, store.ListMissingDirectories())
+}
+
+func TestKnownBugEmptiedWorkspaceIsNotReportedAsLost(t *testing.T) {
+	store, err := Open(t.TempDir(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	_, err = store.SaveBlend("aa", &apiv1.SavedBlend{Mix: 1, Weights: []*apiv1.StudioWeight{{Studio: "b", Weight: 1}}})
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(store.getPath("aa", indexFile)))
+	var violation error
+	if len(store.ListMissingDirectories()) == 0 {
+		violation = errors.New("the store does not report the loss of the workspace's only file")
+	}
+	knownbug.ExpectFailure(t, "review12/02", violation)
 }
