@@ -12,10 +12,13 @@ import (
 const (
 	// ProtocolVersion is the oldest protocol version that this build supports.
 	ProtocolVersion = 1
-	// MaxProtocolVersion is the newest one. Version 2 adds sealed mixes.
-	MaxProtocolVersion = 2
+	// MaxProtocolVersion is the newest one. Version 3 adds the requests of feature level 4.
+	MaxProtocolVersion = 3
 	// MaxFeatureLevel is the highest feature level whose rules this build has.
-	MaxFeatureLevel = 3
+	MaxFeatureLevel = 4
+	// MinFeatureLevel is the level of the oldest release whose nodes can run beside this build. Stored data of a lower level
+	// is raised to it.
+	MinFeatureLevel = 3
 	// InstanceHeader names the calling agent process and then its predecessors, as hexadecimal numbers with commas.
 	InstanceHeader = "Sketchmix-Instance"
 	// TentativeInstanceHeader repeats InstanceHeader while the online process may be a dead predecessor of the caller. The

@@ -166,21 +166,33 @@ func (s *Server) GetDivergence() string {
 	return divergence
 }
 
-// shouldRaiseLevel reports whether every member supports a higher level than the cluster's. A cluster without a model has
-// never had an older node, which registers its models at once, so it does not wait for a member that has not started.
-func (s *Server) shouldRaiseLevel(status replica.Status) bool {
-	if s.directory.featureLevel.Load() >= apiv1.MaxFeatureLevel {
-		return false
+// raiseLevel proposes the highest level that every member supports, if it exceeds the cluster's.
+func (s *Server) raiseLevel(status replica.Status) {
+	currentLevel := s.directory.featureLevel.Load()
+	if currentLevel >= apiv1.MaxFeatureLevel {
+		return
 	}
 	isNew := false
 	_ = s.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
 		isNew = s.lastApplied.Load() > 0 && len(machine.ListManifests()) == 0
 		return nil
 	})
+	if level := findCommonLevel(status, isNew); level > currentLevel && level >= apiv1.MinFeatureLevel {
+		s.proposeInBackground(&statepb.Command{Operation: &statepb.Command_RaiseLevel{RaiseLevel: &statepb.RaiseLevel{Level: level}}})
+	}
+}
+
+// findCommonLevel returns the highest level that every member has announced. A new cluster, which has no model yet, does not
+// wait for a member that has not started.
+func findCommonLevel(status replica.Status, isNew bool) uint32 {
+	if len(status.Members) == 0 {
+		return 0
+	}
+	level := uint32(apiv1.MaxFeatureLevel)
 	for _, member := range status.Members {
-		if decodeAnnouncement(member.Metadata).GetSupportedLevel() < apiv1.MaxFeatureLevel && (member.IsHealthy || !isNew) {
-			return false
+		if member.IsHealthy || !isNew {
+			level = min(level, decodeAnnouncement(member.Metadata).GetSupportedLevel())
 		}
 	}
-	return len(status.Members) > 0
+	return level
 }

@@ -38,9 +38,8 @@ func (s *Server) Run(ctx context.Context) error {
 		s.updateAddresses(status)
 		s.partialBodies.removeExpiredBodies(time.Now())
 		s.compareStates(status, divergences)
-		if status.IsLeader && status.CanServe && s.shouldRaiseLevel(status) {
-			raise := &statepb.Command_RaiseLevel{RaiseLevel: &statepb.RaiseLevel{Level: apiv1.MaxFeatureLevel}}
-			s.proposeInBackground(&statepb.Command{Operation: raise})
+		if status.IsLeader && status.CanServe {
+			s.raiseLevel(status)
 		}
 		if loadCount := s.directory.loadCount.Load(); status.CanServe && loadCount != s.synchronizedLoadCount.Load() {
 			s.synchronizeTimers(loadCount)

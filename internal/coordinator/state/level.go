@@ -19,6 +19,9 @@ func (m *Machine) hasLevel2() bool { return m.globals.FeatureLevel >= 2 }
 // HasLevel3 reports whether the rules of feature level 3 apply to the next command.
 func (m *Machine) HasLevel3() bool { return m.globals.FeatureLevel >= 3 }
 
+// HasLevel4 reports whether the rules of feature level 4 apply to the next command.
+func (m *Machine) HasLevel4() bool { return m.globals.FeatureLevel >= 4 }
+
 // isLevel2Operation reports whether a build without feature level 2 would stop at the command.
 func isLevel2Operation(command *statepb.Command) bool {
 	switch command.Operation.(type) {
@@ -50,7 +53,7 @@ func (t *transaction) raiseLevel(level uint32) error {
 	}
 	t.globals.FormatVersion = max(t.globals.FormatVersion, level)
 	if t.hasLevel2() {
-		// The records of level 2 need no migration.
+		// The records of levels 2 and 3 need no migration.
 		t.globals.FeatureLevel = level
 		resetTimers(t.liveMixes)
 		return nil
