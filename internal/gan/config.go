@@ -10,6 +10,7 @@ package gan
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan/finder"
@@ -26,6 +27,8 @@ const DefaultModelName = "sketch16-v2"
 type Config struct {
 	Name      string
 	ImageSize int
+	// HasDeposits is set for the -v3 models, whose styles train their discriminators once. The -v2 models have live rounds.
+	HasDeposits bool
 	// Teacher is the architecture of the teacher of a gray model. Package teacher defines that of a color model.
 	Teacher, Generator, Discriminator network.Architecture
 	// PlaneSize is the period of the generators' noise planes, and ToneWindow the argument of network.NewSketchFilters.
@@ -93,9 +96,18 @@ func listConfigs() []*Config {
 	return []*Config{&small, &medium, &large, &largest}
 }
 
+// listDepositConfigs returns the -v3 models.
+func listDepositConfigs() []*Config {
+	configs := listConfigs()
+	for _, config := range configs {
+		config.Name, config.HasDeposits = strings.Replace(config.Name, "-v2", "-v3", 1), true
+	}
+	return configs
+}
+
 // GetConfig returns a copy of a built-in model's configuration, or false for a retired or an external model.
 func GetConfig(modelName string) (*Config, bool) {
-	configs := listConfigs()
+	configs := slices.Concat(listConfigs(), listDepositConfigs())
 	index := slices.IndexFunc(configs, func(config *Config) bool { return config.Name == modelName })
 	if index < 0 {
 		return nil, false
