@@ -17,6 +17,7 @@ import (
 //	16 bytes   versionKey: a changed or renamed file matches no record; zero in a free record
 //	8 bytes    digest of the file's content
 //	4+4 bytes  width and height
+//	32 bytes   PixelDigest
 //	N bytes    the photo's or the sketch's pixels
 //	4 bytes    CRC-32 of the fields above
 //
@@ -25,11 +26,12 @@ import (
 const (
 	// cacheNameFormat takes the side, the image size and N. Its version must increase with any change to the record layout
 	// or to the pixels or the appearance that a file decodes to.
-	cacheNameFormat = "images-v3-%d-%d-%d.cache"
-	digestOffset    = len(versionKey{})
-	widthOffset     = digestOffset + 8
-	heightOffset    = widthOffset + 4
-	pixelsOffset    = heightOffset + 4
+	cacheNameFormat   = "images-v4-%d-%d-%d.cache"
+	digestOffset      = len(versionKey{})
+	widthOffset       = digestOffset + 8
+	heightOffset      = widthOffset + 4
+	pixelDigestOffset = heightOffset + 4
+	pixelsOffset      = pixelDigestOffset + len(PixelDigest{})
 )
 
 // Cache stores the reduced images of one data set. A lost, corrupt or unwritable cache costs only time. It is safe for
@@ -119,8 +121,9 @@ func (c *Cache) readImage(format cacheFormat, key versionKey) *loadedImage {
 	}
 	return &loadedImage{
 		pixels: record[pixelsOffset:checksumOffset], digest: binary.LittleEndian.Uint64(record[digestOffset:]),
-		width:  int(binary.LittleEndian.Uint32(record[widthOffset:])),
-		height: int(binary.LittleEndian.Uint32(record[heightOffset:])),
+		width:       int(binary.LittleEndian.Uint32(record[widthOffset:])),
+		height:      int(binary.LittleEndian.Uint32(record[heightOffset:])),
+		pixelDigest: PixelDigest(record[pixelDigestOffset:]),
 	}
 }
 
@@ -130,7 +133,8 @@ func (c *Cache) writeImage(format cacheFormat, key versionKey, loaded *loadedIma
 	}
 	record := binary.LittleEndian.AppendUint64(append(make([]byte, 0, format.getRecordBytes()), key[:]...), loaded.digest)
 	record = binary.LittleEndian.AppendUint32(record, uint32(loaded.width))
-	record = append(binary.LittleEndian.AppendUint32(record, uint32(loaded.height)), loaded.pixels...)
+	record = append(binary.LittleEndian.AppendUint32(record, uint32(loaded.height)), loaded.pixelDigest[:]...)
+	record = append(record, loaded.pixels...)
 	record = binary.LittleEndian.AppendUint32(record, crc32.ChecksumIEEE(record))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -143,21 +143,13 @@ func decodeHeader(file *io.SectionReader) (fileFormat *format, config image.Conf
 }
 
 // decodeImage decodes file, reduces it and applies its orientation.
-func decodeImage(ctx context.Context, file *io.SectionReader, target reduction) (reduced *reducedImage, err error) {
+func decodeImage(ctx context.Context, file *io.SectionReader, target reduction) (*reducedImage, error) {
 	fileFormat, config, err := decodeHeader(file)
 	if err != nil {
 		return nil, err
 	}
-	orientation := fileFormat.readOrientation(file)
-	if target.part != wholeImage && orientation >= firstTransposedOrientation {
-		return nil, errors.New("a side-by-side pair must not be stored rotated; export it without an orientation tag")
-	}
-	if isMirrored := orientation == 2 || orientation == 3; target.part != wholeImage && isMirrored {
-		target.part = leftHalf + rightHalf - target.part // The part is that of the displayed image.
-	}
-	if target.part != wholeImage && config.Width <= config.Height {
-		return nil, fmt.Errorf("image of %dx%d pixels is not a side-by-side pair, which is wider than high",
-			config.Width, config.Height)
+	if size := fileFormat.readDisplayedSize(file, config); target.part != wholeImage && size.X <= size.Y {
+		return nil, fmt.Errorf("image of %dx%d pixels is not a side-by-side pair, which is wider than high", size.X, size.Y)
 	}
 	memoryBytes := min(decodeBudgetBytes, fileFormat.estimateMemoryBytes(config))
 	if err := decodeBudget.Acquire(ctx, memoryBytes); err != nil {
@@ -165,14 +157,13 @@ func decodeImage(ctx context.Context, file *io.SectionReader, target reduction) 
 	}
 	defer decodeBudget.Release(memoryBytes)
 	if fileFormat.isWebAssembly() {
-		reduced, err = reduceInSubprocess(ctx, file, target)
-	} else {
-		reduced, err = fileFormat.reduceFile(file, target)
+		return reduceInSubprocess(ctx, file, target)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return reduced.applyOrientation(orientation), nil
+	return fileFormat.reduceFile(file, target)
+}
+
+func (f *format) readDisplayedSize(file *io.SectionReader, config image.Config) image.Point {
+	return transposeIfRotated(image.Pt(config.Width, config.Height), f.readOrientation(file))
 }
 
 func (f *format) isWebAssembly() bool { return moduleBytesPerPixel[f.name] > 0 }
@@ -190,7 +181,7 @@ func (f *format) reduceFile(file *io.SectionReader, target reduction) (reduced *
 	err = f.runDecoder(func() error {
 		decoded, err := f.decode(file)
 		if err == nil {
-			reduced, err = reduceImage(decoded, target)
+			reduced, err = reduceImage(decoded, f.readOrientation(file), target)
 		}
 		return err
 	})

@@ -147,7 +147,7 @@ func TestReductionEqualsExactAreaAverage(t *testing.T) {
 		size := rapid.IntRange(1, 6).Draw(t, "size")
 		pixels := rapid.SliceOfN(rapid.Uint8(), width*height, width*height).Draw(t, "pixels")
 		source := standardImage{drawGray(width, height, func(x, y int) uint8 { return pixels[y*width+x] })}
-		reduced, err := reduceImage(source, reduction{size: size})
+		reduced, err := reduceImage(source, uprightOrientation, reduction{size: size})
 		require.NoError(t, err)
 		side := max(width, height)
 		luminances, coverages := make([]float64, size*size), make([]float64, size*size)

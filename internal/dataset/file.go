@@ -52,6 +52,7 @@ type loadedImage struct {
 	pixels []uint8
 	// digest identifies the file's content and part, whatever its name and timestamps.
 	digest        uint64
+	pixelDigest   PixelDigest
 	width, height int
 }
 
@@ -113,7 +114,7 @@ func (f imageFile) hashContent(content *io.SectionReader) (uint64, error) {
 
 // loadImage returns the file as one side of a pair, from the cache if possible.
 func (f imageFile) loadImage(ctx context.Context, directory string, side int, options LoadOptions) (*loadedImage, bool, error) {
-	target := reduction{size: options.Size, part: f.part, isSketch: side == sketchSide}
+	target := reduction{size: options.Size, part: f.part, isSketch: side == sketchSide, computesDigest: true}
 	format, key := cacheFormat{side, options.Size, options.Size * options.Size}, f.computeVersionKey()
 	if side == photoSide && options.ChannelCount == ColorChannelCount {
 		target.isColor, format.pixelBytes = true, format.pixelBytes*ColorChannelCount
@@ -133,7 +134,7 @@ func (f imageFile) loadImage(ctx context.Context, directory string, side int, op
 		if loaded.digest, err = f.hashContent(content); err != nil {
 			return err
 		}
-		loaded.width, loaded.height = reduced.width, reduced.height
+		loaded.width, loaded.height, loaded.pixelDigest = reduced.width, reduced.height, reduced.pixelDigest
 		if target.isSketch {
 			loaded.pixels, err = convertToSketch(reduced, options.Size)
 		} else {

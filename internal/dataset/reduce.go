@@ -13,6 +13,8 @@ type reduction struct {
 	isColor bool
 	// isSketch selects the grid of getAnalysisSize, and fills cell.maxDarkness.
 	isSketch bool
+	// computesDigest fills reducedImage.pixelDigest.
+	computesDigest bool
 }
 
 // cell is one model pixel before transparency and padding are filled.
@@ -31,17 +33,17 @@ type reducedImage struct {
 	cells            []cell
 	// width and height are those of the source, in pixels.
 	width, height int
+	pixelDigest   PixelDigest
 }
 
-// reduceImage averages source by exact area. Two images of one aspect ratio stay aligned at any resolutions.
-func reduceImage(source rowSource, target reduction) (*reducedImage, error) {
-	sourceWidth, height := source.getDimensions()
-	width, left := sourceWidth, 0
-	if target.part != wholeImage {
-		width = max(1, sourceWidth/2)
-	}
-	if target.part == rightHalf {
-		left = sourceWidth - width
+// reduceImage averages source by exact area and applies orientation. Two images of one aspect ratio stay aligned at any resolutions.
+func reduceImage(source rowSource, orientation int, target reduction) (*reducedImage, error) {
+	storedSize := image.Pt(source.getDimensions())
+	area := target.part.findStoredArea(storedSize, orientation)
+	width, height := area.Dx(), area.Dy()
+	var luminances *image.Gray
+	if target.computesDigest {
+		luminances = image.NewGray(image.Rect(0, 0, width, height))
 	}
 	size, planeCount := target.size, grayPlaneCount
 	if target.isSketch {
@@ -53,23 +55,29 @@ func reduceImage(source rowSource, target reduction) (*reducedImage, error) {
 	reduced := &reducedImage{size: size, planeCount: planeCount, cells: make([]cell, size*size), width: width, height: height}
 	cellPixels := float64(max(width, height)) / float64(size)
 	spans, rowEdges := listSpans(computeCellEdges(width, size, cellPixels), width), computeCellEdges(height, size, cellPixels)
-	sourceRow, integrals := newPixelRow(sourceWidth, planeCount), make([]cell, size)
-	pixels, bufferedY := sourceRow.selectColumns(left, left+width), -1
+	sourceRow, integrals := newPixelRow(storedSize.X, planeCount), make([]cell, size)
+	pixels, bufferedY := sourceRow.selectColumns(area.Min.X, area.Max.X), -1
 	for row := range size {
 		top, bottom := rowEdges[row], rowEdges[row+1]
 		for y := int(top); float64(y) < bottom; y++ {
 			if y != bufferedY {
-				if err := source.readRow(y, sourceRow); err != nil {
+				if err := source.readRow(area.Min.Y+y, sourceRow); err != nil {
 					return nil, err
 				}
 				bufferedY = y
 				integrateRow(integrals, pixels, spans, target.isSketch)
+				if luminances != nil {
+					flattenRow(luminances.Pix[y*width:], pixels)
+				}
 			}
 			weight := (min(bottom, float64(y+1)) - max(top, float64(y))) / (cellPixels * cellPixels)
 			addIntegrals(reduced.cells[row*size:][:size], integrals, planeCount, weight)
 		}
 	}
-	return reduced, nil
+	if luminances != nil {
+		reduced.pixelDigest = computePixelDigest(luminances, orientation)
+	}
+	return reduced.applyOrientation(orientation), nil
 }
 
 // addIntegrals adds the result of integrateRow to cells. weight is the fraction of a cell that one pixel covers.
@@ -161,32 +169,4 @@ func integrateRow(integrals []cell, pixels pixelRow, spans []span, measuresDarkn
 			integral.maxDarkness = float64(maxDarkness)
 		}
 	}
-}
-
-// applyOrientation returns the image as a viewer displays it for an EXIF orientation from 1 to 8. Rotating after the
-// reduction is exact because the image is centered.
-func (r *reducedImage) applyOrientation(orientation int) *reducedImage {
-	if orientation == uprightOrientation {
-		return r
-	}
-	oriented := new(*r)
-	oriented.cells = make([]cell, len(r.cells))
-	isTransposed := orientation >= firstTransposedOrientation
-	if isTransposed {
-		oriented.width, oriented.height = r.height, r.width
-	}
-	for index := range oriented.cells {
-		x, y := index%r.size, index/r.size
-		if orientation%4 == 2 || orientation%4 == 3 {
-			x = r.size - 1 - x
-		}
-		if orientation%4 == 3 || orientation%4 == 0 {
-			y = r.size - 1 - y
-		}
-		if isTransposed {
-			x, y = y, x
-		}
-		oriented.cells[index] = r.cells[y*r.size+x]
-	}
-	return oriented
 }

@@ -60,11 +60,11 @@ func (s *Style) measureNativeSize() float64 {
 		for side, file := range pair {
 			// Import reports the file's error.
 			_ = file.readContent(s.directory, func(content *io.SectionReader) error {
-				_, config, err := decodeHeader(content)
-				if file.part != wholeImage {
-					config.Width /= 2
+				fileFormat, config, err := decodeHeader(content)
+				if err == nil {
+					size := file.part.findStoredArea(fileFormat.readDisplayedSize(content, config), uprightOrientation).Size()
+					sidePixels[side] = max(size.X, size.Y)
 				}
-				sidePixels[side] = max(config.Width, config.Height)
 				return err
 			})
 		}

@@ -19,15 +19,16 @@ import (
 const decoderVariable = "SKETCHMIX_DECODER_PROCESS"
 
 type decodeRequest struct {
-	Content           []byte
-	Size              int
-	Part              imagePart
-	IsColor, IsSketch bool
+	Content                           []byte
+	Size                              int
+	Part                              imagePart
+	IsColor, IsSketch, ComputesDigest bool
 }
 
 type decodeResponse struct {
 	Error                           string
 	Size, PlaneCount, Width, Height int
+	PixelDigest                     PixelDigest
 	// Cells holds the planes, the coverage and the maximum darkness of each cell.
 	Cells [][colorPlaneCount + 2]float64
 }
@@ -58,12 +59,15 @@ func serveDecodeRequest(request decodeRequest) decodeResponse {
 	if err != nil {
 		return decodeResponse{Error: err.Error()}
 	}
-	reduced, err := fileFormat.reduceFile(file,
-		reduction{size: request.Size, part: request.Part, isColor: request.IsColor, isSketch: request.IsSketch})
+	reduced, err := fileFormat.reduceFile(file, reduction{
+		size: request.Size, part: request.Part, isColor: request.IsColor, isSketch: request.IsSketch, computesDigest: request.ComputesDigest,
+	})
 	if err != nil {
 		return decodeResponse{Error: err.Error()}
 	}
-	response := decodeResponse{Size: reduced.size, PlaneCount: reduced.planeCount, Width: reduced.width, Height: reduced.height}
+	response := decodeResponse{
+		Size: reduced.size, PlaneCount: reduced.planeCount, Width: reduced.width, Height: reduced.height, PixelDigest: reduced.pixelDigest,
+	}
 	for _, value := range reduced.cells {
 		response.Cells = append(response.Cells,
 			[colorPlaneCount + 2]float64(append(value.planes[:], value.coverage, value.maxDarkness)))
@@ -75,7 +79,7 @@ func serveDecodeRequest(request decodeRequest) decodeResponse {
 // result is a read error, because that says nothing of the file.
 func reduceInSubprocess(ctx context.Context, file *io.SectionReader, target reduction) (*reducedImage, error) {
 	response, err := idleDecoders.sendRequest(ctx, decodeRequest{
-		readBytes(file, 0, int(file.Size())), target.size, target.part, target.isColor, target.isSketch,
+		readBytes(file, 0, int(file.Size())), target.size, target.part, target.isColor, target.isSketch, target.computesDigest,
 	})
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -85,7 +89,9 @@ func reduceInSubprocess(ctx context.Context, file *io.SectionReader, target redu
 	if response.Error != "" {
 		return nil, errors.New(response.Error)
 	}
-	reduced := &reducedImage{size: response.Size, planeCount: response.PlaneCount, width: response.Width, height: response.Height}
+	reduced := &reducedImage{
+		size: response.Size, planeCount: response.PlaneCount, width: response.Width, height: response.Height, pixelDigest: response.PixelDigest,
+	}
 	for _, values := range response.Cells {
 		reduced.cells = append(reduced.cells,
 			cell{[colorPlaneCount]float64(values[:]), values[colorPlaneCount], values[colorPlaneCount+1]})

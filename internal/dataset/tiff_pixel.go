@@ -120,7 +120,8 @@ func (f *tiffPixelFormat) convertRow(samples []uint16, row pixelRow) {
 			case photometricWhiteIsZero:
 				value = base - min(base, value)
 			case photometricPalette:
-				value = uint32(uint16(f.colorMap[int(pixel[0])+channel*len(f.colorMap)/ColorChannelCount]))
+				// Writers scale an 8-bit palette by 256 or by 257.
+				value = uint32(uint8(f.colorMap[int(pixel[0])+channel*len(f.colorMap)/ColorChannelCount]>>8)) * 0x101
 			case photometricYCbCr:
 				red, green, blue, _ := color.YCbCr{
 					Y: uint8(getSample(0) >> 8), Cb: uint8(getSample(1) >> 8), Cr: uint8(getSample(2) >> 8),
