@@ -179,9 +179,9 @@ func TestCredentialsFollowTheirHome(t *testing.T) {
 		require.Equal(t, os.FileMode(0o600), info.Mode())
 	}
 	require.NoError(t,
-		os.WriteFile(filepath.Join(GetIdentityDirectory(home), profileFile), []byte(`{"format_version": 3, "nodes": 1}`), 0o600))
+		os.WriteFile(filepath.Join(GetIdentityDirectory(home), profileFile), []byte(`{"format_version": 4, "nodes": 1}`), 0o600))
 	_, err = OpenCredentials(home)
-	require.ErrorContains(t, err, "format_version 3")
+	require.ErrorContains(t, err, "format_version 4")
 }
 
 func TestTokenSurvivesMailAndDetectsDamage(t *testing.T) {

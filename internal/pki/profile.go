@@ -2,6 +2,7 @@ package pki
 
 import (
 	"cmp"
+	"errors"
 	"path/filepath"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ import (
 // profileFormatVersion 2 adds the checksum, is_trial and the pending changes, and marks the homes of a restore that has merged its
 // rosters.
 const profileFormatVersion = 2
+
+// studioProfileFormatVersion marks the home of a studio whose records are in a store that earlier releases would ignore.
+const studioProfileFormatVersion = 3
 
 // ReplacementPeriod is how long the addresses of replaced nodes are contacted. In time, they pass to other machines.
 const ReplacementPeriod = 30 * 24 * time.Hour
@@ -150,23 +154,29 @@ func ReadRestoreCount(home string) uint32 {
 }
 
 func readProfile(home string) (profile Profile, err error) {
-	err = jsonfile.ReadFile(filepath.Join(GetIdentityDirectory(home), profileFile), profileFormatVersion, &profile)
+	err = jsonfile.ReadFile(filepath.Join(GetIdentityDirectory(home), profileFile), studioProfileFormatVersion, &profile)
 	return profile, err
 }
 
-// MigrateStudioProfile gives a studio's profile a checksum from now on. An earlier release then refuses the home.
-func (c *Credentials) MigrateStudioProfile() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return jsonfile.ReadAndMigrateFile(filepath.Join(GetIdentityDirectory(c.home), profileFile), profileFormatVersion, &Profile{})
+// MigrateStudioProfile makes earlier releases refuse the home of a studio. They already refuse one without an intact profile.
+func MigrateStudioProfile(home string) error {
+	profile, err := readProfile(home)
+	if errors.Is(err, jsonfile.ErrNewerFormat) {
+		return err
+	}
+	if err == nil && len(profile.Addresses) > 0 && profile.FormatVersion < studioProfileFormatVersion {
+		profile.FormatVersion = studioProfileFormatVersion
+		return writeProfile(home, profile)
+	}
+	return nil
 }
 
 func writeProfile(home string, profile Profile) error {
 	path := filepath.Join(GetIdentityDirectory(home), profileFile)
-	isMigratedStudio := profile.FormatVersion == profileFormatVersion && len(profile.Addresses) > 0
+	isMigratedStudio := profile.FormatVersion >= profileFormatVersion && len(profile.Addresses) > 0
 	if isMigratedStudio || !profile.RestoreTime.IsZero() || profile.IsTrial ||
 		len(profile.PendingRevocations)+len(profile.PendingAdmissions) > 0 {
-		profile.FormatVersion = profileFormatVersion
+		profile.FormatVersion = max(profile.FormatVersion, profileFormatVersion)
 		return jsonfile.WriteFile(path, profile)
 	}
 	profile.FormatVersion = 1 // During an upgrade, either release may open a home that needs no more.

@@ -27,7 +27,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/localapi"
+	"github.com/sketchmix/sketchmix/internal/studio/migrate"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
@@ -41,6 +43,7 @@ type Agent struct {
 	keyring     *sealing.Keyring
 	group       *lifecycle.Group
 	store       *store.Store
+	records     *records.Store
 	ledger      *ledger.Ledger
 	dial        client.DialFunc
 	byteCounts  client.ByteCounts
@@ -95,15 +98,20 @@ func (a *Agent) openComponents() error {
 	if err := backup.RemoveStagingDirectories(a.config.Home); err != nil {
 		return err
 	}
-	if err := a.credentials.MigrateStudioProfile(); err != nil {
-		return err
-	}
-	for _, open := range []func() error{a.openKeyring, a.openClient, a.openConsent, a.openCompute, a.openMixes, a.openLocalAPI} {
+	for _, open := range []func() error{a.openRecords, a.openKeyring, a.openClient, a.openConsent, a.openCompute, a.openMixes, a.openLocalAPI} {
 		if err := open(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (a *Agent) openRecords() (err error) {
+	if a.records, err = migrate.OpenHome(a.config.Home, a.logger); err != nil {
+		return err
+	}
+	a.credentials, err = pki.OpenCredentials(a.config.Home) // The migration changes the profile.
+	return err
 }
 
 func (a *Agent) openKeyring() (err error) {
@@ -198,6 +206,9 @@ func (a *Agent) closeComponents() error {
 	}
 	if err := backup.RecordPendingArchives(a.config.Home); err != nil {
 		a.logger.Warn("cannot record a backup in the home; restoring it here ends later tokens, workers and sharing", "error", err)
+	}
+	if a.records != nil {
+		err = errors.Join(err, a.records.Close())
 	}
 	return errors.Join(err, a.store.Close())
 }

@@ -160,11 +160,18 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	if result.DamagedFiles, err = renameDamagedFiles(staging); err != nil {
 		return result, err
 	}
+	archivedRecords, err := extractTableRecords(staging)
+	if err != nil {
+		return result, err
+	}
 	archive := archiveInfo{digest: archiveDigest}
 	if archive.mixesWithoutDesignerID, err = store.ListMixesWithoutDesignerID(store.GetDirectory(storeStaging), owner); err != nil {
 		return result, err
 	}
 	if err := result.repairAndInstallIdentity(staging, home, owner, archive, target); err != nil {
+		return result, err
+	}
+	if err := mergeTableRecords(home, archivedRecords); err != nil {
 		return result, err
 	}
 	if err := recordRestoredArchive(staging, home, archiveDigest); err != nil {

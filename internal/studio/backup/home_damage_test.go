@@ -47,7 +47,7 @@ func writeObject(t *testing.T, path, key string, value any) {
 func TestBackupNamesAFlippedBitAndRestoreRepairsIt(t *testing.T) {
 	studio := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
 	home := studio.Home
-	require.NoError(t, studio.Credentials.MigrateStudioProfile())
+	require.NoError(t, pki.MigrateStudioProfile(studio.Home))
 	keyring, err := sealing.OpenKeyring(home)
 	require.NoError(t, err)
 	_, err = pki.OpenLANIdentity(home)

@@ -1,0 +1,31 @@
+package backup
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+
+	"github.com/sketchmix/sketchmix/internal/studio/migrate"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+)
+
+// extractTableRecords returns the records of the backup in staging, and removes them from its identity directory.
+func extractTableRecords(staging string) ([]records.Record, error) {
+	archived, err := migrate.OpenExtractedBackup(staging, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return nil, err
+	}
+	return archived.ListRecords(), errors.Join(archived.Close(), os.RemoveAll(records.ListPaths(staging)[0]))
+}
+
+func mergeTableRecords(home string, archived []records.Record) error {
+	existing, err := migrate.OpenHome(home, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	err = existing.Update(func(batch *records.Batch) error {
+		batch.Merge(archived...)
+		return nil
+	})
+	return errors.Join(err, existing.Close())
+}

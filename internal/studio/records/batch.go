@@ -1,0 +1,64 @@
+package records
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"time"
+)
+
+// finalVersion is the version of a record that nothing supersedes.
+const finalVersion = math.MaxUint64
+
+// Reader is a *Store, or a *Batch, which also sees its own writes.
+type Reader interface {
+	// getRecord returns the zero Record for an unknown key.
+	getRecord(table, key string) Record
+	copyTable(table string) map[string]Record
+}
+
+// Batch collects the writes of one Update. A write that cannot be encoded fails that Update.
+type Batch struct {
+	committed, writes recordSet
+	usesReserve       bool
+	baseVersion       uint64
+	commitCallbacks   []func()
+	err               error
+}
+
+// UseReserve lets the batch use the disk space that is reserved for restrictions, so that it commits on a full disk.
+func (b *Batch) UseReserve() { b.usesReserve = true }
+
+// OnCommit runs callback once the batch is durable and visible, before the next Update begins. It must not call Update.
+func (b *Batch) OnCommit(callback func()) { b.commitCallbacks = append(b.commitCallbacks, callback) }
+
+// SetBaseVersion replaces the current time as the lowest version of the following writes. It is for values whose time is unknown.
+func (b *Batch) SetBaseVersion(version uint64) { b.baseVersion = version }
+
+// Merge writes those of another store's records that supersede this store's.
+func (b *Batch) Merge(records ...Record) {
+	for _, record := range records {
+		if b.committed.lacks(record) {
+			b.writes.merge(record)
+		}
+	}
+}
+
+// getNextVersion returns the time, so that the later write of two homes wins, but at least one more than previous.
+func (b *Batch) getNextVersion(previous Record) uint64 {
+	return max(min(previous.Version, finalVersion-1)+1, cmp.Or(b.baseVersion, uint64(max(0, time.Now().UnixMicro()))))
+}
+
+func (b *Batch) getRecord(table, key string) Record {
+	if record, exists := b.writes[table][key]; exists {
+		return record
+	}
+	return b.committed[table][key]
+}
+
+func (b *Batch) copyTable(table string) map[string]Record {
+	records := map[string]Record{}
+	maps.Copy(records, b.committed[table])
+	maps.Copy(records, b.writes[table])
+	return records
+}
