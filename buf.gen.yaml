@@ -19,6 +19,7 @@ plugins:
       - sketchmix.v1.GetVersionsRequest
       - sketchmix.v1.GetVersionsResponse
       - sketchmix.v1.AuditEvent
+      - sketchmix.v1.CommitPoint
       - sketchmix.state.v1.Command
       - sketchmix.state.v1.MixRecord
       - sketchmix.state.v1.StudioRecord

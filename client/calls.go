@@ -24,11 +24,6 @@ func callUnary[Request, Response any](
 ) (*Response, error) {
 	var message *Response
 	err := client.callWithFailover(ctx, func(ctx context.Context, conn *connection) error {
-		if needsLevel2(request) {
-			if err := conn.checkLevel2(ctx); err != nil {
-				return err
-			}
-		}
 		attempt, epoch := connect.NewRequest(request), client.epoch.Load()
 		attempt.Header().Set(apiv1.EpochHeader, fmt.Sprintf("%x,%x", client.token, epoch))
 		response, err := method(conn.service, ctx, attempt)
@@ -50,16 +45,6 @@ func callUnary[Request, Response any](
 func isCommitPossible(err error) bool {
 	refusal := rpc.DecodeRefusal(err)
 	return refusal == nil || refusal.GetCode() == apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED
-}
-
-func needsLevel2(request any) bool {
-	switch request := request.(type) {
-	case *apiv1.CreateMixRequest:
-		return request.GetRequest().NeedsLevel2()
-	case *apiv1.SetSharingRequest:
-		return request.GetSharing().NeedsLevel2()
-	}
-	return false
 }
 
 func callForMix[Request any](

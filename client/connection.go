@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,9 +60,6 @@ type connection struct {
 	instanceHeader []string
 	// isInstanceTentative is Config.IsInstanceTentative.
 	isInstanceTentative func() bool
-	// isLevelKnown is closed after the session's first response has set featureLevel, which is 0 for a protocol 1 node.
-	isLevelKnown chan struct{}
-	featureLevel uint32
 }
 
 // openConnection dials address and completes the TLS handshake. ctx bounds only the setup. A pingInterval of 0 sends no pings.
@@ -73,8 +71,7 @@ func (c *Client) openConnection(ctx context.Context, address string, pingInterva
 		return nil, err
 	}
 	conn := &connection{
-		address: address, startTime: time.Now(), instanceHeader: c.instanceHeader, isLevelKnown: make(chan struct{}),
-		isInstanceTentative: c.config.IsInstanceTentative,
+		address: address, startTime: time.Now(), instanceHeader: c.instanceHeader, isInstanceTentative: c.config.IsInstanceTentative,
 	}
 	conn.ctx, conn.fail = context.WithCancelCause(c.ctx)
 	socket = &countedSocket{Conn: socket, counts: &c.byteCounts}
@@ -151,6 +148,7 @@ func (c *connection) Do(request *http.Request) (*http.Response, error) { return 
 // RoundTrip implements http.RoundTripper.
 func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header["User-Agent"], request.Header[apiv1.InstanceHeader] = nil, c.instanceHeader
+	request.Header[apiv1.ProtocolHeader] = []string{strconv.Itoa(apiv1.MaxProtocolVersion)}
 	if c.isInstanceTentative != nil && c.isInstanceTentative() {
 		request.Header[apiv1.TentativeInstanceHeader] = c.instanceHeader
 	}
@@ -161,29 +159,6 @@ func (c *connection) openStream(
 	ctx context.Context, procedure string, getNext func(context.Context) (rpc.Message, error),
 ) (*rpc.ClientStream, error) {
 	return rpc.OpenStream(ctx, c, baseURL+procedure, maxResponseBytes, getNext)
-}
-
-// recordLevel must be called only by the session's reader.
-func (c *connection) recordLevel(level uint32) {
-	select {
-	case <-c.isLevelKnown:
-	default:
-		c.featureLevel = level
-		close(c.isLevelKnown)
-	}
-}
-
-// checkLevel2 refuses a request for a protocol 1 node, which would ignore its new fields. A newer node decides itself.
-func (c *connection) checkLevel2(ctx context.Context) error {
-	select {
-	case <-c.isLevelKnown:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if c.featureLevel == 0 {
-		return apiv1.NewLevelRefusal()
-	}
-	return nil
 }
 
 func (c *connection) getAge() time.Duration { return time.Since(c.startTime) }

@@ -24,7 +24,7 @@ func (c *Client) runStream(conn *connection) error {
 	hello := &apiv1.Hello{
 		ProtocolVersion: apiv1.ProtocolVersion, MaxProtocolVersion: apiv1.MaxProtocolVersion, IsSubscribed: subscription != nil,
 	}
-	subscription.addKnownMixes(hello, c.featureLevel.Load() >= 2)
+	subscription.addKnownMixes(hello)
 	sender := &sessionSender{client: c, connection: conn, sentBacklogMs: -1, hello: hello}
 	c.requests.requeuePending()
 	requestTime := time.Now()
@@ -37,10 +37,8 @@ func (c *Client) runStream(conn *connection) error {
 		if err = stream.Receive(response.UnmarshalVT); err != nil {
 			break
 		}
-		conn.recordLevel(response.GetFeatureLevel())
-		if c.featureLevel.Store(conn.featureLevel); conn.featureLevel == 0 && hello.GetHeldMixes() != nil {
-			err = errResubscribe // The node has ignored held_mixes.
-			break
+		if level := response.GetFeatureLevel(); level > 0 {
+			c.featureLevel.Store(level)
 		}
 		for _, reply := range response.GetReplies() {
 			c.handleReply(reply)
@@ -97,3 +95,6 @@ func (s *sessionSender) buildMessage(batch []*request) *apiv1.SessionRequest {
 	s.connection.lastMessage.Store(int64(s.connection.getAge()))
 	return message
 }
+
+// GetFeatureLevel returns the cluster's level in the latest session, or 0 before the first. A change of level ends the session.
+func (c *Client) GetFeatureLevel() uint32 { return c.featureLevel.Load() }

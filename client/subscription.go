@@ -145,7 +145,7 @@ func (s *subscription) forgetMix(number uint64) {
 	delete(s.queuedMixes, number)
 }
 
-func (s *subscription) addKnownMixes(hello *apiv1.Hello, canListHeldMixes bool) {
+func (s *subscription) addKnownMixes(hello *apiv1.Hello) {
 	s.runLocked(func() {
 		for _, known := range s.handler.ListKnownMixes() {
 			if mix := s.trackMix(known.Mix); known.Version > mix.position.Version {
@@ -157,7 +157,7 @@ func (s *subscription) addKnownMixes(hello *apiv1.Hello, canListHeldMixes bool) 
 		var previousNumber uint64
 		for _, number := range numbers[:min(len(numbers), apiv1.MaxKnownMixCount)] {
 			mix := s.mixes[number]
-			if mix.isHeld = canListHeldMixes && mix.spec != nil; !mix.isHeld {
+			if mix.isHeld = mix.spec != nil; !mix.isHeld {
 				hello.KnownMixes = append(hello.KnownMixes, &apiv1.VersionReference{Mix: number, Version: mix.position.Version})
 				continue
 			}

@@ -28,7 +28,7 @@ func TestHelloDoesNotClaimAStatusThatOnlyACallHasReturned(t *testing.T) {
 	s.handleEvent(&apiv1.MixEvent{Mix: 1, Spec: spec, Status: skipping, AreVersionsDeferred: true}, time.Time{})
 	s.reconcileMix(&apiv1.Mix{Spec: spec, Status: recalled})
 	hello := new(apiv1.Hello)
-	s.addKnownMixes(hello, true)
+	s.addKnownMixes(hello)
 	require.Equal(t, []uint32{skipping.ComputeChecksum()}, hello.GetHeldMixes().GetStatusChecksums())
 }
 
@@ -37,7 +37,7 @@ func TestFirstEventWithoutASpecEndsTheStream(t *testing.T) {
 	response := &apiv1.SessionResponse{Events: []*apiv1.MixEvent{{Mix: 1, Status: &apiv1.MixStatus{}}}}
 	require.ErrorContains(t, s.handleResponse(response, time.Time{}), "no spec")
 	hello := new(apiv1.Hello)
-	s.addKnownMixes(hello, true)
+	s.addKnownMixes(hello)
 	require.Nil(t, hello.GetHeldMixes())
 }
 

@@ -419,8 +419,11 @@ type StudioHistory struct {
 	KeyFingerprints [][]byte `protobuf:"bytes,4,rep,name=key_fingerprints,json=keyFingerprints,proto3" json:"key_fingerprints,omitempty"`
 	// For a removed studio, the key that its removal has ended. It is empty if the studio had none then.
 	RemovedKeyFingerprint []byte `protobuf:"bytes,5,opt,name=removed_key_fingerprint,json=removedKeyFingerprint,proto3,oneof" json:"removed_key_fingerprint,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Version 3. As in CommitPoint.
+	CommittedLog  *CommittedLog `protobuf:"bytes,6,opt,name=committed_log,json=committedLog,proto3" json:"committed_log,omitempty"`
+	IsReported    bool          `protobuf:"varint,7,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StudioHistory) Reset() {
@@ -486,6 +489,20 @@ func (x *StudioHistory) GetRemovedKeyFingerprint() []byte {
 		return x.RemovedKeyFingerprint
 	}
 	return nil
+}
+
+func (x *StudioHistory) GetCommittedLog() *CommittedLog {
+	if x != nil {
+		return x.CommittedLog
+	}
+	return nil
+}
+
+func (x *StudioHistory) GetIsReported() bool {
+	if x != nil {
+		return x.IsReported
+	}
+	return false
 }
 
 // NodeAddressChange gives a member of the replicated membership other addresses.
@@ -2500,7 +2517,7 @@ var File_api_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\x12\n" +
+	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\x12\n" +
 	"\x10GetRosterRequest\"\x8a\a\n" +
 	"\x06Roster\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x12&\n" +
@@ -2530,14 +2547,17 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12&\n" +
 	"\x0flast_mix_number\x18\x05 \x01(\x04R\rlastMixNumber\x124\n" +
-	"\x16has_replaced_authority\x18\x06 \x01(\bR\x14hasReplacedAuthority\"\x82\x02\n" +
+	"\x16has_replaced_authority\x18\x06 \x01(\bR\x14hasReplacedAuthority\"\xe4\x02\n" +
 	"\rStudioHistory\x12&\n" +
 	"\x0fremoval_unix_ms\x18\x01 \x01(\x03R\rremovalUnixMs\x12 \n" +
 	"\fjoin_unix_ms\x18\x02 \x01(\x03R\n" +
 	"joinUnixMs\x12#\n" +
 	"\rstyle_holders\x18\x03 \x03(\tR\fstyleHolders\x12)\n" +
 	"\x10key_fingerprints\x18\x04 \x03(\fR\x0fkeyFingerprints\x12;\n" +
-	"\x17removed_key_fingerprint\x18\x05 \x01(\fH\x00R\x15removedKeyFingerprint\x88\x01\x01B\x1a\n" +
+	"\x17removed_key_fingerprint\x18\x05 \x01(\fH\x00R\x15removedKeyFingerprint\x88\x01\x01\x12?\n" +
+	"\rcommitted_log\x18\x06 \x01(\v2\x1a.sketchmix.v1.CommittedLogR\fcommittedLog\x12\x1f\n" +
+	"\vis_reported\x18\a \x01(\bR\n" +
+	"isReportedB\x1a\n" +
 	"\x18_removed_key_fingerprint\"m\n" +
 	"\x11NodeAddressChange\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.sketchmix.v1.NodeAddressR\x04from\x12)\n" +
@@ -2772,15 +2792,16 @@ var file_api_v1_admin_proto_goTypes = []any{
 	nil,                                // 40: sketchmix.v1.Overview.EndedMixCountsEntry
 	nil,                                // 41: sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntry
 	(*Studio)(nil),                     // 42: sketchmix.v1.Studio
-	(*Settings)(nil),                   // 43: sketchmix.v1.Settings
-	(*Mix)(nil),                        // 44: sketchmix.v1.Mix
-	(*Manifest)(nil),                   // 45: sketchmix.v1.Manifest
-	(*Receipt)(nil),                    // 46: sketchmix.v1.Receipt
-	(*Model)(nil),                      // 47: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 48: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 49: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 50: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 51: sketchmix.v1.ListMixesResponse
+	(*CommittedLog)(nil),               // 43: sketchmix.v1.CommittedLog
+	(*Settings)(nil),                   // 44: sketchmix.v1.Settings
+	(*Mix)(nil),                        // 45: sketchmix.v1.Mix
+	(*Manifest)(nil),                   // 46: sketchmix.v1.Manifest
+	(*Receipt)(nil),                    // 47: sketchmix.v1.Receipt
+	(*Model)(nil),                      // 48: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 49: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 50: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 51: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 52: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
 	42, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
@@ -2788,73 +2809,74 @@ var file_api_v1_admin_proto_depIdxs = []int32{
 	39, // 2: sketchmix.v1.Roster.histories:type_name -> sketchmix.v1.Roster.HistoriesEntry
 	24, // 3: sketchmix.v1.Roster.members:type_name -> sketchmix.v1.NodeAddress
 	5,  // 4: sketchmix.v1.Roster.address_changes:type_name -> sketchmix.v1.NodeAddressChange
-	24, // 5: sketchmix.v1.NodeAddressChange.from:type_name -> sketchmix.v1.NodeAddress
-	24, // 6: sketchmix.v1.NodeAddressChange.to:type_name -> sketchmix.v1.NodeAddress
-	43, // 7: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
-	0,  // 8: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
-	43, // 9: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
-	16, // 10: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
-	42, // 11: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
-	44, // 12: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
-	40, // 13: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
-	43, // 14: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
-	45, // 15: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
-	24, // 16: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	44, // 17: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
-	45, // 18: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	46, // 19: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
-	24, // 20: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
-	26, // 21: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
-	27, // 22: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
-	29, // 23: sketchmix.v1.AcceptRecoveryRequest.ended_accesses:type_name -> sketchmix.v1.EndedAccess
-	2,  // 24: sketchmix.v1.AcceptRecoveryRequest.version1_rosters:type_name -> sketchmix.v1.Roster
-	41, // 25: sketchmix.v1.AcceptRecoveryRequest.style_holders:type_name -> sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntry
-	24, // 26: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	4,  // 27: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
-	4,  // 28: sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntry.value:type_name -> sketchmix.v1.StudioHistory
-	8,  // 29: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
-	11, // 30: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	13, // 31: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	13, // 32: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	10, // 33: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	47, // 34: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	19, // 35: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	48, // 36: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	49, // 37: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	17, // 38: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
-	23, // 39: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	32, // 40: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	33, // 41: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	28, // 42: sketchmix.v1.AdminService.AcceptRecovery:input_type -> sketchmix.v1.AcceptRecoveryRequest
-	30, // 43: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
-	35, // 44: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	37, // 45: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 46: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
-	6,  // 47: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
-	9,  // 48: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
-	12, // 49: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	14, // 50: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	50, // 51: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	43, // 52: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	15, // 53: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	20, // 54: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	51, // 55: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	22, // 56: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	18, // 57: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	25, // 58: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	34, // 59: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	34, // 60: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	31, // 61: sketchmix.v1.AdminService.AcceptRecovery:output_type -> sketchmix.v1.RecoveryResponse
-	31, // 62: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.RecoveryResponse
-	36, // 63: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	38, // 64: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	2,  // 65: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
-	7,  // 66: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
-	48, // [48:67] is the sub-list for method output_type
-	29, // [29:48] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	43, // 5: sketchmix.v1.StudioHistory.committed_log:type_name -> sketchmix.v1.CommittedLog
+	24, // 6: sketchmix.v1.NodeAddressChange.from:type_name -> sketchmix.v1.NodeAddress
+	24, // 7: sketchmix.v1.NodeAddressChange.to:type_name -> sketchmix.v1.NodeAddress
+	44, // 8: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
+	0,  // 9: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
+	44, // 10: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
+	16, // 11: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
+	42, // 12: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
+	45, // 13: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
+	40, // 14: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
+	44, // 15: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
+	46, // 16: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
+	24, // 17: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
+	45, // 18: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
+	46, // 19: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	47, // 20: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	24, // 21: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
+	26, // 22: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
+	27, // 23: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
+	29, // 24: sketchmix.v1.AcceptRecoveryRequest.ended_accesses:type_name -> sketchmix.v1.EndedAccess
+	2,  // 25: sketchmix.v1.AcceptRecoveryRequest.version1_rosters:type_name -> sketchmix.v1.Roster
+	41, // 26: sketchmix.v1.AcceptRecoveryRequest.style_holders:type_name -> sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntry
+	24, // 27: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	4,  // 28: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
+	4,  // 29: sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntry.value:type_name -> sketchmix.v1.StudioHistory
+	8,  // 30: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
+	11, // 31: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	13, // 32: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	13, // 33: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	10, // 34: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
+	48, // 35: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	19, // 36: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	49, // 37: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	50, // 38: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	17, // 39: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	23, // 40: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	32, // 41: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	33, // 42: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	28, // 43: sketchmix.v1.AdminService.AcceptRecovery:input_type -> sketchmix.v1.AcceptRecoveryRequest
+	30, // 44: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
+	35, // 45: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	37, // 46: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 47: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
+	6,  // 48: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
+	9,  // 49: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	12, // 50: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	14, // 51: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	51, // 52: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	44, // 53: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	15, // 54: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	20, // 55: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	52, // 56: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	22, // 57: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	18, // 58: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	25, // 59: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	34, // 60: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	34, // 61: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	31, // 62: sketchmix.v1.AdminService.AcceptRecovery:output_type -> sketchmix.v1.RecoveryResponse
+	31, // 63: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.RecoveryResponse
+	36, // 64: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	38, // 65: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	2,  // 66: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
+	7,  // 67: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
+	49, // [49:68] is the sub-list for method output_type
+	30, // [30:49] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }
@@ -2862,6 +2884,7 @@ func file_api_v1_admin_proto_init() {
 	if File_api_v1_admin_proto != nil {
 		return
 	}
+	file_api_v1_commit_point_proto_init()
 	file_api_v1_coordinator_proto_init()
 	file_api_v1_mix_proto_init()
 	file_api_v1_model_proto_init()

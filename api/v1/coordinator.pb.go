@@ -103,7 +103,7 @@ type Hello struct {
 	IsSubscribed bool `protobuf:"varint,2,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
 	// The mixes that the client believes to be live, with the version that it holds.
 	KnownMixes []*VersionReference `protobuf:"bytes,3,rep,name=known_mixes,json=knownMixes,proto3" json:"known_mixes,omitempty"`
-	// Further known mixes, for a cluster at feature level 2.
+	// Further known mixes.
 	HeldMixes     *HeldMixes `protobuf:"bytes,5,opt,name=held_mixes,json=heldMixes,proto3" json:"held_mixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -305,8 +305,10 @@ type DeltaHeader struct {
 	ComputeMs uint64 `protobuf:"varint,6,opt,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
 	// From feature level 3, it becomes the member's ancestry_digest together with style_revision.
 	AncestryDigest uint32 `protobuf:"fixed32,7,opt,name=ancestry_digest,json=ancestryDigest,proto3" json:"ancestry_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The token of the commit point under which the agent has allowed the upload. 0 before the studio's first commit.
+	CommitPoint   uint64 `protobuf:"fixed64,8,opt,name=commit_point,json=commitPoint,proto3" json:"commit_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeltaHeader) Reset() {
@@ -384,6 +386,13 @@ func (x *DeltaHeader) GetComputeMs() uint64 {
 func (x *DeltaHeader) GetAncestryDigest() uint32 {
 	if x != nil {
 		return x.AncestryDigest
+	}
+	return 0
+}
+
+func (x *DeltaHeader) GetCommitPoint() uint64 {
+	if x != nil {
+		return x.CommitPoint
 	}
 	return 0
 }
@@ -540,8 +549,7 @@ type SessionResponse struct {
 	UnknownMixes []uint64 `protobuf:"varint,4,rep,packed,name=unknown_mixes,json=unknownMixes,proto3" json:"unknown_mixes,omitempty"`
 	// Client addresses of all nodes; present when they have changed.
 	NodeAddresses []string `protobuf:"bytes,5,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
-	// The cluster's feature level; present in the first message, unless the node has only protocol version 1. A change
-	// of level ends the session.
+	// The cluster's feature level; present in the first message. A change of level ends the session.
 	FeatureLevel uint32 `protobuf:"varint,6,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// With unknown_mixes: the shortest time for which the cluster has ever been set to keep the record of an ended mix.
 	// 0 if the node does not report it.
@@ -2327,7 +2335,7 @@ var File_api_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
+	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
 	"\x0eSessionRequest\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.sketchmix.v1.HelloR\x05hello\x12.\n" +
 	"\auploads\x18\x02 \x03(\v2\x14.sketchmix.v1.UploadR\auploads\x12(\n" +
@@ -2349,7 +2357,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x10status_checksums\x18\x03 \x03(\aR\x0fstatusChecksums\">\n" +
 	"\x10VersionReference\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\rR\aversion\"\xdd\x01\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"\x80\x02\n" +
 	"\vDeltaHeader\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12!\n" +
@@ -2358,7 +2366,8 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x0estyle_revision\x18\x05 \x01(\x04R\rstyleRevision\x12\x1d\n" +
 	"\n" +
 	"compute_ms\x18\x06 \x01(\x04R\tcomputeMs\x12'\n" +
-	"\x0fancestry_digest\x18\a \x01(\aR\x0eancestryDigest\"t\n" +
+	"\x0fancestry_digest\x18\a \x01(\aR\x0eancestryDigest\x12!\n" +
+	"\fcommit_point\x18\b \x01(\x06R\vcommitPoint\"t\n" +
 	"\x06Upload\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x121\n" +
@@ -2484,8 +2493,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x19instance_conflict_unix_ms\x18\x04 \x01(\x03R\x16instanceConflictUnixMs\"\x0e\n" +
 	"\fLeaveRequest\"4\n" +
 	"\rLeaveResponse\x12#\n" +
-	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\xf6\n" +
-	"\n" +
+	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\x9c\f\n" +
 	"\x12CoordinatorService\x12N\n" +
 	"\vOpenSession\x12\x1c.sketchmix.v1.SessionRequest\x1a\x1d.sketchmix.v1.SessionResponse(\x010\x01\x12V\n" +
 	"\vUploadDelta\x12 .sketchmix.v1.UploadDeltaRequest\x1a!.sketchmix.v1.UploadDeltaResponse(\x010\x01\x12T\n" +
@@ -2503,7 +2511,9 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"GetSharing\x12\x1f.sketchmix.v1.GetSharingRequest\x1a .sketchmix.v1.GetSharingResponse\x12O\n" +
 	"\n" +
-	"SetSharing\x12\x1f.sketchmix.v1.SetSharingRequest\x1a .sketchmix.v1.SetSharingResponse\x12O\n" +
+	"SetSharing\x12\x1f.sketchmix.v1.SetSharingRequest\x1a .sketchmix.v1.SetSharingResponse\x12P\n" +
+	"\x0eGetCommitPoint\x12#.sketchmix.v1.GetCommitPointRequest\x1a\x19.sketchmix.v1.CommitPoint\x12R\n" +
+	"\x0fCommitDecisions\x12$.sketchmix.v1.CommitDecisionsRequest\x1a\x19.sketchmix.v1.CommitPoint\x12O\n" +
 	"\n" +
 	"SetProfile\x12\x1f.sketchmix.v1.SetProfileRequest\x1a .sketchmix.v1.SetProfileResponse\x12O\n" +
 	"\n" +
@@ -2525,55 +2535,58 @@ func file_api_v1_coordinator_proto_rawDescGZIP() []byte {
 
 var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_v1_coordinator_proto_goTypes = []any{
-	(*SessionRequest)(nil),       // 0: sketchmix.v1.SessionRequest
-	(*Hello)(nil),                // 1: sketchmix.v1.Hello
-	(*HeldMixes)(nil),            // 2: sketchmix.v1.HeldMixes
-	(*VersionReference)(nil),     // 3: sketchmix.v1.VersionReference
-	(*DeltaHeader)(nil),          // 4: sketchmix.v1.DeltaHeader
-	(*Upload)(nil),               // 5: sketchmix.v1.Upload
-	(*Skip)(nil),                 // 6: sketchmix.v1.Skip
-	(*SessionResponse)(nil),      // 7: sketchmix.v1.SessionResponse
-	(*Reply)(nil),                // 8: sketchmix.v1.Reply
-	(*MixEvent)(nil),             // 9: sketchmix.v1.MixEvent
-	(*UploadDeltaRequest)(nil),   // 10: sketchmix.v1.UploadDeltaRequest
-	(*Offer)(nil),                // 11: sketchmix.v1.Offer
-	(*UploadDeltaResponse)(nil),  // 12: sketchmix.v1.UploadDeltaResponse
-	(*GetVersionsRequest)(nil),   // 13: sketchmix.v1.GetVersionsRequest
-	(*ChunkPosition)(nil),        // 14: sketchmix.v1.ChunkPosition
-	(*Chunk)(nil),                // 15: sketchmix.v1.Chunk
-	(*GetVersionsResponse)(nil),  // 16: sketchmix.v1.GetVersionsResponse
-	(*GetModelRequest)(nil),      // 17: sketchmix.v1.GetModelRequest
-	(*GetModelResponse)(nil),     // 18: sketchmix.v1.GetModelResponse
-	(*CreateMixRequest)(nil),     // 19: sketchmix.v1.CreateMixRequest
-	(*MixReference)(nil),         // 20: sketchmix.v1.MixReference
-	(*MixResponse)(nil),          // 21: sketchmix.v1.MixResponse
-	(*ListMixesRequest)(nil),     // 22: sketchmix.v1.ListMixesRequest
-	(*ListMixesResponse)(nil),    // 23: sketchmix.v1.ListMixesResponse
-	(*DropMembersRequest)(nil),   // 24: sketchmix.v1.DropMembersRequest
-	(*CompleteMixRequest)(nil),   // 25: sketchmix.v1.CompleteMixRequest
-	(*GetSharingRequest)(nil),    // 26: sketchmix.v1.GetSharingRequest
-	(*GetSharingResponse)(nil),   // 27: sketchmix.v1.GetSharingResponse
-	(*SetSharingRequest)(nil),    // 28: sketchmix.v1.SetSharingRequest
-	(*SetSharingResponse)(nil),   // 29: sketchmix.v1.SetSharingResponse
-	(*SetProfileRequest)(nil),    // 30: sketchmix.v1.SetProfileRequest
-	(*SetProfileResponse)(nil),   // 31: sketchmix.v1.SetProfileResponse
-	(*PauseMixesRequest)(nil),    // 32: sketchmix.v1.PauseMixesRequest
-	(*PauseMixesResponse)(nil),   // 33: sketchmix.v1.PauseMixesResponse
-	(*ListPartnersRequest)(nil),  // 34: sketchmix.v1.ListPartnersRequest
-	(*Partner)(nil),              // 35: sketchmix.v1.Partner
-	(*ListPartnersResponse)(nil), // 36: sketchmix.v1.ListPartnersResponse
-	(*LeaveRequest)(nil),         // 37: sketchmix.v1.LeaveRequest
-	(*LeaveResponse)(nil),        // 38: sketchmix.v1.LeaveResponse
-	(*Refusal)(nil),              // 39: sketchmix.v1.Refusal
-	(*MixSpec)(nil),              // 40: sketchmix.v1.MixSpec
-	(*MixStatus)(nil),            // 41: sketchmix.v1.MixStatus
-	(*Version)(nil),              // 42: sketchmix.v1.Version
-	(*Checkpoint)(nil),           // 43: sketchmix.v1.Checkpoint
-	(*Model)(nil),                // 44: sketchmix.v1.Model
-	(*MixRequest)(nil),           // 45: sketchmix.v1.MixRequest
-	(*Mix)(nil),                  // 46: sketchmix.v1.Mix
-	(*Sharing)(nil),              // 47: sketchmix.v1.Sharing
-	(*StudioProfile)(nil),        // 48: sketchmix.v1.StudioProfile
+	(*SessionRequest)(nil),         // 0: sketchmix.v1.SessionRequest
+	(*Hello)(nil),                  // 1: sketchmix.v1.Hello
+	(*HeldMixes)(nil),              // 2: sketchmix.v1.HeldMixes
+	(*VersionReference)(nil),       // 3: sketchmix.v1.VersionReference
+	(*DeltaHeader)(nil),            // 4: sketchmix.v1.DeltaHeader
+	(*Upload)(nil),                 // 5: sketchmix.v1.Upload
+	(*Skip)(nil),                   // 6: sketchmix.v1.Skip
+	(*SessionResponse)(nil),        // 7: sketchmix.v1.SessionResponse
+	(*Reply)(nil),                  // 8: sketchmix.v1.Reply
+	(*MixEvent)(nil),               // 9: sketchmix.v1.MixEvent
+	(*UploadDeltaRequest)(nil),     // 10: sketchmix.v1.UploadDeltaRequest
+	(*Offer)(nil),                  // 11: sketchmix.v1.Offer
+	(*UploadDeltaResponse)(nil),    // 12: sketchmix.v1.UploadDeltaResponse
+	(*GetVersionsRequest)(nil),     // 13: sketchmix.v1.GetVersionsRequest
+	(*ChunkPosition)(nil),          // 14: sketchmix.v1.ChunkPosition
+	(*Chunk)(nil),                  // 15: sketchmix.v1.Chunk
+	(*GetVersionsResponse)(nil),    // 16: sketchmix.v1.GetVersionsResponse
+	(*GetModelRequest)(nil),        // 17: sketchmix.v1.GetModelRequest
+	(*GetModelResponse)(nil),       // 18: sketchmix.v1.GetModelResponse
+	(*CreateMixRequest)(nil),       // 19: sketchmix.v1.CreateMixRequest
+	(*MixReference)(nil),           // 20: sketchmix.v1.MixReference
+	(*MixResponse)(nil),            // 21: sketchmix.v1.MixResponse
+	(*ListMixesRequest)(nil),       // 22: sketchmix.v1.ListMixesRequest
+	(*ListMixesResponse)(nil),      // 23: sketchmix.v1.ListMixesResponse
+	(*DropMembersRequest)(nil),     // 24: sketchmix.v1.DropMembersRequest
+	(*CompleteMixRequest)(nil),     // 25: sketchmix.v1.CompleteMixRequest
+	(*GetSharingRequest)(nil),      // 26: sketchmix.v1.GetSharingRequest
+	(*GetSharingResponse)(nil),     // 27: sketchmix.v1.GetSharingResponse
+	(*SetSharingRequest)(nil),      // 28: sketchmix.v1.SetSharingRequest
+	(*SetSharingResponse)(nil),     // 29: sketchmix.v1.SetSharingResponse
+	(*SetProfileRequest)(nil),      // 30: sketchmix.v1.SetProfileRequest
+	(*SetProfileResponse)(nil),     // 31: sketchmix.v1.SetProfileResponse
+	(*PauseMixesRequest)(nil),      // 32: sketchmix.v1.PauseMixesRequest
+	(*PauseMixesResponse)(nil),     // 33: sketchmix.v1.PauseMixesResponse
+	(*ListPartnersRequest)(nil),    // 34: sketchmix.v1.ListPartnersRequest
+	(*Partner)(nil),                // 35: sketchmix.v1.Partner
+	(*ListPartnersResponse)(nil),   // 36: sketchmix.v1.ListPartnersResponse
+	(*LeaveRequest)(nil),           // 37: sketchmix.v1.LeaveRequest
+	(*LeaveResponse)(nil),          // 38: sketchmix.v1.LeaveResponse
+	(*Refusal)(nil),                // 39: sketchmix.v1.Refusal
+	(*MixSpec)(nil),                // 40: sketchmix.v1.MixSpec
+	(*MixStatus)(nil),              // 41: sketchmix.v1.MixStatus
+	(*Version)(nil),                // 42: sketchmix.v1.Version
+	(*Checkpoint)(nil),             // 43: sketchmix.v1.Checkpoint
+	(*Model)(nil),                  // 44: sketchmix.v1.Model
+	(*MixRequest)(nil),             // 45: sketchmix.v1.MixRequest
+	(*Mix)(nil),                    // 46: sketchmix.v1.Mix
+	(*Sharing)(nil),                // 47: sketchmix.v1.Sharing
+	(*StudioProfile)(nil),          // 48: sketchmix.v1.StudioProfile
+	(*GetCommitPointRequest)(nil),  // 49: sketchmix.v1.GetCommitPointRequest
+	(*CommitDecisionsRequest)(nil), // 50: sketchmix.v1.CommitDecisionsRequest
+	(*CommitPoint)(nil),            // 51: sketchmix.v1.CommitPoint
 }
 var file_api_v1_coordinator_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.SessionRequest.hello:type_name -> sketchmix.v1.Hello
@@ -2624,30 +2637,34 @@ var file_api_v1_coordinator_proto_depIdxs = []int32{
 	25, // 45: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
 	26, // 46: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
 	28, // 47: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	30, // 48: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
-	32, // 49: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
-	34, // 50: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	37, // 51: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	7,  // 52: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
-	12, // 53: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
-	16, // 54: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
-	18, // 55: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
-	21, // 56: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
-	21, // 57: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
-	23, // 58: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	21, // 59: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
-	21, // 60: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
-	21, // 61: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
-	21, // 62: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
-	21, // 63: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
-	27, // 64: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
-	29, // 65: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
-	31, // 66: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
-	33, // 67: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
-	36, // 68: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	38, // 69: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	52, // [52:70] is the sub-list for method output_type
-	34, // [34:52] is the sub-list for method input_type
+	49, // 48: sketchmix.v1.CoordinatorService.GetCommitPoint:input_type -> sketchmix.v1.GetCommitPointRequest
+	50, // 49: sketchmix.v1.CoordinatorService.CommitDecisions:input_type -> sketchmix.v1.CommitDecisionsRequest
+	30, // 50: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
+	32, // 51: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
+	34, // 52: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	37, // 53: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	7,  // 54: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
+	12, // 55: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
+	16, // 56: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
+	18, // 57: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
+	21, // 58: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
+	21, // 59: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
+	23, // 60: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	21, // 61: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
+	21, // 62: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
+	21, // 63: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
+	21, // 64: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
+	21, // 65: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
+	27, // 66: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
+	29, // 67: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
+	51, // 68: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
+	51, // 69: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
+	31, // 70: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
+	33, // 71: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
+	36, // 72: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	38, // 73: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	54, // [54:74] is the sub-list for method output_type
+	34, // [34:54] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name
 	34, // [34:34] is the sub-list for extension extendee
 	0,  // [0:34] is the sub-list for field type_name
@@ -2658,6 +2675,7 @@ func file_api_v1_coordinator_proto_init() {
 	if File_api_v1_coordinator_proto != nil {
 		return
 	}
+	file_api_v1_commit_point_proto_init()
 	file_api_v1_mix_proto_init()
 	file_api_v1_model_proto_init()
 	file_api_v1_refusal_proto_init()

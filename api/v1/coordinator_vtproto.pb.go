@@ -144,6 +144,7 @@ func (m *DeltaHeader) CloneVT() *DeltaHeader {
 	r.StyleRevision = m.StyleRevision
 	r.ComputeMs = m.ComputeMs
 	r.AncestryDigest = m.AncestryDigest
+	r.CommitPoint = m.CommitPoint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -837,6 +838,12 @@ func (m *DeltaHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitPoint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitPoint))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.AncestryDigest != 0 {
 		i -= 4
@@ -2014,6 +2021,9 @@ func (m *DeltaHeader) SizeVT() (n int) {
 	}
 	if m.AncestryDigest != 0 {
 		n += 5
+	}
+	if m.CommitPoint != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3251,6 +3261,16 @@ func (m *DeltaHeader) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AncestryDigest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitPoint", wireType)
+			}
+			m.CommitPoint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitPoint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6543,6 +6563,16 @@ func (m *DeltaHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AncestryDigest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitPoint", wireType)
+			}
+			m.CommitPoint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitPoint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

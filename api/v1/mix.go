@@ -11,7 +11,7 @@ import (
 
 const (
 	// ProtocolVersion is the oldest protocol version that this build supports.
-	ProtocolVersion = 1
+	ProtocolVersion = 2
 	// MaxProtocolVersion is the newest one. Version 3 adds the requests of feature level 4.
 	MaxProtocolVersion = 3
 	// MaxFeatureLevel is the highest feature level whose rules this build has.
@@ -19,6 +19,8 @@ const (
 	// MinFeatureLevel is the level of the oldest release whose nodes can run beside this build. Stored data of a lower level
 	// is raised to it.
 	MinFeatureLevel = 3
+	// ProtocolHeader holds the caller's MaxProtocolVersion, from version 3.
+	ProtocolHeader = "Sketchmix-Protocol"
 	// InstanceHeader names the calling agent process and then its predecessors, as hexadecimal numbers with commas.
 	InstanceHeader = "Sketchmix-Instance"
 	// TentativeInstanceHeader repeats InstanceHeader while the online process may be a dead predecessor of the caller. The
@@ -105,12 +107,6 @@ func (x *MemberStatus) IsOutlier() bool {
 	// An honest member's first one or two deltas can be large, while its optimizer warms up.
 	const minClippedCount = 3
 	return x.GetClippedCount() >= minClippedCount && 2*x.GetClippedCount() > x.GetContributionCount()
-}
-
-// NeedsLevel2 reports whether the request has a field that feature level 1 would ignore.
-func (x *MixRequest) NeedsLevel2() bool {
-	hasStyle := slices.ContainsFunc(x.GetCohort(), func(share *Share) bool { return share.GetStyle() != "" })
-	return len(x.GetHeadKey()) > 0 || x.GetRoundCount() > 0 || hasStyle
 }
 
 // ComputeChecksum returns the status's entry in HeldMixes.

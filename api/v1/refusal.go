@@ -19,10 +19,16 @@ func FindRefusal(err error) *Refusal {
 	return refusal
 }
 
-// NewLevelRefusal refuses a request that needs feature level 2 in a cluster that has not reached it.
+// NewLevelRefusal refuses a request that needs a feature level which the cluster has not reached.
 func NewLevelRefusal() *Refusal {
-	return NewRefusal(RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED, "the request needs feature level 2, which starts once every "+
+	return NewRefusal(RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED, "the request needs a higher feature level, which starts once every "+
 		"coordinator node runs this release; ask the administrator to finish the upgrade")
+}
+
+// NewOutdatedAgentRefusal refuses an agent without a decision log once its studio has one.
+func NewOutdatedAgentRefusal(studio string) *Refusal {
+	return NewRefusal(RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL, "studio %q has upgraded its agent, and this release "+
+		"would ignore its owner's later decisions; install the current sketchmix release on this machine", studio)
 }
 
 // NewFencedRefusal refuses an agent while another one acts as its studio.

@@ -70,6 +70,8 @@ const (
 	RefusalCode_REFUSAL_CODE_INSTANCE_FENCED RefusalCode = 26
 	// The model can no longer be trained.
 	RefusalCode_REFUSAL_CODE_MODEL_RETIRED RefusalCode = 27
+	// The request names another commit point than the current one, or the studio must report first.
+	RefusalCode_REFUSAL_CODE_COMMIT_POINT_OUTDATED RefusalCode = 28
 )
 
 // Enum value maps for RefusalCode.
@@ -103,6 +105,7 @@ var (
 		25: "REFUSAL_CODE_UPGRADE_REQUIRED",
 		26: "REFUSAL_CODE_INSTANCE_FENCED",
 		27: "REFUSAL_CODE_MODEL_RETIRED",
+		28: "REFUSAL_CODE_COMMIT_POINT_OUTDATED",
 	}
 	RefusalCode_value = map[string]int32{
 		"REFUSAL_CODE_UNSPECIFIED":           0,
@@ -133,6 +136,7 @@ var (
 		"REFUSAL_CODE_UPGRADE_REQUIRED":      25,
 		"REFUSAL_CODE_INSTANCE_FENCED":       26,
 		"REFUSAL_CODE_MODEL_RETIRED":         27,
+		"REFUSAL_CODE_COMMIT_POINT_OUTDATED": 28,
 	}
 )
 
@@ -243,7 +247,7 @@ const file_api_v1_refusal_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.sketchmix.v1.RefusalCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\"\n" +
-	"\rlast_heard_ms\x18\x04 \x01(\x04R\vlastHeardMs*\x98\a\n" +
+	"\rlast_heard_ms\x18\x04 \x01(\x04R\vlastHeardMs*\xc0\a\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_CODE_INVALID_REQUEST\x10\x01\x12\x1c\n" +
@@ -273,7 +277,8 @@ const file_api_v1_refusal_proto_rawDesc = "" +
 	"\x19REFUSAL_CODE_MODEL_EXISTS\x10\x18\x12!\n" +
 	"\x1dREFUSAL_CODE_UPGRADE_REQUIRED\x10\x19\x12 \n" +
 	"\x1cREFUSAL_CODE_INSTANCE_FENCED\x10\x1a\x12\x1e\n" +
-	"\x1aREFUSAL_CODE_MODEL_RETIRED\x10\x1bB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\x1aREFUSAL_CODE_MODEL_RETIRED\x10\x1b\x12&\n" +
+	"\"REFUSAL_CODE_COMMIT_POINT_OUTDATED\x10\x1cB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_refusal_proto_rawDescOnce sync.Once

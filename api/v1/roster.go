@@ -32,7 +32,7 @@ func (x *Studio) CheckUnused() error {
 }
 
 // RosterFormatVersion is the newest Roster.FormatVersion.
-const RosterFormatVersion = 2
+const RosterFormatVersion = 3
 
 // GetPosition identifies the roster among those of all clusters of an authority.
 func (x *Roster) GetPosition() *RosterPosition {

@@ -44,6 +44,3 @@ func (x *Sharing) FindStyle(style string) *Sharing {
 	}
 	return nil
 }
-
-// NeedsLevel2 reports whether the consent has a field that feature level 1 would ignore.
-func (x *Sharing) NeedsLevel2() bool { return len(x.GetStyles()) > 0 || x.GetForbidsPrivateRequests() }

@@ -73,6 +73,9 @@ func mergeRosters(
 	}
 	for _, studioID := range slices.Sorted(maps.Keys(studios)) {
 		merged.Studios = append(merged.Studios, studios[studioID])
+		if log := selectCommittedLog(heads, studioID); log != nil {
+			merged.GetOrAddHistory(studioID).CommittedLog = log
+		}
 		if fingerprint := findRemovedKey(heads, studioID); studios[studioID].IsRemoved && fingerprint != nil {
 			merged.GetOrAddHistory(studioID).RemovedKeyFingerprint = fingerprint
 		}

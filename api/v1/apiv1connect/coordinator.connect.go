@@ -75,6 +75,12 @@ const (
 	// CoordinatorServiceSetSharingProcedure is the fully-qualified name of the CoordinatorService's
 	// SetSharing RPC.
 	CoordinatorServiceSetSharingProcedure = "/sketchmix.v1.CoordinatorService/SetSharing"
+	// CoordinatorServiceGetCommitPointProcedure is the fully-qualified name of the CoordinatorService's
+	// GetCommitPoint RPC.
+	CoordinatorServiceGetCommitPointProcedure = "/sketchmix.v1.CoordinatorService/GetCommitPoint"
+	// CoordinatorServiceCommitDecisionsProcedure is the fully-qualified name of the
+	// CoordinatorService's CommitDecisions RPC.
+	CoordinatorServiceCommitDecisionsProcedure = "/sketchmix.v1.CoordinatorService/CommitDecisions"
 	// CoordinatorServiceSetProfileProcedure is the fully-qualified name of the CoordinatorService's
 	// SetProfile RPC.
 	CoordinatorServiceSetProfileProcedure = "/sketchmix.v1.CoordinatorService/SetProfile"
@@ -113,7 +119,12 @@ type CoordinatorServiceClient interface {
 	CompleteMix(context.Context, *connect.Request[v1.CompleteMixRequest]) (*connect.Response[v1.MixResponse], error)
 	GetSharing(context.Context, *connect.Request[v1.GetSharingRequest]) (*connect.Response[v1.GetSharingResponse], error)
 	// SetSharing replaces the caller's consent and drops it from every live mix that the new consent forbids.
+	// It is refused once the studio has called CommitDecisions.
 	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetSharingResponse], error)
+	// Feature level 4.
+	GetCommitPoint(context.Context, *connect.Request[v1.GetCommitPointRequest]) (*connect.Response[v1.CommitPoint], error)
+	// CommitDecisions changes the caller's commit point by compare-and-swap, with the effects of SetSharing. Feature level 4.
+	CommitDecisions(context.Context, *connect.Request[v1.CommitDecisionsRequest]) (*connect.Response[v1.CommitPoint], error)
 	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
 	SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error)
 	// PauseMixes reports that the caller cannot work on some mixes at present, or that it can again. Feature level 2.
@@ -219,6 +230,18 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("SetSharing")),
 			connect.WithClientOptions(opts...),
 		),
+		getCommitPoint: connect.NewClient[v1.GetCommitPointRequest, v1.CommitPoint](
+			httpClient,
+			baseURL+CoordinatorServiceGetCommitPointProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("GetCommitPoint")),
+			connect.WithClientOptions(opts...),
+		),
+		commitDecisions: connect.NewClient[v1.CommitDecisionsRequest, v1.CommitPoint](
+			httpClient,
+			baseURL+CoordinatorServiceCommitDecisionsProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("CommitDecisions")),
+			connect.WithClientOptions(opts...),
+		),
 		setProfile: connect.NewClient[v1.SetProfileRequest, v1.SetProfileResponse](
 			httpClient,
 			baseURL+CoordinatorServiceSetProfileProcedure,
@@ -248,24 +271,26 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 
 // coordinatorServiceClient implements CoordinatorServiceClient.
 type coordinatorServiceClient struct {
-	openSession  *connect.Client[v1.SessionRequest, v1.SessionResponse]
-	uploadDelta  *connect.Client[v1.UploadDeltaRequest, v1.UploadDeltaResponse]
-	getVersions  *connect.Client[v1.GetVersionsRequest, v1.GetVersionsResponse]
-	getModel     *connect.Client[v1.GetModelRequest, v1.GetModelResponse]
-	createMix    *connect.Client[v1.CreateMixRequest, v1.MixResponse]
-	getMix       *connect.Client[v1.MixReference, v1.MixResponse]
-	listMixes    *connect.Client[v1.ListMixesRequest, v1.ListMixesResponse]
-	cancelMix    *connect.Client[v1.MixReference, v1.MixResponse]
-	deleteMix    *connect.Client[v1.MixReference, v1.MixResponse]
-	dropMembers  *connect.Client[v1.DropMembersRequest, v1.MixResponse]
-	approveMix   *connect.Client[v1.MixReference, v1.MixResponse]
-	completeMix  *connect.Client[v1.CompleteMixRequest, v1.MixResponse]
-	getSharing   *connect.Client[v1.GetSharingRequest, v1.GetSharingResponse]
-	setSharing   *connect.Client[v1.SetSharingRequest, v1.SetSharingResponse]
-	setProfile   *connect.Client[v1.SetProfileRequest, v1.SetProfileResponse]
-	pauseMixes   *connect.Client[v1.PauseMixesRequest, v1.PauseMixesResponse]
-	listPartners *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
-	leave        *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
+	openSession     *connect.Client[v1.SessionRequest, v1.SessionResponse]
+	uploadDelta     *connect.Client[v1.UploadDeltaRequest, v1.UploadDeltaResponse]
+	getVersions     *connect.Client[v1.GetVersionsRequest, v1.GetVersionsResponse]
+	getModel        *connect.Client[v1.GetModelRequest, v1.GetModelResponse]
+	createMix       *connect.Client[v1.CreateMixRequest, v1.MixResponse]
+	getMix          *connect.Client[v1.MixReference, v1.MixResponse]
+	listMixes       *connect.Client[v1.ListMixesRequest, v1.ListMixesResponse]
+	cancelMix       *connect.Client[v1.MixReference, v1.MixResponse]
+	deleteMix       *connect.Client[v1.MixReference, v1.MixResponse]
+	dropMembers     *connect.Client[v1.DropMembersRequest, v1.MixResponse]
+	approveMix      *connect.Client[v1.MixReference, v1.MixResponse]
+	completeMix     *connect.Client[v1.CompleteMixRequest, v1.MixResponse]
+	getSharing      *connect.Client[v1.GetSharingRequest, v1.GetSharingResponse]
+	setSharing      *connect.Client[v1.SetSharingRequest, v1.SetSharingResponse]
+	getCommitPoint  *connect.Client[v1.GetCommitPointRequest, v1.CommitPoint]
+	commitDecisions *connect.Client[v1.CommitDecisionsRequest, v1.CommitPoint]
+	setProfile      *connect.Client[v1.SetProfileRequest, v1.SetProfileResponse]
+	pauseMixes      *connect.Client[v1.PauseMixesRequest, v1.PauseMixesResponse]
+	listPartners    *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
+	leave           *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
 }
 
 // OpenSession calls sketchmix.v1.CoordinatorService.OpenSession.
@@ -338,6 +363,16 @@ func (c *coordinatorServiceClient) SetSharing(ctx context.Context, req *connect.
 	return c.setSharing.CallUnary(ctx, req)
 }
 
+// GetCommitPoint calls sketchmix.v1.CoordinatorService.GetCommitPoint.
+func (c *coordinatorServiceClient) GetCommitPoint(ctx context.Context, req *connect.Request[v1.GetCommitPointRequest]) (*connect.Response[v1.CommitPoint], error) {
+	return c.getCommitPoint.CallUnary(ctx, req)
+}
+
+// CommitDecisions calls sketchmix.v1.CoordinatorService.CommitDecisions.
+func (c *coordinatorServiceClient) CommitDecisions(ctx context.Context, req *connect.Request[v1.CommitDecisionsRequest]) (*connect.Response[v1.CommitPoint], error) {
+	return c.commitDecisions.CallUnary(ctx, req)
+}
+
 // SetProfile calls sketchmix.v1.CoordinatorService.SetProfile.
 func (c *coordinatorServiceClient) SetProfile(ctx context.Context, req *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error) {
 	return c.setProfile.CallUnary(ctx, req)
@@ -382,7 +417,12 @@ type CoordinatorServiceHandler interface {
 	CompleteMix(context.Context, *connect.Request[v1.CompleteMixRequest]) (*connect.Response[v1.MixResponse], error)
 	GetSharing(context.Context, *connect.Request[v1.GetSharingRequest]) (*connect.Response[v1.GetSharingResponse], error)
 	// SetSharing replaces the caller's consent and drops it from every live mix that the new consent forbids.
+	// It is refused once the studio has called CommitDecisions.
 	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetSharingResponse], error)
+	// Feature level 4.
+	GetCommitPoint(context.Context, *connect.Request[v1.GetCommitPointRequest]) (*connect.Response[v1.CommitPoint], error)
+	// CommitDecisions changes the caller's commit point by compare-and-swap, with the effects of SetSharing. Feature level 4.
+	CommitDecisions(context.Context, *connect.Request[v1.CommitDecisionsRequest]) (*connect.Response[v1.CommitPoint], error)
 	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
 	SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error)
 	// PauseMixes reports that the caller cannot work on some mixes at present, or that it can again. Feature level 2.
@@ -484,6 +524,18 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("SetSharing")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceGetCommitPointHandler := connect.NewUnaryHandler(
+		CoordinatorServiceGetCommitPointProcedure,
+		svc.GetCommitPoint,
+		connect.WithSchema(coordinatorServiceMethods.ByName("GetCommitPoint")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceCommitDecisionsHandler := connect.NewUnaryHandler(
+		CoordinatorServiceCommitDecisionsProcedure,
+		svc.CommitDecisions,
+		connect.WithSchema(coordinatorServiceMethods.ByName("CommitDecisions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceSetProfileHandler := connect.NewUnaryHandler(
 		CoordinatorServiceSetProfileProcedure,
 		svc.SetProfile,
@@ -538,6 +590,10 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceGetSharingHandler.ServeHTTP(w, r)
 		case CoordinatorServiceSetSharingProcedure:
 			coordinatorServiceSetSharingHandler.ServeHTTP(w, r)
+		case CoordinatorServiceGetCommitPointProcedure:
+			coordinatorServiceGetCommitPointHandler.ServeHTTP(w, r)
+		case CoordinatorServiceCommitDecisionsProcedure:
+			coordinatorServiceCommitDecisionsHandler.ServeHTTP(w, r)
 		case CoordinatorServiceSetProfileProcedure:
 			coordinatorServiceSetProfileHandler.ServeHTTP(w, r)
 		case CoordinatorServicePauseMixesProcedure:
@@ -609,6 +665,14 @@ func (UnimplementedCoordinatorServiceHandler) GetSharing(context.Context, *conne
 
 func (UnimplementedCoordinatorServiceHandler) SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetSharingResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.SetSharing is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) GetCommitPoint(context.Context, *connect.Request[v1.GetCommitPointRequest]) (*connect.Response[v1.CommitPoint], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.GetCommitPoint is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) CommitDecisions(context.Context, *connect.Request[v1.CommitDecisionsRequest]) (*connect.Response[v1.CommitPoint], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.CommitDecisions is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
@@ -28,5 +29,21 @@ func TestOnlyANodeThatAnnouncesTheFeatureLevelCanLoadTheState(t *testing.T) {
 			stateMachine.directory.featureLevel.Store(level)
 			require.Equal(t, level <= test.maxLevel, stateMachine.CanLoadState(test.metadata), "%s at level %d", name, level)
 		}
+	}
+}
+
+func TestLevelRisesToWhatEveryMemberSupports(t *testing.T) {
+	newMember := func(level uint32) replica.MemberStatus {
+		metadata, err := (&statepb.NodeAnnouncement{SupportedLevel: level}).MarshalVT()
+		require.NoError(t, err)
+		return replica.MemberStatus{Metadata: metadata, IsHealthy: level > 0}
+	}
+	for _, test := range []struct {
+		peerLevel     uint32
+		isNew         bool
+		expectedLevel uint32
+	}{{4, false, 4}, {3, false, 3}, {3, true, 3}, {2, false, 2}, {0, false, 3}, {0, true, 4}} {
+		status := replica.Status{Members: []replica.MemberStatus{newMember(4), newMember(test.peerLevel)}}
+		require.Equal(t, test.expectedLevel, findCommonLevel(status, test.isNew), "%+v", test)
 	}
 }

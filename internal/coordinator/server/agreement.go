@@ -182,16 +182,18 @@ func (s *Server) raiseLevel(status replica.Status) {
 	}
 }
 
-// findCommonLevel returns the highest level that every member has announced. A new cluster, which has no model yet, does not
-// wait for a member that has not started.
+// findCommonLevel returns the highest level that every member supports. A silent member holds the cluster at
+// apiv1.MinFeatureLevel, unless the cluster is new: it has no model yet, and so has never had an older node.
 func findCommonLevel(status replica.Status, isNew bool) uint32 {
 	if len(status.Members) == 0 {
 		return 0
 	}
 	level := uint32(apiv1.MaxFeatureLevel)
 	for _, member := range status.Members {
-		if member.IsHealthy || !isNew {
-			level = min(level, decodeAnnouncement(member.Metadata).GetSupportedLevel())
+		if announced := decodeAnnouncement(member.Metadata).GetSupportedLevel(); member.IsHealthy {
+			level = min(level, announced)
+		} else if !isNew {
+			level = min(level, max(announced, apiv1.MinFeatureLevel))
 		}
 	}
 	return level

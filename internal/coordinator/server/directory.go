@@ -87,6 +87,7 @@ func (d *directory) loadState(machine *state.Machine) error {
 	}
 	for _, studio := range machine.ListStudios() {
 		d.addStudio(studio.GetId()).setKey(studio.GetKeyFingerprint(), newReloadError())
+		d.getStudio(studio.GetId()).hasCommitted.Store(machine.HasCommitted(studio.GetId()))
 		d.getStudio(studio.GetId()).setInstance(machine.GetInstance(studio.GetId()))
 	}
 	mixes := map[uint64]*liveMix{}
@@ -116,6 +117,7 @@ func (d *directory) publishChanges(machine *state.Machine, store kv.Reader, chan
 	for _, id := range changes.RekeyedStudios {
 		studio := d.addStudio(id)
 		studio.setKey(machine.GetStudio(id).GetKeyFingerprint(), newKeyError(machine, id, studio.getKey()))
+		studio.hasCommitted.Store(machine.HasCommitted(id))
 		studio.setInstance(machine.GetInstance(id))
 	}
 	if level := machine.GetFeatureLevel(); d.featureLevel.Swap(level) != level {

@@ -43,9 +43,9 @@ func TestStartedNodeServesOnlyAfterAVoterHasConfirmedItsState(t *testing.T) {
 		servesBefore, servesAfter bool
 	}{
 		{3, protocol.RoleLeader, "own", false, true},
-		{2, protocol.RoleFollower, "other", false, false},
+		{3, protocol.RoleFollower, "other", false, false},
 		{3, protocol.RoleLearner, "own", true, true},
-		{1, protocol.RoleLeader, "own", true, true},
+		{2, protocol.RoleLeader, "own", false, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			node, stateMachine := &nodeWithPeer{peerRole: testCase.peerRole}, NewStateMachine()

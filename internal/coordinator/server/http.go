@@ -94,6 +94,10 @@ func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel co
 	if err != nil {
 		return nil, err
 	}
+	hasProtocol3 := request.Header.Get(apiv1.ProtocolHeader) != ""
+	if !hasProtocol3 && studio.hasCommitted.Load() {
+		return nil, apiv1.NewOutdatedAgentRefusal(studio.id)
+	}
 	if err := s.checkTentativeClaim(ctx, studio, request.Header.Get(apiv1.TentativeInstanceHeader)); err != nil {
 		return nil, err
 	}
@@ -108,6 +112,7 @@ func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel co
 	}
 	admitted := &call{
 		studio: studio, instance: instance, keyPrefix: keyPrefix, epoch: epoch, connection: secured.connection, cancel: cancel,
+		hasProtocol3: hasProtocol3,
 	}
 	if err := studio.addCall(admitted, identity.KeyFingerprint); err != nil {
 		return nil, err

@@ -249,7 +249,7 @@ func TestBadInputInvalidHelloIsRefused(t *testing.T) {
 	studio := startCluster(t, 1).startStudios(1)[0]
 	message := requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL,
 		receiveError(openRawSession(t, studio, &apiv1.Hello{ProtocolVersion: 7})))
-	require.Contains(t, message, "install a sketchmix release with protocol version 1")
+	require.Contains(t, message, "install a sketchmix release with protocol version 2")
 	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST, receiveError(openRawSession(t, studio, nil)))
 	tooMany := slices.Repeat([]*apiv1.VersionReference{{Mix: 1}}, 20_000)
 	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST,

@@ -25,7 +25,7 @@ func (s *Server) claimInstance(ctx context.Context, caller *studio, keyPrefix ui
 		}
 		instances = append(instances, instance)
 	}
-	if caller.getInstance() == instances[0] || s.directory.featureLevel.Load() < 2 {
+	if caller.getInstance() == instances[0] {
 		return instances[0], nil
 	}
 	if !s.CanServe() {
@@ -75,13 +75,19 @@ func (s *studio) setInstance(instance uint64) {
 	defer s.mutex.Unlock()
 	s.instance = instance
 	for call := range s.calls {
-		if s.isFenced(call) {
-			call.cancel(apiv1.NewFencedRefusal(s.id))
+		if err := s.checkAgentLocked(call); err != nil {
+			call.cancel(err)
 		}
 	}
 }
 
-// isFenced requires the mutex.
-func (s *studio) isFenced(checked *call) bool {
-	return s.instance != 0 && checked.instance != 0 && checked.instance != s.instance
+// checkAgentLocked refuses the call of an agent that must no longer act as the studio.
+func (s *studio) checkAgentLocked(checked *call) error {
+	switch {
+	case !checked.hasProtocol3 && s.hasCommitted.Load():
+		return apiv1.NewOutdatedAgentRefusal(s.id)
+	case s.instance != 0 && checked.instance != 0 && checked.instance != s.instance:
+		return apiv1.NewFencedRefusal(s.id)
+	}
+	return nil
 }

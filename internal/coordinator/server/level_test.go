@@ -135,7 +135,7 @@ func TestHalfClosedSessionReceivesItsReplies(t *testing.T) {
 	header, payload := mix.newDelta(1, 0)
 	session := mix.cohort[0].newRawClient(cluster.nodes[0], connect.WithGRPC()).OpenSession(cluster.ctx)
 	require.NoError(t, session.Send(&apiv1.SessionRequest{
-		Hello: &apiv1.Hello{ProtocolVersion: 1}, Uploads: []*apiv1.Upload{{RequestId: 1, Header: header, Payload: payload}},
+		Hello: &apiv1.Hello{ProtocolVersion: 2}, Uploads: []*apiv1.Upload{{RequestId: 1, Header: header, Payload: payload}},
 	}))
 	require.NoError(t, session.CloseRequest())
 	response := receiveUntil(t, session, func(response *apiv1.SessionResponse) bool { return len(response.GetReplies()) > 0 })

@@ -41,17 +41,16 @@ func (s *Server) Run(ctx context.Context) error {
 		if status.IsLeader && status.CanServe {
 			s.raiseLevel(status)
 		}
-		if loadCount := s.directory.loadCount.Load(); status.CanServe && loadCount != s.synchronizedLoadCount.Load() {
-			s.synchronizeTimers(loadCount)
-		}
-		if status.IsLeader && (step%state.TickInterval == 0 || !s.CanServe()) { // The first tick dates the first records.
+		// At level 2, a tick could have different effects on a node that has restarted and on one that has not.
+		hasMinLevel := s.directory.featureLevel.Load() >= apiv1.MinFeatureLevel
+		if hasMinLevel && status.IsLeader && (step%state.TickInterval == 0 || !s.CanServe()) { // The first tick dates the first records.
 			s.proposeTick(status.Term)
 		}
-		if status.CanServe && (step%state.PresenceInterval == 0 || !s.CanServe()) {
+		if hasMinLevel && status.CanServe && (step%state.PresenceInterval == 0 || !s.CanServe()) {
 			s.proposeInBackground(newPresenceCommand(status.Name, s.collectHeartbeats()))
 		}
-		isUnverified := !hasServed && s.directory.featureLevel.Load() >= 2 && divergences.awaitsComparison(status)
-		s.setCanServe(!status.IsRecovering && !status.IsDraining && !isUnverified && s.GetDivergence() == "" &&
+		isUnverified := !hasServed && divergences.awaitsComparison(status)
+		s.setCanServe(hasMinLevel && !status.IsRecovering && !status.IsDraining && !isUnverified && s.GetDivergence() == "" &&
 			s.isCommitting(status.IsKeepingUp))
 		hasServed = hasServed || s.CanServe()
 		select {
@@ -60,20 +59,6 @@ func (s *Server) Run(ctx context.Context) error {
 			s.setCanServe(false)
 			return nil
 		}
-	}
-}
-
-// synchronizeTimers makes the timers that the loaded state lacks equal on all nodes, which matters at feature level 2.
-// An empty change of the settings resets them in every release, and has no other effect.
-func (s *Server) synchronizeTimers(loadCount uint64) {
-	s.synchronizedLoadCount.Store(loadCount)
-	if s.directory.featureLevel.Load() == 2 {
-		command := &statepb.Command{Operation: &statepb.Command_UpdateSettings{UpdateSettings: &apiv1.Settings{}}}
-		s.proposeAndNotify(command, func(err error) {
-			if err != nil {
-				s.synchronizedLoadCount.Store(0)
-			}
-		})
 	}
 }
 
@@ -120,6 +105,8 @@ func (s *Server) explainUnavailability() error {
 		return newUnavailableError(fmt.Sprintf("node %q %s", status.Name, status.Degradation))
 	case !status.CanServe:
 		return newUnavailableError(fmt.Sprintf("node %q has no contact with a leader", status.Name))
+	case s.directory.featureLevel.Load() < apiv1.MinFeatureLevel:
+		return newUnavailableError(fmt.Sprintf("node %q serves once every running node has the current release", status.Name))
 	default:
 		return newUnavailableError(fmt.Sprintf("node %q is starting, stopping or unable to commit", status.Name))
 	}

@@ -37,8 +37,6 @@ type outbox struct {
 	// hasContent wakes the writer, and hasCapacity the reader.
 	hasContent, hasCapacity chan struct{}
 	onOverflow              func()
-	// hasProtocol2 is set before the first event. An older client gets no sealed mix, because it would not seal its head.
-	hasProtocol2 bool
 
 	mutex      sync.Mutex // guards the fields below
 	replies    []*apiv1.Reply
@@ -81,9 +79,6 @@ func (o *outbox) markAnnounced(number uint64) {
 // addEvent queues the latest state of a mix with its new versions.
 func (o *outbox) addEvent(change mixChange) {
 	mix := change.mix
-	if !o.hasProtocol2 && mix.GetSpec().IsSealed() {
-		return
-	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	number := mix.GetSpec().GetNumber()

@@ -32,6 +32,7 @@ func (n *recordingLeader) Propose(_ context.Context, encoded []byte) (any, error
 func TestFirstCommandAfterAPauseFollowsANewTick(t *testing.T) {
 	node := new(recordingLeader)
 	server := New(Config{Node: node, StateMachine: NewStateMachine()})
+	server.directory.featureLevel.Store(3)
 	server.proposeTickAfterPause()
 	server.lastActiveUnixMs -= 8000
 	node.commands = nil

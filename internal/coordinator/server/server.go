@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
@@ -77,9 +78,7 @@ type Server struct {
 	lastApplied atomic.Int64
 	// lastAppliedPromptly is the same for periodic proposals that took less than half of stallTimeout.
 	lastAppliedPromptly atomic.Int64
-	// synchronizedLoadCount is the directory's loadCount at the last synchronizeTimers.
-	synchronizedLoadCount atomic.Uint64
-	pauseMutex            sync.Mutex // guards lastActiveUnixMs
+	pauseMutex          sync.Mutex // guards lastActiveUnixMs
 	// lastActiveUnixMs is the time of the last proposeTickAfterPause, by the wall clock, which also counts a suspension.
 	lastActiveUnixMs int64
 	// pendingTickTerm is the term of the tick in flight, or 0.
@@ -112,16 +111,11 @@ func New(config Config) *Server {
 // Propose replicates command and returns its result, which may hold a refusal. It repeats the command while the
 // outcome is unknown, unless it has an epoch: then only its client can repeat it so that the first copy has no late effect.
 func (s *Server) Propose(ctx context.Context, command *statepb.Command) (state.Result, error) {
-	if command.GetRegisterModel().SizeVT() > modelPieceBytes && s.directory.featureLevel.Load() >= 3 {
-		return s.proposeModelInPieces(ctx, command)
+	if err := s.checkLevel(ctx, command); err != nil {
+		return state.Result{}, err
 	}
-	if s.directory.featureLevel.Load() < 2 && state.NeedsLevel2(command) {
-		if err := s.node.WaitLinearizable(ctx); err != nil {
-			return state.Result{}, err
-		}
-		if s.directory.featureLevel.Load() < 2 {
-			return state.Result{Refusal: apiv1.NewLevelRefusal()}, nil
-		}
+	if command.GetRegisterModel().SizeVT() > modelPieceBytes {
+		return s.proposeModelInPieces(ctx, command)
 	}
 	s.proposeTickAfterPause()
 	encoded, err := state.EncodeCommand(command)
@@ -142,6 +136,27 @@ func (s *Server) Propose(ctx context.Context, command *statepb.Command) (state.R
 			return state.Result{}, ctx.Err()
 		}
 	}
+}
+
+// checkLevel keeps a command out of the log until the cluster has the level that the command needs.
+func (s *Server) checkLevel(ctx context.Context, command *statepb.Command) error {
+	requiredLevel := uint32(apiv1.MinFeatureLevel)
+	if state.NeedsLevel4(command) {
+		requiredLevel = 4
+	}
+	for s.directory.featureLevel.Load() < requiredLevel {
+		if err := s.node.WaitLinearizable(ctx); err != nil {
+			return err
+		}
+		// The leader raises a lower level than MinFeatureLevel in its next steps.
+		if level := s.directory.featureLevel.Load(); level >= apiv1.MinFeatureLevel && level < requiredLevel {
+			return apiv1.NewLevelRefusal()
+		}
+		if err := clock.Sleep(ctx, maintenanceInterval); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func newLogOverloadRefusal() *apiv1.Refusal {

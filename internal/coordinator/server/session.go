@@ -128,7 +128,6 @@ func (s *session) handleFirstMessage(message *apiv1.SessionRequest) error {
 		return refusal
 	}
 	s.protocolVersion = min(max(hello.GetProtocolVersion(), hello.GetMaxProtocolVersion()), apiv1.MaxProtocolVersion)
-	s.outbox.hasProtocol2 = s.protocolVersion >= 2
 	s.isUnsubscribed.Store(!hello.GetIsSubscribed())
 	s.recordHeartbeat(message)
 	go func() {
@@ -158,7 +157,8 @@ func validateHello(hello *apiv1.Hello) *apiv1.Refusal {
 	switch {
 	case hello == nil:
 		return newInvalidRefusal("the first message of a session has no Hello")
-	case hello.GetProtocolVersion() > apiv1.MaxProtocolVersion, hello.GetProtocolVersion() < apiv1.ProtocolVersion:
+	case hello.GetProtocolVersion() > apiv1.MaxProtocolVersion,
+		max(hello.GetProtocolVersion(), hello.GetMaxProtocolVersion()) < apiv1.ProtocolVersion:
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL,
 			"the agent needs protocol version %d and the coordinator has versions %d to %d; "+
 				"install a sketchmix release with protocol version %[2]d to %[3]d on this machine",

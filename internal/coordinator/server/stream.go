@@ -66,5 +66,6 @@ func copyHeader(header *apiv1.DeltaHeader) *apiv1.DeltaHeader {
 	return &apiv1.DeltaHeader{
 		Mix: header.GetMix(), Round: header.GetRound(), BaseVersion: header.GetBaseVersion(), Phase: header.GetPhase(),
 		StyleRevision: header.GetStyleRevision(), ComputeMs: header.GetComputeMs(), AncestryDigest: header.GetAncestryDigest(),
+		CommitPoint: header.GetCommitPoint(),
 	}
 }

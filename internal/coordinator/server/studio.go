@@ -38,6 +38,8 @@ type call struct {
 	keyPrefix uint64
 	// epoch is nil for a client that sends no apiv1.EpochHeader.
 	epoch *statepb.ClientEpoch
+	// hasProtocol3 is false for an agent that keeps no decision log.
+	hasProtocol3 bool
 	// reader is set for a bidirectional call with rpc.StreamContentType.
 	reader *rpc.MessageReader
 	// cancel ends the call with the given Connect error.
@@ -72,6 +74,8 @@ type studio struct {
 	backlogMs atomic.Pointer[uint32]
 	// protocolVersion is that of a subscribed session that was heard since the last presence report, or 0.
 	protocolVersion atomic.Uint32
+	// hasCommitted is state.Machine.HasCommitted.
+	hasCommitted    atomic.Bool
 	validationSlots chan struct{}
 
 	mutex          sync.Mutex // guards the fields below
@@ -136,8 +140,8 @@ func (s *studio) addCall(added *call, fingerprint []byte) error {
 	if !bytes.Equal(s.keyFingerprint, fingerprint) {
 		return newUnavailableError("the key of the studio has just changed on this node")
 	}
-	if s.isFenced(added) {
-		return apiv1.NewFencedRefusal(s.id)
+	if err := s.checkAgentLocked(added); err != nil {
+		return err
 	}
 	if _, isCounted := s.connections[added.connection]; !isCounted {
 		if len(s.connections) >= maxConnectionCount {

@@ -25,13 +25,15 @@ type Result struct {
 	StyleHolders []string
 	// IsFenced answers a ClaimInstance that lost against another agent.
 	IsFenced bool
+	// CommitPoint is the result of a commit of decisions.
+	CommitPoint *apiv1.CommitPoint
 }
 
 // Changes is what a batch changed that connected studios must learn of.
 type Changes struct {
 	// Mixes are snapshots of the mixes whose status changed in more than a member's delivery.
 	Mixes []*apiv1.Mix
-	// RekeyedStudios have been enrolled, revoked or removed, or have a new instance.
+	// RekeyedStudios have been enrolled, revoked or removed, or have a new instance or commit point.
 	RekeyedStudios []string
 	// StateHashes has one entry per tick.
 	StateHashes []*statepb.StateHash
@@ -163,6 +165,8 @@ func (t *transaction) applyStudioCommand(command *statepb.Command, result *Resul
 		return t.grantSkip(caller, operation.Skip)
 	case *statepb.Command_SetSharing:
 		return t.replaceSharing(caller, operation.SetSharing)
+	case *statepb.Command_CommitDecisions:
+		return t.commitDecisions(caller, operation.CommitDecisions, result)
 	case *statepb.Command_CreateMix:
 		return t.createMix(caller, operation.CreateMix, result)
 	case *statepb.Command_CancelMix:

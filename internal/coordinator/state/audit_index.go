@@ -113,7 +113,9 @@ func (x *AuditIndex) GetRoster(machine *Machine, store kv.Reader) (*apiv1.Roster
 	if err := x.addNewEventsLocked(machine, store); err != nil {
 		return nil, err
 	}
-	roster.FormatVersion = apiv1.RosterFormatVersion
+	if roster.FormatVersion = apiv1.RosterFormatVersion; !machine.HasLevel4() {
+		roster.FormatVersion = 2 // The previous release can still read it.
+	}
 	for studioID, audited := range x.studios {
 		history := roster.GetOrAddHistory(studioID)
 		history.RemovalUnixMs, history.JoinUnixMs = audited.removalUnixMs, audited.joinUnixMs
@@ -124,7 +126,7 @@ func (x *AuditIndex) GetRoster(machine *Machine, store kv.Reader) (*apiv1.Roster
 			roster.GetOrAddHistory(member.Id).RemovedKeyFingerprint = append([]byte{}, machine.studios[member.Id].RemovedKeyFingerprint...)
 		}
 	}
-	return roster, nil
+	return roster, machine.addCommittedLogs(store, roster)
 }
 
 // AddStyleHolders reads only the store, so it need not exclude Apply. A holder stays one forever.

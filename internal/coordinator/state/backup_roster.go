@@ -13,7 +13,7 @@ type RosterRecords kv.Memory
 // AddRecord copies the record if the roster needs it.
 func (r RosterRecords) AddRecord(recordKey, value []byte) {
 	switch recordKey[0] {
-	case globalsPrefix, studioPrefix, auditEventPrefix, revocationListPrefix, lastRestorePrefix, styleHolderPrefix:
+	case globalsPrefix, studioPrefix, auditEventPrefix, revocationListPrefix, lastRestorePrefix, styleHolderPrefix, committedLogPrefix:
 		kv.Memory(r).Set(recordKey, value)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
@@ -30,7 +31,7 @@ const (
 
 func (t *transaction) applyTick(tick *statepb.Tick) {
 	if tick.LostHistory != nil {
-		t.recordError(t.raiseLevelForRollback())
+		t.raiseLevelAtOnce(3)
 	}
 	if !t.advanceClock(tick) {
 		return
@@ -101,7 +102,9 @@ func (t *transaction) advanceClock(tick *statepb.Tick) bool {
 		globals.PauseMs -= pausedMs
 		globals.NowMs += stepMs - pausedMs
 	}
-	globals.LastTick = tick
+	if globals.LastTick = tick; protocol.IsRecoveryBetween(last.GetTerm(), tick.Term) {
+		t.beginGeneration()
+	}
 
 	nodeCount := len(globals.Nodes)
 	globals.Nodes = slices.DeleteFunc(globals.Nodes, func(node *statepb.NodeRecord) bool {

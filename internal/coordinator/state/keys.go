@@ -44,6 +44,9 @@ const (
 
 	// Feature level 3.
 	modelPiecePrefix = 'P' // digest, index → data of a ModelPiece
+
+	// Feature level 4.
+	committedLogPrefix = 'D' // studio → CommittedLog; kept after a removal
 )
 
 // marker is the value of an index key.

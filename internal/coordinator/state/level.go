@@ -32,12 +32,10 @@ func isLevel2Operation(command *statepb.Command) bool {
 	return false
 }
 
-// NeedsLevel2 reports whether a node must not propose the command below feature level 2, because it would stop an older
-// node or because level 1 ignores a field of it.
-func NeedsLevel2(command *statepb.Command) bool {
-	return isLevel2Operation(command) || command.GetCreateMix().NeedsLevel2() ||
-		command.GetSetSharing().GetSharing().NeedsLevel2() || command.GetEnroll().GetSharing().NeedsLevel2() ||
-		command.GetRegisterModel().GetManifest().GetMomentumPermille() > 0
+// NeedsLevel4 reports whether a node must not propose the command below feature level 4, because it would stop an older
+// node or because level 3 ignores a field of it.
+func NeedsLevel4(command *statepb.Command) bool {
+	return command.GetCommitDecisions() != nil
 }
 
 // isRaisingLevel reports whether a RaiseLevel command has begun to index the mixes, and more of them must follow.
@@ -56,6 +54,7 @@ func (t *transaction) raiseLevel(level uint32) error {
 		// The records of levels 2 and 3 need no migration.
 		t.globals.FeatureLevel = level
 		resetTimers(t.liveMixes)
+		t.beginGeneration()
 		return nil
 	}
 	if err := t.indexStyleHolders(); err != nil || t.isRaisingLevel() {
@@ -71,11 +70,20 @@ func (t *transaction) raiseLevel(level uint32) error {
 		}
 	}
 	resetTimers(t.liveMixes)
+	t.beginGeneration()
 	// Level 1 has deleted the rows of removed studios, but not purged their bytes.
 	if slices.ContainsFunc(slices.Collect(maps.Values(t.studios)), func(member *studio) bool { return member.Studio.IsRemoved }) {
 		t.batch.PurgeDeletedValues()
 	}
 	return nil
+}
+
+// raiseLevelAtOnce is for the first command after a recovery or a restore, which no other may precede. No node of an earlier
+// release than its author's applies that command: a node is admitted only if it supports the level.
+func (t *transaction) raiseLevelAtOnce(level uint32) {
+	for t.GetFeatureLevel() < level && t.err == nil {
+		t.recordError(t.raiseLevel(level))
+	}
 }
 
 func addLevel2Fields(record *statepb.MixRecord) {

@@ -19,7 +19,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 // Each line of the file is the digest of the store that commit 1dd2685 computed from a log, and then that log, in
@@ -184,33 +183,6 @@ func TestRaiseToLevel3KeepsTheRecordsOfLevel2(t *testing.T) {
 	require.Equal(t, expected, f.store)
 }
 
-// At level 1, whose rules cannot change, one command reads every mix of the studio. At level 2 it reads a bounded number.
-func TestRemovalAtLevel1ReadsABoundedNumberOfMixes(t *testing.T) {
-	const mixCount = 300
-	f, readCount := newFixture(t, 1, 1), 0
-	for range mixCount {
-		f.requireApplied(newCancel("a", f.createMix("a", "b")))
-	}
-	results, _, err := f.machine.Apply(getCounter{f.store, &readCount}, []*statepb.Command{newRemove("b")})
-	require.NoError(t, err)
-	require.Nil(t, results[0].Refusal)
-	var violation error
-	if readCount >= mixCount {
-		violation = fmt.Errorf("one removal read %d records for %d ended mixes", readCount, mixCount)
-	}
-	knownbug.ExpectFailure(t, "K18", violation)
-}
-
-type getCounter struct {
-	kv.Memory
-	count *int
-}
-
-func (g getCounter) Get(key []byte) ([]byte, error) {
-	*g.count++
-	return g.Memory.Get(key)
-}
-
 func TestMomentumThatWasRegisteredAtLevel1StaysIgnored(t *testing.T) {
 	f, registered := newFixture(t, 1, 1), newTestModel(t, 1, 1)
 	registered.Manifest.Name, registered.Manifest.MomentumPermille = "early", 500
@@ -249,16 +221,6 @@ func TestRetentionDeletesHeadsAndResiduals(t *testing.T) {
 	f.requireApplied(newCancel("a", mix))
 	f.advanceTime(2 * time.Second)
 	require.Zero(t, f.countKeys('h')+f.countKeys('e')+f.countKeys('v'))
-}
-
-func TestEnrollmentWithAConsentThatLevel1IgnoresNeedsLevel2(t *testing.T) {
-	command := newEnroll("a", "invitation", "key")
-	command.GetEnroll().Sharing.RequiresApproval = true
-	require.False(t, state.NeedsLevel2(command))
-	command.GetEnroll().Sharing.ForbidsPrivateRequests = true
-	require.True(t, state.NeedsLevel2(command))
-	command.GetEnroll().Sharing = &apiv1.Sharing{Styles: []*apiv1.StyleSharing{{Style: "flats"}}}
-	require.True(t, state.NeedsLevel2(command))
 }
 
 func TestAncestryDigestIsRecordedOnlyFromLevel3(t *testing.T) {

@@ -90,6 +90,7 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 			t.endMix(live, apiv1.MixState_MIX_STATE_FAILED, "the coordinator was restored from a backup; request the mix again")
 		}
 	}
+	t.beginGeneration()
 	// The agents may have restarted since the backup, and would be fenced by their own predecessors.
 	for _, restored := range t.studios {
 		restored.Instance = 0
@@ -102,6 +103,7 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 		t.recordError(t.updateRestoredStudio(latest))
 		if isMerged {
 			t.setRemovedKey(latest.Id, roster.Histories[latest.Id].GetRemovedKeyFingerprint())
+			t.recordError(t.adoptCommittedLog(t.studios[latest.Id], roster.Histories[latest.Id].GetCommittedLog()))
 		}
 		if isMerged && t.hasLevel2() && !latest.IsRemoved {
 			t.recordError(t.markProfileRestored(latest))
@@ -117,6 +119,11 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 
 // adoptMergedRoster stores all but the studios and the mix number of a roster that already includes the backup's own.
 func (t *transaction) adoptMergedRoster(merged *apiv1.Roster) {
+	for _, history := range merged.Histories {
+		if history.GetCommittedLog() != nil { // At a lower level, an old copy of the studio's home could upload.
+			t.raiseLevelAtOnce(4)
+		}
+	}
 	ancestry, err := proto.Marshal(&apiv1.Roster{MergedRosters: merged.MergedRosters})
 	t.recordError(err)
 	t.writeRecord(newKey(lastRestorePrefix),

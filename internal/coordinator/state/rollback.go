@@ -67,18 +67,6 @@ func addVersion1Roster(lost *statepb.LostHistory, roster, committed *apiv1.Roste
 	}
 }
 
-// raiseLevelForRollback takes all steps to feature level 3 at once, because no command may precede the rollback. No node of an
-// earlier release applies the recovery's entry: every survivor has accepted the plan with this one, and every other node
-// is admitted only if it supports the level.
-func (t *transaction) raiseLevelForRollback() error {
-	for !t.HasLevel3() {
-		if err := t.raiseLevel(3); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // handleRollback separates this history from the one that a recovery may have lost, if tick is the first since that recovery.
 // Like a restore, it begins a cluster whose rosters are not ordered with the lost ones by their counters. It is not counted as
 // a restore, so the mix numbers continue in a later range of the same selection.

@@ -13,6 +13,9 @@ const (
 )
 
 func (t *transaction) replaceSharing(owner *studio, request *apiv1.SetSharingRequest) error {
+	if owner.HasCommitted {
+		return apiv1.NewOutdatedAgentRefusal(owner.Studio.Id)
+	}
 	if revision := owner.Studio.SharingRevision; request.BaseRevision != nil && *request.BaseRevision != revision {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"base_revision is %d, and the consent of studio %q has revision %d; read it again",

@@ -106,7 +106,7 @@ func (t *transaction) registerKey(invited *studio, fingerprint []byte) {
 	studioID := invited.Studio.Id
 	invited.Studio.KeyFingerprint, invited.Studio.IsRemoved = fingerprint, false
 	invited.RemovedKeyFingerprint, invited.StyleHolders = nil, nil
-	invited.Instance, invited.Studio.ProtocolVersion = 0, 0
+	invited.Instance, invited.Studio.ProtocolVersion, invited.IsReported = 0, 0, false
 	t.recordAuditEvent(&apiv1.AuditEvent{
 		Action: apiv1.AuditAction_AUDIT_ACTION_JOIN, Subject: studioID, KeyFingerprint: fingerprint,
 	})

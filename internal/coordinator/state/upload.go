@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -30,15 +31,17 @@ func (t *transaction) findSlot(
 			"the delta has %d bytes, and mix %d accepts fewer than %d", sizeBytes, header.Mix, budgetBytes)
 	}
 	if mix.isPreview(header) {
-		slot.isDelivered, err = mix.checkPreview(header, index)
-		return slot, err
+		if slot.isDelivered, err = mix.checkPreview(header, index); slot.isDelivered || err != nil {
+			return slot, err
+		}
+		return slot, t.checkCommitPoint(caller, header.CommitPoint)
 	}
 	acceptedDigest, err := t.findAcceptedDigest(mix, header.Round, index)
 	switch {
 	case err != nil:
 		return slot, err
 	case len(acceptedDigest) == 0:
-		return slot, mix.checkHeader(header, index)
+		return slot, cmp.Or(mix.checkHeader(header, index), t.checkCommitPoint(caller, header.CommitPoint))
 	case !bytes.Equal(acceptedDigest, digest):
 		return slot, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"studio %q has delivered delta %x for round %d of mix %d, which is not delta %x",

@@ -73,6 +73,7 @@ type Command struct {
 	//	*Command_SetRevocationList
 	//	*Command_ModelPiece
 	//	*Command_AddRevocationForks
+	//	*Command_CommitDecisions
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -423,6 +424,15 @@ func (x *Command) GetAddRevocationForks() *RevocationForks {
 	return nil
 }
 
+func (x *Command) GetCommitDecisions() *v1.CommitDecisionsRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CommitDecisions); ok {
+			return x.CommitDecisions
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -542,6 +552,11 @@ type Command_AddRevocationForks struct {
 	AddRevocationForks *RevocationForks `protobuf:"bytes,53,opt,name=add_revocation_forks,json=addRevocationForks,proto3,oneof"`
 }
 
+type Command_CommitDecisions struct {
+	// Feature level 4.
+	CommitDecisions *v1.CommitDecisionsRequest `protobuf:"bytes,60,opt,name=commit_decisions,json=commitDecisions,proto3,oneof"`
+}
+
 func (*Command_Upload) isCommand_Operation() {}
 
 func (*Command_Claim) isCommand_Operation() {}
@@ -597,6 +612,8 @@ func (*Command_SetRevocationList) isCommand_Operation() {}
 func (*Command_ModelPiece) isCommand_Operation() {}
 
 func (*Command_AddRevocationForks) isCommand_Operation() {}
+
+func (*Command_CommitDecisions) isCommand_Operation() {}
 
 // Upload is a delta that the proposing node has validated against header.phase of the mix's model.
 type Upload struct {
@@ -1781,7 +1798,7 @@ var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescr
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xfd\x10\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xd0\x11\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
 	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x12\x1a\n" +
@@ -1831,7 +1848,8 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x13set_revocation_list\x18) \x01(\v2\".sketchmix.state.v1.RevocationListH\x00R\x11setRevocationList\x12A\n" +
 	"\vmodel_piece\x183 \x01(\v2\x1e.sketchmix.state.v1.ModelPieceH\x00R\n" +
 	"modelPiece\x12W\n" +
-	"\x14add_revocation_forks\x185 \x01(\v2#.sketchmix.state.v1.RevocationForksH\x00R\x12addRevocationForksB\v\n" +
+	"\x14add_revocation_forks\x185 \x01(\v2#.sketchmix.state.v1.RevocationForksH\x00R\x12addRevocationForks\x12Q\n" +
+	"\x10commit_decisions\x18< \x01(\v2$.sketchmix.v1.CommitDecisionsRequestH\x00R\x0fcommitDecisionsB\v\n" +
 	"\toperationB\x10\n" +
 	"\x0e_base_revisionB\x16\n" +
 	"\x14_revocation_sequenceJ\x04\b\r\x10\x0e\"m\n" +
@@ -1942,40 +1960,41 @@ func file_internal_coordinator_state_statepb_command_proto_rawDescGZIP() []byte 
 
 var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
-	(*Command)(nil),               // 0: sketchmix.state.v1.Command
-	(*Upload)(nil),                // 1: sketchmix.state.v1.Upload
-	(*Tick)(nil),                  // 2: sketchmix.state.v1.Tick
-	(*LostHistory)(nil),           // 3: sketchmix.state.v1.LostHistory
-	(*LostStyleHolders)(nil),      // 4: sketchmix.state.v1.LostStyleHolders
-	(*LostRemoval)(nil),           // 5: sketchmix.state.v1.LostRemoval
-	(*Presence)(nil),              // 6: sketchmix.state.v1.Presence
-	(*Heartbeat)(nil),             // 7: sketchmix.state.v1.Heartbeat
-	(*Invite)(nil),                // 8: sketchmix.state.v1.Invite
-	(*Enroll)(nil),                // 9: sketchmix.state.v1.Enroll
-	(*RevokeStudio)(nil),          // 10: sketchmix.state.v1.RevokeStudio
-	(*RemoveStudio)(nil),          // 11: sketchmix.state.v1.RemoveStudio
-	(*StartEpoch)(nil),            // 12: sketchmix.state.v1.StartEpoch
-	(*RaiseLevel)(nil),            // 13: sketchmix.state.v1.RaiseLevel
-	(*RetireModel)(nil),           // 14: sketchmix.state.v1.RetireModel
-	(*ClaimInstance)(nil),         // 15: sketchmix.state.v1.ClaimInstance
-	(*RevocationList)(nil),        // 16: sketchmix.state.v1.RevocationList
-	(*RevocationForks)(nil),       // 17: sketchmix.state.v1.RevocationForks
-	(*ClientEpoch)(nil),           // 18: sketchmix.state.v1.ClientEpoch
-	(*ModelPiece)(nil),            // 19: sketchmix.state.v1.ModelPiece
-	(*v1.Offer)(nil),              // 20: sketchmix.v1.Offer
-	(*v1.Skip)(nil),               // 21: sketchmix.v1.Skip
-	(*v1.MixRequest)(nil),         // 22: sketchmix.v1.MixRequest
-	(*v1.MixReference)(nil),       // 23: sketchmix.v1.MixReference
-	(*v1.DropMembersRequest)(nil), // 24: sketchmix.v1.DropMembersRequest
-	(*v1.CompleteMixRequest)(nil), // 25: sketchmix.v1.CompleteMixRequest
-	(*v1.SetSharingRequest)(nil),  // 26: sketchmix.v1.SetSharingRequest
-	(*v1.Model)(nil),              // 27: sketchmix.v1.Model
-	(*v1.Settings)(nil),           // 28: sketchmix.v1.Settings
-	(*v1.StudioProfile)(nil),      // 29: sketchmix.v1.StudioProfile
-	(*v1.PauseMixesRequest)(nil),  // 30: sketchmix.v1.PauseMixesRequest
-	(*v1.DeltaHeader)(nil),        // 31: sketchmix.v1.DeltaHeader
-	(*v1.Studio)(nil),             // 32: sketchmix.v1.Studio
-	(*v1.Sharing)(nil),            // 33: sketchmix.v1.Sharing
+	(*Command)(nil),                   // 0: sketchmix.state.v1.Command
+	(*Upload)(nil),                    // 1: sketchmix.state.v1.Upload
+	(*Tick)(nil),                      // 2: sketchmix.state.v1.Tick
+	(*LostHistory)(nil),               // 3: sketchmix.state.v1.LostHistory
+	(*LostStyleHolders)(nil),          // 4: sketchmix.state.v1.LostStyleHolders
+	(*LostRemoval)(nil),               // 5: sketchmix.state.v1.LostRemoval
+	(*Presence)(nil),                  // 6: sketchmix.state.v1.Presence
+	(*Heartbeat)(nil),                 // 7: sketchmix.state.v1.Heartbeat
+	(*Invite)(nil),                    // 8: sketchmix.state.v1.Invite
+	(*Enroll)(nil),                    // 9: sketchmix.state.v1.Enroll
+	(*RevokeStudio)(nil),              // 10: sketchmix.state.v1.RevokeStudio
+	(*RemoveStudio)(nil),              // 11: sketchmix.state.v1.RemoveStudio
+	(*StartEpoch)(nil),                // 12: sketchmix.state.v1.StartEpoch
+	(*RaiseLevel)(nil),                // 13: sketchmix.state.v1.RaiseLevel
+	(*RetireModel)(nil),               // 14: sketchmix.state.v1.RetireModel
+	(*ClaimInstance)(nil),             // 15: sketchmix.state.v1.ClaimInstance
+	(*RevocationList)(nil),            // 16: sketchmix.state.v1.RevocationList
+	(*RevocationForks)(nil),           // 17: sketchmix.state.v1.RevocationForks
+	(*ClientEpoch)(nil),               // 18: sketchmix.state.v1.ClientEpoch
+	(*ModelPiece)(nil),                // 19: sketchmix.state.v1.ModelPiece
+	(*v1.Offer)(nil),                  // 20: sketchmix.v1.Offer
+	(*v1.Skip)(nil),                   // 21: sketchmix.v1.Skip
+	(*v1.MixRequest)(nil),             // 22: sketchmix.v1.MixRequest
+	(*v1.MixReference)(nil),           // 23: sketchmix.v1.MixReference
+	(*v1.DropMembersRequest)(nil),     // 24: sketchmix.v1.DropMembersRequest
+	(*v1.CompleteMixRequest)(nil),     // 25: sketchmix.v1.CompleteMixRequest
+	(*v1.SetSharingRequest)(nil),      // 26: sketchmix.v1.SetSharingRequest
+	(*v1.Model)(nil),                  // 27: sketchmix.v1.Model
+	(*v1.Settings)(nil),               // 28: sketchmix.v1.Settings
+	(*v1.StudioProfile)(nil),          // 29: sketchmix.v1.StudioProfile
+	(*v1.PauseMixesRequest)(nil),      // 30: sketchmix.v1.PauseMixesRequest
+	(*v1.CommitDecisionsRequest)(nil), // 31: sketchmix.v1.CommitDecisionsRequest
+	(*v1.DeltaHeader)(nil),            // 32: sketchmix.v1.DeltaHeader
+	(*v1.Studio)(nil),                 // 33: sketchmix.v1.Studio
+	(*v1.Sharing)(nil),                // 34: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	18, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
@@ -2007,19 +2026,20 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	16, // 26: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
 	19, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
 	17, // 28: sketchmix.state.v1.Command.add_revocation_forks:type_name -> sketchmix.state.v1.RevocationForks
-	31, // 29: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
-	3,  // 30: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
-	32, // 31: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
-	5,  // 32: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
-	32, // 33: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
-	4,  // 34: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
-	7,  // 35: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	33, // 36: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	31, // 29: sketchmix.state.v1.Command.commit_decisions:type_name -> sketchmix.v1.CommitDecisionsRequest
+	32, // 30: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	3,  // 31: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
+	33, // 32: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
+	5,  // 33: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
+	33, // 34: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
+	4,  // 35: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
+	7,  // 36: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	34, // 37: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
@@ -2056,6 +2076,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_SetRevocationList)(nil),
 		(*Command_ModelPiece)(nil),
 		(*Command_AddRevocationForks)(nil),
+		(*Command_CommitDecisions)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[5].OneofWrappers = []any{}

@@ -55,6 +55,8 @@ type Globals struct {
 	UnsealedErasureCount uint64 `protobuf:"varint,18,opt,name=unsealed_erasure_count,json=unsealedErasureCount,proto3" json:"unsealed_erasure_count,omitempty"`
 	// The models whose last piece has not arrived. Feature level 3.
 	PartialModels []*PartialModel `protobuf:"bytes,30,rep,name=partial_models,json=partialModels,proto3" json:"partial_models,omitempty"`
+	// See CommitPoint.generation. Feature level 4.
+	Generation    uint64 `protobuf:"fixed64,40,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,13 @@ func (x *Globals) GetPartialModels() []*PartialModel {
 		return x.PartialModels
 	}
 	return nil
+}
+
+func (x *Globals) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // Erasure is the progress of deleting a removed studio's rows from the mixes in (after_mix, last_mix].
@@ -418,8 +427,12 @@ type StudioRecord struct {
 	LastErasedMix uint64 `protobuf:"varint,21,opt,name=last_erased_mix,json=lastErasedMix,proto3" json:"last_erased_mix,omitempty"`
 	// See GetSharingResponse.change_id. Feature level 3.
 	SharingChangeId uint64 `protobuf:"fixed64,22,opt,name=sharing_change_id,json=sharingChangeId,proto3" json:"sharing_change_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The studio has a CommittedLog. Nothing clears it. Feature level 4.
+	HasCommitted bool `protobuf:"varint,30,opt,name=has_committed,json=hasCommitted,proto3" json:"has_committed,omitempty"`
+	// See CommitPoint.is_reported.
+	IsReported    bool `protobuf:"varint,31,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
@@ -534,6 +547,20 @@ func (x *StudioRecord) GetSharingChangeId() uint64 {
 		return x.SharingChangeId
 	}
 	return 0
+}
+
+func (x *StudioRecord) GetHasCommitted() bool {
+	if x != nil {
+		return x.HasCommitted
+	}
+	return false
+}
+
+func (x *StudioRecord) GetIsReported() bool {
+	if x != nil {
+		return x.IsReported
+	}
+	return false
 }
 
 type MixRecord struct {
@@ -1086,7 +1113,7 @@ var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescri
 
 const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\xec\x06\n" +
+	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\x8c\a\n" +
 	"\aGlobals\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\bsettings\x18\x02 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12&\n" +
@@ -1109,7 +1136,10 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x10last_indexed_mix\x18\x10 \x01(\x04R\x0elastIndexedMix\x127\n" +
 	"\x18is_erasing_unsealed_rows\x18\x11 \x01(\bR\x15isErasingUnsealedRows\x124\n" +
 	"\x16unsealed_erasure_count\x18\x12 \x01(\x04R\x14unsealedErasureCount\x12G\n" +
-	"\x0epartial_models\x18\x1e \x03(\v2 .sketchmix.state.v1.PartialModelR\rpartialModels\"Y\n" +
+	"\x0epartial_models\x18\x1e \x03(\v2 .sketchmix.state.v1.PartialModelR\rpartialModels\x12\x1e\n" +
+	"\n" +
+	"generation\x18( \x01(\x06R\n" +
+	"generation\"Y\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1b\n" +
 	"\tafter_mix\x18\x02 \x01(\x04R\bafterMix\x12\x19\n" +
@@ -1122,7 +1152,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xb8\x04\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xfe\x04\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1137,7 +1167,10 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\binstance\x18\t \x01(\x06R\binstance\x127\n" +
 	"\x06epochs\x18\x14 \x03(\v2\x1f.sketchmix.state.v1.ClientEpochR\x06epochs\x12&\n" +
 	"\x0flast_erased_mix\x18\x15 \x01(\x04R\rlastErasedMix\x12*\n" +
-	"\x11sharing_change_id\x18\x16 \x01(\x06R\x0fsharingChangeId\"\xdd\x04\n" +
+	"\x11sharing_change_id\x18\x16 \x01(\x06R\x0fsharingChangeId\x12#\n" +
+	"\rhas_committed\x18\x1e \x01(\bR\fhasCommitted\x12\x1f\n" +
+	"\vis_reported\x18\x1f \x01(\bR\n" +
+	"isReported\"\xdd\x04\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
