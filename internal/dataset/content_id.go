@@ -24,6 +24,8 @@ type IdentifiedPair struct {
 	// ContentID is a hash of the size and the middle of both files. It survives a rename and a copy. Unlike Entry.ID, it needs
 	// no decoding.
 	ContentID uint64
+	// SketchID is the part of ContentID that depends on the second file alone.
+	SketchID uint64
 	// Paths holds the photo's and the sketch's path. They may be swapped if the layout does not name the sides.
 	Paths [sideCount]string
 }
@@ -64,7 +66,7 @@ func (l *Listing) IdentifyPairs(ctx context.Context, previous DigestCache) (map[
 		isUnreadable := map[string]bool{}
 		identified[style.Name] = nil
 		for index, files := range style.pairs {
-			pair, isReadable := IdentifiedPair{}, true
+			pair, isReadable := IdentifiedPair{SketchID: digests[index][sketchSide].digest}, true
 			for side, result := range digests[index] {
 				if result.failure != nil {
 					style.problems, isReadable = append(style.problems, newProblem(files[side].path, result.failure)), false

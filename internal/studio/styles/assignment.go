@@ -60,6 +60,7 @@ func (a *assignment) assignPair(name string, pair dataset.IdentifiedPair) {
 	editedID, isHeldPath := a.heldIDs[location.getPairingKey()]
 	frozen, isFrozen := previous.FrozenPairs[id]
 	isKnown, isHeld := previous.Styles[id] != nil, false
+	sketchStyles := previous.Styles[previous.PairsBySketch[pair.SketchID]]
 	switch {
 	case name == dataset.ConflictStyle && slices.ContainsFunc(previous.Styles[id], a.isDefinition):
 		return // The pair keeps its definition until one of the two lines is removed.
@@ -71,6 +72,9 @@ func (a *assignment) assignPair(name string, pair dataset.IdentifiedPair) {
 	case !isKnown && a.scanned[name].nestedUnmatchedStyle != "":
 		a.next.FrozenPairs[id] = frozenPair{name, a.scanned[name].nestedUnmatchedStyle}
 		return
+	case !isKnown && !slices.Contains(sketchStyles, name) &&
+		slices.ContainsFunc(sketchStyles, func(originName string) bool { return consent.IsWider(a.sharing, name, originName) }):
+		a.next.Styles[id], isHeld = sketchStyles, true
 	case previous.hasPair(name, id):
 		var holdingName string
 		if holdingName, isHeld = a.findBlockingStyle(location, id); isHeld {
@@ -95,6 +99,7 @@ func (a *assignment) assignPair(name string, pair dataset.IdentifiedPair) {
 		a.found.Holds[id] = append(a.found.Holds[id], location)
 	} else {
 		a.found.addPair(name, id)
+		a.next.PairsBySketch[pair.SketchID] = id
 	}
 }
 

@@ -120,3 +120,12 @@ func TestWaitForUpdateCoversAStoredBaseThatIsNotLoaded(t *testing.T) {
 		require.NoError(t, f.WaitForUpdate(t.Context(), largeModel, "absent"))
 	})
 }
+
+func TestPrivateSketchWithAnotherPhotoFileIsHeld(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.startWithClient()
+		f.writeDirectory(".", "main", "secret")
+		f.replaceFiles("photos", "main", ".png")
+		f.requireSeeds("", "public")
+	})
+}

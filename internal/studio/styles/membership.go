@@ -27,6 +27,8 @@ type membership struct {
 	MergedWriteCounts map[string]uint64 `json:"merged_write_counts,omitempty"`
 	// Styles holds the sorted names of the styles to which a pair belongs. Copies can give it several.
 	Styles map[uint64][]string `json:"styles"`
+	// PairsBySketch holds the content ID of the last used pair with each dataset.IdentifiedPair.SketchID.
+	PairsBySketch map[uint64]uint64 `json:"pairs_by_sketch,omitempty"`
 	// Holds lists where a pair was last found outside its styles. It then enters no other style until the owner releases it.
 	Holds map[uint64][]hold `json:"holds"`
 	// HeldCopies lists where copies of a pair have been held, also while they are absent, because they may return edited.
@@ -93,7 +95,7 @@ func newMembership() *membership {
 		HeldCopies: map[uint64][]hold{}, HoldingStyles: map[uint64][]holdingStyle{}, FrozenPairs: map[uint64]frozenPair{},
 		EmptiedStyles: map[uint64][]string{}, AbsentStyles: map[string]bool{}, TakenLines: map[string]dataset.Definitions{},
 		MovedPairs: map[uint64]bool{}, MergedWriteCounts: map[string]uint64{}, OriginLines: map[string]dataset.Definitions{},
-		OriginPairs: map[string]map[string]originPairs{},
+		OriginPairs: map[string]map[string]originPairs{}, PairsBySketch: map[uint64]uint64{},
 	}
 }
 
@@ -103,6 +105,7 @@ func (m *membership) cloneMembership() *membership {
 	clone.RecordID, clone.WriteCount = m.RecordID, m.WriteCount
 	maps.Copy(clone.MergedWriteCounts, m.MergedWriteCounts)
 	maps.Copy(clone.Styles, m.Styles)
+	maps.Copy(clone.PairsBySketch, m.PairsBySketch)
 	maps.Copy(clone.HeldCopies, m.HeldCopies)
 	maps.Copy(clone.HoldingStyles, m.HoldingStyles)
 	maps.Copy(clone.FrozenPairs, m.FrozenPairs)
