@@ -13,6 +13,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
 // GetStatus hides a slow disk or network from a server on the real clock. No such test injects either, so it comes from a loaded
@@ -48,7 +50,13 @@ func (*delayedFollower) SetDiverged(bool)   {}
 
 func startDelayedFollower(t *testing.T) (*delayedFollower, *server.Server) {
 	node, stateMachine := new(delayedFollower), server.NewStateMachine()
-	require.NoError(t, stateMachine.Load(kv.Memory{}))
+	store := kv.Memory{}
+	machine, err := state.Load(store)
+	require.NoError(t, err)
+	raise := &statepb.Command_RaiseLevel{RaiseLevel: &statepb.RaiseLevel{Level: 3}}
+	_, _, err = machine.Apply(store, []*statepb.Command{{Operation: raise}})
+	require.NoError(t, err)
+	require.NoError(t, stateMachine.Load(store))
 	started := server.New(server.Config{Node: node, StateMachine: stateMachine})
 	node.proposalDelay.Store(int64(time.Millisecond))
 	go func() { assert.NoError(t, started.Run(t.Context())) }()
