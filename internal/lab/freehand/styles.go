@@ -11,6 +11,7 @@ import (
 // site describes one pixel of a garment to a style.
 type site struct {
 	x, y int
+	*position
 	// depth is the signed distance to the outline, positive inside.
 	depth float32
 	// edgeDistance is the distance to the nearest edge inside the garment: a seam, a collar or a print.
@@ -33,7 +34,15 @@ func (s site) drawEdges(halfWidth float32) float32 {
 func (s site) fillWhere(isInked bool) float32 { return plane.ConvertBool(s.depth > 0 && isInked) }
 
 // styles maps each style's name to its ink at a site.
-var styles = map[string]func(s site) float32{
+var styles = func() map[string]func(s site) float32 {
+	merged := maps.Clone(penStyles)
+	maps.Copy(merged, layoutStyles)
+	maps.Copy(merged, patternStyles)
+	return merged
+}()
+
+// penStyles follow the photo's outline, seams and shading.
+var penStyles = map[string]func(s site) float32{
 	"fineliner": func(s site) float32 { return max(s.drawOutline(2), s.drawEdges(1.2)) },
 	"brush":     func(s site) float32 { return max(s.drawOutline(6), s.fillWhere(s.isFold)) },
 	"hatch": func(s site) float32 {
@@ -74,7 +83,7 @@ func (g garment) renderSketches(random *rand.Rand, names ...string) []plane.Plan
 	shade, darkness := tone.Blur(4).Invert(), luminance.Blur(3).Invert()
 	folds := tone.Blur(9).CombineValues(tone.Blur(3), subtract).SelectAbove(0.045).MultiplyValues(interior)
 	grain, drift := sampleField(random, width, height, 90), sampleField(random, width, height, 12)
-	sketches := make([]plane.Plane, len(names))
+	sketches, positions := make([]plane.Plane, len(names)), locatePixels(g.mask)
 	for styleIndex, name := range names {
 		computeInk := styles[name]
 		sketches[styleIndex] = plane.Generate(width, height, func(x, y int) float32 {
@@ -82,7 +91,7 @@ func (g garment) renderSketches(random *rand.Rand, names ...string) []plane.Plan
 			return computeInk(site{
 				x: x, y: y, depth: depth.Values[index], edgeDistance: edgeDistances.Values[index], shade: shade.Values[index],
 				darkness: darkness.Values[index], isFold: folds.Values[index] > 0,
-				grain: grain.Values[index], drift: drift.Values[index],
+				grain: grain.Values[index], drift: drift.Values[index], position: &positions[index],
 			})
 		}).Blur(0.6)
 	}
