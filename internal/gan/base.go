@@ -36,7 +36,7 @@ func (grayPreparer) ListParameters() nn.Parameters { return nil }
 // newTeacher returns a preparer and a teacher with zero weights.
 func (c *Config) newTeacher() (preparer, drawer) {
 	if c.isColor() {
-		colorTeacher, err := teacher.New(c.ImageSize)
+		colorTeacher, err := teacher.New(c.ImageSize, c.hasLayout())
 		if err != nil {
 			panic(fmt.Sprintf("gan: model %s is invalid: %v", c.Name, err))
 		}

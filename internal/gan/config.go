@@ -14,6 +14,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/gan/layout"
 	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/gan/outline"
 	"github.com/sketchmix/sketchmix/internal/retired"
@@ -101,6 +102,10 @@ func listDepositConfigs() []*Config {
 	configs := listConfigs()
 	for _, config := range configs {
 		config.Name, config.HasDeposits = strings.Replace(config.Name, "-v2", "-v3", 1), true
+		if config.isColor() { // The gray models see whole images.
+			config.Generator.ChannelCount += layout.PlaneCount
+			config.Discriminator.ChannelCount += layout.PlaneCount
+		}
 	}
 	return configs
 }

@@ -83,7 +83,7 @@ func (g *Generator) drawStyles(photo []uint8, seed uint64, memberCount int) *Ske
 	if seed != 0 && config.isColor() {
 		prepared = displacePhoto(prepared, config.ImageSize, photoSeed)
 	}
-	aligner := newStrokeAligner(prepared, config.ImageSize)
+	aligner := newStrokeAligner(config.appendLayout(prepared), config.ImageSize)
 	for index, style := range g.styles.drawers[:memberCount] {
 		sketches.inks[index] = aligner.drawStyle(style, photoSeed, config.CandidateCount)
 	}

@@ -13,7 +13,9 @@ func (c *Config) InspectBase(encodedBase []byte) (BaseView, error) {
 }
 
 // Prepare returns photo as the networks take it.
-func (v BaseView) Prepare(photo []uint8) []uint8 { return v.base.preparer.Prepare(photo) }
+func (v BaseView) Prepare(photo []uint8) []uint8 {
+	return v.config.appendLayout(v.base.preparer.Prepare(photo))
+}
 
 // Draw returns the teacher's sketch of a prepared photo.
 func (v BaseView) Draw(prepared []uint8, seed uint64) []uint8 {

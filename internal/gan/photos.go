@@ -4,9 +4,24 @@ import (
 	"math/rand/v2"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/gan/layout"
 	"github.com/sketchmix/sketchmix/internal/gan/outline"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 )
+
+// hasLayout reports whether the networks take the planes of package layout.
+func (c *Config) hasLayout() bool {
+	return c.isColor() && c.Generator.ChannelCount == finder.ChannelCount+layout.PlaneCount
+}
+
+// appendLayout completes the networks' input from the result of a preparer, after any warp.
+func (c *Config) appendLayout(prepared []uint8) []uint8 {
+	if c.hasLayout() {
+		return layout.AppendPlanes(prepared, c.ImageSize)
+	}
+	return prepared
+}
 
 // photoSource varies a style's photos, so that what is learned from them holds for other studios' garments and backdrops.
 type photoSource struct {

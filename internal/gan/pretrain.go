@@ -84,7 +84,9 @@ func (p *pretraining) getWorkDivisor() int {
 const teacherShare = 0.8
 
 func (p *pretraining) trainColorTeacher(ctx context.Context) error {
-	options := teacher.Options{Seed: p.task.GetSeed(), Checkpoint: p.task.GetCheckpoint(), StepCount: p.TeacherStepCount}
+	options := teacher.Options{
+		Seed: p.task.GetSeed(), HasLayout: p.hasLayout(), Checkpoint: p.task.GetCheckpoint(), StepCount: p.TeacherStepCount,
+	}
 	if p.isUpdate {
 		options.Previous = p.start.teacher.(*teacher.Teacher)
 	} else if p.start != nil {
@@ -112,7 +114,7 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 	reals := p.newSampleSet(min(p.pairs.GetCount(), p.SampleCount/8), p.ImageSize)
 	for index := range reals.getCount() {
 		pairIndex := index * p.pairs.GetCount() / reals.getCount()
-		copy(reals.getPhoto(index), p.preparer.Prepare(p.pairs.GetPhoto(pairIndex)))
+		copy(reals.getPhoto(index), trained.Prepare(p.pairs.GetPhoto(pairIndex)))
 		copy(reals.getSketch(index), trained.MatchProportions(views.GetSketch(pairIndex), reals.getPhoto(index)))
 	}
 	p.Fit = p.measureTeacherFit(p.teacher, reals, reals.getCount())
@@ -122,7 +124,7 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 
 // drawWithTeacher takes a photo of the style's pairs, which is not prepared.
 func (p *pretraining) drawWithTeacher(photo []uint8, seed uint64) []uint8 {
-	return p.teacher.Draw(p.preparer.Prepare(photo), seed)
+	return p.teacher.Draw(p.appendLayout(p.preparer.Prepare(photo)), seed)
 }
 
 // drawSamples has the teacher draw the photos of the rounds. No later stage reads a real sketch.
@@ -133,7 +135,7 @@ func (p *pretraining) drawSamples(ctx context.Context) error {
 	source, seed := newPhotoSource(p.pairs, p.preparer), p.random.Uint64()
 	return training.RunParallel(ctx, p.samples.getCount(), func(ctx context.Context, index int) error {
 		random := rand.New(rand.NewPCG(seed, uint64(index)))
-		prepared := source.createSamplePhoto(random)
+		prepared := p.appendLayout(source.createSamplePhoto(random))
 		copy(p.samples.getPhoto(index), prepared)
 		copy(p.samples.getSketch(index), p.teacher.Draw(prepared, random.Uint64()))
 		return training.Yield(ctx)

@@ -13,7 +13,7 @@ import (
 )
 
 func TestStoredGeneratorWithAnAdaptedFinderIsMarkedPoorAtStart(t *testing.T) {
-	own, err := teacher.New(128)
+	own, err := teacher.New(128, false)
 	require.NoError(t, err)
 	encoded, err := record.Encode(
 		map[string]any{"model": "sketch128-v2", "members": []map[string]any{{"studio": "a", "weight": 1, "is_teacher": true}}},

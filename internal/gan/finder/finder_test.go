@@ -24,7 +24,7 @@ func TestPreparedPhotoHasTheGarmentAndNoBackdrop(t *testing.T) {
 		prepared, expected := public.Prepare(plane.EncodeBytes(shirt.DrawPhoto(size)...)), shirt.DrawMask(size)
 		require.Greater(t, plane.ComputeOverlap(plane.DecodeBytes(prepared, size)[0].SelectAbove(0.5), expected), float32(0.9))
 		inputs := make([]float32, len(prepared))
-		ConvertPrepared(inputs, prepared)
+		ConvertPrepared(inputs, prepared, ChannelCount)
 		for pixel, distance := range expected.ComputeDistances().Values {
 			if distance > float32(size/32) && [ChannelCount]float32(inputs[ChannelCount*pixel:]) != [ChannelCount]float32{} {
 				t.Fatalf("backdrop pixel %d at size %d is not 0", pixel, size)

@@ -47,11 +47,11 @@ func extractGarment(photo []plane.Plane, mask plane.Plane) []uint8 {
 	return prepared
 }
 
-// ConvertPrepared writes the network input for whole pixels of a prepared photo. The backdrop is 0 in every channel, and
+// ConvertPrepared writes the network input for the first ChannelCount of every stride bytes. The backdrop is 0 in every channel, and
 // the channels have an RMS near 1 on a garment.
-func ConvertPrepared(destination []float32, prepared []uint8) {
-	for index := 0; index+ChannelCount <= len(prepared); index += ChannelCount {
-		pixel, values := prepared[index:][:ChannelCount], destination[index:][:ChannelCount]
+func ConvertPrepared(destination []float32, prepared []uint8, stride int) {
+	for index := range len(prepared) / stride {
+		pixel, values := prepared[index*stride:][:ChannelCount], destination[index*ChannelCount:][:ChannelCount]
 		values[0] = float32(pixel[0]) * (MaskValue / 255)
 		values[1] = (float32(pixel[1]) - neutralValue) * (3.0 / 127)
 		values[2] = (float32(pixel[2]) - neutralValue) * (1.0 / 127)

@@ -76,22 +76,21 @@ func (c *critic) addLoss(tape *nn.Tape, sketches *nn.Tensor, label, weight float
 }
 
 // sampleCrops returns the same random crops of prepared photos, of their registered sketches and of the sketches as drawn.
-func (r *run) sampleCrops(random *rand.Rand) (photos, targets, reals *nn.Tensor) {
+func (r *run) sampleCrops(random *rand.Rand) (crops inputs, targets, reals *nn.Tensor) {
 	size := r.pairs.Size
 	side := min(cropSize, size)
-	photos = r.tape.NewInput(nn.NewShape(batchSize, side, side, finder.ChannelCount))
-	targets, reals = r.tape.NewInput(photos.WithChannels(1)), r.tape.NewInput(photos.WithChannels(1))
+	crops = r.live.newInputs(&r.tape, batchSize, side)
+	targets, reals = r.tape.NewInput(crops.photos.WithChannels(1)), r.tape.NewInput(crops.photos.WithChannels(1))
 	for image := range batchSize {
 		index, top, left := random.IntN(len(r.registered)), random.IntN(size-side+1), random.IntN(size-side+1)
+		crops.loadCrop(image, r.prepared[index], size, top, left)
 		for y := range side {
 			start := (top+y)*size + left
-			row := r.prepared[index][finder.ChannelCount*start:][:finder.ChannelCount*side]
-			finder.ConvertPrepared(photos.Values[photos.GetOffset(image, y, 0):], row)
 			convertInk(targets.Values[targets.GetOffset(image, y, 0):], r.registered[index][start:][:side])
 			convertInk(reals.Values[reals.GetOffset(image, y, 0):], r.pairs.GetSketch(index)[start:][:side])
 		}
 	}
-	return photos, targets, reals
+	return crops, targets, reals
 }
 
 func convertInk(destination []float32, inks []uint8) {
@@ -104,13 +103,13 @@ func convertInk(destination []float32, inks []uint8) {
 func (r *run) trainStep() {
 	random, tape := rand.New(rand.NewPCG(r.options.Seed, uint64(r.stepIndex)+1)), &r.tape
 	tape.Reset()
-	photos, targets, reals := r.sampleCrops(random)
-	fakes := r.live.generateSketches(tape, photos, r.matchTileOffsets(targets, random), random)
+	crops, targets, reals := r.sampleCrops(random)
+	fakes := r.live.generateSketches(tape, crops, r.matchTileOffsets(targets, random), random)
 	residuals := tape.Combine(fakes, 1, targets, -1)
 	tape.AddSquaredError(residuals, nil, pixelWeight*r.toneWeight)
 	tape.AddSquaredError(tape.Blur(residuals, r.toneTaps), nil, r.toneWeight)
 	if len(r.warps) > 0 {
-		r.addEdgeReward(photos, fakes)
+		r.addEdgeReward(crops.photos, fakes)
 	}
 	// The adversarial loss fades in, once the generator draws lines and the critic tells them from real ones.
 	if ramp := min(1, 10*float32(r.stepIndex)/float32(r.plan.stepCount)-0.5); ramp > 0 {

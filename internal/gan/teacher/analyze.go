@@ -45,7 +45,7 @@ func (r *run) analyzePairs(ctx context.Context) error {
 
 func (r *run) preparePairs(ctx context.Context) error {
 	r.prepared, r.registered = make([][]uint8, r.pairs.GetCount()), make([][]uint8, r.pairs.GetCount())
-	return r.updatePairs(ctx, func(index int) { r.prepared[index] = r.average.Finder.Prepare(r.pairs.GetPhoto(index)) })
+	return r.updatePairs(ctx, func(index int) { r.prepared[index] = r.average.Prepare(r.pairs.GetPhoto(index)) })
 }
 
 // refineWarps registers each sketch again, onto the teacher's sketch of its photo.

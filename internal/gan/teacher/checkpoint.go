@@ -20,7 +20,7 @@ import (
 
 func (r *run) computeDigest(body []byte) []byte {
 	digest := sha256.New()
-	fmt.Fprintln(digest, formatVersion, r.options.Seed, r.plan, r.pairs.Size, r.pairs.GetCount())
+	fmt.Fprintln(digest, r.live.getVersion(), r.options.Seed, r.plan, r.pairs.Size, r.pairs.GetCount())
 	digest.Write(r.pairs.Photos)
 	digest.Write(r.pairs.Sketches)
 	digest.Write(r.startDigest[:])

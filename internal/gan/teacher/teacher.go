@@ -3,7 +3,7 @@
 // are the only sketches on which an uploaded weight is trained. journal/teacher.md has the measurements behind the constants.
 //
 // An encoded teacher is, in little-endian order: a version byte, the image size as uint16, every weight as float32, and the
-// encoded finder.
+// encoded finder. A teacher of version 2 takes the layout planes, and one of version 1 does not.
 package teacher
 
 import (
@@ -16,14 +16,15 @@ import (
 	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/gan/layout"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/gan/unet"
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
 const (
-	formatVersion = 1
-	headerLength  = 3
+	plainVersion, layoutVersion = 1, 2
+	headerLength                = 3
 	// sizeStep divides every image and crop size, so that each level of the network has whole pixels.
 	sizeStep = 16
 	maxSize  = 1024
@@ -38,24 +39,49 @@ var tapes = sync.Pool{New: func() any { return new(nn.Tape) }}
 
 // Teacher draws one style. It is immutable and safe for concurrent use.
 type Teacher struct {
-	// Finder prepares the photos that Draw takes.
 	Finder *finder.Finder
 
-	size    int
-	network *unet.Network
-	tile    *nn.Parameter
+	size      int
+	hasLayout bool
+	network   *unet.Network
+	tile      *nn.Parameter
 }
 
-// New returns a teacher and a finder of zeros, for a caller that fills their parameters before using them.
-func New(size int) (*Teacher, error) {
+// New returns a teacher and a finder of zeros, for a caller that fills their parameters before using them. If hasLayout is
+// set, the teacher's prepared photos end with the planes of package layout.
+func New(size int, hasLayout bool) (*Teacher, error) {
 	if size <= 0 || size > maxSize || size%sizeStep != 0 {
 		return nil, fmt.Errorf("teacher's image size is %d; expected a multiple of %d up to %d", size, sizeStep, maxSize)
 	}
-	return &Teacher{
-		Finder: finder.New(), size: size,
-		network: unet.New("teacher", finder.ChannelCount*blockArea+noiseCount+tileChannelCount, 32, 32, 48, 48),
-		tile:    nn.NewParameter("teacher.tile", nn.NewShape(1, tileSize, tileSize, tileChannelCount)),
-	}, nil
+	t := &Teacher{
+		Finder: finder.New(), size: size, hasLayout: hasLayout,
+		tile: nn.NewParameter("teacher.tile", nn.NewShape(1, tileSize, tileSize, tileChannelCount)),
+	}
+	inputCount := finder.ChannelCount*blockArea + noiseCount + tileChannelCount + t.countLayoutPlanes()
+	t.network = unet.New("teacher", inputCount, 32, 32, 48, 48)
+	return t, nil
+}
+
+func (t *Teacher) countLayoutPlanes() int {
+	if t.hasLayout {
+		return layout.PlaneCount
+	}
+	return 0
+}
+
+func (t *Teacher) getVersion() byte {
+	if t.hasLayout {
+		return layoutVersion
+	}
+	return plainVersion
+}
+
+// Prepare returns a square RGB photo as Draw takes it.
+func (t *Teacher) Prepare(photo []uint8) []uint8 {
+	if t.hasLayout {
+		return layout.AppendPlanes(t.Finder.Prepare(photo), t.size)
+	}
+	return t.Finder.Prepare(photo)
 }
 
 // ListParameters returns views of all weights but those of the finder.
@@ -63,21 +89,25 @@ func (t *Teacher) ListParameters() nn.Parameters {
 	return append(slices.Clip(t.network.Parameters), t.tile)
 }
 
-// Draw returns the ink for the result of t.Finder.Prepare. seed selects the random texture.
+// Draw returns the ink for the result of Prepare. seed selects the random texture.
 func (t *Teacher) Draw(prepared []uint8, seed uint64) []uint8 {
 	tape := tapes.Get().(*nn.Tape)
 	defer tapes.Put(tape)
 	tape.ResetForInference()
-	photo := tape.NewInput(nn.NewShape(1, t.size, t.size, finder.ChannelCount))
-	finder.ConvertPrepared(photo.Values, prepared)
+	photo := t.newInputs(tape, 1, t.size)
+	photo.loadCrop(0, prepared, t.size, 0, 0)
 	ink := t.generateSketches(tape, photo, nil, rand.New(rand.NewPCG(seed, 0)))
 	return plane.EncodeBytes(plane.Plane{Width: t.size, Height: t.size, Values: ink.Values})
 }
 
 // generateSketches reads the tile at one of offsets per photo, or at random ones if offsets is nil.
-func (t *Teacher) generateSketches(tape *nn.Tape, photos *nn.Tensor, offsets []int, random *rand.Rand) *nn.Tensor {
-	blocks := tape.MoveSpaceToDepth(photos, unet.BlockSize)
-	return tape.Clamp(t.network.Apply(tape, tape.ConcatenateChannels(blocks, t.sampleTexture(tape, blocks, offsets, random))), 0, 1)
+func (t *Teacher) generateSketches(tape *nn.Tape, crops inputs, offsets []int, random *rand.Rand) *nn.Tensor {
+	blocks := tape.MoveSpaceToDepth(crops.photos, unet.BlockSize)
+	blocks = tape.ConcatenateChannels(blocks, t.sampleTexture(tape, blocks, offsets, random))
+	if t.hasLayout {
+		blocks = tape.ConcatenateChannels(blocks, crops.positions)
+	}
+	return tape.Clamp(t.network.Apply(tape, blocks), 0, 1)
 }
 
 // sampleTexture returns white noise and the tile for each block, multiplied by the garment's mask.
@@ -128,16 +158,16 @@ func addNoise(values []float32, deviation float32, random *rand.Rand) {
 
 // Encode returns the bytes that Decode reads.
 func (t *Teacher) Encode() []byte {
-	header := binary.LittleEndian.AppendUint16([]byte{formatVersion}, uint16(t.size))
+	header := binary.LittleEndian.AppendUint16([]byte{t.getVersion()}, uint16(t.size))
 	return append(appendFloats(header, t.ListParameters().AppendValues(nil)), t.Finder.Encode()...)
 }
 
 // Decode reads the result of Encode.
 func Decode(encoded []byte) (*Teacher, error) {
-	if len(encoded) < headerLength || encoded[0] != formatVersion {
-		return nil, fmt.Errorf("teacher of %d bytes does not start with version %d", len(encoded), formatVersion)
+	if len(encoded) < headerLength || encoded[0] != plainVersion && encoded[0] != layoutVersion {
+		return nil, fmt.Errorf("teacher of %d bytes does not start with version %d or %d", len(encoded), plainVersion, layoutVersion)
 	}
-	t, err := New(int(binary.LittleEndian.Uint16(encoded[1:])))
+	t, err := New(int(binary.LittleEndian.Uint16(encoded[1:])), encoded[0] == layoutVersion)
 	if err != nil {
 		return nil, err
 	}

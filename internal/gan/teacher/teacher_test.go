@@ -124,7 +124,7 @@ func TestAlignPairsRegistersOnlyFreehandPairs(t *testing.T) {
 }
 
 func TestDecodeRefusesDamage(t *testing.T) {
-	blank, err := New(testSize)
+	blank, err := New(testSize, false)
 	require.NoError(t, err)
 	encoded := blank.Encode()
 	for name, damaged := range map[string][]byte{

@@ -20,8 +20,10 @@ import (
 // Options configures Train. The zero value trains from public weights alone.
 type Options struct {
 	Seed uint64
+	// HasLayout is the argument of New.
+	HasLayout bool
 	// Previous is the style's teacher before pairs were added, and Parent is the teacher of another style that may influence
-	// this one. Training starts from the first that is not nil and has the size of the pairs, and is then much shorter.
+	// this one. Training starts from the first that is not nil and takes the same inputs, and is then much shorter.
 	Previous, Parent *Teacher
 	// Checkpoint resumes a run with the same pairs and options. Any other checkpoint is ignored.
 	Checkpoint []byte
@@ -125,7 +127,7 @@ func trainOnAllGroups(ctx context.Context, pairs *dataset.Pairs, options Options
 		return nil, err
 	}
 	trained, err := r.trainTeacher(ctx, r.restoreCheckpoint(options.Checkpoint))
-	drawSketch := func(photo []uint8, seed uint64) []uint8 { return trained.Draw(trained.Finder.Prepare(photo), seed) }
+	drawSketch := func(photo []uint8, seed uint64) []uint8 { return trained.Draw(trained.Prepare(photo), seed) }
 	if err != nil || !groups.ReproducesGroups(pairs, drawSketch) {
 		return nil, err
 	}
@@ -171,16 +173,16 @@ func (r *run) prepareStep(ctx context.Context) error {
 
 func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 	r := &run{options: options, plan: firstPlan, optimizer: nn.NewOptimizer(0.6, 0.99)}
-	start, err := New(pairs.Size)
+	start, err := New(pairs.Size, options.HasLayout)
 	if err != nil {
 		return nil, err
 	}
 	r.tape.AllowsApproximation = true
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	switch {
-	case options.Previous != nil && options.Previous.size == pairs.Size:
+	case start.hasInputsOf(options.Previous):
 		start, r.plan = options.Previous, updatePlan
-	case options.Parent != nil && options.Parent.size == pairs.Size:
+	case start.hasInputsOf(options.Parent):
 		start, r.plan = options.Parent, childPlan
 	default:
 		start.network.Initialize(random)
@@ -203,6 +205,10 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 	r.optimizer.AddAdam(tileRate, r.live.tile)
 	r.critic = newCritic(random, r.optimizer)
 	return r, nil
+}
+
+func (t *Teacher) hasInputsOf(other *Teacher) bool {
+	return other != nil && other.size == t.size && other.hasLayout == t.hasLayout
 }
 
 // selectDistinctPairs returns at most maxCount pairs with different sketches. A teacher could memorize a repeated sketch.
