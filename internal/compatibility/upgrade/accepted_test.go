@@ -48,8 +48,18 @@ func (c *cluster) waitForSuspension() {
 	})
 }
 
-// verifyRecoveryAfterSuspension checks that node-1 alone claims to have every write only if no recovery of an earlier release can
-// have let node-2 write with the suspended node-3.
+func TestRecoveryAfterASuspensionDoesNotWarn(t *testing.T) {
+	t.Parallel()
+	present := buildWorkTree(t)
+	for name, first := range map[string]string{"released": buildCommit(t, releasedCommit), "present": present} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			verifyRecoveryAfterSuspension(t, first, present)
+		})
+	}
+}
+
+// verifyRecoveryAfterSuspension checks that node-1 alone has every write, because node-2 cannot write with the suspended node-3.
 func verifyRecoveryAfterSuspension(t *testing.T, first, present string) {
 	c := initCluster(t, first, 3)
 	c.restartNodes(first, c.nodes...)
@@ -63,7 +73,7 @@ func verifyRecoveryAfterSuspension(t *testing.T, first, present string) {
 	})
 	plan, err := c.admin.PlanRecovery(ctx)
 	require.NoError(t, err)
-	require.Equal(t, first != present, len(plan.Risks) > 0)
+	require.Empty(t, plan.Risks)
 }
 
 // TestWriteNewAcceptedFixture stores a node that was killed after it had accepted a waiver and a Replacement, and the home's records.

@@ -24,8 +24,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
-const repositoryDirectory = "../../.."
-
 func runCommand(t *testing.T, directory, name string, arguments ...string) string {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), name, arguments...)
@@ -33,25 +31,6 @@ func runCommand(t *testing.T, directory, name string, arguments ...string) strin
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s %v: %s", name, arguments, output)
 	return string(output)
-}
-
-func buildBinary(t *testing.T, sourceDirectory string) string {
-	path := filepath.Join(t.TempDir(), "sketchmix")
-	runCommand(t, sourceDirectory, "go", "build", "-buildvcs=false", "-o", path, "./cmd/sketchmix")
-	return path
-}
-
-func buildCommit(t *testing.T, commit string) string {
-	directory := t.TempDir()
-	archivePath := filepath.Join(directory, "source.tar")
-	if err := exec.CommandContext(t.Context(), "git", "-C", repositoryDirectory, "archive", "-o",
-		archivePath, commit).Run(); err != nil {
-		isShallow, _ := exec.CommandContext(t.Context(), "git", "-C", repositoryDirectory, "rev-parse", "--is-shallow-repository").Output()
-		require.NotEqual(t, "false\n", string(isShallow), "a clone with the whole history must have commit %s: %v", commit, err)
-		t.Skipf("this checkout lacks commit %s: %v", commit, err)
-	}
-	runCommand(t, directory, "tar", "-xf", archivePath)
-	return buildBinary(t, directory)
 }
 
 // cluster is a consortium whose nodes are processes.
@@ -118,6 +97,13 @@ func (c *cluster) restartNodes(binary string, nodes ...pki.Node) {
 			return status.GetCanServe() && (status.GetRole() == "leader" || status.GetRole() == "follower")
 		})
 	}
+}
+
+func (c *cluster) waitForHighestLevel() {
+	coordinatortest.WaitUntil(c.t, "the cluster has the highest feature level", func() bool {
+		overview, _ := c.admin.GetOverview(coordinatortest.NewContext(c.t))
+		return overview.GetFeatureLevel() == apiv1.MaxFeatureLevel
+	})
 }
 
 func (c *cluster) enrollStudio(id string) *pki.Credentials {

@@ -86,7 +86,7 @@ func TestWriteNewFixture(t *testing.T) {
 
 // The expected hashes are those with which the fixture's own build finished the mix.
 func TestMixOfAKilledNodeContinuesWithTheSameHashes(t *testing.T) {
-	present := buildBinary(t, repositoryDirectory)
+	present := buildWorkTree(t)
 	paths, err := filepath.Glob("testdata/*.zip")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)

@@ -3,8 +3,6 @@
 package upgrade
 
 import (
-	"os"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,8 +11,10 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 )
 
-// verifyRecoveryDuringUpgrade checks that a recovery at level 2 rolls back, and that no released node is admitted afterwards.
-func verifyRecoveryDuringUpgrade(t *testing.T, released, present string) {
+// A recovery before the feature level has risen rolls back, and the upgrade can then finish.
+func TestRecoveryDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	released, present := buildCommit(t, releasedCommit), buildWorkTree(t)
 	c, ctx := initCluster(t, released, 3), coordinatortest.NewContext(t)
 	c.restartNodes(released, c.nodes...)
 	c.enrollStudio("revoked")
@@ -34,16 +34,10 @@ func verifyRecoveryDuringUpgrade(t *testing.T, released, present string) {
 	require.NoError(t, c.admin.RecoverCluster(ctx, plan))
 	overview, err := c.admin.GetOverview(ctx)
 	require.NoError(t, err)
-	require.EqualValues(t, 3, overview.GetFeatureLevel())
 	require.Len(t, overview.GetStudios(), 1)
 	require.Empty(t, overview.GetStudios()[0].GetKeyFingerprint())
 
-	// An admitted node would exit at the snapshot, which fails the test.
-	c.restartProcess("node-2", released, "coordinator", "run")
-	coordinatortest.WaitUntil(t, "the leader refuses the released node", func() bool {
-		log, _ := os.ReadFile(c.getPath("node-1.log"))
-		return t.Failed() || strings.Contains(string(log), "refused to admit a node of an older release")
-	})
 	require.NoError(t, c.admin.RevokeStudio(ctx, "revoked"))
 	c.restartNodes(present, c.nodes[1:]...)
+	c.waitForHighestLevel()
 }

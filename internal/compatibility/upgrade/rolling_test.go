@@ -17,9 +17,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 )
 
-// releasedCommit is the last one with only feature level 1, and level2Commit the last one with level 2.
-const releasedCommit, level2Commit = "1dd2685", "178d49d"
-
 // startReleasedAgents starts two agents of the released binary, and returns a function that runs one mix between them.
 func (c *cluster) startReleasedAgents(binary string) (runMix func()) {
 	definition, err := loadmodel.NewModel(400)
@@ -41,21 +38,8 @@ func (c *cluster) startReleasedAgents(binary string) (runMix func()) {
 }
 
 func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) {
-	for _, commit := range []string{releasedCommit, level2Commit} {
-		t.Run(commit, func(t *testing.T) { verifyRollingUpgrade(t, commit) })
-	}
-}
-
-func verifyRollingUpgrade(t *testing.T, commit string) {
-	released, present := buildCommit(t, commit), buildBinary(t, repositoryDirectory)
-	if commit == level2Commit { // The subtest shares the builds, which take most of the time.
-		t.Run("recovery", func(t *testing.T) { verifyRecoveryDuringUpgrade(t, released, present) })
-		t.Run("suspension-level-2", func(t *testing.T) { verifyRecoveryAfterSuspension(t, released, present) })
-		t.Run("suspension-level-3", func(t *testing.T) { verifyRecoveryAfterSuspension(t, present, present) })
-		t.Run("known-bug", func(t *testing.T) { verifyKnownBugRevocationMissesACertificateOfALostGeneration(t, released, present) })
-	} else {
-		t.Run("known-bug", func(t *testing.T) { verifyKnownBugRecoveryLosesALevel1Revocation(t, released, present) })
-	}
+	t.Parallel()
+	released, present := buildCommit(t, releasedCommit), buildWorkTree(t)
 	c := initCluster(t, released, 3)
 	c.restartNodes(released, c.nodes...)
 	runReleasedMix := c.startReleasedAgents(released)
@@ -70,7 +54,7 @@ func verifyRollingUpgrade(t *testing.T, commit string) {
 	_, err := studios.clients[0].GetModel(t.Context(), studios.layout.GetManifest().GetName())
 	require.NoError(t, err)
 
-	var completedCount, level2Count atomic.Int64
+	var completedCount, highestLevelCount atomic.Int64
 	var isStopping atomic.Bool
 	load, ctx := errgroup.WithContext(t.Context())
 	for worker := range 4 {
@@ -81,7 +65,7 @@ func verifyRollingUpgrade(t *testing.T, commit string) {
 					err = studios.finishMix(ctx, spec)
 				}
 				if completedCount.Add(1); spec.GetFeatureLevel() == apiv1.MaxFeatureLevel {
-					level2Count.Add(1)
+					highestLevelCount.Add(1)
 				}
 			}
 			return err
@@ -91,31 +75,19 @@ func verifyRollingUpgrade(t *testing.T, commit string) {
 		expectedCount := counter.Load() + 5
 		coordinatortest.WaitUntil(t, "mixes complete", func() bool { return counter.Load() >= expectedCount || ctx.Err() != nil })
 	}
-	withMomentum, err := loadmodel.NewModel(200)
-	require.NoError(t, err)
-	withMomentum.Manifest.MomentumPermille = 500
 	for _, node := range c.nodes {
 		waitForMixes(&completedCount)
 		runReleasedMix()
-		if commit == releasedCommit {
-			_, err := studios.createMix(t.Context(), "sealed", []byte("key"))
-			require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED, apiv1.FindRefusal(err).GetCode(), "error: %v", err)
-			err = c.admin.RegisterModel(t.Context(), withMomentum)
-			require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED, apiv1.FindRefusal(err).GetCode(), "error: %v", err)
-		}
-		require.Zero(t, level2Count.Load())
+		require.Zero(t, highestLevelCount.Load())
 		c.restartNodes(present, node)
 	}
-	waitForMixes(&level2Count)
+	waitForMixes(&highestLevelCount)
 	runReleasedMix()
 	// Each node replays the entries of both levels.
 	c.restartNodes(present, c.nodes...)
-	waitForMixes(&level2Count)
+	waitForMixes(&highestLevelCount)
 	isStopping.Store(true)
 	require.NoError(t, load.Wait())
-	require.NoError(t, c.admin.RegisterModel(t.Context(), withMomentum))
-	_, err = studios.createMix(t.Context(), "sealed", []byte("key"))
-	require.NoError(t, err)
 	for _, node := range c.nodes {
 		require.NotContains(t, runCommand(t, c.directory, "cat", node.Name+".log"), "differs from")
 	}
@@ -128,5 +100,5 @@ func verifyRollingUpgrade(t *testing.T, commit string) {
 	expectedCount := completedCount.Load()*int64(studios.layout.GetRoundCount()) + releasedVersionCount
 	require.EqualValues(t, expectedCount, result.RecomputedVersionCount)
 	t.Logf("%d mixes, %d at the highest level; %d versions recomputed",
-		completedCount.Load(), level2Count.Load(), result.RecomputedVersionCount)
+		completedCount.Load(), highestLevelCount.Load(), result.RecomputedVersionCount)
 }

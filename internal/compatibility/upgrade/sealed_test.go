@@ -126,7 +126,7 @@ func TestWriteNewSealedFixture(t *testing.T) {
 }
 
 func TestSealedMixesOfAKilledNodeKeepTheirMergedUpdateAndResidual(t *testing.T) {
-	present := buildBinary(t, repositoryDirectory)
+	present := buildWorkTree(t)
 	paths, err := filepath.Glob("testdata/sealed/*.zip")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
