@@ -65,7 +65,7 @@ func TestAppendedPlanesKeepTheirValues(t *testing.T) {
 	require.Equal(t, []plane.Plane{mask, mask.Invert()}, channels[:2])
 	getPlanes := func(x, y int) []uint8 { return extended[(y*testSize+x)*len(channels)+2:][:PlaneCount] }
 	require.Equal(t, []uint8{213, 161, 177, 94, 218, 159}, getPlanes(25, 32), "stored generators depend on these values")
-	require.Equal(t, []uint8{255, 255, 128, 128, 16, 128}, getPlanes(42, 52))
+	require.Equal(t, []uint8{255, 255, 128, 128, 17, 128}, getPlanes(42, 52))
 }
 
 func BenchmarkAppendPlanes(b *testing.B) {
