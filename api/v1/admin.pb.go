@@ -1603,6 +1603,9 @@ type NodeStatus struct {
 	// The node's wall clock.
 	UnixMs  int64          `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	Replica *ReplicaStatus `protobuf:"bytes,11,opt,name=replica,proto3" json:"replica,omitempty"`
+	// Why the node does not serve, if no timeout will change that, and what ends the wait.
+	WaitDescription string `protobuf:"bytes,12,opt,name=wait_description,json=waitDescription,proto3" json:"wait_description,omitempty"`
+	WaitRemedy      string `protobuf:"bytes,13,opt,name=wait_remedy,json=waitRemedy,proto3" json:"wait_remedy,omitempty"`
 	// Problems of the node's background tasks, such as a backup that is overdue.
 	Warnings []string `protobuf:"bytes,30,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// When the node's newest scheduled backup began, or 0.
@@ -1718,6 +1721,20 @@ func (x *NodeStatus) GetReplica() *ReplicaStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetWaitDescription() string {
+	if x != nil {
+		return x.WaitDescription
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetWaitRemedy() string {
+	if x != nil {
+		return x.WaitRemedy
+	}
+	return ""
+}
+
 func (x *NodeStatus) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
@@ -1746,7 +1763,7 @@ type ReplicaStatus struct {
 	Members         []*ReplicaMember `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	// Empty while the node has no leader.
 	Leader string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
-	// A LogSummary of the peer protocol, in JSON. Empty on a node of a release without AcceptRecovery.
+	// A LogSummary of the peer protocol, in JSON.
 	LogSummary    []byte `protobuf:"bytes,8,opt,name=log_summary,json=logSummary,proto3" json:"log_summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1917,40 +1934,31 @@ func (x *ReplicaMember) GetDegradation() string {
 	return ""
 }
 
-// AcceptRecoveryRequest asserts that the plan's missing nodes are down, and that no other node's disk is an old copy.
-type AcceptRecoveryRequest struct {
+// SealRecoveryRequest asserts that the plan's missing nodes are down, and that no other node's disk is an old copy.
+type SealRecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A RecoveryPlan of the peer protocol, in JSON.
 	Plan []byte `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
-	// The highest numbers in the rosters of the administrator's home. If the plan may lose writes, the cluster continues above them.
-	LastMixNumber   uint64 `protobuf:"varint,2,opt,name=last_mix_number,json=lastMixNumber,proto3" json:"last_mix_number,omitempty"`
-	AuditEventCount uint64 `protobuf:"varint,3,opt,name=audit_event_count,json=auditEventCount,proto3" json:"audit_event_count,omitempty"`
-	// The earlier recoveries of that home that may have lost writes, and that the survivors predate.
-	RollbackCount uint32 `protobuf:"varint,4,opt,name=rollback_count,json=rollbackCount,proto3" json:"rollback_count,omitempty"`
-	// From the home's newest roster of each history.
-	EndedAccesses []*EndedAccess `protobuf:"bytes,6,rep,name=ended_accesses,json=endedAccesses,proto3" json:"ended_accesses,omitempty"`
-	// The home's rosters that a node of release 178d49d has produced. They have no histories, and so yield no ended_accesses.
-	Version1Rosters []*Roster `protobuf:"bytes,7,rep,name=version1_rosters,json=version1Rosters,proto3" json:"version1_rosters,omitempty"`
-	// By studio ID, the union of all rosters of the home. Only style_holders is set.
-	StyleHolders  map[string]*StudioHistory `protobuf:"bytes,8,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The node only checks the plan.
+	IsDryRun      bool `protobuf:"varint,2,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AcceptRecoveryRequest) Reset() {
-	*x = AcceptRecoveryRequest{}
+func (x *SealRecoveryRequest) Reset() {
+	*x = SealRecoveryRequest{}
 	mi := &file_api_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AcceptRecoveryRequest) String() string {
+func (x *SealRecoveryRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AcceptRecoveryRequest) ProtoMessage() {}
+func (*SealRecoveryRequest) ProtoMessage() {}
 
-func (x *AcceptRecoveryRequest) ProtoReflect() protoreflect.Message {
+func (x *SealRecoveryRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1962,54 +1970,162 @@ func (x *AcceptRecoveryRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AcceptRecoveryRequest.ProtoReflect.Descriptor instead.
-func (*AcceptRecoveryRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use SealRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*SealRecoveryRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
-func (x *AcceptRecoveryRequest) GetPlan() []byte {
+func (x *SealRecoveryRequest) GetPlan() []byte {
 	if x != nil {
 		return x.Plan
 	}
 	return nil
 }
 
-func (x *AcceptRecoveryRequest) GetLastMixNumber() uint64 {
+func (x *SealRecoveryRequest) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
+}
+
+type SealRecoveryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node is sealed with another log than the plan describes, so the plan must be built again.
+	IsLogChanged  bool `protobuf:"varint,1,opt,name=is_log_changed,json=isLogChanged,proto3" json:"is_log_changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealRecoveryResponse) Reset() {
+	*x = SealRecoveryResponse{}
+	mi := &file_api_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealRecoveryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealRecoveryResponse) ProtoMessage() {}
+
+func (x *SealRecoveryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealRecoveryResponse.ProtoReflect.Descriptor instead.
+func (*SealRecoveryResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *SealRecoveryResponse) GetIsLogChanged() bool {
+	if x != nil {
+		return x.IsLogChanged
+	}
+	return false
+}
+
+type StartRecoveryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in SealRecoveryRequest.
+	Plan []byte `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	// The highest numbers in the rosters of the administrator's home. If the plan may lose writes, the cluster continues above them.
+	LastMixNumber   uint64 `protobuf:"varint,2,opt,name=last_mix_number,json=lastMixNumber,proto3" json:"last_mix_number,omitempty"`
+	AuditEventCount uint64 `protobuf:"varint,3,opt,name=audit_event_count,json=auditEventCount,proto3" json:"audit_event_count,omitempty"`
+	// The earlier recoveries that may have lost writes, and that the survivors predate.
+	RollbackCount uint32 `protobuf:"varint,4,opt,name=rollback_count,json=rollbackCount,proto3" json:"rollback_count,omitempty"`
+	// From the home's newest roster of each history.
+	EndedAccesses []*EndedAccess `protobuf:"bytes,6,rep,name=ended_accesses,json=endedAccesses,proto3" json:"ended_accesses,omitempty"`
+	// The home's rosters that a node of release 178d49d has produced. They have no histories, and so yield no ended_accesses.
+	Version1Rosters []*Roster `protobuf:"bytes,7,rep,name=version1_rosters,json=version1Rosters,proto3" json:"version1_rosters,omitempty"`
+	// By studio ID, the union of all rosters of the home. Only style_holders is set.
+	StyleHolders  map[string]*StudioHistory `protobuf:"bytes,8,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartRecoveryRequest) Reset() {
+	*x = StartRecoveryRequest{}
+	mi := &file_api_v1_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartRecoveryRequest) ProtoMessage() {}
+
+func (x *StartRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*StartRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *StartRecoveryRequest) GetPlan() []byte {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *StartRecoveryRequest) GetLastMixNumber() uint64 {
 	if x != nil {
 		return x.LastMixNumber
 	}
 	return 0
 }
 
-func (x *AcceptRecoveryRequest) GetAuditEventCount() uint64 {
+func (x *StartRecoveryRequest) GetAuditEventCount() uint64 {
 	if x != nil {
 		return x.AuditEventCount
 	}
 	return 0
 }
 
-func (x *AcceptRecoveryRequest) GetRollbackCount() uint32 {
+func (x *StartRecoveryRequest) GetRollbackCount() uint32 {
 	if x != nil {
 		return x.RollbackCount
 	}
 	return 0
 }
 
-func (x *AcceptRecoveryRequest) GetEndedAccesses() []*EndedAccess {
+func (x *StartRecoveryRequest) GetEndedAccesses() []*EndedAccess {
 	if x != nil {
 		return x.EndedAccesses
 	}
 	return nil
 }
 
-func (x *AcceptRecoveryRequest) GetVersion1Rosters() []*Roster {
+func (x *StartRecoveryRequest) GetVersion1Rosters() []*Roster {
 	if x != nil {
 		return x.Version1Rosters
 	}
 	return nil
 }
 
-func (x *AcceptRecoveryRequest) GetStyleHolders() map[string]*StudioHistory {
+func (x *StartRecoveryRequest) GetStyleHolders() map[string]*StudioHistory {
 	if x != nil {
 		return x.StyleHolders
 	}
@@ -2035,7 +2151,7 @@ type EndedAccess struct {
 
 func (x *EndedAccess) Reset() {
 	*x = EndedAccess{}
-	mi := &file_api_v1_admin_proto_msgTypes[28]
+	mi := &file_api_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2163,7 @@ func (x *EndedAccess) String() string {
 func (*EndedAccess) ProtoMessage() {}
 
 func (x *EndedAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[28]
+	mi := &file_api_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2176,7 @@ func (x *EndedAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedAccess.ProtoReflect.Descriptor instead.
 func (*EndedAccess) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EndedAccess) GetStudio() string {
@@ -2105,72 +2221,27 @@ func (x *EndedAccess) GetRemovedKeyFingerprint() []byte {
 	return nil
 }
 
-type StartRecoveryRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The term of the accepted plan.
-	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StartRecoveryRequest) Reset() {
-	*x = StartRecoveryRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StartRecoveryRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StartRecoveryRequest) ProtoMessage() {}
-
-func (x *StartRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StartRecoveryRequest.ProtoReflect.Descriptor instead.
-func (*StartRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *StartRecoveryRequest) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-type RecoveryResponse struct {
+type StartRecoveryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecoveryResponse) Reset() {
-	*x = RecoveryResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[30]
+func (x *StartRecoveryResponse) Reset() {
+	*x = StartRecoveryResponse{}
+	mi := &file_api_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecoveryResponse) String() string {
+func (x *StartRecoveryResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecoveryResponse) ProtoMessage() {}
+func (*StartRecoveryResponse) ProtoMessage() {}
 
-func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[30]
+func (x *StartRecoveryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,9 +2252,9 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
-func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{30}
+// Deprecated: Use StartRecoveryResponse.ProtoReflect.Descriptor instead.
+func (*StartRecoveryResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type AddNodeRequest struct {
@@ -2199,7 +2270,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[31]
+	mi := &file_api_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2282,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[31]
+	mi := &file_api_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2295,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -2266,7 +2337,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[32]
+	mi := &file_api_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2349,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[32]
+	mi := &file_api_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2362,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2317,7 +2388,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[33]
+	mi := &file_api_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2400,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[33]
+	mi := &file_api_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2413,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MembershipResponse) GetMembers() []*NodeAddress {
@@ -2362,7 +2433,7 @@ type InstallCertificateRequest struct {
 
 func (x *InstallCertificateRequest) Reset() {
 	*x = InstallCertificateRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[34]
+	mi := &file_api_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2445,7 @@ func (x *InstallCertificateRequest) String() string {
 func (*InstallCertificateRequest) ProtoMessage() {}
 
 func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[34]
+	mi := &file_api_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2458,7 @@ func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateRequest.ProtoReflect.Descriptor instead.
 func (*InstallCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *InstallCertificateRequest) GetChain() [][]byte {
@@ -2405,7 +2476,7 @@ type InstallCertificateResponse struct {
 
 func (x *InstallCertificateResponse) Reset() {
 	*x = InstallCertificateResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[35]
+	mi := &file_api_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2488,7 @@ func (x *InstallCertificateResponse) String() string {
 func (*InstallCertificateResponse) ProtoMessage() {}
 
 func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[35]
+	mi := &file_api_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2501,7 @@ func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateResponse.ProtoReflect.Descriptor instead.
 func (*InstallCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type GetBackupRequest struct {
@@ -2441,7 +2512,7 @@ type GetBackupRequest struct {
 
 func (x *GetBackupRequest) Reset() {
 	*x = GetBackupRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[36]
+	mi := &file_api_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2524,7 @@ func (x *GetBackupRequest) String() string {
 func (*GetBackupRequest) ProtoMessage() {}
 
 func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[36]
+	mi := &file_api_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2537,7 @@ func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type GetBackupResponse struct {
@@ -2478,7 +2549,7 @@ type GetBackupResponse struct {
 
 func (x *GetBackupResponse) Reset() {
 	*x = GetBackupResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[37]
+	mi := &file_api_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2561,7 @@ func (x *GetBackupResponse) String() string {
 func (*GetBackupResponse) ProtoMessage() {}
 
 func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[37]
+	mi := &file_api_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2574,7 @@ func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupResponse.ProtoReflect.Descriptor instead.
 func (*GetBackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetBackupResponse) GetData() []byte {
@@ -2628,7 +2699,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
-	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\"\xbb\x03\n" +
+	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\"\x87\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2642,7 +2713,10 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\vcertificate\x18\t \x01(\fR\vcertificate\x12\x17\n" +
 	"\aunix_ms\x18\n" +
 	" \x01(\x03R\x06unixMs\x125\n" +
-	"\areplica\x18\v \x01(\v2\x1b.sketchmix.v1.ReplicaStatusR\areplica\x12\x1a\n" +
+	"\areplica\x18\v \x01(\v2\x1b.sketchmix.v1.ReplicaStatusR\areplica\x12)\n" +
+	"\x10wait_description\x18\f \x01(\tR\x0fwaitDescription\x12\x1f\n" +
+	"\vwait_remedy\x18\r \x01(\tR\n" +
+	"waitRemedy\x12\x1a\n" +
 	"\bwarnings\x18\x1e \x03(\tR\bwarnings\x12-\n" +
 	"\x13last_backup_unix_ms\x18\x1f \x01(\x03R\x10lastBackupUnixMs\"\xab\x02\n" +
 	"\rReplicaStatus\x12 \n" +
@@ -2661,15 +2735,21 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x19\n" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12!\n" +
 	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\x12 \n" +
-	"\vdegradation\x18\x05 \x01(\tR\vdegradation\"\xe9\x03\n" +
-	"\x15AcceptRecoveryRequest\x12\x12\n" +
+	"\vdegradation\x18\x05 \x01(\tR\vdegradation\"G\n" +
+	"\x13SealRecoveryRequest\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\fR\x04plan\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x02 \x01(\bR\bisDryRun\"<\n" +
+	"\x14SealRecoveryResponse\x12$\n" +
+	"\x0eis_log_changed\x18\x01 \x01(\bR\fisLogChanged\"\xe7\x03\n" +
+	"\x14StartRecoveryRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12&\n" +
 	"\x0flast_mix_number\x18\x02 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x03 \x01(\x04R\x0fauditEventCount\x12%\n" +
 	"\x0erollback_count\x18\x04 \x01(\rR\rrollbackCount\x12@\n" +
 	"\x0eended_accesses\x18\x06 \x03(\v2\x19.sketchmix.v1.EndedAccessR\rendedAccesses\x12?\n" +
-	"\x10version1_rosters\x18\a \x03(\v2\x14.sketchmix.v1.RosterR\x0fversion1Rosters\x12Z\n" +
-	"\rstyle_holders\x18\b \x03(\v25.sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntryR\fstyleHolders\x1a\\\n" +
+	"\x10version1_rosters\x18\a \x03(\v2\x14.sketchmix.v1.RosterR\x0fversion1Rosters\x12Y\n" +
+	"\rstyle_holders\x18\b \x03(\v24.sketchmix.v1.StartRecoveryRequest.StyleHoldersEntryR\fstyleHolders\x1a\\\n" +
 	"\x11StyleHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01J\x04\b\x05\x10\x06\"\xb0\x02\n" +
@@ -2680,10 +2760,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x18roster_audit_event_count\x18\x04 \x01(\x04R\x15rosterAuditEventCount\x12$\n" +
 	"\x0eroster_unix_ms\x18\x05 \x01(\x03R\frosterUnixMs\x12;\n" +
 	"\x17removed_key_fingerprint\x18\x06 \x01(\fH\x00R\x15removedKeyFingerprint\x88\x01\x01B\x1a\n" +
-	"\x18_removed_key_fingerprint\"*\n" +
-	"\x14StartRecoveryRequest\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"\x12\n" +
-	"\x10RecoveryResponse\"\xa2\x01\n" +
+	"\x18_removed_key_fingerprint\"\x17\n" +
+	"\x15StartRecoveryResponse\"\xa2\x01\n" +
 	"\x0eAddNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
@@ -2711,7 +2789,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x1bAUDIT_ACTION_REGISTER_MODEL\x10\a\x12\x18\n" +
 	"\x14AUDIT_ACTION_RESTORE\x10\b\x12#\n" +
 	"\x1fAUDIT_ACTION_REVOKE_CERTIFICATE\x10\x14\x12\x15\n" +
-	"\x11AUDIT_ACTION_LOST\x10\x152\xa0\f\n" +
+	"\x11AUDIT_ACTION_LOST\x10\x152\xa5\f\n" +
 	"\fAdminService\x12R\n" +
 	"\vGetRevision\x12 .sketchmix.v1.GetRevisionRequest\x1a!.sketchmix.v1.GetRevisionResponse\x12C\n" +
 	"\x06Invite\x12\x1b.sketchmix.v1.InviteRequest\x1a\x1c.sketchmix.v1.InviteResponse\x12Q\n" +
@@ -2727,8 +2805,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\aAddNode\x12\x1c.sketchmix.v1.AddNodeRequest\x1a .sketchmix.v1.MembershipResponse\x12O\n" +
 	"\n" +
 	"RemoveNode\x12\x1f.sketchmix.v1.RemoveNodeRequest\x1a .sketchmix.v1.MembershipResponse\x12U\n" +
-	"\x0eAcceptRecovery\x12#.sketchmix.v1.AcceptRecoveryRequest\x1a\x1e.sketchmix.v1.RecoveryResponse\x12S\n" +
-	"\rStartRecovery\x12\".sketchmix.v1.StartRecoveryRequest\x1a\x1e.sketchmix.v1.RecoveryResponse\x12g\n" +
+	"\fSealRecovery\x12!.sketchmix.v1.SealRecoveryRequest\x1a\".sketchmix.v1.SealRecoveryResponse\x12X\n" +
+	"\rStartRecovery\x12\".sketchmix.v1.StartRecoveryRequest\x1a#.sketchmix.v1.StartRecoveryResponse\x12g\n" +
 	"\x12InstallCertificate\x12'.sketchmix.v1.InstallCertificateRequest\x1a(.sketchmix.v1.InstallCertificateResponse\x12N\n" +
 	"\tGetBackup\x12\x1e.sketchmix.v1.GetBackupRequest\x1a\x1f.sketchmix.v1.GetBackupResponse0\x01\x12A\n" +
 	"\tGetRoster\x12\x1e.sketchmix.v1.GetRosterRequest\x1a\x14.sketchmix.v1.Roster\x12d\n" +
@@ -2747,7 +2825,7 @@ func file_api_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_api_v1_admin_proto_goTypes = []any{
 	(AuditAction)(0),                   // 0: sketchmix.v1.AuditAction
 	(*GetRosterRequest)(nil),           // 1: sketchmix.v1.GetRosterRequest
@@ -2777,99 +2855,100 @@ var file_api_v1_admin_proto_goTypes = []any{
 	(*NodeStatus)(nil),                 // 25: sketchmix.v1.NodeStatus
 	(*ReplicaStatus)(nil),              // 26: sketchmix.v1.ReplicaStatus
 	(*ReplicaMember)(nil),              // 27: sketchmix.v1.ReplicaMember
-	(*AcceptRecoveryRequest)(nil),      // 28: sketchmix.v1.AcceptRecoveryRequest
-	(*EndedAccess)(nil),                // 29: sketchmix.v1.EndedAccess
+	(*SealRecoveryRequest)(nil),        // 28: sketchmix.v1.SealRecoveryRequest
+	(*SealRecoveryResponse)(nil),       // 29: sketchmix.v1.SealRecoveryResponse
 	(*StartRecoveryRequest)(nil),       // 30: sketchmix.v1.StartRecoveryRequest
-	(*RecoveryResponse)(nil),           // 31: sketchmix.v1.RecoveryResponse
-	(*AddNodeRequest)(nil),             // 32: sketchmix.v1.AddNodeRequest
-	(*RemoveNodeRequest)(nil),          // 33: sketchmix.v1.RemoveNodeRequest
-	(*MembershipResponse)(nil),         // 34: sketchmix.v1.MembershipResponse
-	(*InstallCertificateRequest)(nil),  // 35: sketchmix.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil), // 36: sketchmix.v1.InstallCertificateResponse
-	(*GetBackupRequest)(nil),           // 37: sketchmix.v1.GetBackupRequest
-	(*GetBackupResponse)(nil),          // 38: sketchmix.v1.GetBackupResponse
-	nil,                                // 39: sketchmix.v1.Roster.HistoriesEntry
-	nil,                                // 40: sketchmix.v1.Overview.EndedMixCountsEntry
-	nil,                                // 41: sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntry
-	(*Studio)(nil),                     // 42: sketchmix.v1.Studio
-	(*CommittedLog)(nil),               // 43: sketchmix.v1.CommittedLog
-	(*Settings)(nil),                   // 44: sketchmix.v1.Settings
-	(*Mix)(nil),                        // 45: sketchmix.v1.Mix
-	(*Manifest)(nil),                   // 46: sketchmix.v1.Manifest
-	(*Receipt)(nil),                    // 47: sketchmix.v1.Receipt
-	(*Model)(nil),                      // 48: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 49: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 50: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 51: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 52: sketchmix.v1.ListMixesResponse
+	(*EndedAccess)(nil),                // 31: sketchmix.v1.EndedAccess
+	(*StartRecoveryResponse)(nil),      // 32: sketchmix.v1.StartRecoveryResponse
+	(*AddNodeRequest)(nil),             // 33: sketchmix.v1.AddNodeRequest
+	(*RemoveNodeRequest)(nil),          // 34: sketchmix.v1.RemoveNodeRequest
+	(*MembershipResponse)(nil),         // 35: sketchmix.v1.MembershipResponse
+	(*InstallCertificateRequest)(nil),  // 36: sketchmix.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil), // 37: sketchmix.v1.InstallCertificateResponse
+	(*GetBackupRequest)(nil),           // 38: sketchmix.v1.GetBackupRequest
+	(*GetBackupResponse)(nil),          // 39: sketchmix.v1.GetBackupResponse
+	nil,                                // 40: sketchmix.v1.Roster.HistoriesEntry
+	nil,                                // 41: sketchmix.v1.Overview.EndedMixCountsEntry
+	nil,                                // 42: sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry
+	(*Studio)(nil),                     // 43: sketchmix.v1.Studio
+	(*CommittedLog)(nil),               // 44: sketchmix.v1.CommittedLog
+	(*Settings)(nil),                   // 45: sketchmix.v1.Settings
+	(*Mix)(nil),                        // 46: sketchmix.v1.Mix
+	(*Manifest)(nil),                   // 47: sketchmix.v1.Manifest
+	(*Receipt)(nil),                    // 48: sketchmix.v1.Receipt
+	(*Model)(nil),                      // 49: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 50: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 51: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 52: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 53: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
-	42, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
+	43, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
 	3,  // 1: sketchmix.v1.Roster.merged_rosters:type_name -> sketchmix.v1.RosterPosition
-	39, // 2: sketchmix.v1.Roster.histories:type_name -> sketchmix.v1.Roster.HistoriesEntry
+	40, // 2: sketchmix.v1.Roster.histories:type_name -> sketchmix.v1.Roster.HistoriesEntry
 	24, // 3: sketchmix.v1.Roster.members:type_name -> sketchmix.v1.NodeAddress
 	5,  // 4: sketchmix.v1.Roster.address_changes:type_name -> sketchmix.v1.NodeAddressChange
-	43, // 5: sketchmix.v1.StudioHistory.committed_log:type_name -> sketchmix.v1.CommittedLog
+	44, // 5: sketchmix.v1.StudioHistory.committed_log:type_name -> sketchmix.v1.CommittedLog
 	24, // 6: sketchmix.v1.NodeAddressChange.from:type_name -> sketchmix.v1.NodeAddress
 	24, // 7: sketchmix.v1.NodeAddressChange.to:type_name -> sketchmix.v1.NodeAddress
-	44, // 8: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
+	45, // 8: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
 	0,  // 9: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
-	44, // 10: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
+	45, // 10: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
 	16, // 11: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
-	42, // 12: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
-	45, // 13: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
-	40, // 14: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
-	44, // 15: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
-	46, // 16: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
+	43, // 12: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
+	46, // 13: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
+	41, // 14: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
+	45, // 15: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
+	47, // 16: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
 	24, // 17: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	45, // 18: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
-	46, // 19: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	47, // 20: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	46, // 18: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
+	47, // 19: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	48, // 20: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
 	24, // 21: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
 	26, // 22: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
 	27, // 23: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
-	29, // 24: sketchmix.v1.AcceptRecoveryRequest.ended_accesses:type_name -> sketchmix.v1.EndedAccess
-	2,  // 25: sketchmix.v1.AcceptRecoveryRequest.version1_rosters:type_name -> sketchmix.v1.Roster
-	41, // 26: sketchmix.v1.AcceptRecoveryRequest.style_holders:type_name -> sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntry
+	31, // 24: sketchmix.v1.StartRecoveryRequest.ended_accesses:type_name -> sketchmix.v1.EndedAccess
+	2,  // 25: sketchmix.v1.StartRecoveryRequest.version1_rosters:type_name -> sketchmix.v1.Roster
+	42, // 26: sketchmix.v1.StartRecoveryRequest.style_holders:type_name -> sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry
 	24, // 27: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
 	4,  // 28: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
-	4,  // 29: sketchmix.v1.AcceptRecoveryRequest.StyleHoldersEntry.value:type_name -> sketchmix.v1.StudioHistory
+	4,  // 29: sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry.value:type_name -> sketchmix.v1.StudioHistory
 	8,  // 30: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
 	11, // 31: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
 	13, // 32: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
 	13, // 33: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
 	10, // 34: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	48, // 35: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	49, // 35: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
 	19, // 36: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	49, // 37: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	50, // 38: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	50, // 37: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	51, // 38: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
 	17, // 39: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
 	23, // 40: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	32, // 41: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	33, // 42: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	28, // 43: sketchmix.v1.AdminService.AcceptRecovery:input_type -> sketchmix.v1.AcceptRecoveryRequest
+	33, // 41: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	34, // 42: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	28, // 43: sketchmix.v1.AdminService.SealRecovery:input_type -> sketchmix.v1.SealRecoveryRequest
 	30, // 44: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
-	35, // 45: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	37, // 46: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	36, // 45: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	38, // 46: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
 	1,  // 47: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
 	6,  // 48: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
 	9,  // 49: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
 	12, // 50: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
 	14, // 51: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	51, // 52: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	44, // 53: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	52, // 52: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	45, // 53: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
 	15, // 54: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
 	20, // 55: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	52, // 56: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	53, // 56: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
 	22, // 57: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
 	18, // 58: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
 	25, // 59: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	34, // 60: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	34, // 61: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	31, // 62: sketchmix.v1.AdminService.AcceptRecovery:output_type -> sketchmix.v1.RecoveryResponse
-	31, // 63: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.RecoveryResponse
-	36, // 64: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	38, // 65: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	35, // 60: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	35, // 61: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	29, // 62: sketchmix.v1.AdminService.SealRecovery:output_type -> sketchmix.v1.SealRecoveryResponse
+	32, // 63: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.StartRecoveryResponse
+	37, // 64: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	39, // 65: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
 	2,  // 66: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
 	7,  // 67: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
 	49, // [49:68] is the sub-list for method output_type
@@ -2890,14 +2969,14 @@ func file_api_v1_admin_proto_init() {
 	file_api_v1_model_proto_init()
 	file_api_v1_studio_proto_init()
 	file_api_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
-	file_api_v1_admin_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_admin_proto_rawDesc), len(file_api_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

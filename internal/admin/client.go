@@ -22,6 +22,9 @@ const maxModelBytes = replica.MaxCommandBytes - 1024
 // Client calls the cluster as its administrator. It is safe for concurrent use. A call retries across failovers
 // until it has an answer or ctx ends, and returns a refusal as an error: see apiv1.FindRefusal.
 type Client struct {
+	// OnProgress, if set before the first call, receives a sentence about each step of a recovery, repeatedly while that lasts.
+	OnProgress func(string)
+
 	home        string
 	credentials *pki.Credentials
 	dial        client.DialFunc
@@ -42,6 +45,12 @@ func NewClient(home string, dial client.DialFunc) (*Client, error) {
 
 // Close closes the client's idle connections.
 func (c *Client) Close() { c.pool.Close() }
+
+func (c *Client) reportProgress(format string, arguments ...any) {
+	if c.OnProgress != nil {
+		c.OnProgress(fmt.Sprintf(format, arguments...))
+	}
+}
 
 // ValidateStudioID checks the ID of a new studio.
 func ValidateStudioID(studio string) error {
@@ -76,14 +85,8 @@ func (c *Client) inviteStudio(ctx context.Context, studio string, lifetime time.
 	if lifetime < time.Millisecond {
 		return nil, fmt.Errorf("the invitation's lifetime is %s, expected a positive duration", lifetime)
 	}
-	roster, err := c.refreshRoster(ctx)
-	if err != nil {
+	if _, err := c.refreshRoster(ctx); err != nil {
 		return nil, err
-	}
-	for _, member := range roster.GetStudios() { // A node of the first release ignores RequiresUnusedId.
-		if err := member.CheckUnused(); err != nil && isNew && member.GetId() == studio {
-			return nil, err
-		}
 	}
 	token := c.credentials.NewToken(studio, nil)
 	request := &apiv1.InviteRequest{
@@ -130,13 +133,6 @@ func (c *Client) RegisterModel(ctx context.Context, model *apiv1.Model) error {
 	if sizeBytes := proto.Size(model); sizeBytes > maxModelBytes {
 		return fmt.Errorf("model %q has %d bytes when encoded, and the limit is %d", model.GetManifest().GetName(),
 			sizeBytes, maxModelBytes)
-	}
-	if model.GetManifest().GetMomentumPermille() > 0 { // A node of the first release would store the model without its momentum.
-		if overview, err := c.GetOverview(ctx); err != nil {
-			return err
-		} else if overview.GetFeatureLevel() < 2 {
-			return apiv1.NewLevelRefusal()
-		}
 	}
 	_, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.RegisterModel, model)
 	return err

@@ -2,13 +2,10 @@ package admin_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,7 +18,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -123,7 +119,7 @@ func TestRepetitionWithoutAWarningStillEndsTheLostHistory(t *testing.T) {
 	require.Greater(t, readHomeRoster(t, cluster).GetLastMixNumber(), uint64(5_000_000))
 }
 
-func TestSurvivorStoresTheMixNumberBoundOfAnAcceptedPlan(t *testing.T) {
+func TestSurvivorStoresTheMixNumberBoundInItsSeal(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := coordinatortest.StartCluster(t, 5), coordinatortest.NewContext(t)
 	cluster.EnrollStudio("member")
@@ -136,31 +132,11 @@ func TestSurvivorStoresTheMixNumberBoundOfAnAcceptedPlan(t *testing.T) {
 	require.NoError(t, os.WriteFile(getRosterPath(home), encodedRoster, 0o600))
 	cluster.StartNode("node-1")
 	cluster.StartNode("node-2")
-	earlierRollback := waitForPlan(t, cluster, 2).BuildRecord(time.Now())
-	earlierRollback.Term |= 1 << 19 // The second half of an epoch marks a rollback.
-	records, err := json.Marshal(map[string]any{"format_version": 1, "recoveries": []protocol.RecoveryRecord{earlierRollback}})
-	require.NoError(t, err)
-	recordsPath := filepath.Join(pki.GetIdentityDirectory(home), "recoveries.json")
-	require.NoError(t, os.WriteFile(recordsPath, records, 0o600))
-
-	interrupted, err := admin.NewClient(home, func(ctx context.Context, address string) (net.Conn, error) {
-		if stored, _ := os.ReadFile(recordsPath); len(stored) > len(records) {
-			return nil, errors.New("disconnected after the record")
-		}
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	})
-	require.NoError(t, err)
-	defer interrupted.Close()
-	coordinatortest.WaitUntil(t, "the plan has the survivors' latest membership", func() bool {
-		err = interrupted.RecoverCluster(ctx, waitForPlan(t, cluster, 2))
-		return err == nil || !strings.Contains(err.Error(), "has learned another membership")
-	})
-	require.ErrorContains(t, err, "disconnected after the record")
-	var bounds []protocol.MixNumberBound
-	for _, survivor := range waitForPlan(t, cluster, 2).Survivors {
-		for _, accepted := range survivor.AcceptedReplacements {
-			bounds = append(bounds, accepted.MixNumberBound)
-		}
+	for range 2 {
+		interruptAfterSeals(t, cluster, 2)
 	}
-	require.Equal(t, []protocol.MixNumberBound{{LastMixNumber: 1234, RollbackCount: 1}}, slices.Compact(bounds))
+	for _, survivor := range waitForPlan(t, cluster, 2).Survivors {
+		require.EqualValues(t, 1234, survivor.Seal.LastMixNumber)
+		require.EqualValues(t, 2, survivor.Seal.RollbackCount)
+	}
 }

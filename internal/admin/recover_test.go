@@ -1,11 +1,8 @@
 package admin_test
 
 import (
-	"context"
 	"errors"
-	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -23,7 +20,9 @@ func TestSurvivorsServeAfterTheRecoveryCommand(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		restartedNames, wipedNames, missingNames, retiredNames []string
 	}{
-		"a majority survives": {restartedNames: []string{"node-1", "node-2"}, missingNames: []string{"node-3"}},
+		"a majority survives": {
+			restartedNames: []string{"node-1", "node-2"}, missingNames: []string{"node-3"}, retiredNames: []string{"node-3"},
+		},
 		"one disk survives": {
 			restartedNames: []string{"node-1", "node-2"}, wipedNames: []string{"node-2"}, missingNames: []string{"node-3"},
 			retiredNames: []string{"node-2", "node-3"},
@@ -51,7 +50,7 @@ func TestSurvivorsServeAfterTheRecoveryCommand(t *testing.T) {
 			require.Contains(t, strings.Join(cluster.Admin.GetClusterStatus(ctx).Warnings, "\n"), "sketchmix cluster recover")
 			require.Equal(t, testCase.missingNames, plan.MissingNames)
 			require.Equal(t, testCase.retiredNames, plan.RetiredNames)
-			require.Equal(t, testCase.retiredNames != nil, len(plan.Risks) > 0)
+			require.Equal(t, testCase.wipedNames != nil, len(plan.Risks) > 0)
 
 			require.NoError(t, cluster.Admin.RecoverCluster(ctx, plan))
 			settings, err := cluster.Admin.UpdateSettings(ctx, &apiv1.Settings{})
@@ -173,32 +172,6 @@ func TestPlanRetiresNodesThatJoinedWhileTheSurvivorWasDown(t *testing.T) {
 	require.Contains(t, plan.RetiredNames, "node-4")
 }
 
-func TestRecoveryThatFailsBeforeItsStartLeavesNoRecord(t *testing.T) {
-	t.Parallel()
-	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
-	for _, node := range cluster.Nodes {
-		cluster.StopNode(node.Name)
-	}
-	cluster.StartNode("node-3")
-	home := cluster.GetHome(admin.AdminHomeName)
-	interrupted, err := admin.NewClient(home, func(ctx context.Context, address string) (net.Conn, error) {
-		if _, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(home), "recoveries.json")); err == nil {
-			return nil, errors.New("disconnected after the record")
-		}
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	})
-	require.NoError(t, err)
-	defer interrupted.Close()
-	err = interrupted.RecoverCluster(ctx, waitForPlan(t, cluster, 1))
-	require.ErrorContains(t, err, "no node was changed")
-	require.ErrorContains(t, err, "disconnected after the record")
-	cluster.StopNode("node-3")
-
-	cluster.StartNode("node-1")
-	cluster.StartNode("node-2")
-	require.Empty(t, waitForPlan(t, cluster, 2).Risks)
-}
-
 func TestRecoveryReturnsOnlyOnceSuspendedSurvivorsAreActive(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
@@ -215,7 +188,7 @@ func TestRecoveryReturnsOnlyOnceSuspendedSurvivorsAreActive(t *testing.T) {
 	// A plan is refused if node-3 learns of its suspension after it.
 	coordinatortest.WaitUntil(t, "the plan has the survivors' latest membership", func() bool {
 		err = cluster.Admin.RecoverCluster(ctx, waitForPlan(t, cluster, 2))
-		return err == nil || !strings.Contains(err.Error(), "has learned another membership")
+		return err == nil || !strings.Contains(err.Error(), "learned another membership")
 	})
 	require.NoError(t, err)
 	status, err := cluster.Admin.GetNodeStatus(ctx, "node-3")

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -24,10 +23,7 @@ func getRosterPath(home string) string {
 // refreshRoster adopts the cluster's revocation list, and keeps its roster in the home for a later restore.
 func (c *Client) refreshRoster(ctx context.Context) (*apiv1.Roster, error) {
 	roster, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.GetRoster, &apiv1.GetRosterRequest{})
-	if connect.CodeOf(err) == connect.CodeUnimplemented { // The node runs a release without rosters.
-		overview, err := c.GetOverview(ctx)
-		return &apiv1.Roster{Studios: overview.GetStudios()}, err
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	// A read-only home must not fail the command. The nodes keep both the list and the roster too.

@@ -50,7 +50,9 @@ type NodeReport struct {
 	// or "unreachable".
 	Health string `json:"health"`
 	// Detail says why the node is not healthy.
-	Detail            string    `json:"detail"`
+	Detail string `json:"detail"`
+	// Remedy is what ends the wait of a node that will not serve by itself.
+	Remedy            string    `json:"remedy,omitempty"`
 	Role              string    `json:"role"`
 	Release           string    `json:"release"`
 	AppliedIndex      uint64    `json:"applied_index"`
@@ -132,6 +134,9 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 	status.checkExpiry("the administrator", c.credentials.GetExpiry())
 	for _, node := range status.Nodes {
 		status.checkExpiry("node "+node.Name, node.CertificateExpiry)
+		if node.Remedy != "" && status.IsAvailable {
+			status.addWarning("node %s %s: %s", node.Name, node.Detail, node.Remedy)
+		}
 		for _, warning := range node.warnings {
 			status.addWarning("node %s %s", node.Name, warning)
 		}
@@ -156,6 +161,15 @@ func checkAnyNodeHasState(reports []NodeReport) error {
 	return nil
 }
 
+func explainOutage(reports []NodeReport) error {
+	for _, node := range reports {
+		if node.Remedy != "" {
+			return fmt.Errorf("no node can serve, and %s %s: %s", node.Name, node.Detail, node.Remedy)
+		}
+	}
+	return errors.New("no node can serve: start the unreachable nodes, or else run `sketchmix cluster recover`")
+}
+
 func findValidityError(reports []NodeReport) (err error) {
 	for _, report := range reports {
 		err = cmp.Or(err, report.validityErr)
@@ -177,8 +191,7 @@ func (c *Client) getOverviewFromHealthyNode(ctx context.Context, reports []NodeR
 	}
 	index := slices.IndexFunc(reports, func(report NodeReport) bool { return report.Health == "healthy" })
 	if index < 0 {
-		return nil, cmp.Or(findValidityError(reports),
-			errors.New("no node can serve: start the unreachable nodes, or else run `sketchmix cluster recover`"))
+		return nil, cmp.Or(findValidityError(reports), explainOutage(reports))
 	}
 	c.pool.PreferAddress(reports[index].ClientAddress)
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
@@ -218,10 +231,20 @@ func (c *Client) inspectNode(ctx context.Context, node pki.Node) NodeReport {
 	if report.validityErr = checkNodeValidity(status); report.validityErr != nil {
 		report.Health, report.Detail = "unavailable", report.validityErr.Error()
 	} else if !status.GetCanServe() {
-		report.Health, report.Detail = "unavailable", "has no leader or has not caught up"
-		if awaited := status.GetAwaitedNodes(); len(awaited) > 0 {
-			report.Detail = "is recovering and waits for " + strings.Join(awaited, ", ")
-		}
+		report.Health, report.Detail, report.Remedy = "unavailable", describeWait(status), status.GetWaitRemedy()
 	}
 	return report
+}
+
+// describeWait says why a node does not serve. status is nil if it does not answer.
+func describeWait(status *apiv1.NodeStatus) string {
+	switch {
+	case status == nil:
+		return "does not answer"
+	case status.GetWaitDescription() != "":
+		return status.GetWaitDescription()
+	case len(status.GetAwaitedNodes()) > 0:
+		return "is recovering and waits for " + strings.Join(status.GetAwaitedNodes(), ", ")
+	}
+	return "has no leader or has not caught up"
 }

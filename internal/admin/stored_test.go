@@ -4,13 +4,19 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
-func TestStoredRecoveriesVersion1KeepTheirTermAndSurvivors(t *testing.T) {
-	recoveries, err := (&Client{home: "../compatibility/upgrade/testdata/identity/f385925"}).readRecoveries()
+func TestStoredRecoveriesVersion1BecomeLapsedSeals(t *testing.T) {
+	sealsByCluster, err := (&Client{home: "testdata/version-1"}).readSeals()
 	require.NoError(t, err)
-	require.Len(t, recoveries, 1)
-	require.NotEmpty(t, recoveries[0].ClusterID)
-	require.Positive(t, recoveries[0].Term)
-	require.Equal(t, map[string]uint64{"node-1": 1}, recoveries[0].SurvivorIDs)
+	require.Len(t, sealsByCluster, 1)
+	for clusterID, seals := range sealsByCluster {
+		require.NotEmpty(t, clusterID)
+		require.Len(t, seals, 1)
+		require.True(t, seals[0].IsLapsed)
+		require.Greater(t, seals[0].Epoch, uint64(1))
+		require.Equal(t, []protocol.NodeID{{Name: "node-1", ID: 1}}, seals[0].Survivors)
+	}
 }

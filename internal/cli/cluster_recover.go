@@ -17,6 +17,13 @@ import (
 // recoveryTimeout allows for a suspended survivor that must copy a snapshot before anything can commit.
 const recoveryTimeout = 10 * time.Minute
 
+const recoveryProgressInterval = 5 * time.Second
+
+const lossDescription = `That can include mixes, rounds, usage and audit events; joins of studios, which then need a new invitation;
+models, settings and changes of nodes; sharing decisions that no home of the studio holds; and revocations, removals and departures
+that no administrator's home has seen.
+Unfinished mixes fail, unused invitations end, and mix numbers continue in a new range.`
+
 func newClusterRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover",
@@ -29,6 +36,7 @@ It shows what each survivor holds and what you assert, and asks before it change
 	isConfirmed := command.Flags().Bool("yes", false, "make the assertion without being asked")
 	return runWithAdminClient(addOutcomeFlag(command), 0, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
 		output := getProgressOutput(command)
+		adminClient.OnProgress = newProgressPrinter(output)
 		plan, err := adminClient.PlanRecovery(ctx)
 		if errors.Is(err, admin.ErrRecoveryNotNeeded) {
 			return printOutcome(command, describeRecovery(&admin.RecoveryPlan{}, false),
@@ -48,8 +56,21 @@ It shows what each survivor holds and what you assert, and asks before it change
 			return err
 		}
 		return printOutcome(command, describeRecovery(plan, true),
-			"\nThe cluster serves. Repair each missing node, or run `sketchmix cluster replace` for it.")
+			"\nThe cluster serves. Start each missing node once `sketchmix cluster status` shows that most studios have pinned the new "+
+				"generation, or run `sketchmix cluster replace` for it.")
 	})
+}
+
+// newProgressPrinter returns a function that prints each new message, and an unchanged one every recoveryProgressInterval.
+func newProgressPrinter(output io.Writer) func(string) {
+	var lastMessage string
+	var lastTime time.Time
+	return func(message string) {
+		if message != lastMessage || time.Since(lastTime) >= recoveryProgressInterval {
+			lastMessage, lastTime = message, time.Now()
+			fmt.Fprintln(output, message)
+		}
+	}
 }
 
 func describeRecovery(plan *admin.RecoveryPlan, isChanged bool) outcome {
@@ -93,23 +114,17 @@ func writeRecoveryPlan(output io.Writer, plan *admin.RecoveryPlan) error {
 	fmt.Fprintln(output,
 		"- No survivor's disk is an older copy, such as a restored image. Otherwise acknowledged writes can be lost.")
 	if len(plan.MissingNames) > 0 {
-		fmt.Fprintf(output, "- The missing nodes (%s) are stopped, and not just cut off.\n",
-			strings.Join(plan.MissingNames, ", "))
+		fmt.Fprintf(output, "- The missing nodes (%s) are stopped, and not just cut off. They stay stopped until most studios have "+
+			"pinned the new generation.\n", strings.Join(plan.MissingNames, ", "))
 	}
-	fmt.Fprintln(output, "- No other administrator's home, and no earlier release, has started a recovery that reached none of "+
-		"these survivors. A node that was empty then or since does not count.")
-	if plan.CountsInactiveSurvivor() {
-		fmt.Fprintln(output, "- Until the missing nodes have caught up, start them only where they reach every survivor. "+
-			"They do not wait for one that was suspended.")
-	}
+	fmt.Fprintln(output, "- No other administrator's home has started a recovery that reached none of these survivors' disks.")
 	if len(plan.RetiredNames) > 0 {
-		fmt.Fprintf(output, "- The survivors replace the data of %s. Start such a node only where it "+
-			"reaches a survivor.\n", strings.Join(plan.RetiredNames, ", "))
+		fmt.Fprintf(output, "\nThe survivors replace the data of %s.\n", strings.Join(plan.RetiredNames, ", "))
 	}
 	if len(plan.Risks) > 0 {
 		fmt.Fprintf(output, "\nWARNING: %s. Whatever was acknowledged after index %d of %s WILL BE LOST.\n",
 			strings.Join(plan.Risks, ", and "), plan.Source.Last.Index, plan.Source.Name)
-		fmt.Fprintln(output, "Unfinished mixes fail, unused invitations end, and mix numbers continue in a new range.")
+		fmt.Fprintln(output, lossDescription)
 		fmt.Fprintf(output, "A mix without a delta that was requested after index %d is forgotten, even if it was acknowledged.\n",
 			min(plan.Source.CommitIndex, plan.Source.Applied.Index))
 	} else {

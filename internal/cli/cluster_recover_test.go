@@ -1,22 +1,36 @@
 package cli
 
 import (
-	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/admin"
 )
 
-func TestPrintedAssertionAboutEarlierRecoveriesMatchesTheDocument(t *testing.T) {
-	const assertion = "other administrator's home, and no earlier release, has started a recovery that reached none of these survivors. " +
-		"A node that was empty then or since does not count."
+func TestRecoveryWarningNamesWhatMayBeLost(t *testing.T) {
 	var output strings.Builder
-	require.NoError(t, writeRecoveryPlan(&output, &admin.RecoveryPlan{}))
-	require.Contains(t, output.String(), assertion)
-	document, err := os.ReadFile("../../docs/fault-tolerance.md")
-	require.NoError(t, err)
-	require.Contains(t, strings.Join(strings.Fields(string(document)), " "), assertion)
+	plan := &admin.RecoveryPlan{}
+	require.NoError(t, writeRecoveryPlan(&output, plan))
+	require.NotContains(t, output.String(), "WARNING")
+	plan.Risks = []string{"the lost nodes were a majority"}
+	require.NoError(t, writeRecoveryPlan(&output, plan))
+	for _, expected := range []string{"WILL BE LOST", "joins of studios", "revocations", "sharing decisions", "Unfinished mixes fail"} {
+		require.Contains(t, output.String(), expected)
+	}
+}
+
+func TestUnchangedProgressIsRepeatedAfterAnInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output strings.Builder
+		printProgress := newProgressPrinter(&output)
+		for _, message := range []string{"a", "b", "b", "b"} {
+			printProgress(message)
+			time.Sleep(recoveryProgressInterval / 2)
+		}
+		require.Equal(t, "a\nb\nb\n", output.String())
+	})
 }

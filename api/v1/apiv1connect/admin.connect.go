@@ -68,9 +68,9 @@ const (
 	AdminServiceAddNodeProcedure = "/sketchmix.v1.AdminService/AddNode"
 	// AdminServiceRemoveNodeProcedure is the fully-qualified name of the AdminService's RemoveNode RPC.
 	AdminServiceRemoveNodeProcedure = "/sketchmix.v1.AdminService/RemoveNode"
-	// AdminServiceAcceptRecoveryProcedure is the fully-qualified name of the AdminService's
-	// AcceptRecovery RPC.
-	AdminServiceAcceptRecoveryProcedure = "/sketchmix.v1.AdminService/AcceptRecovery"
+	// AdminServiceSealRecoveryProcedure is the fully-qualified name of the AdminService's SealRecovery
+	// RPC.
+	AdminServiceSealRecoveryProcedure = "/sketchmix.v1.AdminService/SealRecovery"
 	// AdminServiceStartRecoveryProcedure is the fully-qualified name of the AdminService's
 	// StartRecovery RPC.
 	AdminServiceStartRecoveryProcedure = "/sketchmix.v1.AdminService/StartRecovery"
@@ -109,10 +109,10 @@ type AdminServiceClient interface {
 	// AddNode admits a node, which then joins with an empty state directory.
 	AddNode(context.Context, *connect.Request[v1.AddNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
-	// AcceptRecovery makes the node that is called check a plan of `cluster recover`, and keep its log unchanged for 5 seconds.
-	AcceptRecovery(context.Context, *connect.Request[v1.AcceptRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error)
-	// StartRecovery starts the accepted plan on the node that is called. Every survivor with data must have accepted it.
-	StartRecovery(context.Context, *connect.Request[v1.StartRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error)
+	// SealRecovery makes the node that is called store the seal of a plan. It then takes no part in an earlier epoch.
+	SealRecovery(context.Context, *connect.Request[v1.SealRecoveryRequest]) (*connect.Response[v1.SealRecoveryResponse], error)
+	// StartRecovery starts the plan on its most current survivor. Every survivor with data must be sealed.
+	StartRecovery(context.Context, *connect.Request[v1.StartRecoveryRequest]) (*connect.Response[v1.StartRecoveryResponse], error)
 	// InstallCertificate replaces the certificate of the node that is called.
 	InstallCertificate(context.Context, *connect.Request[v1.InstallCertificateRequest]) (*connect.Response[v1.InstallCertificateResponse], error)
 	// GetBackup streams a checksummed copy of the replicated state.
@@ -211,13 +211,13 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RemoveNode")),
 			connect.WithClientOptions(opts...),
 		),
-		acceptRecovery: connect.NewClient[v1.AcceptRecoveryRequest, v1.RecoveryResponse](
+		sealRecovery: connect.NewClient[v1.SealRecoveryRequest, v1.SealRecoveryResponse](
 			httpClient,
-			baseURL+AdminServiceAcceptRecoveryProcedure,
-			connect.WithSchema(adminServiceMethods.ByName("AcceptRecovery")),
+			baseURL+AdminServiceSealRecoveryProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SealRecovery")),
 			connect.WithClientOptions(opts...),
 		),
-		startRecovery: connect.NewClient[v1.StartRecoveryRequest, v1.RecoveryResponse](
+		startRecovery: connect.NewClient[v1.StartRecoveryRequest, v1.StartRecoveryResponse](
 			httpClient,
 			baseURL+AdminServiceStartRecoveryProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("StartRecovery")),
@@ -265,8 +265,8 @@ type adminServiceClient struct {
 	getNodeStatus      *connect.Client[v1.GetNodeStatusRequest, v1.NodeStatus]
 	addNode            *connect.Client[v1.AddNodeRequest, v1.MembershipResponse]
 	removeNode         *connect.Client[v1.RemoveNodeRequest, v1.MembershipResponse]
-	acceptRecovery     *connect.Client[v1.AcceptRecoveryRequest, v1.RecoveryResponse]
-	startRecovery      *connect.Client[v1.StartRecoveryRequest, v1.RecoveryResponse]
+	sealRecovery       *connect.Client[v1.SealRecoveryRequest, v1.SealRecoveryResponse]
+	startRecovery      *connect.Client[v1.StartRecoveryRequest, v1.StartRecoveryResponse]
 	installCertificate *connect.Client[v1.InstallCertificateRequest, v1.InstallCertificateResponse]
 	getBackup          *connect.Client[v1.GetBackupRequest, v1.GetBackupResponse]
 	getRoster          *connect.Client[v1.GetRosterRequest, v1.Roster]
@@ -338,13 +338,13 @@ func (c *adminServiceClient) RemoveNode(ctx context.Context, req *connect.Reques
 	return c.removeNode.CallUnary(ctx, req)
 }
 
-// AcceptRecovery calls sketchmix.v1.AdminService.AcceptRecovery.
-func (c *adminServiceClient) AcceptRecovery(ctx context.Context, req *connect.Request[v1.AcceptRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error) {
-	return c.acceptRecovery.CallUnary(ctx, req)
+// SealRecovery calls sketchmix.v1.AdminService.SealRecovery.
+func (c *adminServiceClient) SealRecovery(ctx context.Context, req *connect.Request[v1.SealRecoveryRequest]) (*connect.Response[v1.SealRecoveryResponse], error) {
+	return c.sealRecovery.CallUnary(ctx, req)
 }
 
 // StartRecovery calls sketchmix.v1.AdminService.StartRecovery.
-func (c *adminServiceClient) StartRecovery(ctx context.Context, req *connect.Request[v1.StartRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error) {
+func (c *adminServiceClient) StartRecovery(ctx context.Context, req *connect.Request[v1.StartRecoveryRequest]) (*connect.Response[v1.StartRecoveryResponse], error) {
 	return c.startRecovery.CallUnary(ctx, req)
 }
 
@@ -391,10 +391,10 @@ type AdminServiceHandler interface {
 	// AddNode admits a node, which then joins with an empty state directory.
 	AddNode(context.Context, *connect.Request[v1.AddNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
-	// AcceptRecovery makes the node that is called check a plan of `cluster recover`, and keep its log unchanged for 5 seconds.
-	AcceptRecovery(context.Context, *connect.Request[v1.AcceptRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error)
-	// StartRecovery starts the accepted plan on the node that is called. Every survivor with data must have accepted it.
-	StartRecovery(context.Context, *connect.Request[v1.StartRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error)
+	// SealRecovery makes the node that is called store the seal of a plan. It then takes no part in an earlier epoch.
+	SealRecovery(context.Context, *connect.Request[v1.SealRecoveryRequest]) (*connect.Response[v1.SealRecoveryResponse], error)
+	// StartRecovery starts the plan on its most current survivor. Every survivor with data must be sealed.
+	StartRecovery(context.Context, *connect.Request[v1.StartRecoveryRequest]) (*connect.Response[v1.StartRecoveryResponse], error)
 	// InstallCertificate replaces the certificate of the node that is called.
 	InstallCertificate(context.Context, *connect.Request[v1.InstallCertificateRequest]) (*connect.Response[v1.InstallCertificateResponse], error)
 	// GetBackup streams a checksummed copy of the replicated state.
@@ -489,10 +489,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RemoveNode")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceAcceptRecoveryHandler := connect.NewUnaryHandler(
-		AdminServiceAcceptRecoveryProcedure,
-		svc.AcceptRecovery,
-		connect.WithSchema(adminServiceMethods.ByName("AcceptRecovery")),
+	adminServiceSealRecoveryHandler := connect.NewUnaryHandler(
+		AdminServiceSealRecoveryProcedure,
+		svc.SealRecovery,
+		connect.WithSchema(adminServiceMethods.ByName("SealRecovery")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceStartRecoveryHandler := connect.NewUnaryHandler(
@@ -553,8 +553,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceAddNodeHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveNodeProcedure:
 			adminServiceRemoveNodeHandler.ServeHTTP(w, r)
-		case AdminServiceAcceptRecoveryProcedure:
-			adminServiceAcceptRecoveryHandler.ServeHTTP(w, r)
+		case AdminServiceSealRecoveryProcedure:
+			adminServiceSealRecoveryHandler.ServeHTTP(w, r)
 		case AdminServiceStartRecoveryProcedure:
 			adminServiceStartRecoveryHandler.ServeHTTP(w, r)
 		case AdminServiceInstallCertificateProcedure:
@@ -626,11 +626,11 @@ func (UnimplementedAdminServiceHandler) RemoveNode(context.Context, *connect.Req
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.RemoveNode is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) AcceptRecovery(context.Context, *connect.Request[v1.AcceptRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.AcceptRecovery is not implemented"))
+func (UnimplementedAdminServiceHandler) SealRecovery(context.Context, *connect.Request[v1.SealRecoveryRequest]) (*connect.Response[v1.SealRecoveryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.SealRecovery is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) StartRecovery(context.Context, *connect.Request[v1.StartRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error) {
+func (UnimplementedAdminServiceHandler) StartRecovery(context.Context, *connect.Request[v1.StartRecoveryRequest]) (*connect.Response[v1.StartRecoveryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.StartRecovery is not implemented"))
 }
 

@@ -4,10 +4,7 @@ package upgrade
 
 import (
 	"archive/zip"
-	"context"
-	"encoding/json"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,12 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
-	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // restartOnly kills every node, and starts the named ones.
@@ -76,51 +71,12 @@ func verifyRecoveryAfterSuspension(t *testing.T, first, present string) {
 	require.Empty(t, plan.Risks)
 }
 
-// TestWriteNewAcceptedFixture stores a node that was killed after it had accepted a waiver and a Replacement, and the home's records.
-func TestWriteNewAcceptedFixture(t *testing.T) {
-	if *commitFlag == "" {
-		t.Skip("needs -new-fixture")
-	}
-	binary, outputDirectory := buildCommit(t, *commitFlag), filepath.Join("testdata", "accepted", *commitFlag)
-	require.NoDirExists(t, outputDirectory)
-	c, ctx := initCluster(t, binary, 5), coordinatortest.NewContext(t)
-	c.restartNodes(binary, c.nodes...)
-	c.restartOnly(binary, "node-1", "node-2", "node-3", "node-4")
-	runCommand(t, c.directory, binary, "cluster", "recover", "--yes", "--home", admin.AdminHomeName)
-	c.processes["node-1"].Kill()
-	c.enrollStudio("paris") // node-1 lacks this write, so node-2 becomes Source.
-	c.restartOnly(binary, "node-1", "node-2")
-
-	// The command cannot reach Source, so node-1 accepts a plan that never starts.
-	interrupted, err := admin.NewClient(c.getPath(admin.AdminHomeName), func(ctx context.Context, address string) (net.Conn, error) {
-		if address != c.nodes[0].ClientAddress {
-			return nil, net.ErrClosed
-		}
-		return c.dial(ctx, address)
-	})
-	require.NoError(t, err)
-	defer interrupted.Close()
-	plan, err := c.admin.PlanRecovery(ctx)
-	require.NoError(t, err)
-	require.Equal(t, "node-2", plan.Source.Name)
-	require.ErrorContains(t, interrupted.RecoverCluster(ctx, plan), "no node was changed")
-	c.restartOnly(binary)
-	copyFile(t, pki.GetIdentityDirectory(c.getPath(admin.AdminHomeName)), outputDirectory, "recoveries.json")
-	c.archiveState(filepath.Join(outputDirectory, "state.zip"))
-}
-
-func TestKilledNodeKeepsItsAcceptedPlans(t *testing.T) {
+// Each fixture is a node that was killed after it had accepted a plan of each kind.
+func TestAcceptedPlansOfAKilledNodeBecomeASeal(t *testing.T) {
 	directories, err := filepath.Glob("testdata/accepted/*")
 	require.NoError(t, err)
 	require.NotEmpty(t, directories)
 	for _, directory := range directories {
-		var stored struct{ Recoveries []protocol.RecoveryRecord }
-		encoded, err := os.ReadFile(filepath.Join(directory, "recoveries.json"))
-		require.NoError(t, err)
-		require.NoError(t, json.Unmarshal(encoded, &stored))
-		require.Len(t, stored.Recoveries, 1)
-		require.Positive(t, stored.Recoveries[0].ContinuedTerm)
-
 		archive, err := zip.OpenReader(filepath.Join(directory, "state.zip"))
 		require.NoError(t, err)
 		options := storage.Options{
@@ -133,15 +89,8 @@ func TestKilledNodeKeepsItsAcceptedPlans(t *testing.T) {
 		require.NoError(t, err)
 		state := disk.GetState()
 		require.NoError(t, disk.Close())
-		require.True(t, state.HasAcceptedWaiver)
-		require.Len(t, state.AcceptedReplacements, 1)
-		accepted := state.AcceptedReplacements[0]
-		require.Equal(t, "node-2", accepted.SourceName)
-		require.Equal(t, map[string]uint64{"node-1": 1, "node-2": 2}, accepted.VoterIDs)
-		require.Greater(t, accepted.Term, stored.Recoveries[0].Term)
-		require.Greater(t, accepted.Index, state.Last.Index)
-		if filepath.Base(directory) != "0eecaf3" { // That commit stores no accepted-term file.
-			require.Equal(t, accepted.Term, state.AcceptedTerm)
-		}
+		require.True(t, state.Seal.IsLapsed)
+		require.Equal(t, []protocol.NodeID{{Name: "node-1", ID: 1}, {Name: "node-2", ID: 2}}, state.Seal.Survivors)
+		require.Greater(t, state.Seal.Epoch, protocol.BuildLapsedSeal(state.Last.Term, nil).Epoch)
 	}
 }

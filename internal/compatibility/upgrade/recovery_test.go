@@ -3,6 +3,8 @@
 package upgrade
 
 import (
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,6 +40,11 @@ func TestRecoveryDuringAnUpgrade(t *testing.T) {
 	require.Empty(t, overview.GetStudios()[0].GetKeyFingerprint())
 
 	require.NoError(t, c.admin.RevokeStudio(ctx, "revoked"))
+	c.restartProcess("node-2", released, "coordinator", "run")
+	coordinatortest.WaitUntil(t, "the retired node is told to upgrade", func() bool {
+		log, _ := os.ReadFile(c.getPath("node-1.log"))
+		return strings.Contains(string(log), "refused to admit a node of an older release")
+	})
 	c.restartNodes(present, c.nodes[1:]...)
 	c.waitForHighestLevel()
 }

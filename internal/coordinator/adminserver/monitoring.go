@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 )
 
@@ -32,6 +33,7 @@ var (
 	expiryMetric        = describeMetric("certificate_expiry_timestamp_seconds", "When the node's certificate expires.")
 	backupMetric        = describeMetric("last_backup_timestamp_seconds", "When the newest scheduled backup began, or 0.")
 	degradedMetric      = describeMetric("node_degraded", "1 if the node is much slower than its peers.")
+	waitingMetric       = describeMetric("node_waiting", "1 if the node cannot serve until nodes or studios return, or a recovery.", "cause")
 	liveMixesMetric     = describeMetric("live_mixes", "Mixes that have not ended.", "state")
 	studioOnlineMetric  = describeMetric("studio_online", "1 if the studio is online.", "studio")
 	studioStalledMetric = describeMetric("studio_stalled",
@@ -61,6 +63,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(appliedIndexMetric, float64(status.AppliedIndex))
 	sendGauge(expiryMetric, float64(config.Credentials.GetExpiry().Unix()))
 	sendGauge(degradedMetric, convertToFloat(status.Degradation != ""))
+	for _, cause := range []string{protocol.WaitForNodes, protocol.WaitForWitnesses, protocol.WaitForGeneration} {
+		sendGauge(waitingMetric, convertToFloat(status.Wait.Cause == cause), cause)
+	}
 	tasks := &apiv1.NodeStatus{}
 	config.AddTaskStatus(tasks)
 	sendGauge(backupMetric, float64(tasks.GetLastBackupUnixMs())/1000)

@@ -25,16 +25,18 @@ func (s *Server) GetNodeStatus(
 	status := s.config.Node.GetStatus()
 	status.Log.IsBelowLevel3 = featureLevel < 3
 	response := &apiv1.NodeStatus{
-		Name:         status.Name,
-		Release:      s.config.Release,
-		CanServe:     s.checkServing() == nil,
-		AwaitedNodes: status.WaitingFor,
-		Replica:      encodeReplicaStatus(status),
-		Term:         status.Term,
-		AppliedIndex: status.AppliedIndex,
-		Members:      s.listMembers(),
-		Certificate:  s.config.Credentials.GetCertificate(),
-		UnixMs:       time.Now().UnixMilli(),
+		Name:            status.Name,
+		Release:         s.config.Release,
+		CanServe:        s.checkServing() == nil,
+		AwaitedNodes:    status.WaitingFor,
+		WaitDescription: status.Wait.Description,
+		WaitRemedy:      status.Wait.Remedy,
+		Replica:         encodeReplicaStatus(status),
+		Term:            status.Term,
+		AppliedIndex:    status.AppliedIndex,
+		Members:         s.listMembers(),
+		Certificate:     s.config.Credentials.GetCertificate(),
+		UnixMs:          time.Now().UnixMilli(),
 	}
 	for _, member := range status.Members {
 		if member.Name == status.Name {

@@ -15,26 +15,37 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
-// AcceptRecovery implements AdminService.
-func (s *Server) AcceptRecovery(
-	ctx context.Context, request *connect.Request[apiv1.AcceptRecoveryRequest],
-) (*connect.Response[apiv1.RecoveryResponse], error) {
+// SealRecovery implements AdminService.
+func (s *Server) SealRecovery(
+	ctx context.Context, request *connect.Request[apiv1.SealRecoveryRequest],
+) (*connect.Response[apiv1.SealRecoveryResponse], error) {
+	var plan replica.RecoveryPlan
+	response, err := &apiv1.SealRecoveryResponse{}, json.Unmarshal(request.Msg.GetPlan(), &plan)
+	if err == nil && request.Msg.GetIsDryRun() {
+		err = s.config.Node.CheckRecovery(ctx, plan)
+	} else if err == nil {
+		response.IsLogChanged, err = s.config.Node.SealRecovery(ctx, plan)
+	}
+	return buildResponse(response, refuseInvalid(err))
+}
+
+// StartRecovery implements AdminService.
+func (s *Server) StartRecovery(
+	ctx context.Context, request *connect.Request[apiv1.StartRecoveryRequest],
+) (*connect.Response[apiv1.StartRecoveryResponse], error) {
 	var plan replica.RecoveryPlan
 	err := json.Unmarshal(request.Msg.GetPlan(), &plan)
-	if err == nil && plan.Replacement != nil {
-		plan.MixNumberBound = protocol.MixNumberBound{
-			LastMixNumber: request.Msg.GetLastMixNumber(), RollbackCount: request.Msg.GetRollbackCount(),
-		}
+	if err == nil {
 		plan.Replacement.Command, err = s.encodeRollbackTick(plan, request.Msg)
 	}
 	if err == nil {
-		err = s.config.Node.AcceptRecovery(ctx, plan)
+		err = s.config.Node.StartRecovery(ctx, plan)
 	}
-	return buildResponse(&apiv1.RecoveryResponse{}, refuseInvalid(err))
+	return buildResponse(&apiv1.StartRecoveryResponse{}, refuseInvalid(err))
 }
 
 // encodeRollbackTick returns the command that ends the history which plan may lose, or nil if it loses nothing.
-func (s *Server) encodeRollbackTick(plan replica.RecoveryPlan, request *apiv1.AcceptRecoveryRequest) ([]byte, error) {
+func (s *Server) encodeRollbackTick(plan replica.RecoveryPlan, request *apiv1.StartRecoveryRequest) ([]byte, error) {
 	if len(plan.Risks) == 0 {
 		return nil, nil
 	}
@@ -50,13 +61,6 @@ func (s *Server) encodeRollbackTick(plan replica.RecoveryPlan, request *apiv1.Ac
 		return nil, err
 	}
 	return proto.Marshal(&statepb.Command{Operation: &statepb.Command_Tick{Tick: tick}})
-}
-
-// StartRecovery implements AdminService.
-func (s *Server) StartRecovery(
-	ctx context.Context, request *connect.Request[apiv1.StartRecoveryRequest],
-) (*connect.Response[apiv1.RecoveryResponse], error) {
-	return buildResponse(&apiv1.RecoveryResponse{}, refuseInvalid(s.config.Node.StartRecovery(ctx, request.Msg.GetTerm())))
 }
 
 func encodeReplicaStatus(status replica.Status) *apiv1.ReplicaStatus {

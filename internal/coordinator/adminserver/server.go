@@ -130,8 +130,8 @@ func getCaller(ctx context.Context) pki.Identity { return ctx.Value(identityKey{
 func (s *Server) checkServing() error {
 	status := s.config.Node.GetStatus()
 	switch {
-	case len(status.WaitingFor) > 0:
-		return fmt.Errorf("node %q is recovering and waits for %v", status.Name, status.WaitingFor)
+	case status.Wait.Cause != "":
+		return fmt.Errorf("node %q %s: %s", status.Name, status.Wait.Description, status.Wait.Remedy)
 	case !s.config.Proposer.CanServe():
 		return fmt.Errorf("node %q has no leader or has not caught up", status.Name)
 	}

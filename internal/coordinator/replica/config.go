@@ -88,6 +88,8 @@ type Config struct {
 	ResolvePeer func(Peer) Peer
 	// CanLoadState is protocol.Config.CanLoadState. It must not block.
 	CanLoadState func(metadata []byte) bool
+	// ListWitnesses is protocol.Config.ListWitnesses. It is called only while no entry is being applied.
+	ListWitnesses func() []string
 
 	// These replace the defaults in tests.
 	fs        vfs.FS

@@ -54,7 +54,7 @@ func newDriver(node *Node) *driver {
 		core: protocol.NewCore(protocol.Config{
 			Name: config.Name, Seeds: config.Seeds, KnownMembership: config.KnownMembership, Logger: config.Logger,
 			Retention: config.retention, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-			CanLoadState: config.CanLoadState,
+			CanLoadState: config.CanLoadState, ListWitnesses: config.ListWitnesses,
 		}),
 		inputs:      make(chan func(*protocol.Core), maxQueuedInputs),
 		failure:     make(chan error, 1),
@@ -283,9 +283,6 @@ func (d *driver) startBackgroundWork(ctx context.Context, effects protocol.Effec
 	for _, generation := range effects.UnusedGenerations {
 		d.runInBackground(func() error { return disk.RemoveStore(generation) })
 	}
-	for _, term := range effects.ResolvedReplacementTerms {
-		d.runInBackground(func() error { return disk.RemoveAcceptedReplacement(term) })
-	}
 	for _, message := range effects.SnapshotMessages {
 		d.startSnapshotTransfer(ctx, message)
 	}
@@ -311,10 +308,9 @@ func (d *driver) startSnapshotTransfer(ctx context.Context, message protocol.Mes
 	ctx, cancel := context.WithCancel(ctx)
 	transfer := &outboundTransfer{peer: peer, raftID: message.Raft.GetTo(), cancel: cancel}
 	d.transfers[message.To] = transfer
-	isResumable := d.core.GetPeerVersion(message.To) >= protocol.Version
 	d.workers.Go(func() {
 		defer cancel()
-		err := d.node.transport.SendSnapshot(ctx, peer, message, isResumable, disk.WriteSnapshot)
+		err := d.node.transport.SendSnapshot(ctx, peer, message, disk.WriteSnapshot)
 		if err != nil && ctx.Err() == nil {
 			d.node.config.Logger.Warn("a snapshot transfer failed and will be repeated", "to", peer.Name, "error", err)
 			_ = clock.Sleep(ctx, snapshotRetryDelay)

@@ -35,8 +35,6 @@ type Node struct {
 	isDiverged    atomic.Bool
 	// driver is replaced when the node discards its data and rejoins.
 	driver atomic.Pointer[driver]
-	// planDeadline ends the time in which the accepted recovery plan may be started or renewed. The event loop owns it.
-	planDeadline time.Time
 
 	// mutex guards submissions and isStopped.
 	mutex       sync.Mutex

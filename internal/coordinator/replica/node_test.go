@@ -181,7 +181,7 @@ func TestNodeWithDamagedDiskRejoinsByItself(t *testing.T) {
 	require.DirExists(t, filepath.Join(node.directory, "replica-discarded-2"))
 }
 
-func TestRestartedNodeWaitsForMissingPeerUntilOverridden(t *testing.T) {
+func TestRestartedNodeWaitsForMissingPeerUntilRecovered(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 3)
 	leader, followers := cluster.findRoles()
@@ -195,22 +195,29 @@ func TestRestartedNodeWaitsForMissingPeerUntilOverridden(t *testing.T) {
 	})
 	require.False(t, followers[1].GetStatus().CanServe)
 
-	var plan RecoveryPlan
-	cluster.waitUntil("both survivors accept a plan", func() bool {
-		var err error
-		plan, err = protocol.BuildRecoveryPlan([]protocol.LogSummary{leader.GetStatus().Log, followers[1].GetStatus().Log}, nil, time.Now())
+	cluster.waitUntil("the leader has stepped down", func() bool { return !leader.GetStatus().IsLeader })
+	plan := buildPlan(t, leader, followers[1])
+	require.ErrorIs(t, leader.StartRecovery(cluster.ctx, plan), protocol.ErrNotSealed)
+	_, err := followers[1].SealRecovery(cluster.ctx, plan)
+	require.NoError(t, err)
+	cluster.killNode(followers[1])
+	cluster.startNode(followers[1])
+	require.Equal(t, plan.Seal, followers[1].GetStatus().Log.Seal)
+	require.ErrorContains(t, followers[1].CheckRecovery(cluster.ctx, plan), "has restarted")
+
+	plan = buildPlan(t, followers[1], leader)
+	for _, survivor := range []*testNode{leader, followers[1]} {
+		_, err := survivor.SealRecovery(cluster.ctx, plan)
 		require.NoError(t, err)
-		outdatedLog := followers[1].GetStatus().Log
-		outdatedLog.Incarnation++
-		outdatedPlan := plan
-		outdatedPlan.Survivors = []protocol.LogSummary{leader.GetStatus().Log, outdatedLog}
-		require.ErrorContains(t, followers[1].AcceptRecovery(cluster.ctx, outdatedPlan), "has restarted")
-		require.ErrorIs(t, leader.StartRecovery(cluster.ctx, plan.Term+1), protocol.ErrPlanNotAccepted)
-		return leader.AcceptRecovery(cluster.ctx, plan) == nil && followers[1].AcceptRecovery(cluster.ctx, plan) == nil &&
-			leader.StartRecovery(cluster.ctx, plan.Term) == nil && followers[1].StartRecovery(cluster.ctx, plan.Term) == nil
-	})
-	require.ErrorContains(t, followers[1].AcceptRecovery(cluster.ctx, RecoveryPlan{}), "has restarted")
+	}
+	require.NoError(t, leader.StartRecovery(cluster.ctx, plan))
 	cluster.requireKeyCount(3, followers[1])
+}
+
+func buildPlan(t *testing.T, first, second *testNode) RecoveryPlan {
+	plan, err := protocol.BuildRecoveryPlan([]protocol.LogSummary{first.GetStatus().Log, second.GetStatus().Log}, nil, time.Now())
+	require.NoError(t, err)
+	return plan
 }
 
 func TestMembersAreAddedAndRemoved(t *testing.T) {
@@ -370,28 +377,4 @@ func TestFirstNodeOfAGrownClusterRejoinsAfterCorruption(t *testing.T) {
 		return status.CanServe && status.Log.ID != previousID
 	})
 	cluster.requireKeyCount(3, first)
-}
-
-func TestAcceptanceOfAWaiverSurvivesACrash(t *testing.T) {
-	t.Parallel()
-	cluster := startTestCluster(t, 3)
-	leader, followers := cluster.findRoles()
-	cluster.writeKeys(leader, 0, 3)
-	cluster.requireKeyCount(3, followers...)
-	for _, node := range []*testNode{leader, followers[0], followers[1]} {
-		cluster.killNode(node)
-	}
-	cluster.startNode(followers[0])
-	cluster.startNode(followers[1])
-	cluster.waitUntil("a survivor accepts a waiver", func() bool {
-		summaries := []protocol.LogSummary{followers[0].GetStatus().Log, followers[1].GetStatus().Log}
-		plan, err := protocol.BuildRecoveryPlan(summaries, nil, time.Now())
-		return err == nil && plan.Replacement == nil && followers[0].AcceptRecovery(cluster.ctx, plan) == nil
-	})
-	for i, node := range followers {
-		cluster.killNode(node)
-		cluster.startNode(node)
-		cluster.waitUntil("the node has opened its log", func() bool { return node.GetStatus().Log.HasData() })
-		require.Equal(t, i == 0, node.GetStatus().Log.HasAcceptedWaiver)
-	}
 }

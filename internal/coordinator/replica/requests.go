@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
@@ -69,42 +68,44 @@ func (n *Node) RemoveMember(ctx context.Context, name string, baseIndex uint64) 
 	})
 }
 
-// AcceptRecovery is the first step of an administrator's recovery. It lapses after protocol.AcceptanceDuration.
-// The acceptance is recorded durably, because the other survivors can start it without this node.
-func (n *Node) AcceptRecovery(ctx context.Context, plan RecoveryPlan) error {
-	recorded := make(chan error, 1)
-	err := n.runRequest(ctx, func(core *protocol.Core, request *protocol.Request) {
-		err := core.AcceptRecovery(plan)
-		if err == nil {
-			n.planDeadline = time.Now().Add(protocol.AcceptanceDuration)
-			current := n.driver.Load()
-			current.workers.Go(func() { recorded <- current.disk.Load().RecordAcceptedPlan(plan) })
-		}
-		core.CompleteRequest(request, err)
-	})
-	if err != nil {
-		return err
-	}
-	select {
-	case err := <-recorded:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+// CheckRecovery returns the error with which SealRecovery would refuse plan.
+func (n *Node) CheckRecovery(ctx context.Context, plan RecoveryPlan) error {
+	return n.callCore(ctx, func(core *protocol.Core) error { return core.CheckRecovery(plan) })
 }
 
-// StartRecovery is the second step. Every survivor with data must have accepted the plan of that term.
-func (n *Node) StartRecovery(ctx context.Context, term uint64) error {
-	return n.runRequest(ctx, func(core *protocol.Core, request *protocol.Request) {
-		// The Core counts no ticks while the process is paused, and the command may have been abandoned meanwhile.
-		err := protocol.ErrPlanNotAccepted
-		if time.Now().Before(n.planDeadline) {
-			if err = core.StartRecovery(term); err == nil {
-				n.planDeadline = time.Now().Add(protocol.WaiverDuration)
-			}
-		}
-		core.CompleteRequest(request, err)
+// SealRecovery is the first step of an administrator's recovery. It returns once the seal is durable. If isLogChanged, the
+// plan must not be started.
+func (n *Node) SealRecovery(ctx context.Context, plan RecoveryPlan) (isLogChanged bool, err error) {
+	result, err := n.waitForResult(ctx, submission{
+		request: &protocol.Request{}, start: func(core *protocol.Core, request *protocol.Request) { core.SealRecovery(request, plan) },
 	})
+	return result == true, err
+}
+
+// StartRecovery is the second step, on the plan's Source. Every survivor with data must be sealed.
+func (n *Node) StartRecovery(ctx context.Context, plan RecoveryPlan) error {
+	return n.callCore(ctx, func(core *protocol.Core) error { return core.StartRecovery(plan) })
+}
+
+// HandlePin stops this node from serving if it lacks a generation that the named node has announced to a client.
+func (n *Node) HandlePin(ctx context.Context, pinned protocol.Generation, signerName string) error {
+	return n.callCore(ctx, func(core *protocol.Core) error {
+		core.HandlePin(pinned, signerName)
+		return nil
+	})
+}
+
+// HandleTestimony counts studio as a witness of this node's restart, unless it has pinned a later generation.
+func (n *Node) HandleTestimony(ctx context.Context, studio string, pinned protocol.Generation, nonce uint64) error {
+	return n.callCore(ctx, func(core *protocol.Core) error {
+		core.HandleTestimony(studio, pinned, nonce)
+		return nil
+	})
+}
+
+// callCore runs call on the event loop.
+func (n *Node) callCore(ctx context.Context, call func(*protocol.Core) error) error {
+	return n.runRequest(ctx, func(core *protocol.Core, request *protocol.Request) { core.CompleteRequest(request, call(core)) })
 }
 
 // TransferLeadership makes the named node the leader. On the leader, an empty name selects the most current follower.

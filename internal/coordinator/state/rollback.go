@@ -15,7 +15,7 @@ import (
 
 // BuildLostHistory combines what the administrator's home knows with the roster of the state that a survivor knows to be
 // committed. The rest of the survivor's log may differ from the lost history, so its joins supersede nothing.
-func BuildLostHistory(request *apiv1.AcceptRecoveryRequest, committed *apiv1.Roster) *statepb.LostHistory {
+func BuildLostHistory(request *apiv1.StartRecoveryRequest, committed *apiv1.Roster) *statepb.LostHistory {
 	lost := &statepb.LostHistory{
 		LastMixNumber: request.GetLastMixNumber(), AuditEventCount: request.GetAuditEventCount(), RollbackCount: request.GetRollbackCount(),
 		CommittedMixNumber: new(committed.LastMixNumber), CommittedAuditEventCount: new(committed.AuditEventCount),

@@ -56,7 +56,7 @@ func TestRecoveryRepeatsTheRestrictionsOfANewerVersion1Roster(t *testing.T) {
 		if isRosterNewer {
 			roster.AuditEventCount += 10
 		}
-		request := &apiv1.AcceptRecoveryRequest{Version1Rosters: []*apiv1.Roster{roster}}
+		request := &apiv1.StartRecoveryRequest{Version1Rosters: []*apiv1.Roster{roster}}
 		f.requireApplied(newRollbackTick(state.BuildLostHistory(request, committed)))
 		require.NotEmpty(t, f.machine.GetStudio("a").KeyFingerprint)
 		for _, studio := range []string{"b", "c", "d", "uncommitted"} {

@@ -89,7 +89,7 @@ func (f *fixture) readRoster() *apiv1.Roster {
 
 // applyRollback recovers from a survivor that knows committed to be committed. The home's roster shows ended.
 func (f *fixture) applyRollback(committed *apiv1.Roster, auditEventCount uint64, ended ...*apiv1.EndedAccess) {
-	request := &apiv1.AcceptRecoveryRequest{AuditEventCount: auditEventCount, EndedAccesses: ended}
+	request := &apiv1.StartRecoveryRequest{AuditEventCount: auditEventCount, EndedAccesses: ended}
 	f.requireApplied(newRollbackTick(state.BuildLostHistory(request, committed)))
 	f.reloadMachine()
 }

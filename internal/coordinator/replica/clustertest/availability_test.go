@@ -107,8 +107,8 @@ func (s *scenario) slowDownOneDisk() {
 	}
 }
 
-// overrideRecovery requires that the survivors wait, and that they serve after the administrator's command.
-func (s *scenario) overrideRecovery(missing, survivors []*node) {
+// recoverSurvivors requires that the survivors wait, and that they serve after the administrator's command.
+func (s *scenario) recoverSurvivors(missing, survivors []*node) {
 	s.advanceTime(resumeTimeout)
 	for _, survivor := range survivors {
 		if status := survivor.process.core.GetStatus(); status.CanServe {
@@ -117,16 +117,14 @@ func (s *scenario) overrideRecovery(missing, survivors []*node) {
 	}
 	plan := s.planRecovery(survivors, nil)
 	require.Len(s.t, plan.MissingNames, len(missing))
-	require.Equal(s.t, len(missing) > len(survivors), plan.Replacement != nil)
+	require.Equal(s.t, plan.MissingNames, plan.RetiredNames)
 	for _, name := range plan.RetiredNames {
 		s.findNode(name).hasLostData = true
 	}
 	for _, survivor := range survivors {
-		s.requireNoError(survivor.process.core.AcceptRecovery(plan))
+		s.requireNoError(s.sealNode(survivor, plan))
 	}
-	for _, name := range plan.ListStarters() {
-		s.requireNoError(s.findNode(name).process.core.StartRecovery(plan.Term))
-	}
+	s.requireNoError(s.findNode(plan.Source.Name).process.core.StartRecovery(plan))
 	s.requireServing(resumeTimeout, survivors...)
 }
 
@@ -138,7 +136,7 @@ func (s *scenario) recoverFromTotalPowerLoss() {
 	for _, target := range survivors {
 		s.crashNode(target, true, 0)
 	}
-	s.overrideRecovery(missing, survivors)
+	s.recoverSurvivors(missing, survivors)
 }
 
 // The suspended node returns, or is lost too.
@@ -148,7 +146,7 @@ func (s *scenario) loseSecondNodeDuringSuspension() {
 	s.crashNode(s.members[2], true, time.Hour)
 	survivorCount := 1 + s.random.IntN(2)
 	s.members[survivorCount-1].startProcess()
-	s.overrideRecovery(s.members[survivorCount:], s.members[:survivorCount])
+	s.recoverSurvivors(s.members[survivorCount:], s.members[:survivorCount])
 }
 
 func (s *scenario) wipeSecondNodeDuringSuspension() {

@@ -1,13 +1,11 @@
 package clustertest
 
 import (
-	"errors"
 	"maps"
 	"testing"
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 // A cluster grows from 1 to 3 or from 3 to 5 nodes. A minority, which was a majority before, then returns with old disks.
@@ -65,42 +63,4 @@ func (s *scenario) copyDisksAndGrow() (copied []*node) {
 		s.requireWrites(s.members...)
 	}
 	return copied
-}
-
-func TestKnownBugWholeHomeFromBeforeAGrowthServesWhileCutOff(t *testing.T) {
-	s := newScenario(t, 1, 1, 0)
-	s.keepsKnownMembership, s.allowsForks = false, true
-	old := s.copyDisksAndGrow()[0]
-	s.separateNodes([]*node{old}, time.Hour, true, true)
-	s.stopNodes(old)
-	old.fs, old.hasLostData = s.oldDisks[old], true
-	s.startNodes(old)
-	s.advanceTime(3 * time.Second)
-	var violation error
-	if old.process.core.GetStatus().CanServe {
-		violation = errors.New("the node serves the state from before the growth")
-	}
-	knownbug.ExpectFailure(t, "replica/03", violation)
-}
-
-func TestKnownBugWholeHomeFromBeforeAWaiverServesWithTheMissingNode(t *testing.T) {
-	s := newScenario(t, 1, 3, 300*time.Millisecond)
-	s.keepsKnownMembership, s.allowsForks = false, true
-	old, missing, suspended := s.members[0], s.members[1], s.members[2]
-	s.stopUntilSuspended([]*node{suspended}, old)
-	s.advanceTime(exchangeDuration)
-	s.stopNodes(old, missing)
-	s.copyDisks()
-	s.startNodes(old, suspended)
-	if !(&administrator{scenario: s}).runCommand([]*node{old, suspended}, false) {
-		s.failRun("the recovery did not complete")
-	}
-	s.stopNodes(old, suspended)
-	old.fs, old.hasLostData = s.oldDisks[old], true
-	s.startNodes(old, missing)
-	var violation error
-	if s.runUntil(10*time.Second, func() bool { return old.process.core.GetStatus().CanServe }) {
-		violation = errors.New("the node serves the state from before the recovery")
-	}
-	knownbug.ExpectFailure(t, "review7-core/01", violation)
 }

@@ -125,6 +125,7 @@ func (n *node) startProcess() {
 		Logger:          s.newLogger(n.peer.Name),
 		Retention:       s.retention,
 		SuspensionDelay: s.suspensionDelay,
+		ListWitnesses:   p.listWitnesses,
 		Random:          rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 	})
 	n.process, n.pausedUntil = p, 0
@@ -264,9 +265,6 @@ func (p *process) performEffects(effects protocol.Effects) {
 	for _, generation := range effects.UnusedGenerations {
 		s.requireNoError(p.disk.RemoveStore(generation))
 	}
-	for _, term := range effects.ResolvedReplacementTerms {
-		s.requireNoError(p.disk.RemoveAcceptedReplacement(term))
-	}
 	runCompletions(effects.Completions)
 	if effects.Admission != nil {
 		s.recordEvent("admission", p.peer.Name)
@@ -276,13 +274,6 @@ func (p *process) performEffects(effects protocol.Effects) {
 	if effects.Err != nil {
 		p.handleFailure(effects.Err)
 	}
-}
-
-func (p *process) acceptRecovery(plan protocol.RecoveryPlan) error {
-	if err := p.core.AcceptRecovery(plan); err != nil {
-		return err
-	}
-	return p.disk.RecordAcceptedPlan(plan)
 }
 
 func (p *process) storeKnownMembership() {

@@ -89,6 +89,8 @@ type simulation struct {
 	faults      faultState
 	history     history
 	workload    workload
+	// studios pin generations and testify. The workload does not depend on them.
+	studios []*studio
 }
 
 func runSimulation(t *testing.T, seed uint64, keepsKnownMembership bool) *simulation {

@@ -18,11 +18,10 @@ const placeholderID = raft.LocalApplyThread - 1
 // stampVoteResponse returns it. A vote endorses a log, so it must not reach a later run of the candidate with an older one.
 func (c *Core) stampVoteRequest(request *raftpb.Message) { request.Commit = new(c.incarnation) }
 
-// stampVoteResponse relies on collectReady running directly after each request. The stamp is never 0, which marks a
-// response of protocol version 1.
+// stampVoteResponse relies on collectReady running directly after each request.
 func (c *Core) stampVoteResponse(response *raftpb.Message) {
 	if response.GetType() == raftpb.MsgVoteResp || response.GetType() == raftpb.MsgPreVoteResp {
-		response.Commit = new(max(c.election.candidateIncarnation, 1))
+		response.Commit = new(c.election.candidateIncarnation)
 	}
 }
 

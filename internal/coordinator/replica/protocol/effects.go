@@ -80,12 +80,7 @@ type DiskState struct {
 	Checkpoint Checkpoint
 	// PurgedIndex is the Checkpoint.PurgeIndex of the last completed purge.
 	PurgedIndex uint64
-	// AcceptedTerm is the durable value of LogSummary.AcceptedTerm.
-	AcceptedTerm uint64
-	// HasAcceptedWaiver is the durable value of LogSummary.HasAcceptedWaiver.
-	HasAcceptedWaiver bool
-	// AcceptedReplacements is the durable value of LogSummary.AcceptedReplacements.
-	AcceptedReplacements []AcceptedReplacement
+	Seal        Seal
 }
 
 // AppendTask is one atomic, durable write to the log, performed in field order.
@@ -97,6 +92,7 @@ type AppendTask struct {
 	// Entries each replace the entry at their index and all later ones.
 	Entries   []*raftpb.Entry
 	HardState HardState
+	Seal      Seal
 	// TruncateIndex is the last index that the log may drop.
 	TruncateIndex uint64
 }
@@ -156,8 +152,6 @@ type Effects struct {
 	ShouldFlush bool
 	// PurgeIndex, if nonzero, asks to purge deleted values, and is answered with HandlePurged. At most one is outstanding.
 	PurgeIndex uint64
-	// ResolvedReplacementTerms identify the elements of DiskState.AcceptedReplacements to delete.
-	ResolvedReplacementTerms []uint64
 	// UnusedGenerations are received snapshots to delete.
 	UnusedGenerations []uint64
 	Completions       []Completion

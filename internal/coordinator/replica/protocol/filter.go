@@ -9,7 +9,7 @@ func (c *Core) handleRaftMessage(envelope Message) {
 	message := envelope.Raft
 	sender, isMember := c.latestMembership.FindByID(message.GetFrom())
 	isAuthentic := isMember && sender.Name == envelope.From && message.GetTo() == c.identity.ID
-	if !isAuthentic || c.isAwaitingPlan() || !c.isAllowedByRecovery(message) {
+	if !isAuthentic || c.isSealed() || !c.isAllowedByRecovery(message) {
 		return
 	}
 	switch message.GetType() {
@@ -56,13 +56,8 @@ func (c *Core) handleFollowerResponse(sender Member, response *raftpb.Message) {
 }
 
 func (c *Core) handleVoteRequest(request *raftpb.Message) {
-	if request.GetType() == raftpb.MsgPreVote {
-		if c.isStalled() {
-			return
-		}
-		// With the term check of handleVoteResponse, a candidate in term T implies a majority that is durably in term T-1.
-		// The recovery of protocol version 1 relies on that during a rolling upgrade.
-		c.raiseTerm(request.GetTerm() - 1)
+	if request.GetType() == raftpb.MsgPreVote && c.isStalled() {
+		return
 	}
 	c.collectReady()
 	c.election.candidateIncarnation = request.GetCommit()
@@ -71,7 +66,7 @@ func (c *Core) handleVoteRequest(request *raftpb.Message) {
 }
 
 func (c *Core) handleVoteResponse(response *raftpb.Message) {
-	isForThisRun := response.GetCommit() == c.incarnation || response.GetCommit() == 0 && c.latestMembership.Version < Version
+	isForThisRun := response.GetCommit() == c.incarnation
 	isStalePreVote := response.GetType() == raftpb.MsgPreVoteResp && !response.GetReject() && response.GetTerm() != c.getTerm()+1
 	switch {
 	case !isForThisRun || isStalePreVote:

@@ -36,10 +36,10 @@ func (c *Core) handleMessageWithoutData(message Message) {
 	case self.ID == c.incarnation:
 		c.config.Logger.Info("joined the cluster as a learner", "cluster_id", message.ClusterID)
 		c.effects.Admission = identity
-	case isLeaderless && announcement.HasSuspension && self.IsVoter && isCurrentID:
-		// Readmission needs a commit, and during a suspension the commit may need this node. An empty log is the oldest
+	case isLeaderless && announcement.NeedsEveryVoter && self.IsVoter && isCurrentID:
+		// Readmission needs a commit, and the commit may need this node. An empty log is the oldest
 		// possible disk, so the rules of recovery cover it.
-		c.config.Logger.Warn("no leader can readmit this node during a suspension; recovering under its old Raft ID")
+		c.config.Logger.Warn("no leader can readmit this node without its vote; recovering under its old Raft ID")
 		c.effects.Admission = identity
 	default:
 		c.logThrottledWarning("the data directory is empty; asking the leader to readmit this node")
@@ -57,7 +57,7 @@ func (c *Core) isRefusedJoin(change MemberChange) bool {
 		return false
 	}
 	metadata := c.getLastPing(current.Name).Metadata
-	isOlder := c.GetPeerVersion(current.Name) < c.membership.Version
+	isOlder := c.getLastPing(current.Name).Version < c.membership.Version
 	if isOlder || c.config.CanLoadState != nil && !c.config.CanLoadState(metadata) {
 		if c.isRunning(current.Name) && (isOlder || len(metadata) > 0) { // The first pings of a run have no metadata.
 			c.logThrottledWarning("refused to admit a node of an older release; upgrade it", "name", current.Name)

@@ -45,6 +45,8 @@ type Membership struct {
 	Members  []Member
 	// Version is a protocol version that every member with a Raft ID supports. It is 0 for version 1.
 	Version uint32 `json:",omitempty"`
+	// PromotionCount is that of the Generation. It stays 0 below protocol version 3.
+	PromotionCount uint64 `json:",omitempty"`
 }
 
 // KnownMembership is a committed membership of a cluster.
@@ -128,7 +130,10 @@ func (m Membership) applyChange(change MemberChange) (next Membership, isEffecti
 	case !change.IsRemoval:
 		members = append(members, change.Member)
 	}
-	next = Membership{Members: members, Version: max(m.Version, change.Version)}
+	next = Membership{Members: members, Version: max(m.Version, change.Version), PromotionCount: m.PromotionCount}
+	if m.Version >= generationVersion && next.countVoters() > m.countVoters() {
+		next.PromotionCount++
+	}
 	isActive := func(member Member) bool { return member.Stage == StageActive }
 	canCommit := m.countVoters() <= 2 || m.hasMajority(func(member Member) bool {
 		_, isKept := next.FindByID(member.ID)

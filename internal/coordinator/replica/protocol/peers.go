@@ -81,9 +81,6 @@ func (c *Core) forgetReplacedMetadata(next Membership) {
 	}
 }
 
-// GetPeerVersion returns the protocol version in the named node's latest ping. It is 0 for version 1.
-func (c *Core) GetPeerVersion(name string) uint32 { return c.getLastPing(name).Version }
-
 func (c *Core) buildPing() Ping {
 	ping := Ping{
 		Version: Version, CanServe: c.canServe(), IsLeader: c.isLeader(), HasNoData: c.raft == nil,
@@ -113,16 +110,16 @@ func (c *Core) sendPings() {
 
 func (c *Core) announceMembership(to string, membership Membership) {
 	c.sendMessage(Message{To: to, Membership: &Announcement{
-		Membership: membership, Last: c.last, HasLeader: c.leaderID != 0, HasSuspension: c.hasUncountedVoter(),
+		Membership: membership, Last: c.last, HasLeader: c.leaderID != 0,
+		NeedsEveryVoter: c.hasUncountedVoter() || c.membership.countVoters() == 2,
 	}})
 }
 
 func (c *Core) handlePing(from string, ping *Ping) {
 	peer := c.getPeer(from)
 	peer.ping, peer.pingExpiryTick, peer.isDown = ping, c.tick+healthTicks, false
-	c.resolveReplacements(from, ping)
 	own := c.latestMembership.Position
-	if ping.MembershipIndex != own.Index || ping.Version > 0 && ping.MembershipTerm != own.Term {
+	if ping.MembershipIndex != own.Index || ping.MembershipTerm != own.Term {
 		c.announceMembership(from, c.latestMembership)
 	}
 	if ping.Degradation != "" && !ping.IsLeader && from == c.getLeaderName() {

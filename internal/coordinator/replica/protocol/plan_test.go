@@ -11,7 +11,7 @@ import (
 
 // buildMembership makes a voter of each lowercase name, and a suspended voter of each uppercase one.
 func buildMembership(position Position, names string) Membership {
-	membership := Membership{Position: position}
+	membership := Membership{Position: position, Version: Version}
 	for _, letter := range names {
 		name := string(letter | 0x20)
 		member := Member{Peer: Peer{Name: name}, ID: getMemberID(name), IsVoter: true}
@@ -27,8 +27,8 @@ func buildSummary(name string, last Position, memberNames string) LogSummary {
 	return LogSummary{Name: name, ID: getMemberID(name), Term: last.Term, Last: last, Committed: buildMembership(last, memberNames)}
 }
 
-func requirePlan(t *testing.T, records []RecoveryRecord, survivors ...LogSummary) RecoveryPlan {
-	plan, err := BuildRecoveryPlan(survivors, records, time.Time{})
+func requirePlan(t *testing.T, homeSeals []Seal, survivors ...LogSummary) RecoveryPlan {
+	plan, err := BuildRecoveryPlan(survivors, map[string][]Seal{survivors[0].ClusterID: homeSeals}, time.Time{})
 	require.NoError(t, err)
 	return plan
 }
@@ -54,8 +54,8 @@ func TestSuspendedVoterCountsAsLostIfItMayHaveVoted(t *testing.T) {
 	survivor := buildSummary("a", Position{2, 20}, "abC")
 	require.Empty(t, requirePlan(t, nil, survivor).Risks)
 
-	record := RecoveryRecord{Term: 7 * termsPerEpoch, SurvivorIDs: map[string]uint64{"c": 3}}
-	plan := requirePlan(t, []RecoveryRecord{record}, survivor, buildSummary("b", Position{2, 20}, "abC"))
+	seal := Seal{Generation: Generation{Epoch: 7}, Survivors: []NodeID{{"c", 3}}}
+	plan := requirePlan(t, []Seal{seal}, survivor, buildSummary("b", Position{2, 20}, "abC"))
 	require.Len(t, plan.Risks, 1)
 	require.Equal(t, []string{"c"}, plan.RetiredNames)
 	require.EqualValues(t, 8*termsPerEpoch+rollbackTermOffset, plan.Term)
@@ -76,9 +76,9 @@ func TestSoleSurvivorCommitsItsMembershipAlthoughItKnowsOfOneBeyondItsLog(t *tes
 	node.receiveMembership(announced)
 	plan := requirePlan(t, nil, node.GetStatus().Log)
 	require.Contains(t, plan.Risks, "no survivor has the committed entry 50 of term 3")
-	require.ErrorIs(t, node.StartRecovery(plan.Term), ErrPlanNotAccepted)
-	require.NoError(t, node.AcceptRecovery(plan))
-	require.NoError(t, node.StartRecovery(plan.Term))
+	require.ErrorIs(t, node.StartRecovery(plan), ErrNotSealed)
+	node.requireSeal(t, plan)
+	require.NoError(t, node.StartRecovery(plan))
 	write := node.TakeEffects().Append
 	require.Equal(t, HardState{Term: plan.Term, Commit: 3}, write.HardState)
 	require.NoError(t, node.log.Append(write.Entries))
@@ -90,19 +90,6 @@ func TestSoleSurvivorCommitsItsMembershipAlthoughItKnowsOfOneBeyondItsLog(t *tes
 	node.HandleApplied(ApplyResult{Applied: next.Position, Memberships: []Membership{next}})
 	node.advanceClock(ticksPerSecond)
 	require.True(t, node.GetStatus().IsLeader)
-}
-
-func TestAcceptedPlanLapsesWithoutEffect(t *testing.T) {
-	node, last := newRestartedNode(t, "abc"), Position{2, 2}
-	node.receiveReport("b", 2, last)
-	node.receiveReport("c", 2, last)
-	plan := requirePlan(t, nil, node.GetStatus().Log)
-	require.NoError(t, node.AcceptRecovery(plan))
-	require.False(t, node.isVoteGranted("test", 3, last))
-	node.advanceClock(uint64(AcceptanceDuration / TickInterval))
-	require.ErrorIs(t, node.StartRecovery(plan.Term), ErrPlanNotAccepted)
-	require.False(t, node.GetStatus().IsLeader)
-	require.True(t, node.isVoteGranted("test", 3, last))
 }
 
 func TestNodeThatJoinedLateHeedsTheMembershipOfALaterRecovery(t *testing.T) {
@@ -171,154 +158,76 @@ func buildSummaries(names string, last Position, memberNames string) (summaries 
 	return summaries
 }
 
-// buildWaiverRecords returns the record of a plan without a Replacement.
-func buildWaiverRecords(t *testing.T, names string, last Position, memberNames string) []RecoveryRecord {
-	plan := requirePlan(t, nil, buildSummaries(names, last, memberNames)...)
-	require.Nil(t, plan.Replacement)
-	return []RecoveryRecord{plan.BuildRecord(time.Time{})}
+func TestEveryRecoveryRetiresTheMissingNodes(t *testing.T) {
+	plan := requirePlan(t, nil, buildSummaries("ac", Position{2, 20}, "abC")...)
+	require.Empty(t, plan.Risks)
+	require.Equal(t, []string{"b"}, plan.RetiredNames)
+	require.Equal(t, StageActive, plan.Replacement.Members[2].Stage)
+	require.Equal(t, Seal{Generation: Generation{Epoch: 1}, Survivors: []NodeID{{"a", 1}, {"c", 3}}}, plan.Seal)
 }
 
-func TestMajorityHasEveryWriteAfterAnInterruptedWaiver(t *testing.T) {
-	for _, testCase := range []struct{ memberNames, firstNames, secondNames string }{{"abc", "ab", "ac"}, {"abcde", "abcd", "cde"}} {
-		records := buildWaiverRecords(t, testCase.firstNames, Position{2, 20}, testCase.memberNames)
-		plan := requirePlan(t, records, buildSummaries(testCase.secondNames, Position{3, 90}, testCase.memberNames)...)
-		require.Empty(t, plan.Risks)
-		require.Nil(t, plan.Replacement)
-		require.Greater(t, getEpoch(plan.Term), getEpoch(records[0].Term))
+func TestUnfinishedSealIsARiskIfItNamesALostNode(t *testing.T) {
+	first := requirePlan(t, nil, buildSummaries("abc", Position{2, 20}, "abcde")...)
+	for names, hasRisk := range map[string]bool{"abc": false, "abcde": false, "abd": true} {
+		survivors := buildSummaries(names, Position{2, 20}, "abcde")
+		require.Equal(t, hasRisk, len(requirePlan(t, []Seal{first.Seal}, survivors...).Risks) > 0, "%s, by the home's seal", names)
+		survivors[0].Seal = first.Seal
+		second := requirePlan(t, nil, survivors...)
+		require.Equal(t, hasRisk, len(second.Risks) > 0, "%s, by a survivor's seal", names)
+		require.Subset(t, second.Seal.Survivors, first.Seal.Survivors)
+		require.Greater(t, second.Seal.Epoch, first.Seal.Epoch)
+
+		survivors[1] = buildSummary("b", Position{first.Term, 21}, "abc")
+		require.Empty(t, requirePlan(t, []Seal{first.Seal}, survivors...).Risks, "%s, once a log has reached the seal", names)
 	}
 }
 
-func TestSurvivorWithANewRaftIDIsNoRiskAfterAWaiver(t *testing.T) {
-	records := buildWaiverRecords(t, "ab", Position{2, 20}, "abc")
-	for _, term := range []uint64{3, records[0].Term + 1} {
-		survivors := buildSummaries("ab", Position{term, 90}, "abc")
-		survivors[1].ID, survivors[0].Committed.Members[1].ID, survivors[1].Committed.Members[1].ID = 7, 7, 7
-		require.Empty(t, requirePlan(t, records, survivors...).Risks)
-	}
+func TestSealOfAnotherClusterIsNoRisk(t *testing.T) {
+	homeSeals := map[string][]Seal{"another": {{Generation: Generation{Epoch: 7}, Survivors: []NodeID{{"c", 3}}}}}
+	plan, err := BuildRecoveryPlan(buildSummaries("ab", Position{2, 20}, "abc"), homeSeals, time.Time{})
+	require.NoError(t, err)
+	require.Empty(t, plan.Risks)
 }
 
-func TestWaiverMayHaveCountedALostSuspendedVoter(t *testing.T) {
-	for _, names := range []string{"bc", "ab"} { // With "ab", c returns during the waiver of b.
-		records := buildWaiverRecords(t, names, Position{2, 20}, "abC")
-		require.NotEmpty(t, requirePlan(t, records, buildSummary("a", Position{2, 20}, "abC")).Risks, names)
-	}
-
-	records, survivor := buildWaiverRecords(t, "bc", Position{2, 20}, "abC"), buildSummary("a", Position{2, 20}, "abC")
-	survivor.Last = Position{records[0].Term + 1, 21}
-	require.NotEmpty(t, requirePlan(t, records, survivor).Risks, "the waiver outlasts the first entry of its epoch")
-	survivor = buildSummary("a", Position{records[0].Term + 1, 90}, "abC")
-	require.NotEmpty(t, requirePlan(t, records, survivor).Risks, "the waiver outlasts the first membership of its epoch")
+func TestSealsAccumulateTheBoundOnMixNumbers(t *testing.T) {
+	first := requirePlan(t, nil, buildSummary("a", Position{2, 20}, "abc"))
+	first.Seal.LastMixNumber = 1234
+	second := requirePlan(t, []Seal{first.Seal}, buildSummary("b", Position{2, 20}, "abc"))
+	third := requirePlan(t, []Seal{first.Seal, second.Seal}, buildSummary("c", Position{2, 20}, "abc"))
+	require.EqualValues(t, 1234, third.Seal.LastMixNumber)
+	require.EqualValues(t, 3, third.Seal.RollbackCount)
 }
 
-func TestLostMajorityIncludesSuspendedVotersAfterAnyWaiver(t *testing.T) {
-	records := buildWaiverRecords(t, "abc", Position{2, 20}, "abCdE")
-	position := Position{records[0].Term + 1, 21}
-	for name, update := range map[string]func(*LogSummary){
-		"term":       func(*LogSummary) {},
-		"entry":      func(summary *LogSummary) { summary.Last = position },
-		"membership": func(summary *LogSummary) { summary.Last, summary.Committed.Position = position, position },
-	} {
-		survivors := buildSummaries("bd", Position{2, 20}, "abCdE")
-		survivors[0].Term = position.Term
-		update(&survivors[0])
-		require.Contains(t, requirePlan(t, records, survivors...).Risks, "the lost nodes were a majority", name)
-		require.Contains(t, requirePlan(t, nil, survivors...).Risks, "the lost nodes were a majority", "%s, in another home", name)
-	}
-}
-
-func TestReplacementThatNeverStartedCountsNoSuspendedVoter(t *testing.T) {
-	survivor := buildSummary("a", Position{2, 20}, "abC")
-	first := requirePlan(t, nil, survivor)
-	require.Empty(t, requirePlan(t, []RecoveryRecord{first.BuildRecord(time.Time{})}, survivor).Risks)
-}
-
-// buildSurvivors returns the summaries of this node and of the named peers, which have the same log.
-func (n restartedNode) buildSurvivors(peerNames string) []LogSummary {
-	survivors := []LogSummary{n.GetStatus().Log}
-	for _, name := range peerNames {
-		peer := survivors[0]
-		peer.Name, peer.ID = string(name), getMemberID(string(name))
-		survivors = append(survivors, peer)
-	}
-	return survivors
-}
-
-func TestWaiverCountsNoMissingVoterAndCoversNoLaterSuspension(t *testing.T) {
-	node := newRestartedNode(t, "abcde")
-	node.applyMembership(buildMembership(Position{2, 2}, "abCdE"))
-	plan := requirePlan(t, nil, node.buildSurvivors("bc")...)
-	require.NoError(t, node.AcceptRecovery(plan))
-	require.NoError(t, node.StartRecovery(plan.Term))
-	require.True(t, node.isCounted(getMemberID("c")))
-	require.False(t, node.isCounted(getMemberID("e")), "e is missing")
-
-	// No tick passes, as in a pause, while the others resume c and then suspend b and c.
-	node.applyMembership(buildMembership(Position{plan.Term + 1, 19}, "aBCde"))
-	require.True(t, node.isOverridden())
-	require.False(t, node.isCounted(getMemberID("b")))
-	require.False(t, node.isCounted(getMemberID("c")))
-
-	require.NoError(t, node.StartRecovery(plan.Term))
-	require.True(t, node.isCounted(getMemberID("c")), "a running command renews the waiver")
-}
-
-func TestNodeAcceptsOnePlanPerEpoch(t *testing.T) {
-	node := newRestartedNode(t, "abc")
-	buildPlan := func(nanoseconds int64, peerNames string) RecoveryPlan {
-		plan, err := BuildRecoveryPlan(node.buildSurvivors(peerNames), nil, time.Unix(100, nanoseconds))
+func TestClocksBehindTheLastEpochChooseDifferentEpochs(t *testing.T) {
+	survivors := buildSummaries("a", Position{500 * termsPerEpoch, 20}, "abc")
+	var epochs []uint64
+	for _, now := range []time.Time{time.Unix(100, 1), time.Unix(100, 2), time.Unix(900, 3)} {
+		plan, err := BuildRecoveryPlan(survivors, nil, now)
 		require.NoError(t, err)
-		return plan
+		epochs = append(epochs, plan.Seal.Epoch)
 	}
-	first, concurrent := buildPlan(1, "b"), buildPlan(2, "c")
-	require.Equal(t, first.Term, concurrent.Term)
-	require.NoError(t, node.AcceptRecovery(first))
-	require.ErrorContains(t, node.AcceptRecovery(concurrent), "another recovery plan")
-	require.NoError(t, node.AcceptRecovery(first))
-	node.advanceClock(uint64(AcceptanceDuration / TickInterval))
-	require.ErrorContains(t, node.AcceptRecovery(concurrent), "another recovery plan", "the start of first may be delayed")
-
-	repeated := buildPlan(3, "c")
-	require.NoError(t, node.AcceptRecovery(repeated))
-	require.ErrorContains(t, node.AcceptRecovery(concurrent), "another recovery plan")
-	require.ErrorIs(t, node.StartRecovery(first.Term), ErrPlanNotAccepted)
-	require.NoError(t, node.StartRecovery(repeated.Term))
+	require.Equal(t, []uint64{502, 503, 900}, epochs)
 }
 
-func TestWaiverRevealsAnEpochThatTheSurvivorsLack(t *testing.T) {
-	records := buildWaiverRecords(t, "cd", Position{5*termsPerEpoch + 1, 40}, "cde")
-	require.NotEmpty(t, requirePlan(t, records, buildSummaries("ab", Position{2, 20}, "abc")...).Risks)
-}
-
-func TestAcceptedWaiverOfAnotherHomeCountsLostSuspendedVoters(t *testing.T) {
-	for peerNames, isWaiver := range map[string]bool{"bde": true, "b": false} {
-		node := newRestartedNode(t, "abcde")
-		node.applyMembership(buildMembership(Position{2, 2}, "abcDE"))
-		require.NoError(t, node.AcceptRecovery(requirePlan(t, nil, node.buildSurvivors(peerNames)...)))
-		for range 2 { // The acceptance of a Replacement keeps the evidence.
-			plan := requirePlan(t, nil, node.buildSurvivors("c")...)
-			require.Equal(t, isWaiver, len(plan.Risks) > 0, peerNames)
-			require.NoError(t, node.AcceptRecovery(plan))
-		}
+func TestLapsedSealCountsUntilAllMembersAreUpgraded(t *testing.T) {
+	for name, seal := range map[string]Seal{
+		"none":        {},
+		"waiver":      BuildLapsedSeal(0, nil),
+		"replacement": BuildLapsedSeal(7*termsPerEpoch, map[string]uint64{"b": 2}),
+	} {
+		survivor := buildSummary("a", Position{2, 20}, "abC")
+		survivor.Seal = seal
+		require.False(t, survivor.IsFenced(), name)
+		require.Empty(t, requirePlan(t, nil, survivor).Risks, name)
+		survivor.Committed.Version = 2
+		require.Equal(t, seal.IsLapsed, len(requirePlan(t, nil, survivor).Risks) > 0, name)
 	}
 }
 
-func TestWaiverOfAnotherClusterCountsNoSuspendedVoter(t *testing.T) {
-	records, survivor := buildWaiverRecords(t, "bc", Position{2, 20}, "abC"), buildSummary("a", Position{2, 20}, "abC")
-	require.NotEmpty(t, requirePlan(t, records, survivor).Risks)
-	records[0].ClusterID = "another"
-	require.Empty(t, requirePlan(t, records, survivor).Risks)
-}
-
-func TestResumptionMustBeAppliedForEverySurvivor(t *testing.T) {
-	plan := requirePlan(t, nil, buildSummaries("abde", Position{2, 20}, "abcDE")...)
-	position := Position{plan.Term + 1, 30}
-	require.False(t, plan.AreSurvivorsActiveOn(buildSummary("a", position, "abcdE")))
-	require.False(t, plan.AreSurvivorsActiveOn(buildSummary("d", Position{2, 5}, "abcde")), "d predates its suspension")
-	summary := buildSummary("a", position, "abCde")
-	summary.Applied = Position{position.Term, 29}
-	require.False(t, plan.AreSurvivorsActiveOn(summary))
-	summary.Applied = position
-	require.True(t, plan.AreSurvivorsActiveOn(summary))
-	summary.Committed.Members[4].Stage = StageResuming
-	require.False(t, plan.AreSurvivorsActiveOn(summary))
+func TestRecoveryBelowLevel3AlwaysWarns(t *testing.T) {
+	survivors := buildSummaries("ab", Position{2, 20}, "abc")
+	survivors[0].IsBelowLevel3 = true
+	require.Empty(t, requirePlan(t, nil, survivors...).Risks)
+	survivors[1].IsBelowLevel3 = true
+	require.Len(t, requirePlan(t, nil, survivors...).Risks, 1)
 }

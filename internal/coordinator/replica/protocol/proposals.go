@@ -38,7 +38,7 @@ func (c *Core) Propose(request *Request) {
 }
 
 func (c *Core) canSendRequests() bool {
-	return c.recovery.phase == phaseRecovered && c.leaderID != raft.None && !c.lacksLatestMembership()
+	return c.recovery.phase == phaseRecovered && c.leaderID != raft.None && !c.lacksLatestMembership() && !c.isFenced()
 }
 
 func (c *Core) sendProposals() {
@@ -174,6 +174,11 @@ func (c *Core) AbortRequests(err error) []Completion {
 		c.completeRequest(request, nil, err)
 		return true
 	})
+	for _, group := range []*appendGroup{c.appends.running, c.appends.next} {
+		for i := 0; group != nil && i < len(group.completions); i++ {
+			c.completeRequest(group.completions[i].Request, nil, err)
+		}
+	}
 	return c.effects.Completions
 }
 

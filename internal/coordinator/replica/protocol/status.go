@@ -47,6 +47,11 @@ type Status struct {
 	IsRecovering bool
 	// WaitingFor names the peers that a recovering node waits for.
 	WaitingFor []string
+	Wait       Wait
+	// WitnessNonce is nonzero while the node collects testimonies.
+	WitnessNonce uint64
+	// Generation is what clients pin. It is zero while a member may lack protocol version 3, because that announces none.
+	Generation Generation
 	// HasNoData reports that the data directory is empty, or that no snapshot has filled it yet.
 	HasNoData bool
 	// Incarnation identifies this run, LastTerm is the term of the entry at LastIndex, and MembershipIndex identifies Members.
@@ -81,6 +86,12 @@ func (c *Core) GetStatus() Status {
 	}
 	if status.IsRecovering {
 		status.WaitingFor = c.listAwaitedPeers()
+	}
+	if c.recovery.testimonies != nil {
+		status.WitnessNonce = c.recovery.witnessNonce
+	}
+	if status.Wait = c.describeWait(); c.latestMembership.Version >= generationVersion {
+		status.Generation = c.latestMembership.getGeneration()
 	}
 	matchIndexes := map[uint64]uint64{}
 	if c.log != nil {

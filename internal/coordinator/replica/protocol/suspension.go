@@ -39,9 +39,6 @@ const (
 
 // isCounted reports whether the votes and acknowledgements of a Raft ID count according to this node's log.
 func (c *Core) isCounted(id uint64) bool {
-	if c.isOverridden() && slices.Contains(c.override.countedIDs, id) {
-		return true
-	}
 	isInactive := func(membership Membership) bool {
 		member, isMember := membership.FindByID(id)
 		// A removal waives the report too, so it must commit without the member. Of two voters, one is no quorum.
@@ -89,7 +86,7 @@ func (c *Core) advanceSuspensions() {
 }
 
 func (c *Core) shouldSuspend(silent Member) bool {
-	if silent.ID == 0 || silent.ID == c.identity.ID || c.membership.Version < Version {
+	if silent.ID == 0 || silent.ID == c.identity.ID {
 		return false
 	}
 	peer, delayTicks := c.getPeer(silent.Name), uint64(c.config.SuspensionDelay/TickInterval)

@@ -6,7 +6,6 @@
 //	                           which refers to values in them (see logvalues.go)
 //	replica/state-N/           Pebble stores: the current one, and snapshots being received
 //	replica/purged-N           records the last purge of deleted values (see purge.go)
-//	replica/accepted-*         the recovery plans that this node has accepted (see accepted.go and waiver.go)
 //	replica-discarded-N/       data that was corrupt or superseded; never read, and deleted only if the new copy needs the space
 //
 // All access goes through vfs.FS, so that tests can drop unsynced writes and fail calls.
@@ -36,8 +35,9 @@ const (
 	// formatVersion covers identity.json, the log, the entry payloads and the store's own keys. Version 2 adds
 	// segmentHeader.FirstSequence and logValuesKey, whose absence means the same in both. Version 3 adds suspension and
 	// the protocol version to memberships, adds kindValue, and admits commands that an older release would apply differently.
-	// Version 4 adds Identity.JoinTerm, and the entry that replaces all members.
-	formatVersion = 4
+	// Version 4 adds Identity.JoinTerm, and the entry that replaces all members. Version 5 adds the seal to the log's
+	// marker, and Membership.PromotionCount.
+	formatVersion = 5
 
 	replicaName         = "replica"
 	temporaryName       = "replica.tmp"
@@ -239,7 +239,7 @@ func createStore(options Options, path string, fill func(*pebble.DB) error) erro
 
 func createLog(options Options, directory string, base protocol.Position, committed []*raftpb.Entry) error {
 	state := logState{HardState: protocol.HardState{Term: base.Term, Commit: base.Index}, Base: base, Generation: firstGeneration}
-	writer, err := createSegment(options.FS, directory, segmentHeader{Sequence: 1}, state, 0)
+	writer, err := createSegment(options.FS, directory, segmentHeader{Sequence: 1}, encodeFixed(state), 0)
 	if err != nil {
 		return err
 	}

@@ -43,17 +43,6 @@ type Disk struct {
 	lastGeneration atomic.Uint64
 	// openStores counts the current store and the replaced ones that readers still hold.
 	openStores sync.WaitGroup
-	// hasWaiverMarker is the value at Open. isWaiverMarkerDurable is set once this Disk has synced the marker.
-	hasWaiverMarker       bool
-	isWaiverMarkerDurable atomic.Bool
-	// acceptedTerm is the value at Open. recordedPlanTerm is the last term whose marker this Disk has synced.
-	acceptedTerm     uint64
-	recordedPlanTerm atomic.Uint64
-	// acceptedReplacements is the value at Open.
-	acceptedReplacements []protocol.AcceptedReplacement
-	// replacementMutex guards recordedReplacementTerm, the term of the last accepted Replacement that this Disk has synced.
-	replacementMutex        sync.Mutex
-	recordedReplacementTerm uint64
 }
 
 // Open opens and verifies the replica of the named node, and loads stateMachine from it. The caller holds the lock
@@ -79,28 +68,15 @@ func Open(options Options, name string, stateMachine StateMachine) (*Disk, error
 	if err != nil {
 		return nil, err
 	}
-	_, markerErr := options.FS.Stat(options.joinPath(replicaName, waiverMarkerName))
-	if markerErr != nil && !errors.Is(markerErr, iofs.ErrNotExist) {
-		return nil, markerErr
-	}
-	acceptedTerms, err := listNumberedFiles(options.FS, options.joinPath(replicaName), acceptedTermNameFormat)
-	if err != nil {
-		return nil, err
-	}
-	acceptedReplacements, err := readAcceptedReplacements(options)
-	if err != nil {
-		return nil, err
-	}
 	log, err := openLog(options.FS, options.joinPath(replicaName, logName), options.SegmentBytes, options.isReadOnly)
 	if err != nil {
 		return nil, err
 	}
-	disk := &Disk{options: options, identity: identity, log: log, stateMachine: stateMachine, hasWaiverMarker: markerErr == nil}
-	disk.purgedIndex, disk.acceptedReplacements = slices.Max(append(purgedIndexes, 0)), acceptedReplacements
-	disk.acceptedTerm = slices.Max(append(acceptedTerms, 0))
+	disk := &Disk{options: options, identity: identity, log: log, stateMachine: stateMachine}
+	disk.purgedIndex = slices.Max(append(purgedIndexes, 0))
 	disk.lastGeneration.Store(log.state.Generation)
 	if err = disk.switchStore(log.state.Generation); err == nil && !options.isReadOnly {
-		err = disk.removeOrphanedFiles()
+		err = errors.Join(disk.removeOrphanedFiles(), disk.migrateAcceptedPlans())
 	}
 	if err != nil {
 		return nil, errors.Join(err, disk.Close())
@@ -160,9 +136,8 @@ func (d *Disk) GetState() protocol.DiskState {
 	lastIndex, _ := d.log.LastIndex()
 	lastTerm, _ := d.log.Term(lastIndex)
 	return protocol.DiskState{
-		Identity: d.identity, Log: d.log, HardState: d.log.state.HardState, HasAcceptedWaiver: d.hasWaiverMarker,
+		Identity: d.identity, Log: d.log, HardState: d.log.state.HardState, Seal: d.log.seal,
 		Last: protocol.Position{Term: lastTerm, Index: lastIndex}, Checkpoint: d.checkpoint, PurgedIndex: d.purgedIndex,
-		AcceptedTerm: d.acceptedTerm, AcceptedReplacements: d.acceptedReplacements,
 	}
 }
 

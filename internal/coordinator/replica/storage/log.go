@@ -30,7 +30,8 @@ type segmentLog struct {
 	fs           vfs.FS
 	directory    string
 	segmentBytes int64
-	// writer belongs to the writing goroutine.
+	// writer and seal belong to the writing goroutine.
+	seal   protocol.Seal
 	writer *segmentWriter
 	pool   *segmentPool
 
@@ -82,9 +83,10 @@ func (l *segmentLog) appendTask(task protocol.AppendTask, values ...shortLivedVa
 	for i := range values {
 		values[i].location = l.writer.writeValue(values[i].value)
 	}
-	if err := l.writer.commitGroup(state); err != nil {
+	if err := l.writer.commitGroup(encodeMarker(state, task.Seal)); err != nil {
 		return err
 	}
+	l.seal = task.Seal
 	l.pool.retireSegments(l.publishGroup(state, task.Snapshot != nil, locations))
 	return nil
 }
@@ -129,7 +131,7 @@ func (l *segmentLog) rotateSegment() error {
 		FirstSequence: l.pool.getFirstSequence(),
 	}
 	// After a power loss, a spare can have its old name and its new contents, so it must be one that a replay skips.
-	next, err := createSegment(l.fs, l.directory, header, l.state, l.pool.takeSpare(previous.FirstSequence))
+	next, err := createSegment(l.fs, l.directory, header, encodeMarker(l.state, l.seal), l.pool.takeSpare(previous.FirstSequence))
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ const (
 	kindEntry
 	// kindReset drops all entries, because a snapshot replaces them.
 	kindReset
-	// kindMarker commits its group. Its payload is a logState.
+	// kindMarker commits its group. Its payload is a logState, and then the protocol.Seal in JSON if there is one.
 	kindMarker
 	// kindValue holds a value of the store. A replay ignores it.
 	kindValue

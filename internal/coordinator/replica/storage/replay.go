@@ -7,11 +7,14 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
 // logReplay rebuilds the index from segments, oldest first.
 type logReplay struct {
 	state logState
+	seal  protocol.Seal
 	// entries[i] has index firstIndex+i. It may start before state.Base.
 	entries    []entryLocation
 	firstIndex uint64
@@ -47,14 +50,14 @@ func openLog(fs vfs.FS, directory string, segmentBytes int64, isReadOnly bool) (
 		return nil, err
 	}
 	log := &segmentLog{fs: fs, directory: directory, segmentBytes: segmentBytes, pool: pool, state: replay.state, entries: entries}
-	if isReadOnly {
+	if log.seal = replay.seal; isReadOnly {
 		return log, nil
 	}
 	if err := rewriteSegment(fs, directory, newest, data[:replay.intactBytes]); err != nil {
 		return nil, err
 	}
 	header := segmentHeader{Sequence: newest + 1, PreviousBytes: replay.intactBytes, FirstSequence: oldest}
-	if log.writer, err = createSegment(fs, directory, header, replay.state, 0); err != nil {
+	if log.writer, err = createSegment(fs, directory, header, encodeMarker(replay.state, replay.seal), 0); err != nil {
 		return nil, err
 	}
 	return log, nil
@@ -170,7 +173,8 @@ func (r *logReplay) replayGroup(group []record, sequence uint64) error {
 			location := entryLocation{term: next.term, segment: sequence, offset: offset, sizeBytes: next.getSizeBytes()}
 			r.entries = appendLocation(r.entries[:next.index-r.firstIndex], location)
 		case kindMarker:
-			if _, err := binary.Decode(next.payload, binary.LittleEndian, &r.state); err != nil {
+			var err error
+			if r.state, r.seal, err = decodeMarker(next.payload); err != nil {
 				return newCorruptionError("marker at offset %d: %w", offset, err)
 			}
 		default:

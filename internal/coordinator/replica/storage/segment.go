@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/rand"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -57,10 +58,10 @@ func getSegmentPath(fs vfs.FS, directory string, sequence uint64) string {
 	return fs.PathJoin(directory, fmt.Sprintf(segmentNameFormat, sequence))
 }
 
-// createSegment creates a segment whose first group holds state. The segment appears complete or not at all.
+// createSegment creates a segment whose first group holds marker. The segment appears complete or not at all.
 // It overwrites the segment spareSequence unless that is 0. The old records have another salt, so a replay ignores them.
 func createSegment(
-	fs vfs.FS, directory string, header segmentHeader, state logState, spareSequence uint64,
+	fs vfs.FS, directory string, header segmentHeader, marker []byte, spareSequence uint64,
 ) (_ *segmentWriter, err error) {
 	temporaryPath, path := fs.PathJoin(directory, temporarySegmentName), getSegmentPath(fs, directory, header.Sequence)
 	var file vfs.File
@@ -81,7 +82,7 @@ func createSegment(
 		salt:          binary.LittleEndian.Uint64(salt[:]),
 	}
 	writer.writeRecord(record{kind: kindSegment, payload: encodeFixed(header)})
-	if err := errors.Join(writer.commitGroup(state), file.Close()); err != nil {
+	if err := errors.Join(writer.commitGroup(marker), file.Close()); err != nil {
 		return nil, err
 	}
 	if err := renameDurably(fs, temporaryPath, path); err != nil {
@@ -111,8 +112,24 @@ func (w *segmentWriter) writeRecord(next record) {
 	}
 }
 
-func (w *segmentWriter) commitGroup(state logState) error {
-	w.writeRecord(record{kind: kindMarker, payload: encodeFixed(state)})
+func encodeMarker(state logState, seal protocol.Seal) []byte {
+	if seal.Generation == (protocol.Generation{}) {
+		return encodeFixed(state)
+	}
+	encodedSeal, _ := json.Marshal(seal) // Its type cannot fail to encode.
+	return append(encodeFixed(state), encodedSeal...)
+}
+
+func decodeMarker(marker []byte) (state logState, seal protocol.Seal, err error) {
+	stateBytes, err := binary.Decode(marker, binary.LittleEndian, &state)
+	if err == nil && stateBytes < len(marker) {
+		err = json.Unmarshal(marker[stateBytes:], &seal)
+	}
+	return state, seal, err
+}
+
+func (w *segmentWriter) commitGroup(marker []byte) error {
+	w.writeRecord(record{kind: kindMarker, payload: marker})
 	if err := w.buffer.Flush(); err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 
 // A node that has missed a recovery must learn of it before it serves. The survivor's own dial may be waiting for a SYN to be
 // retransmitted, and it never dials a node that it does not know. So it also answers on the connection of that node's ping.
-// Older releases discard those bytes.
 
 // replyRoute leads back to the sender of ping. Nothing reads replies once the connection has ended.
 type replyRoute struct {

@@ -53,7 +53,7 @@ func (t *Transport) attachConnection(ctx context.Context, message protocol.Messa
 	return t.transfer
 }
 
-// AbandonSnapshot fails the stream of a resumable inbound snapshot, if there is one.
+// AbandonSnapshot fails the stream of an inbound snapshot, if there is one.
 func (t *Transport) AbandonSnapshot() {
 	t.transferMutex.Lock()
 	defer t.transferMutex.Unlock()
@@ -86,13 +86,6 @@ func (t *Transport) receiveSnapshot(
 	reader io.Reader,
 ) error {
 	connection.timeout = resumeTimeout
-	if len(message.Raft.GetContext()) == 0 {
-		if err := t.config.OnSnapshot(message, reader); err != nil {
-			return err
-		}
-		_, err := connection.Write([]byte{replyStored})
-		return err
-	}
 	transfer := t.attachConnection(ctx, message, connection)
 	if transfer == nil {
 		_, err := connection.Write([]byte{replyRefused})

@@ -20,8 +20,6 @@ import (
 //	replyProgress | uint64  the little-endian count of bytes that it has, first and then after each read
 //	replyStored             the snapshot is durable
 //	replyRefused            the transfer has failed
-//
-// Protocol version 1 has no Context, no progress and no refusal.
 const (
 	replyRefused  byte = 0xfd
 	replyProgress byte = 0xfe
@@ -36,14 +34,11 @@ const (
 var errTransferLost = errors.New("the peer refused the snapshot or has lost its beginning")
 
 // SendSnapshot sends message and the stream that writeStream produces, and returns once the peer has stored it.
-// isResumable must be false for a peer of protocol version 1.
 func (t *Transport) SendSnapshot(
-	ctx context.Context, peer protocol.Peer, message protocol.Message, isResumable bool, writeStream func(io.Writer) error,
+	ctx context.Context, peer protocol.Peer, message protocol.Message, writeStream func(io.Writer) error,
 ) error {
 	message.Raft = protocol.CopyHeader(message.Raft)
-	if isResumable {
-		message.Raft.Context = []byte(rand.Text())
-	}
+	message.Raft.Context = []byte(rand.Text())
 	sender := &snapshotSender{ctx: ctx, transport: t, peer: peer, message: message}
 	defer sender.closeAttempt()
 	if err := writeStream(sender); err != nil {
@@ -79,20 +74,15 @@ type snapshotAttempt struct {
 	err                   error
 }
 
-func (s *snapshotSender) isResumable() bool { return len(s.message.Raft.GetContext()) > 0 }
-
 func (s *snapshotSender) getEndOffset() uint64 { return s.windowOffset + uint64(len(s.window)) }
 
 func (s *snapshotSender) Write(data []byte) (int, error) {
 	s.window = append(s.window, data...)
 	err := s.sendUntil(func(attempt *snapshotAttempt) bool {
-		return !s.isResumable() || s.getEndOffset() <= attempt.receivedOffset+windowBytes
+		return s.getEndOffset() <= attempt.receivedOffset+windowBytes
 	})
 	if err != nil {
 		return 0, err
-	}
-	if !s.isResumable() {
-		s.advanceWindow(s.getEndOffset())
 	}
 	return len(data), nil
 }
@@ -105,7 +95,7 @@ func (s *snapshotSender) sendUntil(isDone func(*snapshotAttempt) bool) error {
 			return nil
 		}
 		s.closeAttempt()
-		isFinal := !s.isResumable() || s.progressTime.IsZero() || errors.Is(err, errTransferLost)
+		isFinal := s.progressTime.IsZero() || errors.Is(err, errTransferLost)
 		if isFinal || time.Since(s.progressTime) > resumeTimeout || clock.Sleep(s.ctx, delay) != nil {
 			return err
 		}
@@ -134,15 +124,12 @@ func (s *snapshotSender) openAttempt() error {
 		s.progressTime = time.Now()
 	}
 	s.attempt = &snapshotAttempt{connection: connection, changed: sync.NewCond(new(sync.Mutex))}
-	if !s.isResumable() {
-		connection.timeout = resumeTimeout
-	}
 	go s.attempt.readReplies()
 	writer := bufio.NewWriter(connection)
 	if err := errors.Join(writeFrame(writer, s.message), writer.Flush()); err != nil {
 		return err
 	}
-	err = s.waitForReply(func(attempt *snapshotAttempt) bool { return attempt.hasProgress || !s.isResumable() })
+	err = s.waitForReply(func(attempt *snapshotAttempt) bool { return attempt.hasProgress })
 	s.attempt.sentOffset = s.windowOffset
 	return err
 }

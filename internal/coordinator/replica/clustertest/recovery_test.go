@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -15,24 +16,29 @@ import (
 const (
 	recoveryEpisodeCount    = 4
 	maxRecoveredMemberCount = 6
+	// maxCommandCount allows for late pings of the missing nodes, each of which makes a survivor refuse.
+	maxCommandCount = 50
 )
 
 // Nodes fall behind, the membership changes, nodes are lost, and the administrator's command completes or is interrupted.
 // An acknowledged write may vanish only if a plan that started has named a risk, and no survivor had applied the write.
+// With every other pair of seeds, each command lacks the home's seal of every earlier plan that one of its survivors has stored.
 func TestRecoveriesLoseOnlyWhatTheyAnnounce(t *testing.T) { runRecoveryEpisodes(t, false) }
 
-// Each command lacks the record of every earlier plan that one of its survivors has accepted.
-func TestRecoveriesOfSeveralHomesLoseOnlyWhatTheyAnnounce(t *testing.T) { runRecoveryEpisodes(t, true) }
+// With studios, a message can also take longer than the whole run, and the missing nodes return while the survivors are silent.
+func TestWitnessesReplaceEveryTimer(t *testing.T) { runRecoveryEpisodes(t, true) }
 
-func runRecoveryEpisodes(t *testing.T, usesSeveralHomes bool) {
+func runRecoveryEpisodes(t *testing.T, hasStudios bool) {
 	runSeeds(t, func(t *testing.T, seed uint64) *simulation {
-		s := newScenario(t, seed, []int{3, 5}[seed%2], []time.Duration{0, 300 * time.Millisecond, 300 * time.Millisecond}[seed%3])
-		s.allowsForks, s.keepsKnownMembership = true, true
-		a := &administrator{scenario: s, usesSeveralHomes: usesSeveralHomes}
+		a := newAdministrator(t, seed, []int{3, 5}[seed%2], []time.Duration{0, 300 * time.Millisecond, 300 * time.Millisecond}[seed%3])
+		if a.usesSeveralHomes = seed%4 >= 2; hasStudios {
+			a.enrollStudios(1 + a.random.IntN(5))
+			a.network.delayProbability, a.network.maxDelay = 0.02, 10*time.Minute
+		}
 		for range recoveryEpisodeCount {
 			a.runEpisode()
 		}
-		return s.simulation
+		return a.simulation
 	})
 }
 
@@ -42,29 +48,56 @@ type administrator struct {
 	recordedPlans    []protocol.RecoveryPlan
 }
 
-// listRecords returns the records of the home that recovers survivors.
-func (a *administrator) listRecords(survivors []*node) (records []protocol.RecoveryRecord) {
-	isSurvivor := func(acceptor protocol.LogSummary) bool {
-		return acceptor.HasData() &&
+func newAdministrator(t *testing.T, seed uint64, memberCount int, suspensionDelay time.Duration) *administrator {
+	s := newScenario(t, seed, memberCount, suspensionDelay)
+	s.allowsForks, s.keepsKnownMembership = true, true
+	return &administrator{scenario: s}
+}
+
+// listHomeSeals returns the seals of the home that recovers survivors.
+func (a *administrator) listHomeSeals(survivors []*node) (seals []protocol.Seal) {
+	isSurvivor := func(sealed protocol.LogSummary) bool {
+		return sealed.HasData() &&
 			slices.ContainsFunc(survivors, func(survivor *node) bool {
 				summary := survivor.process.core.GetStatus().Log
-				return summary.HasData() && summary.ID == acceptor.ID
+				return summary.HasData() && summary.ID == sealed.ID
 			})
 	}
 	for _, plan := range a.recordedPlans {
 		if !a.usesSeveralHomes || !slices.ContainsFunc(plan.Survivors, isSurvivor) {
-			records = append(records, plan.BuildRecord(time.Time{}))
+			seals = append(seals, plan.Seal)
 		}
 	}
-	return records
+	return seals
 }
 
-func (s *scenario) planRecovery(survivors []*node, records []protocol.RecoveryRecord) protocol.RecoveryPlan {
-	var summaries []protocol.LogSummary
-	for _, survivor := range survivors {
-		summaries = append(summaries, survivor.process.core.GetStatus().Log)
+var errLogChanged = errors.New("the node is sealed with another log than the plan describes")
+
+// sealNode returns once the seal is durable.
+func (s *scenario) sealNode(target *node, plan protocol.RecoveryPlan) (err error) {
+	if target.process == nil {
+		return protocol.ErrRemoved
 	}
-	plan, err := protocol.BuildRecoveryPlan(summaries, records, time.Time{})
+	isDone := false
+	target.process.core.SealRecovery(&protocol.Request{OnDone: func(isLogChanged any, sealErr error) {
+		if isDone, err = true, sealErr; isLogChanged == true {
+			err = errLogChanged
+		}
+	}}, plan)
+	if !s.runUntil(resumeTimeout, func() bool { return isDone }) {
+		s.failRun("no progress: %s has not stored its seal", target.peer.Name)
+	}
+	return err
+}
+
+func (s *scenario) planRecovery(survivors []*node, homeSeals []protocol.Seal) protocol.RecoveryPlan {
+	var summaries []protocol.LogSummary
+	sealsByCluster := map[string][]protocol.Seal{}
+	for _, survivor := range survivors {
+		summary := survivor.process.core.GetStatus().Log
+		summaries, sealsByCluster[summary.ClusterID] = append(summaries, summary), homeSeals
+	}
+	plan, err := protocol.BuildRecoveryPlan(summaries, sealsByCluster, time.Time{})
 	s.requireNoError(err)
 	return plan
 }
@@ -130,17 +163,36 @@ func (a *administrator) runEpisode() {
 	a.stopNodes(a.drawNodes(survivors, a.random.IntN(len(survivors)+1))...)
 	a.healNetwork()
 	a.startNodes(survivors...)
+	a.setStudiosAsleep(a.drawBernoulli(0.7))
+	planCount := len(a.recordedPlans)
 	if a.drawBernoulli(0.4) {
 		a.runCommand(survivors, true)
 	}
-	if a.drawBernoulli(0.8) && a.runCommand(survivors, false) && a.drawBernoulli(0.5) {
+	// Where messages can be late, the missing nodes stay stopped until a recovery that may have started is pinned.
+	mustRepeat := len(a.studios) > 0 && len(a.recordedPlans) > planCount
+	if (mustRepeat || a.drawBernoulli(0.8)) && a.runCommand(survivors, false) && a.drawBernoulli(0.5) {
 		// The survivors are lost too, and nodes from before their recovery return.
+		a.waitUntilPinned(survivors)
 		a.stopNodes(survivors...)
 		survivors = a.drawNodes(missing, 1+a.random.IntN(min(len(missing), len(a.members)/2+1)))
 		a.startNodes(survivors...)
-		a.runCommand(survivors, false)
+		if a.runCommand(survivors, false) {
+			a.waitUntilPinned(survivors)
+		}
+	} else if len(a.recordedPlans) > planCount {
+		a.waitUntilPinned(survivors)
+	}
+	if len(a.studios) > 0 {
+		a.returnWithoutSurvivors(survivors)
 	}
 	a.startNodes(a.members...)
+	a.advanceTime(resumeTimeout)
+	isFenced := func(member *node) bool {
+		return member.process != nil && member.process.core.GetStatus().Log.IsFenced()
+	}
+	if slices.ContainsFunc(a.members, isFenced) {
+		a.runCommand(a.members, false)
+	}
 	a.restoreMembers()
 	a.requireWrites(a.members...)
 	// No quorum of an interrupted command may remain.
@@ -151,11 +203,27 @@ func (a *administrator) runEpisode() {
 	a.requireWrites(a.members...)
 }
 
+// returnWithoutSurvivors offers writes to the other nodes while no message of the survivors arrives.
+func (a *administrator) returnWithoutSurvivors(survivors []*node) {
+	others := excludeNodes(a.members, survivors)
+	a.separateNodes(survivors, time.Hour, true, true)
+	a.startNodes(others...)
+	for range 4 {
+		a.advanceTime(2 * time.Second)
+		a.offerWrites(others...)
+	}
+	a.healNetwork()
+	a.setStudiosAsleep(false)
+}
+
 // leaveNodesBehind cuts a minority off while the others write, suspend them and change the membership.
 func (a *administrator) leaveNodesBehind() {
 	behind := a.drawNodes(a.members, a.random.IntN(len(a.members)/2+1))
 	others := excludeNodes(a.members, behind)
 	a.separateNodes(behind, time.Hour, true, true)
+	if len(a.studios) > 0 && a.drawBernoulli(0.3) {
+		a.addStudio(others[0])
+	}
 	for range a.random.IntN(4) {
 		a.advanceTime(a.drawDuration(2 * time.Second))
 		a.offerWrites(others...)
@@ -213,60 +281,67 @@ func (n *node) hasMember(member *node) bool {
 	return isMember
 }
 
-// runCommand plays `cluster recover`, and reports whether the survivors serve afterwards.
+// runCommand plays `cluster recover`, repeats it after a refusal, and reports whether it has made the survivors serve.
 func (a *administrator) runCommand(survivors []*node, isInterrupted bool) bool {
-	a.advanceTime(resumeTimeout)
-	survivors = slices.DeleteFunc(slices.Clone(survivors), func(survivor *node) bool { return survivor.process == nil })
 	hasStatus := func(isMatch func(protocol.Status) bool) bool {
 		return slices.ContainsFunc(survivors, func(survivor *node) bool { return isMatch(survivor.process.core.GetStatus()) })
 	}
-	hasLeader := func() bool { return hasStatus(func(status protocol.Status) bool { return status.LeaderName != "" }) }
-	if hasLeader() || !hasStatus(func(status protocol.Status) bool { return !status.HasNoData }) {
-		return false
+	var err error
+	for range maxCommandCount {
+		a.advanceTime(resumeTimeout)
+		survivors = slices.DeleteFunc(slices.Clone(survivors), func(survivor *node) bool { return survivor.process == nil })
+		hasLeader := hasStatus(func(status protocol.Status) bool { return status.LeaderName != "" })
+		hasSeal := hasStatus(func(status protocol.Status) bool { return status.Log.IsFenced() })
+		if hasLeader && !hasSeal || !hasStatus(func(status protocol.Status) bool { return !status.HasNoData }) {
+			return false
+		}
+		plan := a.planRecovery(survivors, a.listHomeSeals(survivors))
+		if err = a.runPlan(plan, survivors, isInterrupted); err != nil {
+			a.recordEvent("recovery refused", err)
+			continue
+		}
+		if isInterrupted {
+			a.recordEvent("recovery interrupted")
+			a.advanceTime(a.drawSkewedDuration(exchangeDuration))
+			a.stopNodes(a.drawNodes(survivors, a.random.IntN(2))...)
+			a.startNodes(survivors...)
+			return false
+		}
+		source := a.findNode(plan.Source.Name)
+		a.requireWrites(source)
+		a.requireWrites(slices.DeleteFunc(slices.Clone(survivors), func(other *node) bool { return !source.hasMember(other) })...)
+		return true
 	}
-	plan := a.planRecovery(survivors, a.listRecords(survivors))
+	a.failRun("the command failed %d times: %v", maxCommandCount, err)
+	return false
+}
+
+func (a *administrator) runPlan(plan protocol.RecoveryPlan, survivors []*node, isInterrupted bool) error {
 	var steps []func() error
 	for _, survivor := range survivors {
 		if !survivor.process.core.GetStatus().HasNoData {
-			steps = append(steps, func() error { return survivor.process.acceptRecovery(plan) })
+			steps = append(steps, func() error { return a.sealNode(survivor, plan) })
 		}
 	}
 	steps = append(steps, func() error {
 		a.recordedPlans = append(a.recordedPlans, plan)
 		return nil
-	})
-	for _, name := range plan.ListStarters() {
-		steps = append(steps, func() error { return a.startPlan(plan, a.findNode(name), survivors) })
-	}
+	}, func() error { return a.startPlan(plan, a.findNode(plan.Source.Name), survivors) })
 	if isInterrupted {
 		steps = steps[:1+a.random.IntN(len(steps))]
 	}
 	for _, step := range steps {
 		a.advanceTime(a.drawSkewedDuration(exchangeDuration))
 		if err := step(); err != nil {
-			// The waivers of an interrupted command can suffice for an election.
-			if !a.runUntil(electionTimeout, hasLeader) {
-				a.failRun("the command failed: %v", err)
-			}
-			return false
+			return err
 		}
 	}
-	if !isInterrupted {
-		source := a.findNode(plan.Source.Name)
-		a.requireWrites(source)
-		a.requireWrites(slices.DeleteFunc(slices.Clone(survivors), func(other *node) bool { return !source.hasMember(other) })...)
-		return true
-	}
-	a.recordEvent("recovery interrupted")
-	a.advanceTime(a.drawSkewedDuration(exchangeDuration))
-	a.stopNodes(a.drawNodes(survivors, a.random.IntN(2))...)
-	a.startNodes(survivors...)
-	return false
+	return nil
 }
 
-func (a *administrator) startPlan(plan protocol.RecoveryPlan, starter *node, survivors []*node) error {
-	a.recordEvent("recovery started", starter.peer.Name, plan.RetiredNames, plan.Risks)
-	err := starter.process.core.StartRecovery(plan.Term)
+func (a *administrator) startPlan(plan protocol.RecoveryPlan, source *node, survivors []*node) error {
+	a.recordEvent("recovery started", source.peer.Name, plan.RetiredNames, plan.Risks)
+	err := source.process.core.StartRecovery(plan)
 	if err == nil && len(plan.Risks) > 0 {
 		a.recordEvent("loss announced")
 		maps.DeleteFunc(a.history.acknowledged, func(id uint64, _ bool) bool {

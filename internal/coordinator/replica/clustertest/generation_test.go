@@ -1,0 +1,157 @@
+package clustertest
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// silenceDuration is far above every wait of the protocol.
+const silenceDuration = 20 * time.Second
+
+func (s *scenario) requireNotServing(nodes ...*node) {
+	s.t.Helper()
+	if s.runUntil(silenceDuration, func() bool { return slices.ContainsFunc(nodes, (*node).canServe) }) {
+		s.failRun("stale history: a node of an earlier generation serves")
+	}
+}
+
+func (a *administrator) requireRecovery(survivors ...*node) {
+	a.stopNodes(a.members...)
+	a.setStudiosAsleep(true)
+	if a.startNodes(survivors...); !a.runCommand(survivors, false) {
+		a.failRun("the recovery did not complete")
+	}
+	a.waitUntilPinned(survivors)
+}
+
+func runWithStudios(t *testing.T, memberCount int, run func(a *administrator)) {
+	runSeeds(t, func(t *testing.T, seed uint64) *simulation {
+		a := newAdministrator(t, seed, memberCount, 300*time.Millisecond)
+		a.enrollStudios(1 + int(seed%5))
+		run(a)
+		a.healNetwork()
+		a.setStudiosAsleep(false)
+		a.startNodes(a.members...)
+		a.requireWrites(a.members...)
+		return a.simulation
+	})
+}
+
+func TestRetiredNodesThatSuspendedTheSurvivorNeverServe(t *testing.T) {
+	runWithStudios(t, 3, func(a *administrator) {
+		retired, survivor := a.members[:2], a.members[2]
+		a.stopUntilSuspended([]*node{survivor}, retired[0])
+		a.requireWrites(retired...)
+		a.requireRecovery(survivor)
+		a.stopNodes(survivor)
+		a.startNodes(retired...)
+		a.requireNotServing(retired...)
+	})
+}
+
+func TestOldHomeOfASurvivorNeverServesWithTheMissingNode(t *testing.T) {
+	runWithStudios(t, 3, func(a *administrator) {
+		old, missing, suspended := a.members[0], a.members[1], a.members[2]
+		a.stopUntilSuspended([]*node{suspended}, old)
+		a.requireWrites(old, missing)
+		a.copyDisks()
+		oldMembership := old.knownMembership
+		a.requireRecovery(old, suspended)
+		a.stopNodes(old, suspended)
+		old.fs, old.knownMembership, old.hasLostData = a.oldDisks[old], oldMembership, true
+		a.startNodes(old, missing)
+		a.requireNotServing(old, missing)
+	})
+}
+
+func TestSurvivorOfAnEarlierRecoveryNeverServesAgain(t *testing.T) {
+	runWithStudios(t, 3, func(a *administrator) {
+		earlier, later := a.members[0], a.members[1]
+		a.requireRecovery(earlier)
+		a.stopNodes(earlier)
+		a.advanceTime(exchangeDuration) // Its last messages are dropped.
+		a.requireRecovery(later)
+		a.stopNodes(later)
+		a.startNodes(earlier, a.members[2])
+		a.requireNotServing(earlier)
+	})
+}
+
+func TestPinFencesAWholeHomeFromBeforeAGrowth(t *testing.T) {
+	runWithStudios(t, 1, func(a *administrator) {
+		oldMembership := a.members[0].knownMembership
+		old := a.copyDisksAndGrow()[0]
+		a.waitUntilPinned(a.members)
+		a.separateNodes([]*node{old}, time.Hour, true, true)
+		a.stopNodes(old)
+		old.fs, old.knownMembership, old.hasLostData = a.oldDisks[old], oldMembership, true
+		a.startNodes(old)
+		a.setStudiosAsleep(false)
+		a.advanceTime(resumeTimeout)
+		a.setStudiosAsleep(true)
+		a.requireNotServing(old)
+		a.crashNode(old, true, 0)
+		a.requireNotServing(old)
+	})
+}
+
+func TestWitnessesOfAColdStartMayArriveOneAfterAnother(t *testing.T) {
+	runWithStudios(t, 3, func(a *administrator) {
+		active := a.members[:2]
+		a.stopUntilSuspended(a.members[2:], active[0])
+		a.advanceTime(resumeTimeout) // Until then, the node's last answer can resume it.
+		a.setStudiosAsleep(true)
+		for _, restarted := range active {
+			a.crashNode(restarted, true, 0)
+			a.requireServing(resumeTimeout, active...)
+		}
+		a.stopNodes(active...)
+		a.startNodes(active...)
+		for _, witness := range a.studios[:len(a.studios)/2+1] {
+			a.requireNotServing(active...)
+			witness.isAsleep = false
+			a.advanceTime(resumeTimeout)
+			witness.isAsleep = true
+		}
+		a.requireServing(resumeTimeout, active...)
+	})
+}
+
+// A sealed survivor restarts, and is a quorum together with the missing nodes.
+func TestSealedSurvivorNeverHelpsTheMissingNodes(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) *simulation {
+		a := newAdministrator(t, seed, 5, 300*time.Millisecond)
+		a.usesSeveralHomes = true
+		a.stopUntilSuspended(a.members[3:], a.members[0])
+		a.stopNodes(a.members...)
+		first, missing := a.members[2:], a.members[:2]
+		a.startNodes(first...)
+		a.advanceTime(resumeTimeout)
+		plan := a.planRecovery(first, nil)
+		for _, survivor := range first {
+			a.requireNoError(a.sealNode(survivor, plan))
+		}
+		a.stopNodes(first...)
+		second := a.members[:3]
+		a.startNodes(second...)
+		a.requireNotServing(missing...)
+		if !a.runCommand(second, false) || a.counts["loss announced"] == 0 {
+			a.failRun("lost write: no warning names the nodes that may have continued the unfinished recovery")
+		}
+		a.startNodes(a.members...)
+		a.requireWrites(a.members...)
+		return a.simulation
+	})
+}
+
+func TestEmptyNodeOfTwoVotersRecoversUnderItsOldID(t *testing.T) {
+	runWithStudios(t, 3, func(a *administrator) {
+		survivors := a.members[:2]
+		a.requireRecovery(survivors...)
+		a.setStudiosAsleep(true)
+		a.wipeDisk(pickValue(a.simulation, survivors...))
+		a.advanceTime(2 * resumeTimeout) // Its request for a new ID may commit afterwards, and make it copy the data again.
+		a.requireWrites(survivors...)
+	})
+}

@@ -1,0 +1,54 @@
+package protocol
+
+import (
+	"fmt"
+	"strings"
+)
+
+// The values of Wait.Cause.
+const (
+	WaitForNodes      = "nodes"
+	WaitForWitnesses  = "witnesses"
+	WaitForGeneration = "generation"
+)
+
+// maxListedWitnessCount bounds the studios that a Wait names.
+const maxListedWitnessCount = 10
+
+// Wait describes why a node does not serve, if no timeout will change that. Otherwise it is zero.
+type Wait struct {
+	Cause string
+	// Description follows the node's name in a sentence, and Remedy is an instruction for the administrator.
+	Description, Remedy string
+}
+
+func (c *Core) describeWait() Wait {
+	if c.isFenced() {
+		return Wait{
+			WaitForGeneration, fmt.Sprintf("is sealed until it reaches generation %s of the cluster", c.seal.Generation),
+			"start the nodes that have that generation, or else run `sketchmix cluster recover`",
+		}
+	}
+	if c.raft == nil || c.isVerified() || c.leaderID != 0 {
+		return Wait{}
+	}
+	if names := c.listAwaitedPeers(); len(names) > 0 {
+		return Wait{
+			WaitForNodes, "is recovering and waits for " + strings.Join(names, ", "),
+			"start the missing nodes, or if they are lost, run `sketchmix cluster recover`",
+		}
+	}
+	if count := c.countMissingTestimonies(); count > 0 {
+		studios := c.listSilentWitnesses()
+		if len(studios) > maxListedWitnessCount {
+			studios = append(studios[:maxListedWitnessCount], fmt.Sprintf("and %d more", len(studios)-maxListedWitnessCount))
+		}
+		return Wait{
+			WaitForWitnesses,
+			fmt.Sprintf("has restarted and waits for %s, or for %d more of %d studios to confirm that its history is current",
+				strings.Join(c.summarizeReports().silentNames, ", "), count, len(c.recovery.testimonies)),
+			fmt.Sprintf("start those nodes or the studios' agents (%s), or else run `sketchmix cluster recover`", strings.Join(studios, ", ")),
+		}
+	}
+	return Wait{}
+}
