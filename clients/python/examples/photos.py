@@ -12,7 +12,7 @@ import sketchmix
 from sketchmix.builtin import finder, plane
 from sketchmix.builtin.network import Weights
 
-FINDER_PATH = Path(__file__).resolve().parents[3] / "internal" / "gan" / "finder" / "public.bin"
+FINDER_PATH = Path(finder.__file__).with_name("finder.bin")
 FINDER_INPUT_COUNT, FINDER_WIDTHS = 24, [16, 32, 32, 48, 48]
 
 

@@ -83,6 +83,7 @@ def test_mask_inside_a_margin_is_that_of_go(samples: Path) -> None:
     np.testing.assert_allclose(mask, np.fromfile(samples / "margin.mask", "<f4"), atol=1e-3)
 
 
-def test_outline_detector_is_that_of_go() -> None:
-    packaged = REPOSITORY / "clients/python/sketchmix/builtin/outline.bin"
-    assert packaged.read_bytes() == (REPOSITORY / "internal/gan/outline/weights.bin").read_bytes()
+@pytest.mark.parametrize(("name", "go_path"), [("outline.bin", "outline/weights.bin"), ("finder.bin", "finder/public.bin")])
+def test_packaged_weights_are_those_of_go(name: str, go_path: str) -> None:
+    packaged = REPOSITORY / "clients/python/sketchmix/builtin" / name
+    assert packaged.read_bytes() == (REPOSITORY / "internal/gan" / go_path).read_bytes()
