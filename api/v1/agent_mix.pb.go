@@ -302,12 +302,10 @@ type MixPlan struct {
 	Model string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
 	// They sum to 1. The first is the style that trains with the partners.
 	Weights []*StudioWeight `protobuf:"bytes,2,rep,name=weights,proto3" json:"weights,omitempty"`
-	// The partners with which that style is not shared. They can learn it approximately from this studio's deltas.
+	// The partners with which that style is not shared. If there is one, the mix uploads nothing of that style.
 	UnsharedStudios []string `protobuf:"bytes,3,rep,name=unshared_studios,json=unsharedStudios,proto3" json:"unshared_studios,omitempty"`
-	// Says so to the designer; empty without such partners.
-	Notice        string `protobuf:"bytes,4,opt,name=notice,proto3" json:"notice,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MixPlan) Reset() {
@@ -359,13 +357,6 @@ func (x *MixPlan) GetUnsharedStudios() []string {
 		return x.UnsharedStudios
 	}
 	return nil
-}
-
-func (x *MixPlan) GetNotice() string {
-	if x != nil {
-		return x.Notice
-	}
-	return ""
 }
 
 type RepeatMixRequest struct {
@@ -1807,12 +1798,11 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x05style\x18\x06 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x1f\n" +
 	"\vround_count\x18\a \x01(\rR\n" +
 	"roundCountB\b\n" +
-	"\x06_style\"\x98\x01\n" +
+	"\x06_style\"\x86\x01\n" +
 	"\aMixPlan\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x124\n" +
 	"\aweights\x18\x02 \x03(\v2\x1a.sketchmix.v1.StudioWeightR\aweights\x12)\n" +
-	"\x10unshared_studios\x18\x03 \x03(\tR\x0funsharedStudios\x12\x16\n" +
-	"\x06notice\x18\x04 \x01(\tR\x06notice\"4\n" +
+	"\x10unshared_studios\x18\x03 \x03(\tR\x0funsharedStudiosJ\x04\b\x04\x10\x05\"4\n" +
 	"\x10RepeatMixRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\tR\x03mix\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"T\n" +

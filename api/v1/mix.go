@@ -38,7 +38,7 @@ const (
 	MaxRequestBytes = 256 << 10
 	// MaxKnownMixCount is the largest number of mixes that a Hello names.
 	MaxKnownMixCount = 16384
-	// MinCohortSize is the smallest number of studios in a mix, and the smallest quorum of an averaged round.
+	// MinCohortSize is the smallest number of studios in a mix.
 	MinCohortSize = 2
 	// MaxCohortSize is the largest number of studios in a mix.
 	MaxCohortSize = 6
@@ -66,6 +66,9 @@ func (x *MixSpec) GetSeed() uint64 { return binary.BigEndian.Uint64(x.GetGenesis
 // IsActive reports whether the member has not been dropped.
 func (x *MemberStatus) IsActive() bool { return x.GetDropReason() == "" }
 
+// IsContributing reports whether the mix's rounds are addressed to the member.
+func (x *MemberStatus) IsContributing() bool { return x.IsActive() && !x.GetIsPrivate() }
+
 // IsSharedWith reports whether this consent covers studio.
 func (x *Sharing) IsSharedWith(studio string) bool {
 	return x.GetIsSharedWithAll() || slices.Contains(x.GetStudios(), studio)
@@ -90,6 +93,16 @@ func (x MixState) GetName() string {
 func (x *MixStatus) CountActiveMembers() (count int) {
 	for _, member := range x.GetMembers() {
 		if member.IsActive() {
+			count++
+		}
+	}
+	return count
+}
+
+// CountContributingMembers returns the number of members of which a quorum is a majority.
+func (x *MixStatus) CountContributingMembers() (count int) {
+	for _, member := range x.GetMembers() {
+		if member.IsContributing() {
 			count++
 		}
 	}

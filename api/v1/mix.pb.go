@@ -179,9 +179,14 @@ type MixRequest struct {
 	DesignerId string `protobuf:"bytes,9,opt,name=designer_id,json=designerId,proto3" json:"designer_id,omitempty"`
 	// The mix refreshes or retries an earlier one, so each member first trains on the pairs that it has added. A repeated request may
 	// differ in it. Dropped below feature level 3.
-	IsRefresh     bool `protobuf:"varint,10,opt,name=is_refresh,json=isRefresh,proto3" json:"is_refresh,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRefresh bool `protobuf:"varint,10,opt,name=is_refresh,json=isRefresh,proto3" json:"is_refresh,omitempty"`
+	// The number of that earlier mix. A repeated request may differ in it. Dropped below feature level 4.
+	RefreshedMix uint64 `protobuf:"varint,11,opt,name=refreshed_mix,json=refreshedMix,proto3" json:"refreshed_mix,omitempty"`
+	// The requester's generator needs no upload of the requester, which therefore is private unless it shares its style with the whole
+	// cohort. Dropped without a head_key, and below feature level 4.
+	AllowsPrivateRequester bool `protobuf:"varint,12,opt,name=allows_private_requester,json=allowsPrivateRequester,proto3" json:"allows_private_requester,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *MixRequest) Reset() {
@@ -280,6 +285,20 @@ func (x *MixRequest) GetDesignerId() string {
 func (x *MixRequest) GetIsRefresh() bool {
 	if x != nil {
 		return x.IsRefresh
+	}
+	return false
+}
+
+func (x *MixRequest) GetRefreshedMix() uint64 {
+	if x != nil {
+		return x.RefreshedMix
+	}
+	return 0
+}
+
+func (x *MixRequest) GetAllowsPrivateRequester() bool {
+	if x != nil {
+		return x.AllowsPrivateRequester
 	}
 	return false
 }
@@ -453,8 +472,10 @@ type MemberStatus struct {
 	// An opaque value that changes with the revisions of other styles from which the style's training started, or 0 if they are
 	// unknown. It is from the same upload as style_revision.
 	AncestryDigest uint32 `protobuf:"fixed32,12,opt,name=ancestry_digest,json=ancestryDigest,proto3" json:"ancestry_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The member uploads nothing more, and counts for no quorum. This is permanent. See MixRequest.allows_private_requester.
+	IsPrivate     bool `protobuf:"varint,13,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -569,6 +590,13 @@ func (x *MemberStatus) GetAncestryDigest() uint32 {
 		return x.AncestryDigest
 	}
 	return 0
+}
+
+func (x *MemberStatus) GetIsPrivate() bool {
+	if x != nil {
+		return x.IsPrivate
+	}
+	return false
 }
 
 // MixStatus is the mutable part of a mix.
@@ -1287,7 +1315,7 @@ var File_api_v1_mix_proto protoreflect.FileDescriptor
 
 const file_api_v1_mix_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/v1/mix.proto\x12\fsketchmix.v1\"\xc6\x02\n" +
+	"\x10api/v1/mix.proto\x12\fsketchmix.v1\"\xa5\x03\n" +
 	"\n" +
 	"MixRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -1303,7 +1331,9 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"designerId\x12\x1d\n" +
 	"\n" +
 	"is_refresh\x18\n" +
-	" \x01(\bR\tisRefresh\"T\n" +
+	" \x01(\bR\tisRefresh\x12#\n" +
+	"\rrefreshed_mix\x18\v \x01(\x04R\frefreshedMix\x128\n" +
+	"\x18allows_private_requester\x18\f \x01(\bR\x16allowsPrivateRequester\"T\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1d\n" +
 	"\n" +
@@ -1314,7 +1344,7 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\x12!\n" +
 	"\fgenesis_hash\x18\x03 \x01(\fR\vgenesisHash\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12#\n" +
-	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\xc5\x03\n" +
+	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\xe4\x03\n" +
 	"\fMemberStatus\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.sketchmix.v1.MemberRoleR\x04role\x12\x1f\n" +
 	"\vdrop_reason\x18\x02 \x01(\tR\n" +
@@ -1332,7 +1362,9 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\fpause_reason\x18\n" +
 	" \x01(\tR\vpauseReason\x12#\n" +
 	"\rclipped_count\x18\v \x01(\rR\fclippedCount\x12'\n" +
-	"\x0fancestry_digest\x18\f \x01(\aR\x0eancestryDigest\"\xa8\x03\n" +
+	"\x0fancestry_digest\x18\f \x01(\aR\x0eancestryDigest\x12\x1d\n" +
+	"\n" +
+	"is_private\x18\r \x01(\bR\tisPrivate\"\xa8\x03\n" +
 	"\tMixStatus\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.sketchmix.v1.MixStateR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +

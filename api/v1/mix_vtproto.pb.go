@@ -33,6 +33,8 @@ func (m *MixRequest) CloneVT() *MixRequest {
 	r.RoundCount = m.RoundCount
 	r.DesignerId = m.DesignerId
 	r.IsRefresh = m.IsRefresh
+	r.RefreshedMix = m.RefreshedMix
+	r.AllowsPrivateRequester = m.AllowsPrivateRequester
 	if rhs := m.Cohort; rhs != nil {
 		tmpContainer := make([]*Share, len(rhs))
 		for k, v := range rhs {
@@ -122,6 +124,7 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.PauseReason = m.PauseReason
 	r.ClippedCount = m.ClippedCount
 	r.AncestryDigest = m.AncestryDigest
+	r.IsPrivate = m.IsPrivate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -416,6 +419,21 @@ func (m *MixRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowsPrivateRequester {
+		i--
+		if m.AllowsPrivateRequester {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.RefreshedMix != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefreshedMix))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.IsRefresh {
 		i--
 		if m.IsRefresh {
@@ -639,6 +657,16 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPrivate {
+		i--
+		if m.IsPrivate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.AncestryDigest != 0 {
 		i -= 4
@@ -1398,6 +1426,12 @@ func (m *MixRequest) SizeVT() (n int) {
 	if m.IsRefresh {
 		n += 2
 	}
+	if m.RefreshedMix != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefreshedMix))
+	}
+	if m.AllowsPrivateRequester {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1493,6 +1527,9 @@ func (m *MemberStatus) SizeVT() (n int) {
 	}
 	if m.AncestryDigest != 0 {
 		n += 5
+	}
+	if m.IsPrivate {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2071,6 +2108,45 @@ func (m *MixRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRefresh = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefreshedMix", wireType)
+			}
+			m.RefreshedMix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefreshedMix |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsPrivateRequester", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsPrivateRequester = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2683,6 +2759,26 @@ func (m *MemberStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AncestryDigest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPrivate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPrivate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4820,6 +4916,45 @@ func (m *MixRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRefresh = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefreshedMix", wireType)
+			}
+			m.RefreshedMix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefreshedMix |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsPrivateRequester", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsPrivateRequester = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5445,6 +5580,26 @@ func (m *MemberStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AncestryDigest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPrivate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPrivate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,14 +2,10 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"os"
-	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/rpc"
@@ -18,37 +14,21 @@ import (
 
 // newMixOptions are the flags of every command that requests a mix.
 type newMixOptions struct {
-	id                 string
-	waits, isConfirmed bool
+	id    string
+	waits bool
 }
 
 func (o *newMixOptions) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&o.id, "id", "", "ID of the new mix; repeating a request with the same ID creates one mix (default: random)")
 	flags.BoolVar(&o.waits, "wait", false, waitFlagUsage)
-	flags.BoolVar(&o.isConfirmed, "yes", false,
-		"on a terminal, do not ask before using a style that is not shared with the partners")
+	flags.Bool("yes", false, "has no effect; scripts for the previous release pass it")
+	flags.Lookup("yes").Hidden = true
 }
 
 func (o *newMixOptions) selectID() string {
 	o.id = cmp.Or(o.id, agentclient.GenerateMixID())
 	return o.id
-}
-
-// confirmPlan shows the plan's notice before anything is requested. On a terminal, it also asks whether to continue.
-func (o *newMixOptions) confirmPlan(call agentCall, plan *connect.Response[apiv1.MixPlan], err error) error {
-	if err != nil || plan.Msg.GetNotice() == "" {
-		return err
-	}
-	call.printNotice("Warning: %s", plan.Msg.GetNotice())
-	if input, isFile := call.command.InOrStdin().(*os.File); o.isConfirmed || !isFile || !term.IsTerminal(int(input.Fd())) {
-		return nil
-	}
-	answer, err := readAnswer(call.command, "Request the mix? [y/N] ")
-	if err == nil && !strings.HasPrefix(strings.ToLower(answer), "y") {
-		err = errors.New("the mix was not requested")
-	}
-	return err
 }
 
 func (o *newMixOptions) printNewMix(call agentCall, response *connect.Response[apiv1.LocalMix], err error) error {
@@ -99,8 +79,7 @@ func newMixCreateCommand() *cobra.Command {
 			return err
 		}
 		request.Id, request.Style = options.selectID(), &own.Style
-		plan, err := call.agent.PlanMix(call.ctx, connect.NewRequest(request))
-		if err := options.confirmPlan(call, plan, err); err != nil {
+		if _, err := call.agent.PlanMix(call.ctx, connect.NewRequest(request)); err != nil { // It also checks the catalogue.
 			return err
 		}
 		response, err := call.agent.CreateMix(call.ctx, connect.NewRequest(request))

@@ -31,8 +31,7 @@ func attachRepeatMix(command *cobra.Command) *cobra.Command {
 	command.Args = cobra.ExactArgs(1)
 	return attachAgentQuery(command, func(call agentCall) error {
 		request := &apiv1.RepeatMixRequest{Mix: call.arguments[0], Id: options.selectID()}
-		plan, err := call.agent.PlanRepeatedMix(call.ctx, connect.NewRequest(request))
-		if err := options.confirmPlan(call, plan, err); err != nil {
+		if _, err := call.agent.PlanRepeatedMix(call.ctx, connect.NewRequest(request)); err != nil { // It also checks the catalogue.
 			return err
 		}
 		response, err := call.agent.RepeatMix(call.ctx, connect.NewRequest(request))

@@ -23,8 +23,8 @@ studio can draw new sketches in your style, also unmixed, and it can keep doing 
 A mix includes a style only if you share it with every other studio in the mix.
 
 Your studio also sends training updates. Those of the built-in models are not trained on your sketches themselves, but they
-reveal the style approximately to the consortium's coordinator and to every studio in the mix. That is also true of the mixes that
-your own designers request with a style that you do not share, unless you forbid those with 'sketchmix studio policy'.
+reveal the style approximately to the consortium's coordinator and to every studio in the mix. A mix that your own designers
+request with a style that you do not share sends none.
 If you enable an external model, your own trainer computes its updates, and those can reveal single drawings.
 `
 

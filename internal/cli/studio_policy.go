@@ -15,9 +15,8 @@ func newStudioPolicyCommand() *cobra.Command {
 	command := attachAgentQuery(&cobra.Command{
 		Use:   "policy",
 		Short: "Show or change whether designers may mix a style with studios that it is not shared with",
-		Long: "A mix that this studio requests sends deltas from which its partners can learn the designer's style approximately,\n" +
-			"even if that style is not shared with them. By default she is told so and decides. Forbidding it refuses such\n" +
-			"requests, and ends the unfinished ones.",
+		Long: "By default, a designer may start a mix of a built-in model from a style that is not shared with its partners. Such a\n" +
+			"mix uploads nothing of that style. Forbidding it refuses such requests, and ends the unfinished ones.",
 		Example: "  sketchmix studio policy --forbid-unshared-requests",
 		Args:    cobra.NoArgs,
 	}, func(call agentCall) error {
@@ -36,7 +35,7 @@ func describePolicy(policy *apiv1.StudioPolicy) string {
 	if policy.GetForbidsUnsharedRequests() {
 		return "only with the studios that it is shared with"
 	}
-	return "with any studio, which then learns it approximately"
+	return "with any studio, and nothing of an unshared style is uploaded"
 }
 
 func newStudioDescribeCommand() *cobra.Command {

@@ -57,7 +57,7 @@ func TestNamedStylesAreSharedBlendedAndRefreshed(t *testing.T) {
 	requester.requireSuccess("studio", "policy", "--forbid-unshared-requests")
 	requester.requireFailure("owner forbids such mixes", create...)
 	requester.requireSuccess("studio", "policy", "--forbid-unshared-requests=false")
-	require.Contains(t, requester.requireWarnings(create...), "a/Maria is not shared with b")
+	requester.requireSuccess(create...)
 	require.Regexp(t, `(?s)Model +sketch16.*a/Maria +35.0% +35.0%.*b/flats +30.0% +30.0%.* \d+\na/kenji +35.0% +35.0%`,
 		requester.requireSuccess("mix", "status", "spring"))
 	require.NotContains(t, requester.requireSuccess("mix", "list", "--outdated"), "spring")

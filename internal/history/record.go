@@ -7,8 +7,8 @@ import (
 )
 
 // FormatVersion is the version of the record format. Each KindOpen record carries it.
-// Version 3 adds KindUnknownMix and KindMixList.
-const FormatVersion = 3
+// Version 3 adds KindUnknownMix and KindMixList, and version 4 the fields of feature level 4.
+const FormatVersion = 4
 
 // Kind says which fields of a Record are set.
 type Kind string

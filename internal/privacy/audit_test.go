@@ -78,6 +78,11 @@ func (a *audit) isExplained(source string, field protoreflect.FieldDescriptor, v
 		return kind == protoreflect.Uint64Kind && value.List().Len() == a.memberCount
 	case field.FullName() == "sketchmix.v1.PauseMixesRequest.mixes":
 		return value.List().Len() == 1 // An audit covers one mix.
+	case field.Name() == "ids":
+		const maxRecordCount = 8 // A studio's join, its first scan and a few commands. The IDs are random.
+		return value.List().Len() <= maxRecordCount
+	case kind == protoreflect.BytesKind && (field.Parent().Name() == "DecisionDigests" || field.Parent().Name() == "StyleDigest"):
+		return len(value.Bytes()) <= sha256.Size
 	case kind == protoreflect.StringKind && field.IsList():
 		for i := range value.List().Len() {
 			if !a.explained[value.List().Get(i).String()] {

@@ -42,6 +42,8 @@ type tampering struct {
 	vetoesMix bool
 	// vetoesAfterRounds delays that veto until the last averaged round, which then has a merged update.
 	vetoesAfterRounds bool
+	// isPrivate makes the owner share the style with no studio.
+	isPrivate bool
 }
 
 // recordingTrainer is the built-in trainer of one agent.
@@ -119,6 +121,9 @@ func auditMix(t *testing.T, nodeCount int, tamperings ...tampering) *audit {
 		homes = append(homes, cluster.EnrollStudio(id).Home)
 		agents = append(agents, startRecordedAgent(t, homes[index], index, builtIn, trainers[index]))
 	}
+	if tamperings[0].isPrivate {
+		studiotest.CallMethod(t, agents[0].SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}})
+	}
 	agents[0].RequestMix("coats", privateText, studioIDs[1:]...)
 	expectedState := apiv1.MixState_MIX_STATE_COMPLETE
 	for index, trainer := range trainers {
@@ -195,6 +200,16 @@ func TestPromise5CoordinatorGetsOnlySchemaFieldsDeltasAndSealedHeads(t *testing.
 			}
 		})
 	}
+}
+
+func TestPromise5PrivateRequesterUploadsNothing(t *testing.T) {
+	t.Parallel()
+	// The audit would report any delta of this requester, because it could not recompute it.
+	requester := tampering{isPrivate: true, isInTrunk: true, getSecret: func(_ *dataset.Pairs, base []byte) []byte { return base }}
+	result := auditMix(t, 1, requester, tampering{})
+	require.Empty(t, result.violations)
+	_, roundCount := result.layout.CountAveragedRounds()
+	require.Len(t, result.seenDeltas[sourceRequest], int(roundCount)+1, "the partner's deltas and its head")
 }
 
 // computeInkMoments returns the mean and the standard deviation of each pixel, which would normalize a generator's output.

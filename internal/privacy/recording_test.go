@@ -86,6 +86,7 @@ var headerPatterns = map[string]string{
 	"Content-Length":           `^\d+$`,
 	"Connect-Protocol-Version": `^1$`,
 	"Connect-Timeout-Ms":       `^\d+$`,
+	"Sketchmix-Protocol":       `^3$`,
 	"Accept-Encoding":          `^(gzip|identity)$`,
 	"Connect-Accept-Encoding":  `^gzip$`,
 	"User-Agent":               `^connect-go/[\w.-]+ \(go[\w.:-]+\)$`,

@@ -28,6 +28,7 @@ func startStudiosWithOwnStyles(t *testing.T) (*coordinatortest.Cluster, *testStu
 	require.NoError(t, err)
 	studios[0].config.Data = source
 	startAgents(studios...)
+	callAgent(studios[0], studios[0].api.SetSharing, &apiv1.SetLocalSharingRequest{Style: "anna", Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
 	return cluster, studios[0]
 }
 

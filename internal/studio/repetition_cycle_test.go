@@ -1,14 +1,11 @@
 package studio
 
 import (
-	"errors"
 	"testing"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -52,13 +49,10 @@ func TestRefreshWithTheIDOfAnOlderUnrelatedMixIsRefused(t *testing.T) {
 	require.Zero(t, studio.requireFinalState("winter", stateComplete).GetRepeatedMix())
 }
 
-func TestKnownBugRefreshAdoptsANewerUnrelatedMix(t *testing.T) {
+func TestRefreshWithTheIDOfANewerMixIsRefused(t *testing.T) {
 	studio := completeEqualMixes(t, "winter", "spring")
-	_, err := studio.api.RepeatMix(studio.ctx, connect.NewRequest(&apiv1.RepeatMixRequest{Mix: "winter", Id: "spring"}))
-	violation := errors.New("the refresh returned an unrelated mix")
-	if err != nil {
-		require.ErrorContains(t, err, "another ID")
-		violation = nil
+	callAgent(studio, studio.api.RepeatMix, &apiv1.RepeatMixRequest{Mix: "spring", Id: "summer"})
+	for _, id := range []string{"spring", "summer"} {
+		require.ErrorContains(t, getCallError(studio, studio.api.RepeatMix, &apiv1.RepeatMixRequest{Mix: "winter", Id: id}), "another ID")
 	}
-	knownbug.ExpectFailure(t, "review11-agent/05", violation)
 }

@@ -96,6 +96,9 @@ func (m *Machine) normalizeRequest(callerID string, received *apiv1.MixRequest) 
 			return nil, err
 		}
 	}
+	if m.HasLevel4() {
+		request.RefreshedMix, request.AllowsPrivateRequester = received.RefreshedMix, received.AllowsPrivateRequester && len(received.HeadKey) > 0
+	}
 	if m.hasLevel2() {
 		return request, copyLevel2Fields(request, received)
 	}
@@ -230,6 +233,7 @@ func (t *transaction) addMix(request *apiv1.MixRequest, layout *model.Layout) *m
 		addLevel2Fields(record)
 	}
 	mix := t.resolveMix(record)
+	record.Status.Members[0].IsPrivate = request.AllowsPrivateRequester && !mix.isSharedWithCohort(0)
 	t.addLiveMix(mix)
 	t.batch.Set(newKey(livePrefix, number), t.encodeRecord(mix)) // ListMixes needs the key before writeDirtyRecords runs.
 	t.markChanged(mix)

@@ -19,7 +19,7 @@ func (mix *mixEntry) needsMergedUpdate() bool {
 	}
 	return mix.countMembers(func(index int) bool {
 		member := mix.Status.Members[index]
-		return member.IsActive() && !mix.hasDelivered(index) && member.ContributionCount+MinMergedRoundCount <= mix.Status.Version
+		return member.IsContributing() && !mix.hasDelivered(index) && member.ContributionCount+MinMergedRoundCount <= mix.Status.Version
 	}) > 0
 }
 

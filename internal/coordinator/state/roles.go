@@ -32,7 +32,7 @@ func (mix *mixEntry) hasOpenRound() bool {
 // isParticipant reports whether the open round is addressed to the member.
 func (mix *mixEntry) isParticipant(index int) bool {
 	member := mix.Status.Members[index]
-	return member.IsActive() && (!mix.Status.IsCatchUp || member.RowCount == 0)
+	return member.IsContributing() && (!mix.Status.IsCatchUp || member.RowCount == 0)
 }
 
 // isEligible reports whether the open round accepts a delta from the member.
@@ -69,7 +69,7 @@ func (mix *mixEntry) computeQuorum() uint32 {
 	if mix.Status.IsCatchUp {
 		return 1
 	}
-	return max(mix.countActiveMembers()/2+1, apiv1.MinCohortSize)
+	return uint32(mix.Status.CountContributingMembers())/2 + 1
 }
 
 // assignRoles derives the quorum, each member's role and the mix's state from the slots and the studios' presence.

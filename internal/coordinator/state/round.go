@@ -174,7 +174,7 @@ func (t *transaction) openNextRound(mix *mixEntry) {
 	status := mix.Status
 	isPlanComplete := status.Version >= mix.layout.GetRoundCount()
 	missingRowCount := mix.countMembers(func(index int) bool {
-		return status.Members[index].IsActive() && status.Members[index].RowCount == 0
+		return status.Members[index].IsContributing() && status.Members[index].RowCount == 0
 	})
 	if isPlanComplete && (!mix.layout.HasRows() || missingRowCount == 0) {
 		t.finishRounds(mix)

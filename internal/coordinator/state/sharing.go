@@ -47,7 +47,7 @@ func (m *Machine) mergeEnrolledSharing(owner *studio, received *apiv1.Sharing) *
 	return merged
 }
 
-// setSharing also drops the studio from the live mixes that the new consent forbids. Its own mixes are exempt.
+// setSharing also drops the studio from the live mixes that the new consent forbids. In its own mixes it becomes private.
 func (t *transaction) setSharing(owner *studio, received *apiv1.Sharing) error {
 	sharing, err := copyStyleSharing(received)
 	if err == nil && t.hasLevel2() {
@@ -60,13 +60,22 @@ func (t *transaction) setSharing(owner *studio, received *apiv1.Sharing) error {
 	owner.Studio.SharingRevision++
 	t.markStudioDirty(owner)
 	for _, mix := range sortMixes(owner.liveMixes) {
-		index, cohort := mix.Spec.FindMember(owner.Studio.Id), mix.Spec.Request.Cohort
-		if index > 0 && sharing.FindStyle(cohort[index].Style).FindForbiddenStudio(owner.Studio.Id, cohort) != "" {
+		switch index := mix.Spec.FindMember(owner.Studio.Id); {
+		case mix.isSharedWithCohort(index) || mix.Status.State.IsFinal():
+		case index > 0:
 			t.dropMember(mix, index, "stopped sharing its style with this cohort")
+			t.advanceMix(mix)
+		case mix.Spec.Request.AllowsPrivateRequester:
+			setField(t, mix, &mix.Status.Members[0].IsPrivate, true)
 			t.advanceMix(mix)
 		}
 	}
 	return nil
+}
+
+func (mix *mixEntry) isSharedWithCohort(index int) bool {
+	owner, cohort := mix.studios[index].Studio, mix.Spec.Request.Cohort
+	return owner.Sharing.FindStyle(cohort[index].Style).FindForbiddenStudio(owner.Id, cohort) == ""
 }
 
 // copyStyleSharing validates the consent for one style, and returns it without any other field.

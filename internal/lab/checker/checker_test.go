@@ -322,7 +322,7 @@ func TestDamagedHistoryIsAnError(t *testing.T) {
 		"a line is missing":        bytes.Join(slices.Concat(lines[:5], lines[6:]), nil),
 		"missing or repeated":      bytes.Join(slices.Concat(lines[:6], lines[5:]), nil),
 		"before its end record":    bytes.Join(lines[firstEnd+1:], nil),
-		"this build reads version": bytes.Replace(data, []byte(`"format_version":3`), []byte(`"format_version":4`), 1),
+		"this build reads version": bytes.Replace(data, []byte(`"format_version":4`), []byte(`"format_version":5`), 1),
 		"lacks a required field":   bytes.Replace(data, []byte(`"receipt"`), []byte(`"other"`), 1),
 		"is not its end record":    bytes.Join(lines[:firstEnd+1], nil),
 	} {

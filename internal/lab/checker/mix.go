@@ -30,6 +30,9 @@ type mixChecker struct {
 	// firstDroppedVersions holds, for each member that a status shows as dropped, the earliest version whose round can
 	// have closed after the drop.
 	firstDroppedVersions map[int]uint32
+	// firstPrivateStatus shows the requester as private, or is nil. firstPrivateVersion is then like firstDroppedVersions.
+	firstPrivateStatus  *event
+	firstPrivateVersion uint32
 }
 
 // checkMix accepts the arithmetic of either level for a whole mix if only agents that do not know levels recorded it.
@@ -74,17 +77,26 @@ func (m *mixChecker) completeOldRecords(assumedLevel uint32) {
 	}
 }
 
-// completeOldSpecs supplies the request's fields of level 3, which format versions 1 and 2 omit, from the first spec of a newer agent.
+// completeOldSpecs calls copyFields for each request of a format version below formatVersion, with the first request of a newer agent.
 // The specs of newer agents stay as they are, so that a difference between them remains a fork.
-func (m *mixChecker) completeOldSpecs() {
-	isNewer := func(current *event) bool { return m.index.formatVersions[current.Source] >= 3 }
+func (m *mixChecker) completeOldSpecs(formatVersion int, copyFields func(older, newer *apiv1.MixRequest)) {
+	isNewer := func(current *event) bool { return m.index.formatVersions[current.Source] >= formatVersion }
 	index := slices.IndexFunc(m.events, func(current *event) bool { return current.Spec != nil && isNewer(current) })
 	for _, current := range m.events {
-		if request := current.Spec.GetRequest(); index >= 0 && request != nil && !isNewer(current) && len(request.SealedOwnStyles) == 0 {
-			newer := m.events[index].Spec.GetRequest()
-			request.SealedOwnStyles, request.DesignerId, request.IsRefresh = newer.GetSealedOwnStyles(), newer.GetDesignerId(), newer.GetIsRefresh()
+		if request := current.Spec.GetRequest(); index >= 0 && request != nil && !isNewer(current) {
+			copyFields(request, m.events[index].Spec.GetRequest())
 		}
 	}
+}
+
+func copyLevel3Fields(older, newer *apiv1.MixRequest) {
+	if len(older.SealedOwnStyles) == 0 {
+		older.SealedOwnStyles, older.DesignerId, older.IsRefresh = newer.GetSealedOwnStyles(), newer.GetDesignerId(), newer.GetIsRefresh()
+	}
+}
+
+func copyLevel4Fields(older, newer *apiv1.MixRequest) {
+	older.RefreshedMix, older.AllowsPrivateRequester = newer.GetRefreshedMix(), newer.GetAllowsPrivateRequester()
 }
 
 func (m *mixChecker) isOldRecord(current *event) bool {
@@ -101,9 +113,11 @@ func (c Checker) checkMixAtLevel(ctx context.Context, index *historyIndex, numbe
 		return nil, err
 	}
 	mix.completeOldRecords(assumedLevel)
-	mix.completeOldSpecs()
+	mix.completeOldSpecs(3, copyLevel3Fields)
+	mix.completeOldSpecs(4, copyLevel4Fields)
 	if mix.checkSpec() {
 		mix.findDrops()
+		mix.findPrivateRequester()
 		mix.checkStatuses()
 		mix.checkDrops()
 		mix.checkDeliveries()
@@ -112,6 +126,7 @@ func (c Checker) checkMixAtLevel(ctx context.Context, index *historyIndex, numbe
 			return nil, err
 		}
 		mix.checkUploads()
+		mix.checkPrivateRequester()
 	}
 	return &mix.result, nil
 }
@@ -278,7 +293,7 @@ func (m *mixChecker) mayLackRow(memberIndex int, observed *event) bool {
 func (m *mixChecker) findMinQuorum(version uint32) int {
 	activeCount := 0
 	for i := range m.getCohort() {
-		if !m.mayBeDropped(i, version) {
+		if !m.mayBeDropped(i, version) && !m.mayBePrivate(i, version) {
 			activeCount++
 		}
 	}
@@ -288,6 +303,9 @@ func (m *mixChecker) findMinQuorum(version uint32) int {
 func (m *mixChecker) computeQuorum(version uint32, activeCount int) int {
 	if m.model != nil && m.isCatchUp(version) {
 		return 1
+	}
+	if m.mayBePrivate(0, version) {
+		return activeCount/2 + 1
 	}
 	return max(apiv1.MinCohortSize, activeCount/2+1)
 }

@@ -167,7 +167,7 @@ func (m *mixChecker) checkFinalStatus(final *event) {
 	for i, member := range status.GetMembers() {
 		lacksRow := isPerMemberVersion(m.model.Manifest, status.GetVersion()) &&
 			(member.GetRowCount() == 0 || !m.mayHaveRow(i, status.GetVersion()))
-		if member.IsActive() && lacksRow || !member.IsActive() && isComplete {
+		if member.IsContributing() && lacksRow || !member.IsActive() && isComplete {
 			m.reportViolation(RuleMissingRow, []*event{final}, "the mix is %v without a committed row of studio %s",
 				status.GetState(), m.getCohort()[i].GetStudio())
 		}

@@ -42,6 +42,8 @@ type script struct {
 	featureLevel uint32
 	// headKey seals the next mix, unless it is empty.
 	headKey []byte
+	// isRequesterPrivate applies to the next mix.
+	isRequesterPrivate bool
 }
 
 func newTestModel(t testing.TB, trunkSize uint32) *apiv1.Model {
@@ -90,6 +92,7 @@ func (s *script) startMix(number uint64, budgetBytes uint32) {
 		request.Cohort = append(request.Cohort, &apiv1.Share{Studio: fmt.Sprintf("studio-%d", i), WeightPpm: 250_000})
 		s.status.Members = append(s.status.Members, &apiv1.MemberStatus{})
 	}
+	request.AllowsPrivateRequester, s.status.Members[0].IsPrivate = s.isRequesterPrivate, s.isRequesterPrivate
 	s.spec = &apiv1.MixSpec{Number: number, Request: request, GenesisHash: model.HashGenesis(number, request, s.layout.GetDigest())}
 	s.spec.FeatureLevel, s.spec.CreatedUnixMs = s.featureLevel, time.Now().UnixMilli()
 	s.weights, s.versions = s.layout.NewWeights(s.spec), nil

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -133,7 +134,7 @@ func (m *mixChecker) checkAckIsKept(delta *upload, roundAcks []*event) {
 		isOpen := status.GetRound() == delta.round && status.GetVersion() == delta.baseVersion && !status.GetState().IsFinal() &&
 			!status.GetHasFinishedRounds()
 		if isOpen && m.isBefore(delta.ack, current.Source, current.RequestTimeNs) &&
-			memberIndex < len(status.GetMembers()) && status.GetMembers()[memberIndex].IsActive() &&
+			memberIndex < len(status.GetMembers()) && status.GetMembers()[memberIndex].IsContributing() &&
 			status.GetMembers()[memberIndex].GetRole() != apiv1.MemberRole_MEMBER_ROLE_DELIVERED {
 			m.reportViolation(RuleLostDelta, []*event{delta.ack, current},
 				"round %d is open and lacks the delta of studio %s that it acknowledged before this read", delta.round, delta.studio)
@@ -154,11 +155,11 @@ func (m *mixChecker) checkAckIsKept(delta *upload, roundAcks []*event) {
 	}
 }
 
-// isActiveThroughRound reports whether no status shows the member as dropped, or one of a later round shows it as active.
+// isActiveThroughRound reports whether no status shows the member as dropped or private, or one of a later round as neither.
 func (m *mixChecker) isActiveThroughRound(memberIndex int, round uint32) bool {
-	return !m.isEverDropped(memberIndex) || slices.ContainsFunc(m.statuses, func(current *event) bool {
+	return !m.isEverDropped(memberIndex) && !m.mayBePrivate(memberIndex, math.MaxUint32) || slices.ContainsFunc(m.statuses, func(current *event) bool {
 		members := current.Status.GetMembers()
-		return current.Status.GetRound() > round && memberIndex < len(members) && members[memberIndex].IsActive()
+		return current.Status.GetRound() > round && memberIndex < len(members) && members[memberIndex].IsContributing()
 	})
 }
 
@@ -167,7 +168,7 @@ func (m *mixChecker) findMaxActiveCount(round uint32) int {
 	count := len(m.getCohort())
 	for _, current := range m.statuses {
 		if current.Status.GetRound() <= round {
-			count = min(count, current.Status.CountActiveMembers())
+			count = min(count, current.Status.CountContributingMembers())
 		}
 	}
 	return count

@@ -32,6 +32,8 @@ type Decision struct {
 	Refusal string
 	// RequiresApproval is set if the studio takes part only with its owner's approval of this mix.
 	RequiresApproval bool
+	// IsPrivate is set if the studio is the requester, and may upload nothing that it has learned from its style.
+	IsPrivate bool
 }
 
 // DecideMix applies the consent of studio to a mix of which it is a member.
@@ -44,7 +46,7 @@ func (s State) DecideMix(studio string, spec *apiv1.MixSpec) Decision {
 		// Naming the studio would tell the cohort whom the owner shares with.
 		return Decision{Refusal: "it does not share its style with this whole cohort"}
 	case isRequester:
-		return Decision{}
+		return Decision{IsPrivate: !isShared}
 	}
 	return Decision{RequiresApproval: style.GetRequiresApproval()}
 }

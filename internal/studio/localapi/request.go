@@ -58,7 +58,7 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	}
 	if existing != nil { // Runner.CreateMix returns that mix or refuses the ID, so the current data and policy do not apply.
 		plan.Model = cmp.Or(request.GetModel(), existing.GetMix().GetSpec().GetRequest().GetModel())
-		_ = s.addNotice(plan)
+		_ = s.checkUnsharedStudios(plan)
 		return plan, nil
 	}
 	if plan.Model, err = s.selectModel(ctx, request.GetModel(), plan.GetWeights()); err != nil {
@@ -72,7 +72,7 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	if request.GetModel() == "" {
 		plan.Model = s.limitModel(ctx, plan)
 	}
-	return plan, s.addNotice(plan)
+	return plan, s.checkUnsharedStudios(plan)
 }
 
 // limitModel returns the largest model, up to that of plan, for which every partner's files have enough pixels.
@@ -115,8 +115,8 @@ func (s *Server) selectModel(ctx context.Context, name string, weights []*apiv1.
 	return name, nil
 }
 
-// addNotice names the partners with which the first style is not shared, or refuses the plan if the owner forbids those.
-func (s *Server) addNotice(plan *apiv1.MixPlan) error {
+// checkUnsharedStudios names the partners with which the first style is not shared, and refuses a plan that must have none.
+func (s *Server) checkUnsharedStudios(plan *apiv1.MixPlan) error {
 	sharing, own := s.consent.GetState().Sharing, plan.GetWeights()[0]
 	for _, entry := range plan.GetWeights() {
 		if entry.GetStudio() != s.studio && !sharing.FindStyle(own.GetStyle()).IsSharedWith(entry.GetStudio()) {
@@ -128,10 +128,12 @@ func (s *Server) addNotice(plan *apiv1.MixPlan) error {
 	}
 	fact := fmt.Sprintf("style %s is not shared with %s", apiv1.FormatLabel(own), strings.Join(plan.GetUnsharedStudios(), ", "))
 	if sharing.GetForbidsPrivateRequests() {
-		return apiv1.NewAgentError(codeUnsharedRequestForbidden,
-			"%s, and your studio's owner forbids such mixes because they reveal the style approximately", fact)
+		return apiv1.NewAgentError(codeUnsharedRequestForbidden, "%s, and your studio's owner forbids such mixes", fact)
 	}
-	plan.Notice = "Your " + fact + ", but this mix sends training updates from which they can learn it approximately."
+	if s.compute.GetImageSize(plan.GetModel()) == 0 {
+		return apiv1.NewAgentError(codeUnsharedRequestForbidden, "%s, and external model %s would upload deltas of it; ask your owner to "+
+			"allow that with `sketchmix studio share`, or choose a built-in model", fact, plan.GetModel())
+	}
 	return nil
 }
 

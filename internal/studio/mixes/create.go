@@ -49,23 +49,18 @@ func (r *Runner) CreateMix(ctx context.Context, request Request) (*apiv1.Mix, er
 	}
 	err = r.UpdateRecord(mix.GetSpec().GetNumber(), func(record *storepb.MixRecord) error {
 		record.IsBlendUnverified = record.GetIsBlendUnverified() || repeated.GetIsBlendUnverified()
-		record.Name, record.RepeatedMix = cmp.Or(
-			record.GetName(),
-			request.Name,
-		), cmp.Or(
-			record.GetRepeatedMix(),
-			request.RepeatedMix,
-		)
+		record.Name = cmp.Or(record.GetName(), request.Name)
 		return nil
 	})
 	return mix, errors.Join(err, r.store.Sync())
 }
 
 func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix, err error) {
-	if err := r.config.Keyring.MarkKeyUsed(); err != nil {
+	if err := cmp.Or(r.checkPrivateQuorum(ctx, request.Mix), r.config.Keyring.MarkKeyUsed()); err != nil {
 		return nil, err
 	}
 	request.Mix.HeadKey, request.Mix.IsRefresh = r.config.Keyring.GetPublicKey(), request.RepeatedMix != 0
+	request.Mix.RefreshedMix, request.Mix.AllowsPrivateRequester = request.RepeatedMix, r.compute.GetImageSize(request.Mix.GetModel()) != 0
 	if request.Mix.SealedOwnStyles, err = r.config.Keyring.SealOwnStyles(request.Mix.GetId(), request.OwnStyles); err != nil {
 		return nil, err
 	}
@@ -90,7 +85,7 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 		return nil, err
 	}
 	record, err := r.store.GetMix(mix.GetSpec().GetNumber())
-	if err == nil && !areOwnStylesEqual(record.GetOwnStyles(), request.OwnStyles) {
+	if err == nil && (!areOwnStylesEqual(record.GetOwnStyles(), request.OwnStyles) || repeatsOtherMix(record, request)) {
 		return nil, newUsedIDError(request.Mix.GetId())
 	}
 	return mix, err
@@ -117,7 +112,11 @@ func (r *Runner) applyPendingRequest(record *storepb.MixRecord, spec *apiv1.MixS
 		return nil
 	}
 	pending, err := r.store.GetPendingRequest(formatRequestKey(spec.GetRequest()))
-	if pending != nil && areOwnStylesEqual(pending.GetOwnStyles(), record.GetOwnStyles()) {
+	// The pending request may be a later one, which reuses the ID. Below feature level 4, a spec says only that it is a refresh.
+	request, repeatedMix := spec.GetRequest(), pending.GetRepeatedMix()
+	record.RepeatedMix = cmp.Or(request.GetRefreshedMix(), record.GetRepeatedMix())
+	isSameRefresh := request.GetIsRefresh() == (repeatedMix != 0) && cmp.Or(request.GetRefreshedMix(), repeatedMix) == repeatedMix
+	if pending != nil && isSameRefresh && areOwnStylesEqual(pending.GetOwnStyles(), record.GetOwnStyles()) {
 		record.Name, record.RepeatedMix = pending.GetName(), pending.GetRepeatedMix()
 		record.IsBlendUnverified = record.GetIsBlendUnverified() || pending.GetIsBlendUnverified()
 	}
@@ -193,46 +192,21 @@ func (r *Runner) registerRequest(request Request) (*apiv1.Mix, error) {
 	switch {
 	case findErr != nil || err != nil:
 		return nil, errors.Join(findErr, err)
-	case existing != nil && !isSameRequest(existing, request):
+	case existing != nil && (!isSameRequest(existing, request) || repeatsOtherMix(existing, request)):
 		return nil, newUsedIDError(id)
 	case existing != nil:
-		return existing.GetMix(), cmp.Or(r.checkRepetitionCycle(existing, request.RepeatedMix),
-			r.checkRepetitionOrder(existing, request.RepeatedMix))
+		return existing.GetMix(), nil
 	case len(request.Mix.GetCohort()) == 1:
 		return r.createLocalMix(request)
 	}
 	return nil, r.storeOwnStyles(request)
 }
 
-// checkRepetitionCycle refuses to make existing a repetition of repeatedMix if it is the first mix of that one's chain.
-func (r *Runner) checkRepetitionCycle(existing *storepb.MixRecord, repeatedMix uint64) error {
-	spec, isVisited := existing.GetMix().GetSpec(), map[uint64]bool{}
-	for existing.GetRepeatedMix() == 0 && repeatedMix != 0 && !isVisited[repeatedMix] {
-		if repeatedMix == spec.GetNumber() {
-			return newUsedIDError(spec.GetRequest().GetId())
-		}
-		record, err := r.store.GetMix(repeatedMix)
-		if err != nil {
-			return err
-		}
-		isVisited[repeatedMix] = true
-		repeatedMix = record.GetRepeatedMix()
-	}
-	return nil
-}
-
-// checkRepetitionOrder refuses to make existing a repetition of repeatedMix if it is no refresh and precedes that mix.
-// Numbers and times must agree, because a restore can reorder the former, and a wrong clock the latter.
-func (r *Runner) checkRepetitionOrder(existing *storepb.MixRecord, repeatedMix uint64) error {
-	spec := existing.GetMix().GetSpec()
-	if existing.GetRepeatedMix() != 0 || spec.GetRequest().GetIsRefresh() || spec.GetNumber() >= repeatedMix {
-		return nil
-	}
-	repeated, err := r.store.GetMix(repeatedMix)
-	if repeated != nil && spec.GetCreatedUnixMs() <= repeated.GetMix().GetSpec().GetCreatedUnixMs() {
-		return newUsedIDError(spec.GetRequest().GetId())
-	}
-	return err
+// repeatsOtherMix reports whether request repeats a mix that the mix of record does not. A name passes to each refresh, so a
+// repeated request that selects its mix by name may find a later one.
+func repeatsOtherMix(record *storepb.MixRecord, request Request) bool {
+	isRefreshOfName := record.GetRepeatedMix() != 0 && request.Name != "" && request.Name == record.GetName()
+	return request.RepeatedMix != 0 && request.RepeatedMix != record.GetRepeatedMix() && !isRefreshOfName
 }
 
 // createLocalMix requires the mutex.

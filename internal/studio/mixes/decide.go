@@ -69,6 +69,8 @@ type mixInputs struct {
 	ownerRefusal string
 	// isApprovalPending is set if the owner requires approval and the agent has no record of it.
 	isApprovalPending bool
+	// isPrivate is set if the studio is the requester, and does not share its style with the whole cohort.
+	isPrivate bool
 	// isConsentUncompared is set until this process has compared its consent with the coordinator's, which may be narrower.
 	isConsentUncompared bool
 	// blockingReason forbids all work, and delayReason only explains why work does not advance.
@@ -116,6 +118,8 @@ func decideWork(inputs mixInputs) decision {
 		return decision{reason: ReasonNotApproved}
 	case inputs.isConsentUncompared:
 		return decision{reason: inputs.delayReason}
+	case inputs.isPrivate && member.IsContributing() && !status.GetHasFinishedRounds():
+		return decidePrivateWork(inputs)
 	}
 	return decision{work: selectWork(inputs), preview: selectPreview(inputs), reason: inputs.delayReason}
 }

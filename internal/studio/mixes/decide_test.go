@@ -53,12 +53,14 @@ func parseInputs(t *testing.T, step *datadriven.TestData) mixInputs {
 		hasTrained:        step.HasArg("trained"),
 		hasSentHead:       step.HasArg("sent-head"),
 	}
+	inputs.isPrivate, inputs.spec.Request.AllowsPrivateRequester = step.HasArg("private"), step.HasArg("level-4")
 	if !step.HasArg("unsealed") {
 		inputs.spec.Request.HeadKey = []byte("key")
 	}
 	inputs.plan = newScriptLayout(t).ResolvePlan(inputs.spec)
 	require.NoError(t, prototext.Unmarshal([]byte(step.Input), inputs.status))
 	inputs.status.Members = slices.Insert([]*apiv1.MemberStatus{{}, {}}, inputs.memberIndex, inputs.status.GetMembers()[0])
+	step.MaybeScanArgs(t, "dropped-partner", &inputs.status.Members[2].DropReason)
 	step.MaybeScanArgs(t, "refusal", &inputs.ownerRefusal)
 	step.MaybeScanArgs(t, "blocked", &inputs.blockingReason)
 	step.MaybeScanArgs(t, "delayed", &inputs.delayReason)

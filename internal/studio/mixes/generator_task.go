@@ -89,12 +89,13 @@ func (r *Runner) openMembers(inputs generatorInputs) (styles []*apiv1.GeneratorS
 	if IsBlendLost(inputs.record) {
 		return nil, nil, headError{r.studio, sealing.ErrKeyMissing}
 	}
+	isRequesterPrivate := inputs.record.GetMix().GetStatus().GetMembers()[0].GetIsPrivate()
 	for i, style := range listGeneratorStyles(inputs.record) {
 		var head model.Head
 		var err error
 		memberIndex := spec.FindMember(style.GetStudio())
 		switch isFurtherOwnStyle := i > 0 && memberIndex == 0; {
-		case isFurtherOwnStyle || IsLocal(spec) || (i == 0 && inputs.isPreview):
+		case isFurtherOwnStyle || IsLocal(spec) || (i == 0 && (inputs.isPreview || isRequesterPrivate)):
 		case inputs.sealedHeads != nil:
 			head, err = r.openHead(inputs, memberIndex)
 		default:

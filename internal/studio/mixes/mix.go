@@ -174,6 +174,7 @@ func (m *liveMix) collectInputs() mixInputs {
 	// This precedes getOwnerDecision, which must not read an earlier consent than the compared one.
 	inputs.isConsentUncompared = !IsLocal(m.spec) && !runner.config.Consent.IsCompared()
 	inputs.ownerRefusal, inputs.isApprovalPending = m.getOwnerDecision()
+	inputs.isPrivate = m.isPrivate()
 	switch {
 	case m.record.GetIsVetoed():
 		inputs.ownerRefusal = reasonVetoed

@@ -215,7 +215,7 @@ func (r *Runner) EnforceOwnerDecisions() {
 	mayHaveQueuedPayload := false
 	r.mutex.Lock()
 	for _, mix := range r.liveMixes {
-		if refusal, isApprovalPending := mix.getOwnerDecision(); refusal != "" || isApprovalPending {
+		if refusal, isApprovalPending := mix.getOwnerDecision(); refusal != "" || isApprovalPending || mix.isPrivate() {
 			mayHaveQueuedPayload = mayHaveQueuedPayload || len(mix.unansweredUploads) > 0
 			for upload := range mix.unansweredUploads {
 				upload.cancel() // reconcileUploads lets one continue if the status shows a delivery.

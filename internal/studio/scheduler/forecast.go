@@ -28,7 +28,7 @@ func (m Membership) NewRoundJob(status *apiv1.MixStatus, baseVersion uint32) *Jo
 		RequestTime:         time.UnixMilli(m.Spec.GetCreatedUnixMs()),
 		RoundCount:          int(m.Layout.GetRoundCount()),
 		LaterRoundCount:     max(0, int(m.Layout.GetRoundCount())-int(baseVersion)-1),
-		IsSkippable:         !m.Layout.IsPerMember(phase) && status.CountActiveMembers() > int(status.GetQuorum()),
+		IsSkippable:         !m.Layout.IsPerMember(phase) && status.CountContributingMembers() > int(status.GetQuorum()),
 		EstimatedDeltaBytes: min(m.countWeights(phase)/weightsPerByte, int(m.Spec.GetRequest().GetBudgetBytes())),
 	}
 	if m.Layout.IsPerMember(phase) && m.Spec.IsSealed() && m.MemberIndex > 0 && m.Pool == "" {
@@ -84,7 +84,7 @@ func (m Membership) BuildForecast(status *apiv1.MixStatus) (forecast Forecast) {
 	isSkipping := status.GetMembers()[m.MemberIndex].GetRole() == apiv1.MemberRole_MEMBER_ROLE_SKIPPED
 	for _, phase := range m.Layout.GetManifest().GetPhases() {
 		firstVersion := max(phaseEnd, status.GetVersion()+1)
-		if phaseEnd += phase.GetRoundCount(); firstVersion >= phaseEnd {
+		if phaseEnd += phase.GetRoundCount(); firstVersion >= phaseEnd || status.GetMembers()[m.MemberIndex].GetIsPrivate() {
 			continue
 		}
 		if job := m.NewRoundJob(status, firstVersion); !job.IsSkippable || !isSkipping {

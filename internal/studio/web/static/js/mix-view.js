@@ -37,12 +37,11 @@ function askToDelete(mix) {
   });
 }
 
-/** Shows the plan's notice before anything is requested. */
+/** Reports a request that would be refused before it asks. */
 async function askToRepeat(mix) {
   const request = { mix: mix.selector, id: generateMixId() };
-  const { notice = "" } = await callAgent("PlanRepeatedMix", request);
-  const text =
-    `A new mix with the same name and shares learns from the current drawings. This one stays until you delete it. ${notice}`;
+  await callAgent("PlanRepeatedMix", request);
+  const text = "A new mix with the same name and shares learns from the current drawings. This one stays until you delete it.";
   openDialog({ title: `Start “${mix.title}” again?`, text, confirmLabel: "Start mixing" }, async () => {
     location.hash = `#/mixes/${(await callAgent("RepeatMix", request)).mix.spec.number}`;
   });

@@ -102,8 +102,7 @@ export function createNewMixView(session, signal) {
   }
 
   async function showPlan() {
-    const { notice = "", model } = styles.length > 1 ? await callAgent("PlanMix", buildRequest()) : {};
-    setMessage(view.notice, notice);
+    const { model } = styles.length > 1 ? await callAgent("PlanMix", buildRequest()) : {};
     if (!view.model.value) setText(view.model.options[0], model ? `Automatic (${model})` : "Automatic");
   }
   const showPlanError = (message) => isSubmitted || setMessage(view.error, message);
@@ -141,13 +140,10 @@ export function createNewMixView(session, signal) {
 
   async function createMix() {
     isSubmitted = true;
-    const [name, request, shownNotice] = [view.name.value.trim(), buildRequest(), view.notice.textContent];
+    const [name, request] = [view.name.value.trim(), buildRequest()];
     validateName(name);
     validateShares(view.blend);
     await showPlan();
-    if (view.notice.textContent && view.notice.textContent !== shownNotice) {
-      throw new Error("Read the note above, then start again.");
-    }
     if (attempt.key !== JSON.stringify(request)) attempt = { key: JSON.stringify(request), id: generateMixId() };
     const created = await callAgent("CreateMix", { ...request, name, id: attempt.id });
     // An earlier attempt may have created the mix under another name.

@@ -1,0 +1,41 @@
+package checker
+
+import "slices"
+
+func (m *mixChecker) findPrivateRequester() {
+	for _, current := range m.statuses {
+		for index, member := range current.Status.GetMembers() {
+			switch {
+			case member.GetIsPrivate() && (index > 0 || !m.spec.GetRequest().GetAllowsPrivateRequester()):
+				m.reportViolation(RuleBelowQuorum, []*event{current}, "member %d is private, which the request does not allow", index)
+			case member.GetIsPrivate() && m.firstPrivateStatus == nil:
+				m.firstPrivateStatus = current
+			case index == 0 && !member.GetIsPrivate() && m.index.formatVersions[current.Source] >= 4:
+				m.firstPrivateVersion = max(m.firstPrivateVersion, current.Status.GetVersion()+1)
+			}
+		}
+	}
+}
+
+// mayBePrivate reports whether a member can have been private when the round that creates version closed.
+func (m *mixChecker) mayBePrivate(memberIndex int, version uint32) bool {
+	return memberIndex == 0 && m.firstPrivateStatus != nil && version >= m.firstPrivateVersion
+}
+
+// checkPrivateRequester checks that no upload of a requester follows a status which shows it as private: none is on a later
+// version, and none that starts later is accepted.
+func (m *mixChecker) checkPrivateRequester() {
+	for _, delta := range m.uploads {
+		if m.firstPrivateStatus == nil || delta.studio != m.spec.GetRequester() || delta.start == nil {
+			continue
+		}
+		if index := slices.IndexFunc(m.statuses, func(read *event) bool {
+			members := read.Status.GetMembers()
+			return len(members) > 0 && members[0].GetIsPrivate() &&
+				(delta.baseVersion > read.Status.GetVersion() || delta.ack != nil && m.isBefore(read, delta.start.Source, delta.start.TimeNs))
+		}); index >= 0 {
+			m.reportViolation(RuleDisclosure, []*event{m.statuses[index], delta.start},
+				"the private requester %s uploaded to round %d", delta.studio, delta.round)
+		}
+	}
+}
