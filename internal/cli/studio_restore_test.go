@@ -24,6 +24,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 )
 
 func TestJoinAfterARestoreEndsTheLostMachinesTokens(t *testing.T) {
@@ -139,10 +140,7 @@ func TestJoinInADiskImageEndsTheLostMachinesAccessInEveryOrder(t *testing.T) {
 	lost.requireFailure("has already joined with this token", firstJoin...)
 	image := t.TempDir()
 	require.NoError(t, os.CopyFS(image, os.DirFS(lost.path)))
-	records, err := store.Open(vfs.Default, store.GetDirectory(lost.path), readStoreOwner(t, lost.path), slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	var archive bytes.Buffer
-	require.NoError(t, errors.Join(backup.WriteArchive(&archive, lost.path, records), records.Close()))
+	archive := bytes.NewBuffer(studiotest.WriteArchive(t, lost.path))
 
 	for _, order := range []string{"join", "restore,join", "join,restore"} {
 		t.Run(order, func(t *testing.T) {
@@ -185,11 +183,8 @@ func TestRestoredHomeDoesNotJoinWithTheUsedInvitation(t *testing.T) {
 	lost, restored := testHome{t, t.TempDir()}, testHome{t, t.TempDir()}
 	join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all"}
 	lost.requireSuccess(join...)
-	records, err := store.Open(vfs.Default, store.GetDirectory(lost.path), "studio-a", slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	var archive bytes.Buffer
-	require.NoError(t, errors.Join(backup.WriteArchive(&archive, lost.path, records), records.Close()))
-	_, err = backup.RestoreArchive(&archive, restored.path)
+	archive := bytes.NewBuffer(studiotest.WriteArchive(t, lost.path))
+	_, err := backup.RestoreArchive(archive, restored.path)
 	require.NoError(t, err)
 	restored.requireFailure("was used, replaced or revoked", join...)
 	require.True(t, backup.HasRestoredTokens(restored.path))

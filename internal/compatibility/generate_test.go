@@ -6,7 +6,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,7 +15,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -32,9 +30,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
-	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
-	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -235,18 +231,11 @@ func writeStudioBackup(t *testing.T, directory string) {
 	// Opening the store recovers it, so the archive is made from a copy.
 	home := t.TempDir()
 	require.NoError(t, os.CopyFS(home, os.DirFS(filepath.Join(directory, studioIDs[0]))))
-	credentials, err := pki.OpenCredentials(home)
-	require.NoError(t, err)
-	records, err := store.Open(vfs.Default, store.GetDirectory(home), store.FormatOwner(credentials), slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	defer records.Close()
 	var excludedFiles []string
 	for _, path := range listSecrets(t, home) {
 		excludedFiles = append(excludedFiles, filepath.Base(path))
 	}
-	var archive bytes.Buffer
-	require.NoError(t, backup.WriteArchive(&archive, home, records, excludedFiles...))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, studioBackupFile), archive.Bytes(), 0o644))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, studioBackupFile), studiotest.WriteArchive(t, home, excludedFiles...), 0o644))
 }
 
 // listSecrets returns the keys, certificates and tokens in the homes that match homePattern.

@@ -52,7 +52,7 @@ func TestNewStoreHasAnEventForExactlyTheMixesThatEndedAfterTheLostOne(t *testing
 			requester, member := studios[0], studios[1]
 			startAgents(studios...)
 			var archive bytes.Buffer
-			require.NoError(t, backup.WriteArchive(&archive, member.config.Home, member.agent.store))
+			require.NoError(t, backup.WriteArchive(&archive, member.config.Home, member.agent.records, member.agent.store))
 			member.stopAgent()
 			reported := requester.finishMixWithoutB("reported")
 			startAgents(member)
@@ -124,7 +124,7 @@ func TestSuccessOutlivesTheStoreAndARestoreOfTheCluster(t *testing.T) {
 			requester.createMix("coats", "b")
 			restoreCluster := backUpCluster(t, cluster)
 			var archive bytes.Buffer
-			require.NoError(t, backup.WriteArchive(&archive, requester.config.Home, requester.agent.store))
+			require.NoError(t, backup.WriteArchive(&archive, requester.config.Home, requester.agent.records, requester.agent.store))
 			startAgents(studios[1])
 			requester.requireFinalState("coats", stateComplete)
 			requester.stopAgent()
@@ -157,7 +157,7 @@ func TestEndAndDisclosureOutliveTheStateDirectoryAndARestoreOfTheCluster(t *test
 			require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
 			restoreCluster := backUpCluster(t, cluster)
 			var archive bytes.Buffer
-			require.NoError(t, backup.WriteArchive(&archive, member.config.Home, member.agent.store))
+			require.NoError(t, backup.WriteArchive(&archive, member.config.Home, member.agent.records, member.agent.store))
 			startAgents(requester)
 			callAgent(requester, requester.api.FinishMix, &apiv1.FinishMixRequest{Mix: "partial", WithoutStudios: []string{"c"}})
 			callAgent(requester, requester.api.CancelMix, &apiv1.MixSelector{Mix: "cancelled"})
@@ -426,7 +426,7 @@ func TestRebuiltSuccessIsNotTrainedAndTakesTheOriginalGenerator(t *testing.T) {
 			close(blocker.opened)
 			expectedExplanation := requester.requireFinalState("coats", statePartial).GetExplanation()
 			var archive bytes.Buffer
-			require.NoError(t, backup.WriteArchive(&archive, requester.config.Home, requester.agent.store))
+			require.NoError(t, backup.WriteArchive(&archive, requester.config.Home, requester.agent.records, requester.agent.store))
 			generatorDirectory, copyDirectory := store.GetGeneratorDirectory(store.GetDirectory(requester.config.Home)), t.TempDir()
 			require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(generatorDirectory)))
 			requester.removeState()
@@ -466,7 +466,7 @@ func TestRestoreReplacesARetrainedGeneratorWithTheOriginal(t *testing.T) {
 	number := requester.createMix("coats", "b").GetMix().GetSpec().GetNumber()
 	expected := requester.requireFinalState("coats", stateComplete).GetGenerator()
 	var archive bytes.Buffer
-	require.NoError(t, backup.WriteArchive(&archive, requester.config.Home, requester.agent.store))
+	require.NoError(t, backup.WriteArchive(&archive, requester.config.Home, requester.agent.records, requester.agent.store))
 	requester.removeState()
 	startAgents(requester)
 	selector := &apiv1.MixSelector{Mix: "coats"}

@@ -53,7 +53,7 @@ func TestEventNumbersDoNotRepeatAfterARestoreOrALostStateDirectory(t *testing.T)
 	studio := studios[0]
 	startAgents(studio)
 	var archive bytes.Buffer
-	require.NoError(t, backup.WriteArchive(&archive, studio.config.Home, studio.agent.store))
+	require.NoError(t, backup.WriteArchive(&archive, studio.config.Home, studio.agent.records, studio.agent.store))
 	addEvent := func() uint64 {
 		event := &storepb.Event{Event: &apiv1.StudioEvent{Kind: "connected"}}
 		require.NoError(t, studio.agent.store.PutReportedCondition(&storepb.ReportedCondition{}, event))

@@ -1,10 +1,8 @@
 package studio
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -25,27 +22,6 @@ func (s *testStudio) listBackupOmissions() (omissions []string) {
 	}
 	require.NoError(s.t, stream.Err())
 	return omissions
-}
-
-func TestKnownBugBackupOmitsAFileThatWasLostBeforeTheAgentStarted(t *testing.T) {
-	for name, relativePath := range map[string]string{"file": "identity/accounts.json", "workspace": "workspaces/owner"} {
-		t.Run(name, func(t *testing.T) {
-			_, studios := enrollStudios(t, 1)
-			studio := studios[0]
-			require.NoError(t, os.MkdirAll(filepath.Join(studio.config.Home, "workspaces", "owner"), 0o700))
-			startAgents(studio)
-			callAgent(studio, studio.api.AddAccount, &apiv1.Account{Name: "maria", Role: apiv1.AccountRole_ACCOUNT_ROLE_DESIGNER})
-			studio.stopAgent()
-			path := filepath.Join(studio.config.Home, relativePath)
-			require.NoError(t, os.Remove(path))
-			startAgents(studio)
-			var violation error
-			if !strings.Contains(strings.Join(studio.listBackupOmissions(), "\n"), path) {
-				violation = fmt.Errorf("the backup lacks %s and does not name it", relativePath)
-			}
-			knownbug.ExpectFailure(t, "operator10/03", violation)
-		})
-	}
 }
 
 func TestBackupNamesTheIdentityFilesThatARunningAgentHasLost(t *testing.T) {
@@ -67,7 +43,7 @@ func TestBackupNamesTheIdentityFilesThatARunningAgentHasLost(t *testing.T) {
 	require.Empty(t, member.listBackupOmissions())
 
 	var expected []string
-	for _, pattern := range []string{"*.model", "accounts.json", "limits.json", "mix-decisions.json", "workers.json"} {
+	for _, pattern := range []string{"*.model", "mix-decisions.json", "workers.json"} {
 		paths, _ := filepath.Glob(filepath.Join(pki.GetIdentityDirectory(member.config.Home), pattern))
 		require.Len(t, paths, 1, pattern)
 		require.NoError(t, os.Remove(paths[0]))

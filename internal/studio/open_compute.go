@@ -14,8 +14,8 @@ func (a *Agent) openCompute() (err error) {
 	config := compute.Config{
 		Home: a.config.Home, Studio: a.studio, Models: a.config.Models, PreparedModels: a.config.PreparedModels,
 		Data: a.config.Data, MaxScanInterval: dataScanInterval, Limits: &apiv1.ComputeLimits{},
-		WorkerListenAddress: a.config.WorkerListenAddress,
-		Group:               a.group, Observer: a.config.Observer, Logger: a.logger,
+		WorkerListenAddress: a.config.WorkerListenAddress, Records: a.records,
+		Group: a.group, Observer: a.config.Observer, Logger: a.logger,
 		GetSharing:    func() *apiv1.Sharing { return a.consent.GetState().Sharing },
 		WithdrawStyle: func(name string) error { return a.consent.MakeStylePrivate(name) },
 		IsConnected:   func() bool { return a.mixes.GetSessionStatus().IsConnected },

@@ -132,7 +132,7 @@ func testRestoreIntoARejoinedHome(t *testing.T, isDeleted bool) {
 	}
 	createLocalMix("archived")
 	var archive bytes.Buffer
-	require.NoError(t, backup.WriteArchive(&archive, studio.config.Home, studio.agent.store))
+	require.NoError(t, backup.WriteArchive(&archive, studio.config.Home, studio.agent.records, studio.agent.store))
 	studio.stopAgent()
 
 	studio.config.Home = cluster.EnrollStudio("a").Home

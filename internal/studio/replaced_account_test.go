@@ -43,10 +43,8 @@ func TestAccountThatIsReplacedBeforeItsMixesReturnDoesNotPassThemOn(t *testing.T
 	_, err := successor.CreateMix(requester.ctx, connect.NewRequest(newCreateRequest("earlier", "b")))
 	require.ErrorContains(t, err, "another request")
 	require.True(t, callAgent(requester, successor.CreateMix, newCreateRequest("own", "b")).GetIsChangeable())
-	requester.createMixWithoutDesignerID("own-without-id", account.GetName())
 	requester.restartWithout()
 	require.ErrorContains(t, deleteMix("earlier"), "another account")
 	require.ErrorContains(t, deleteMix("earlier-without-id"), "another account")
 	require.NoError(t, deleteMix("own"))
-	require.NoError(t, deleteMix("own-without-id"))
 }

@@ -171,7 +171,7 @@ func TestGeneratorOfAMixThatARestoreFailedIsReportedAsLost(t *testing.T) {
 		record, err := requester.agent.store.GetMix(number)
 		return err == nil && record.GetRecoveryError() != ""
 	})
-	require.ErrorContains(t, backup.WriteArchive(io.Discard, requester.config.Home, requester.agent.store), "the generator of mix")
+	require.ErrorContains(t, backup.WriteArchive(io.Discard, requester.config.Home, requester.agent.records, requester.agent.store), "the generator of mix")
 }
 
 func TestRepetitionOfAnEarlierReleasesRequestKeepsItsOwnStyles(t *testing.T) {

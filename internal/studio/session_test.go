@@ -82,7 +82,7 @@ func TestMixThatFailedAtARemovedStudioStaysFailedAfterTheLossOfItsStore(t *testi
 			selector := getNumberSelector(mix)
 			blocker.waitUntilReached(t)
 			var archive bytes.Buffer
-			require.NoError(t, backup.WriteArchive(&archive, member.config.Home, member.agent.store))
+			require.NoError(t, backup.WriteArchive(&archive, member.config.Home, member.agent.records, member.agent.store))
 			require.NoError(t, member.agent.mixes.EndLiveMixes(mixes.ReasonLeftConsortium))
 			request := &apiv1.DropMembersRequest{Mix: mix.GetMix().GetSpec().GetNumber(), Studios: []string{"b"}, Reason: "left the consortium"}
 			_, err := requester.agent.client.DropMembers(requester.ctx, request)

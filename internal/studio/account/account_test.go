@@ -1,20 +1,43 @@
 package account
 
 import (
+	"errors"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/pki"
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
-func openRegistry(t *testing.T, home string) *Registry {
-	require.NoError(t, os.MkdirAll(pki.GetIdentityDirectory(home), 0o700))
-	registry, err := Open(home)
+func createHome(t *testing.T) string {
+	return coordinatortest.StartCluster(t, 1).EnrollStudio("a").Home
+}
+
+func openRegistry(t *testing.T, home string, store *records.Store) *Registry {
+	registry, err := Open(home, store)
 	require.NoError(t, err)
 	return registry
+}
+
+func mergeRecords(t *testing.T, stores ...*records.Store) *records.Store {
+	merged := records.NewInMemory()
+	require.NoError(t, merged.Update(func(batch *records.Batch) error {
+		for _, store := range stores {
+			batch.Merge(store.ListRecords()...)
+		}
+		return nil
+	}))
+	return merged
+}
+
+func addAccount(t *testing.T, registry *Registry, name string) string {
+	token, err := registry.AddAccount(&apiv1.Account{Name: name, Role: apiv1.AccountRole_ACCOUNT_ROLE_OWNER})
+	require.NoError(t, err)
+	return token
 }
 
 func openSession(t *testing.T, registry *Registry, token string, isDurable bool) string {
@@ -29,9 +52,9 @@ func isValid(registry *Registry, token string) bool {
 }
 
 func TestOnlyDurableSessionsSurviveARestartUntilTheyAreClosed(t *testing.T) {
-	home := t.TempDir()
-	registry := openRegistry(t, home)
-	token, err := registry.AddAccount(Account{Name: "maria"})
+	home := createHome(t)
+	registry := openRegistry(t, home, records.NewInMemory())
+	token, err := registry.AddAccount(&apiv1.Account{Name: "maria"})
 	require.NoError(t, err)
 	transient, closed := openSession(t, registry, token, false), openSession(t, registry, token, true)
 	kept, ofPublished := openSession(t, registry, token, true), openSession(t, registry, registry.GetPublishedToken(), true)
@@ -40,16 +63,16 @@ func TestOnlyDurableSessionsSurviveARestartUntilTheyAreClosed(t *testing.T) {
 	require.False(t, isValid(registry, closed))
 	require.Error(t, registry.CloseSession(token))
 
-	registry = openRegistry(t, home)
+	registry = openRegistry(t, home, registry.records)
 	for candidate, expected := range map[string]bool{token: true, kept: true, closed: false, transient: false, ofPublished: false} {
 		require.Equal(t, expected, isValid(registry, candidate))
 	}
 }
 
 func TestReplacedTokenEndsItsSessionsAndKeepsTheID(t *testing.T) {
-	home := t.TempDir()
-	registry := openRegistry(t, home)
-	token, err := registry.AddAccount(Account{Name: "maria"})
+	home := createHome(t)
+	registry := openRegistry(t, home, records.NewInMemory())
+	token, err := registry.AddAccount(&apiv1.Account{Name: "maria"})
 	require.NoError(t, err)
 	ownerToken, err := agentclient.ReadOwnerToken(home)
 	require.NoError(t, err)
@@ -59,7 +82,7 @@ func TestReplacedTokenEndsItsSessionsAndKeepsTheID(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(agentclient.GetOwnerTokenPath(home)))
 
-	registry = openRegistry(t, home)
+	registry = openRegistry(t, home, registry.records)
 	for _, candidate := range ended {
 		require.False(t, isValid(registry, candidate))
 	}
@@ -69,8 +92,8 @@ func TestReplacedTokenEndsItsSessionsAndKeepsTheID(t *testing.T) {
 }
 
 func TestClosingASessionEndsTheSessionsThatItOpened(t *testing.T) {
-	registry := openRegistry(t, t.TempDir())
-	token, err := registry.AddAccount(Account{Name: "maria"})
+	registry := openRegistry(t, createHome(t), records.NewInMemory())
+	token, err := registry.AddAccount(&apiv1.Account{Name: "maria"})
 	require.NoError(t, err)
 	closed, kept := openSession(t, registry, token, true), openSession(t, registry, token, true)
 	for range maxSessionCount {
@@ -86,38 +109,51 @@ func TestClosingASessionEndsTheSessionsThatItOpened(t *testing.T) {
 	}
 }
 
-func TestRestoreKeepsTheMixesOfARemovedAccountFromItsSuccessor(t *testing.T) {
-	sourceHome, home := t.TempDir(), t.TempDir()
-	source := openRegistry(t, sourceHome)
-	_, err := source.AddAccount(Account{Name: "maria"})
-	require.NoError(t, err)
-	require.NoError(t, source.RemoveAccount("maria", []string{"coats"}, func(string) error { return nil }))
-	openRegistry(t, home)
-	_, err = RestoreWithoutTokens(sourceHome, home, false)
-	require.NoError(t, err)
-	registry := openRegistry(t, home)
-	_, err = registry.AddAccount(Account{Name: "maria"})
-	require.NoError(t, err)
-	require.Equal(t, []string{"coats"}, registry.ListAccounts()[1].PredecessorMixes)
+func TestMergeKeepsTheLaterChanges(t *testing.T) {
+	home := createHome(t)
+	registry := openRegistry(t, home, records.NewInMemory())
+	kept, reset, removed := addAccount(t, registry, "kept"), addAccount(t, registry, "reset"), addAccount(t, registry, "removed")
+	closed := openSession(t, registry, kept, true)
+	image := mergeRecords(t, registry.records)
+	replacement, resetErr := registry.ResetToken("reset")
+	_, removalErr := registry.RemoveAccount("removed")
+	_, styleErr := registry.SetDefaultStyle("kept", "flats")
+	require.NoError(t, errors.Join(resetErr, removalErr, styleErr, registry.CloseSession(closed)))
+	successor := addAccount(t, registry, "removed")
+
+	merged := openRegistry(t, home, mergeRecords(t, registry.records, image))
+	for token, expected := range map[string]bool{kept: true, replacement: true, successor: true, reset: false, removed: false, closed: false} {
+		require.Equal(t, expected, isValid(merged, token))
+	}
+	require.Equal(t, registry.ListAccounts(), merged.ListAccounts())
 }
 
-func TestPlaceholderRegainsTheOwnerRoleUnlessItsTokenWasIssued(t *testing.T) {
-	source := t.TempDir()
-	_, err := openRegistry(t, source).AddAccount(Account{Name: "kenji", IsOwner: true})
+func TestMergeAfterAJoinEndsTokensAndRenamesDuplicates(t *testing.T) {
+	lost, home := openRegistry(t, createHome(t), records.NewInMemory()), createHome(t)
+	joined := openRegistry(t, home, records.NewInMemory())
+	keptToken, endedToken := addAccount(t, joined, "maria"), addAccount(t, lost, "Maria")
+	merged := openRegistry(t, home, mergeRecords(t, joined.records, lost.records))
+	require.False(t, isValid(merged, endedToken))
+	holder, err := merged.Authenticate(keptToken)
 	require.NoError(t, err)
-	id := openRegistry(t, source).ListAccounts()[1].GetID()
+	require.Equal(t, "maria", holder.Name)
+	require.False(t, holder.HasRequested(&apiv1.MixRequest{Designer: "maria"}))
+	require.Regexp(t, "^Maria-restored-", merged.ListAccounts()[2].Name)
+}
+
+func TestPlaceholderRegainsItsRoleUnlessItHasAToken(t *testing.T) {
+	home := createHome(t)
+	original := openRegistry(t, home, records.NewInMemory())
+	addAccount(t, original, "kenji")
+	id := original.ListAccounts()[1].ID
 	for _, isTokenIssued := range []bool{false, true} {
-		home := t.TempDir()
-		openRegistry(t, home)
-		require.NoError(t, AddMissingAccounts(home, []string{id}))
-		require.NoError(t, EndTokens(home))
+		registry := openRegistry(t, home, records.NewInMemory())
+		require.NoError(t, registry.AddMissingAccounts([]string{id}))
 		if isTokenIssued {
-			_, err = openRegistry(t, home).ResetToken(formatPlaceholderName(id))
+			_, err := registry.ResetToken(FormatPlaceholderName(id))
 			require.NoError(t, err)
 		}
-		_, err = RestoreWithoutTokens(source, home, true)
-		require.NoError(t, err)
-		restored := openRegistry(t, home).ListAccounts()[1]
+		restored := openRegistry(t, home, mergeRecords(t, registry.records, original.records)).ListAccounts()[1]
 		require.Equal(t, "kenji", restored.Name)
 		require.Equal(t, !isTokenIssued, restored.IsOwner)
 	}

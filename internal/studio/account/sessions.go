@@ -1,16 +1,33 @@
 package account
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/subtle"
+	"encoding/hex"
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
 // maxSessionCount bounds an account's sessions of each kind. It is far above one person's browsers; the oldest ends first.
 const maxSessionCount = 32
+
+// SessionTable holds the durable sessions by Session.GetKey.
+var SessionTable = records.NewTable[Session]("account_sessions").WithFinalDeletion()
+
+// Session is valid while an account has the token with TokenHash.
+type Session struct {
+	Hash      []byte `json:"hash"`
+	TokenHash []byte `json:"token_hash"`
+	// parentHash is the hash of the token that opened a transient session.
+	parentHash []byte
+}
+
+// GetKey returns the session's key in SessionTable.
+func (s Session) GetKey() string { return hex.EncodeToString(s.Hash) }
 
 var errTokenInvalid = apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID,
 	"the token belongs to no account, or its session has ended")
@@ -18,20 +35,40 @@ var errTokenInvalid = apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_
 // GetPublishedToken returns the token of the built-in owner that the agent publishes in its home. It ends with the agent.
 func (r *Registry) GetPublishedToken() string { return r.publishedToken }
 
-// findHash returns the first valid token hash that isMatch accepts and the index of its account, or nil.
-// The caller holds the mutex.
-func (r *Registry) findHash(isMatch func(hash []byte) bool) (hash []byte, accountIndex int) {
+// findHashLocked returns the first valid token hash that isMatch accepts and the index of its account, or nil.
+func (r *Registry) findHashLocked(isMatch func(hash []byte) bool) (hash []byte, accountIndex int) {
 	if hash := agentclient.HashToken(r.publishedToken); isMatch(hash) {
 		return hash, 0
 	}
+	var session Session
+	for _, sessions := range [][]Session{r.durableSessions, r.transientSessions} {
+		if index := findSession(sessions, isMatch); index >= 0 {
+			session = sessions[index]
+		}
+	}
 	for i, candidate := range r.accounts {
-		for _, hashes := range [][][]byte{{candidate.TokenHash}, candidate.DurableSessions, candidate.transientSessions} {
-			if index := slices.IndexFunc(hashes, isMatch); index >= 0 {
-				return hashes[index], i
-			}
+		switch {
+		case candidate.tokenHash == nil:
+		case isMatch(candidate.tokenHash):
+			return candidate.tokenHash, i
+		case bytes.Equal(candidate.tokenHash, session.TokenHash):
+			return session.Hash, i
 		}
 	}
 	return nil, 0
+}
+
+func findSession(sessions []Session, isMatch func(hash []byte) bool) int {
+	return slices.IndexFunc(sessions, func(session Session) bool { return isMatch(session.Hash) })
+}
+
+// findEvictedHash returns the hash of the session that a further one for tokenHash replaces, or nil.
+func findEvictedHash(sessions []Session, tokenHash []byte) []byte {
+	sessions = slices.DeleteFunc(slices.Clone(sessions), func(other Session) bool { return !bytes.Equal(other.TokenHash, tokenHash) })
+	if len(sessions) < maxSessionCount {
+		return nil
+	}
+	return sessions[0].Hash
 }
 
 func newTokenMatcher(token string) func(hash []byte) bool {
@@ -43,7 +80,7 @@ func newTokenMatcher(token string) func(hash []byte) bool {
 func (r *Registry) Authenticate(token string) (Account, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if hash, index := r.findHash(newTokenMatcher(token)); hash != nil {
+	if hash, index := r.findHashLocked(newTokenMatcher(token)); hash != nil {
 		return r.accounts[index], nil
 	}
 	return Account{}, errTokenInvalid
@@ -53,7 +90,7 @@ func (r *Registry) Authenticate(token string) (Account, error) {
 func (r *Registry) FindProofKey(keyID string) []byte {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	hash, _ := r.findHash(func(hash []byte) bool { return agentclient.GetKeyID(hash) == keyID })
+	hash, _ := r.findHashLocked(func(hash []byte) bool { return agentclient.GetKeyID(hash) == keyID })
 	return hash
 }
 
@@ -63,27 +100,27 @@ func (r *Registry) OpenSession(token string, isDurable bool) (string, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	isMatch := newTokenMatcher(token)
-	hash, index := r.findHash(isMatch)
+	hash, index := r.findHashLocked(isMatch)
 	if hash == nil {
 		return "", errTokenInvalid
 	}
-	accounts := slices.Clone(r.accounts)
-	holder := &accounts[index]
-	if slices.ContainsFunc(holder.transientSessions, isMatch) ||
-		(isDurable && slices.ContainsFunc(holder.DurableSessions, isMatch)) {
+	if findSession(r.transientSessions, isMatch) >= 0 || (isDurable && findSession(r.durableSessions, isMatch) >= 0) {
 		return token, nil
 	}
-	session := rand.Text()
-	addHash := func(hashes [][]byte, added []byte) [][]byte {
-		return append(slices.Clone(hashes[max(0, len(hashes)+1-maxSessionCount):]), added)
-	}
+	sessionToken := rand.Text()
+	added := Session{Hash: agentclient.HashToken(sessionToken), TokenHash: r.accounts[index].tokenHash, parentHash: hash}
 	if !isDurable || token == r.publishedToken {
-		r.accounts[index].transientSessions = addHash(holder.transientSessions, agentclient.HashToken(session))
-		r.accounts[index].transientParents = addHash(holder.transientParents, hash)
-		return session, nil
+		evictedHash := findEvictedHash(r.transientSessions, added.TokenHash)
+		r.transientSessions = slices.DeleteFunc(append(r.transientSessions, added),
+			func(other Session) bool { return bytes.Equal(other.Hash, evictedHash) })
+		return sessionToken, nil
 	}
-	holder.DurableSessions = addHash(holder.DurableSessions, agentclient.HashToken(session))
-	return session, r.storeAccounts(accounts)
+	return sessionToken, r.updateLocked(func(batch *records.Batch) {
+		if evictedHash := findEvictedHash(r.durableSessions, added.TokenHash); evictedHash != nil {
+			SessionTable.Delete(batch, Session{Hash: evictedHash}.GetKey())
+		}
+		SessionTable.Put(batch, added.GetKey(), added)
+	})
 }
 
 // CloseSession ends the session that has token, and those that it has opened. It refuses any other token.
@@ -91,20 +128,17 @@ func (r *Registry) CloseSession(token string) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	isMatch := newTokenMatcher(token)
-	hash, index := r.findHash(isMatch)
-	if hash == nil || token == r.publishedToken || isMatch(r.accounts[index].TokenHash) {
+	hash, index := r.findHashLocked(isMatch)
+	if hash == nil || token == r.publishedToken || isMatch(r.accounts[index].tokenHash) {
 		return apiv1.NewInvalidRequest("the token is not that of a session; an account's own token ends when it is reset")
 	}
-	accounts := slices.Clone(r.accounts)
-	holder := &accounts[index]
-	holder.DurableSessions = slices.DeleteFunc(slices.Clone(holder.DurableSessions), isMatch)
-	sessions, parents := holder.transientSessions, holder.transientParents
-	holder.transientSessions, holder.transientParents = nil, nil
-	for i, session := range sessions {
-		if !isMatch(session) && !isMatch(parents[i]) {
-			holder.transientSessions = append(holder.transientSessions, session)
-			holder.transientParents = append(holder.transientParents, parents[i])
-		}
+	r.transientSessions = slices.DeleteFunc(r.transientSessions,
+		func(other Session) bool { return isMatch(other.Hash) || isMatch(other.parentHash) })
+	if findSession(r.durableSessions, isMatch) < 0 {
+		return nil
 	}
-	return r.storeAccounts(accounts)
+	return r.updateLocked(func(batch *records.Batch) {
+		SessionTable.Delete(batch, Session{Hash: hash}.GetKey())
+		batch.UseReserve()
+	})
 }

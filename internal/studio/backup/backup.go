@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 
@@ -24,7 +25,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
@@ -46,7 +47,7 @@ func (e OmissionError) Error() string {
 
 // WriteArchive writes the identity in home, without excludedFiles, its workspaces, and the contents of records. The archive is
 // also valid if the error is an OmissionError.
-func WriteArchive(output io.Writer, home string, records *store.Store, excludedFiles ...string) error {
+func WriteArchive(output io.Writer, home string, tables *records.Store, records *store.Store, excludedFiles ...string) error {
 	var omissions OmissionError
 	reportOmission := func(cause error) { omissions = append(omissions, strings.ToValidUTF8(cause.Error(), "?")) }
 	digest := sha256.New()
@@ -64,7 +65,7 @@ func WriteArchive(output io.Writer, home string, records *store.Store, excludedF
 	if err := errors.Join(err, reportMissingKeyring(home, records, reportOmission)); err != nil {
 		return err
 	}
-	err = workspace.VisitStoredFiles(home, func(name string, content []byte) error {
+	err = workspace.VisitStoredFiles(home, tables, func(name string, content []byte) error {
 		return writeRecord(&storepb.BackupRecord{FileName: name, Value: content})
 	}, reportOmission)
 	if err != nil {
@@ -171,13 +172,10 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	if err := result.repairAndInstallIdentity(staging, home, owner, archive, target); err != nil {
 		return result, err
 	}
-	if err := mergeTableRecords(home, archivedRecords); err != nil {
+	if err := mergeTableRecords(staging, home, archivedRecords); err != nil {
 		return result, err
 	}
 	if err := recordRestoredArchive(staging, home, archiveDigest); err != nil {
-		return result, err
-	}
-	if err := restoreWorkspaces(staging, home); err != nil {
 		return result, err
 	}
 	if err := moveGenerators(storeStaging, home, generatorNames); err != nil {
@@ -192,40 +190,6 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 		return result, err
 	}
 	return result, store.MergeGeneratorRecords(store.GetDirectory(home), owner)
-}
-
-// restoreWorkspaces leaves no workspace without an account, although a lost identity may have had later accounts than the backup.
-func restoreWorkspaces(staging, home string) error {
-	if err := removeWorkspacesOfRemovedAccounts(staging, home); err != nil {
-		return err
-	}
-	if err := workspace.MergeWorkspaces(staging, home); err != nil {
-		return err
-	}
-	accountIDs, err := workspace.ListAccountIDs(home)
-	if err != nil || len(accountIDs) == 0 {
-		return err
-	}
-	return account.AddMissingAccounts(home, accountIDs)
-}
-
-// removeWorkspacesOfRemovedAccounts deletes from staging the workspaces of the accounts that home has removed.
-func removeWorkspacesOfRemovedAccounts(staging, home string) error {
-	accountIDs, err := workspace.ListAccountIDs(staging)
-	if err != nil || len(accountIDs) == 0 {
-		return err
-	}
-	accounts, accountsErr := account.Open(home)
-	workspaces, err := workspace.Open(staging, 0, slog.New(slog.DiscardHandler))
-	if err := errors.Join(accountsErr, err); err != nil {
-		return err
-	}
-	for _, id := range accountIDs {
-		if accounts.IsRemoved(id) {
-			err = errors.Join(err, workspaces.RemoveWorkspace(id))
-		}
-	}
-	return err
 }
 
 // RemoveStagingDirectories deletes the copies of keys, generators and photos that interrupted restores have left. The caller holds
@@ -316,7 +280,7 @@ func extractRecord(record *storepb.BackupRecord, home string, records *store.Sto
 		}
 		generatorWrites.Go(func() error { return records.PutGenerator(mix, generator) })
 		return nil
-	case workspace.IsStoredName(name) && filepath.IsLocal(name):
+	case strings.HasPrefix(name, "workspaces/") && name == path.Clean(name) && filepath.IsLocal(name):
 		if err := os.MkdirAll(filepath.Dir(filepath.Join(home, name)), 0o700); err != nil {
 			return err
 		}

@@ -37,20 +37,20 @@ func TestRestoreReplacesNothing(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "style-membership.json"),
 		[]byte(`{"format_version": 1, "styles": {"7": ["client"]}}`), 0o600))
 	var archive bytes.Buffer
-	require.NoError(t, WriteArchive(&archive, home, records))
+	require.NoError(t, writeArchive(t, &archive, home, records))
 
-	_, err = RestoreArchive(bytes.NewReader(archive.Bytes()), home)
+	_, err = restoreArchive(bytes.NewReader(archive.Bytes()), home)
 	require.ErrorContains(t, err, "is another agent running")
-	_, err = RestoreArchive(bytes.NewReader(archive.Bytes()), cluster.EnrollStudio("studio-b").Home)
+	_, err = restoreArchive(bytes.NewReader(archive.Bytes()), cluster.EnrollStudio("studio-b").Home)
 	require.ErrorContains(t, err, "belongs to studio-b")
 	empty := filepath.Join(t.TempDir(), "home")
-	_, err = RestoreArchive(bytes.NewReader(archive.Bytes()[:archive.Len()-1]), empty)
+	_, err = restoreArchive(bytes.NewReader(archive.Bytes()[:archive.Len()-1]), empty)
 	require.ErrorContains(t, err, "read the backup")
 	require.NoDirExists(t, store.GetDirectory(empty))
 	require.NoDirExists(t, pki.GetIdentityDirectory(empty))
 
 	enrolled := cluster.EnrollStudio("studio-a")
-	result, err := RestoreArchive(&archive, enrolled.Home)
+	result, err := restoreArchive(&archive, enrolled.Home)
 	require.NoError(t, err)
 	require.False(t, result.IsIdentityRestored)
 	credentials, err := pki.OpenCredentials(enrolled.Home)

@@ -21,11 +21,11 @@ func TestRestoreAfterAJoinKeepsTheBackupsRestrictions(t *testing.T) {
 		profile.Sharing = &apiv1.Sharing{ForbidsPrivateRequests: true}
 	}))
 	var archive bytes.Buffer
-	require.NoError(t, WriteArchive(&archive, lost.Home, openStore(t, lost.Home)))
+	require.NoError(t, writeArchive(t, &archive, lost.Home, openStore(t, lost.Home)))
 
 	enrolled := cluster.EnrollStudio("studio-a")
 	require.False(t, consent.IsPrivate(enrolled.Credentials.GetProfile().Sharing, "flats"))
-	_, err := RestoreArchive(&archive, enrolled.Home)
+	_, err := restoreArchive(&archive, enrolled.Home)
 	require.NoError(t, err)
 	sharing := enrolled.Credentials.GetProfile().Sharing
 	require.True(t, sharing.GetIsSharedWithAll())

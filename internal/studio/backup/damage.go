@@ -15,7 +15,6 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -42,8 +41,6 @@ func checkIdentityFile(home, name string) error {
 	case path == sealing.GetKeyringPath(home):
 		// The checksum takes precedence, so that a damaged format_version does not count as a newer one.
 		return cmp.Or(jsonfile.CheckFile(path), sealing.CheckKeyring(home))
-	case name == "accounts.json":
-		return cmp.Or(jsonfile.CheckFile(path), account.CheckFile(path))
 	case filepath.Ext(name) == ".json":
 		return jsonfile.CheckFile(path)
 	}

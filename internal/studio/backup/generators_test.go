@@ -33,9 +33,9 @@ func TestRestoreBesideExistingGenerators(t *testing.T) {
 	original := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	writeLocalGenerator(t, original, "first mix", "archived")
 	var archive bytes.Buffer
-	require.NoError(t, WriteArchive(&archive, original, openStore(t, original)))
+	require.NoError(t, writeArchive(t, &archive, original, openStore(t, original)))
 	requireRestored := func(t *testing.T, home, expected string) {
-		_, err := RestoreArchive(bytes.NewReader(archive.Bytes()), home)
+		_, err := restoreArchive(bytes.NewReader(archive.Bytes()), home)
 		require.NoError(t, err)
 		generator, err := openStore(t, home).GetGenerator(store.FirstLocalMix)
 		require.NoError(t, err)
@@ -54,7 +54,7 @@ func TestRestoreBesideExistingGenerators(t *testing.T) {
 	t.Run("one of another mix is refused", func(t *testing.T) {
 		home := t.TempDir()
 		path := writeLocalGenerator(t, home, "second mix", "existing")
-		_, err := RestoreArchive(bytes.NewReader(archive.Bytes()), home)
+		_, err := restoreArchive(bytes.NewReader(archive.Bytes()), home)
 		require.ErrorContains(t, err, path+" belongs to another mix")
 		require.NoDirExists(t, pki.GetIdentityDirectory(home))
 	})
@@ -65,20 +65,20 @@ func TestUnreadableFilesAreReportedAndCostOnlyThemselves(t *testing.T) {
 	directory := filepath.Dir(writeLocalGenerator(t, original, "first mix", "archived"))
 	// Reading a directory fails, as reading a bad sector does.
 	unreadablePaths := []string{
-		filepath.Join(directory, fmt.Sprint(store.LastLocalMix)), filepath.Join(original, "workspaces", "a1", "index-1"),
+		filepath.Join(directory, fmt.Sprint(store.LastLocalMix)),
 	}
 	for _, path := range unreadablePaths {
 		require.NoError(t, os.MkdirAll(path, 0o700))
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "7"), []byte("damaged"), 0o600))
 	var archive bytes.Buffer
-	err := WriteArchive(&archive, original, openStore(t, original))
-	for _, name := range []string{fmt.Sprint("mix ", store.LastLocalMix), "mix 7", "index-1"} {
+	err := writeArchive(t, &archive, original, openStore(t, original))
+	for _, name := range []string{fmt.Sprint("mix ", store.LastLocalMix), "mix 7"} {
 		require.ErrorContains(t, err, name)
 	}
 	require.ErrorAs(t, err, new(OmissionError))
 	home := t.TempDir()
-	_, err = RestoreArchive(&archive, home)
+	_, err = restoreArchive(&archive, home)
 	require.NoError(t, err)
 	generator, err := openStore(t, home).GetGenerator(store.FirstLocalMix)
 	require.NoError(t, err)
@@ -98,8 +98,8 @@ func TestRestoreMergesTheRecordsOfBothIdentities(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(rejoined), name), []byte(file.existing), 0o600))
 	}
 	var archive bytes.Buffer
-	require.NoError(t, WriteArchive(&archive, original, openStore(t, original)))
-	_, err := RestoreArchive(&archive, rejoined)
+	require.NoError(t, writeArchive(t, &archive, original, openStore(t, original)))
+	_, err := restoreArchive(&archive, rejoined)
 	require.NoError(t, err)
 	for name, file := range files {
 		merged, err := os.ReadFile(filepath.Join(pki.GetIdentityDirectory(rejoined), name))

@@ -41,35 +41,6 @@ func TestOnlyABackupOutsideTheHistoryRestrictsSharing(t *testing.T) {
 	require.False(t, isRestrictedBy(third, original.Home, original.Credentials))
 }
 
-func TestLaterBackupReplacesOnlyUnchangedRestoredSettings(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1)
-	home := cluster.EnrollStudio("studio-a").Home
-	createKeyring(t, home)
-	for name, content := range map[string]string{"61.model": "", "62.model": "", "limits.json": "{}"} {
-		writeFile(t, getIdentityPath(home, name), content)
-	}
-	earlier := archiveHome(t, home)
-	const laterLimits, ownLimits = `{"is_paused": true}`, `{"is_paused": false}`
-	require.NoError(t, os.Rename(getIdentityPath(home, "61.model"), getIdentityPath(home, "63.model")))
-	writeFile(t, getIdentityPath(home, "limits.json"), laterLimits)
-	later := archiveHome(t, home)
-	for existingLimits, expectedLimits := range map[string]string{"{}": laterLimits, ownLimits: ownLimits} {
-		rejoined := cluster.EnrollStudio("studio-a").Home
-		restoreHome(t, earlier, rejoined)
-		require.NoError(t, os.Remove(getIdentityPath(rejoined, "62.model")))
-		writeFile(t, getIdentityPath(rejoined, "limits.json"), existingLimits)
-		for _, archive := range [][]byte{later, earlier} {
-			restoreHome(t, archive, rejoined)
-			require.NoFileExists(t, getIdentityPath(rejoined, "61.model"))
-			require.NoFileExists(t, getIdentityPath(rejoined, "62.model"))
-			require.FileExists(t, getIdentityPath(rejoined, "63.model"))
-			actual, err := os.ReadFile(getIdentityPath(rejoined, "limits.json"))
-			require.NoError(t, err)
-			require.JSONEq(t, expectedLimits, string(actual))
-		}
-	}
-}
-
 func TestRestoreReplacesAnUnusedSealingKey(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home

@@ -14,7 +14,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
@@ -57,21 +56,21 @@ func TestBackupNamesAFlippedBitAndRestoreRepairsIt(t *testing.T) {
 		writeObject(t, getIdentityPath(home, name), "value", 1)
 	}
 	accounts, workspaces := openWorkspaces(t, home)
-	endedToken, err := accounts.AddAccount(account.Account{Name: "kenji"})
+	endedToken, err := accounts.AddAccount(&apiv1.Account{Name: "kenji"})
 	require.NoError(t, err)
 	archive, records := archiveHome(t, home), openStore(t, t.TempDir())
-	require.NoError(t, accounts.RemoveAccount("kenji", nil, workspaces.RemoveWorkspace))
+	require.NoError(t, removeAccount(accounts, workspaces, "kenji"))
 
 	for name, isReplaced := range map[string]bool{
-		keyFile: true, profileFile: true, "authority.pem": true, "sealing-keys.json": true, "accounts.json": true, "61.model": true,
-		"limits.json": true, "mix-decisions.json": true, "workers.json": false, "descriptions.json": false, "lan.pem": false,
+		keyFile: true, profileFile: true, "authority.pem": true, "sealing-keys.json": true, "61.model": true,
+		"mix-decisions.json": true, "workers.json": false, "descriptions.json": false, "lan.pem": false,
 	} {
 		path := getIdentityPath(home, name)
 		intact, err := os.ReadFile(path)
 		require.NoError(t, err)
 		flipDecodableBit(t, path)
-		require.ErrorContains(t, WriteArchive(io.Discard, home, records), name)
-		result, err := RestoreArchive(bytes.NewReader(archive), home)
+		require.ErrorContains(t, writeArchive(t, io.Discard, home, records), name)
+		result, err := restoreArchive(bytes.NewReader(archive), home)
 		require.NoError(t, err, name)
 		require.Equal(t, []string{name}, result.RepairedFiles)
 		require.FileExists(t, path+damagedSuffix)
@@ -80,7 +79,7 @@ func TestBackupNamesAFlippedBitAndRestoreRepairsIt(t *testing.T) {
 		if name == "limits.json" {
 			require.Equal(t, string(intact), string(content))
 		}
-		require.NoError(t, WriteArchive(io.Discard, home, records), name)
+		require.NoError(t, writeArchive(t, io.Discard, home, records), name)
 		accounts, _ = openWorkspaces(t, home)
 		_, err = accounts.Authenticate(endedToken)
 		require.Error(t, err, name)
@@ -101,7 +100,7 @@ func TestRestoreOfALostProfileUndoesNoUnconfirmedWithdrawal(t *testing.T) {
 			require.NoError(t, consent.StoreSharing(studio.Home, studio.Credentials, &apiv1.Sharing{}))
 		}
 		require.NoError(t, os.Remove(getIdentityPath(studio.Home, profileFile)))
-		result, err := RestoreArchive(bytes.NewReader(archive), studio.Home)
+		result, err := restoreArchive(bytes.NewReader(archive), studio.Home)
 		require.NoError(t, err)
 		require.Equal(t, isPending, result.IsConsentWithdrawn)
 		restored, err := pki.OpenCredentials(studio.Home)
@@ -119,7 +118,7 @@ func TestRestoreRepairsNoHomeOfAnotherStudioOrConsortium(t *testing.T) {
 	for _, name := range []string{keyFile, profileFile, "limits.json"} {
 		for _, home := range []string{cluster.EnrollStudio("studio-b").Home, otherCluster.EnrollStudio("studio-a").Home} {
 			writeFile(t, getIdentityPath(home, name), "\x00")
-			result, err := RestoreArchive(bytes.NewReader(archive), home)
+			result, err := restoreArchive(bytes.NewReader(archive), home)
 			require.ErrorContains(t, err, "another --home")
 			require.Equal(t, []string{name}, result.UnrepairedFiles)
 		}
@@ -129,7 +128,7 @@ func TestRestoreRepairsNoHomeOfAnotherStudioOrConsortium(t *testing.T) {
 func TestRestoredProfileKeepsTheConsortiumOfAKeptStore(t *testing.T) {
 	studio := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
 	var archive bytes.Buffer
-	useStore(t, studio.Home, func(records *store.Store) { require.NoError(t, WriteArchive(&archive, studio.Home, records)) })
+	useStore(t, studio.Home, func(records *store.Store) { require.NoError(t, writeArchive(t, &archive, studio.Home, records)) })
 	newAuthorityHome := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	require.NoError(t, os.Rename(getIdentityPath(newAuthorityHome, keyFile), getIdentityPath(studio.Home, keyFile)))
 	require.NoError(t, os.Remove(getIdentityPath(studio.Home, profileFile)))
@@ -148,7 +147,7 @@ func TestRestoreRepairsARecordOfTheStylesOnlyFromItsCopy(t *testing.T) {
 		writeObject(t, path, key, map[string]any{})
 		archive, later := archiveHome(t, home), map[string]any{"7": []any{"client"}}
 		flipDecodableBit(t, path)
-		result, err := RestoreArchive(bytes.NewReader(archive), home)
+		result, err := restoreArchive(bytes.NewReader(archive), home)
 		require.ErrorContains(t, err, name)
 		require.Equal(t, []string{name}, result.UnrepairedFiles)
 

@@ -11,7 +11,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -220,7 +219,7 @@ func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo,
 		err = errors.Join(err, consent.RestrictAllSharing(home, existing, profile.Sharing))
 	}
 	if r.IsOrderUnknown {
-		err = errors.Join(err, account.EndTokensAbsentFrom(staging, home), workerport.RevokeWorkersAbsentFrom(staging, home))
+		err = errors.Join(err, workerport.RevokeWorkersAbsentFrom(staging, home))
 	}
 	if err == nil && !isInHistory && history.SettingsSource != archive.digest {
 		err = mergeSettings(staging, home, archive.digest, history, isRelated)
@@ -232,24 +231,8 @@ func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo,
 	if !isInHistory || !sealing.HasCommonKey(staging, home) {
 		err = errors.Join(err, sealing.InvalidateConflictingPins(staging, home))
 	}
-	renamedAccounts, accountsErr := account.RestoreWithoutTokens(staging, home, hasKeptKey || isInHistory)
-	if accountsErr == nil {
-		r.RenamedAccounts = renamedAccounts
-	}
-	if err := errors.Join(err, accountsErr); err != nil {
+	if err != nil {
 		return err
-	}
-	mixIDsByName := map[string][]string{}
-	for _, spec := range archive.mixesWithoutDesignerID {
-		if name := spec.GetRequest().GetDesigner(); spec.GetRequester() == existing.GetIdentity().Name {
-			mixIDsByName[name] = append(mixIDsByName[name], spec.GetRequest().GetId())
-		}
-	}
-	// A backup whose accounts.json was damaged or lost lacks every account, so it shows no successor among those of a related home.
-	if _, statErr := os.Stat(filepath.Join(source, "accounts.json")); !isRelated || !errors.Is(statErr, os.ErrNotExist) {
-		if err := account.AddRestoredPredecessorMixes(staging, home, mixIDsByName, isRelated); err != nil {
-			return err
-		}
 	}
 	return sealing.MergeKeyrings(staging, home) // This is last, because it changes the result of HasCommonKey.
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -54,7 +53,7 @@ func TestLaterBackupEndsTheAccessOfAnOlderImage(t *testing.T) {
 	accounts, workspaces := openWorkspaces(t, home)
 	for _, name := range []string{"kept", "removed", "reset"} {
 		var err error
-		tokens[name], err = accounts.AddAccount(account.Account{Name: name})
+		tokens[name], err = accounts.AddAccount(&apiv1.Account{Name: name})
 		require.NoError(t, err)
 	}
 	const keptWorker = `{"name": "kept", "key_fingerprint": "AQ=="}`
@@ -65,7 +64,7 @@ func TestLaterBackupEndsTheAccessOfAnOlderImage(t *testing.T) {
 	writeMembershipFile(t, image, "a", 3, "")
 
 	writeMembershipFile(t, home, "a", 2, "client")
-	require.NoError(t, accounts.RemoveAccount("removed", nil, workspaces.RemoveWorkspace))
+	require.NoError(t, removeAccount(accounts, workspaces, "removed"))
 	_, err := accounts.ResetToken("reset")
 	require.NoError(t, err)
 	writeFile(t, getIdentityPath(home, "workers.json"), `{"workers": [`+keptWorker+`, {"name": "replaced", "key_fingerprint": "Aw=="}]}`)
@@ -131,61 +130,6 @@ func TestBackupThatPredatesTheHistoryRestrictsTheConsentWhateverTheLedgerHas(t *
 		setFlatsShared(t, credentials, true)
 		restoreHome(t, archive, image)
 		require.False(t, consent.IsPrivate(pki.ReadSharing(image), "flats"))
-	}
-}
-
-func TestBackupThatPredatesTheHistoryEndsTheAccessOfAnOlderIdentity(t *testing.T) {
-	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
-	createKeyring(t, home)
-	accounts, _ := openWorkspaces(t, home)
-	endedToken, err := accounts.AddAccount(account.Account{Name: "reset"})
-	require.NoError(t, err)
-	keptToken, err := accounts.AddAccount(account.Account{Name: "kept"})
-	require.NoError(t, err)
-	writeFile(t, getIdentityPath(home, "61.model"), "")
-	withoutStore, withCurrentStore := copyHome(t, home), copyHome(t, home)
-	useStore(t, home, func(records *store.Store) { putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 10}) })
-	withOlderStore := copyHome(t, home)
-	_, err = accounts.ResetToken("reset")
-	require.NoError(t, err)
-	require.NoError(t, os.Remove(getIdentityPath(home, "61.model")))
-	archive := setArchiveVersion2(t, archiveStore(t, home, func(records *store.Store) {
-		putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 20})
-	}))
-	require.NoError(t, os.Rename(pki.GetStateDirectory(home), pki.GetStateDirectory(withCurrentStore)))
-	for _, older := range []string{withoutStore, withOlderStore, withCurrentStore} {
-		restoreHome(t, archive, older)
-		require.NoFileExists(t, getIdentityPath(older, "61.model"))
-		accounts, _ = openWorkspaces(t, older)
-		_, err = accounts.Authenticate(endedToken)
-		require.Error(t, err)
-		_, err = accounts.Authenticate(keptToken)
-		require.NoError(t, err)
-	}
-}
-
-func TestLaterBackupReplacesRestoredSettingsBeforeAndAfterAJoin(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1)
-	home := cluster.EnrollStudio("studio-a").Home
-	createKeyring(t, home)
-	archiveSettings := func(modelFile, content string) []byte {
-		writeFile(t, getIdentityPath(home, modelFile), "")
-		writeFile(t, getIdentityPath(home, "limits.json"), content)
-		writeFile(t, getIdentityPath(home, "descriptions.json"), content)
-		archive := archiveHome(t, home)
-		require.NoError(t, os.Remove(getIdentityPath(home, modelFile)))
-		return archive
-	}
-	const expected = `{"format_version": 1}`
-	earlier, later := archiveSettings("61.model", "{}"), archiveSettings("62.model", expected)
-	for _, restoredHome := range []string{t.TempDir(), cluster.EnrollStudio("studio-a").Home} {
-		restoreHome(t, earlier, restoredHome)
-		require.NoError(t, EndRestoredTokens(restoredHome))
-		restoreHome(t, later, restoredHome)
-		require.NoFileExists(t, getIdentityPath(restoredHome, "61.model"))
-		require.FileExists(t, getIdentityPath(restoredHome, "62.model"))
-		requireJSONFile(t, restoredHome, "limits.json", expected)
-		requireJSONFile(t, restoredHome, "descriptions.json", expected)
 	}
 }
 

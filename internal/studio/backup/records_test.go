@@ -22,7 +22,7 @@ func archiveStore(t *testing.T, home string, fill func(*store.Store)) []byte {
 	createKeyring(t, home)
 	useStore(t, home, func(records *store.Store) {
 		fill(records)
-		require.NoError(t, WriteArchive(&archive, home, records))
+		require.NoError(t, writeArchive(t, &archive, home, records))
 	})
 	return archive.Bytes()
 }
@@ -204,7 +204,7 @@ func TestRestoreMergesIntoAStoreOfFormatVersion1ThatNoAgentUses(t *testing.T) {
 	for key, value := range map[string]string{"f": "\x01", "s": store.FormatOwner(studio.Credentials), "e\x01": string(entry)} {
 		require.NoError(t, database.Set([]byte(key), []byte(value), pebble.Sync))
 	}
-	_, err = RestoreArchive(bytes.NewReader(archive), studio.Home)
+	_, err = restoreArchive(bytes.NewReader(archive), studio.Home)
 	require.ErrorContains(t, err, "is another agent running")
 	require.NoError(t, database.Close())
 	restoreHome(t, archive, studio.Home)
@@ -223,7 +223,7 @@ func TestRestoreMergesIntoNoStoreOfAnotherOwnerOrWithAReusedNumber(t *testing.T)
 		useStore(t, home, func(records *store.Store) {
 			require.NoError(t, records.PutMix(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7, GenesisHash: []byte("other")}}}))
 		})
-		_, err := RestoreArchive(bytes.NewReader(archive), home)
+		_, err := restoreArchive(bytes.NewReader(archive), home)
 		require.ErrorContains(t, err, expected)
 		require.Empty(t, readLedger(t, home))
 		require.NoFileExists(t, getGeneratorPath(home))
@@ -245,21 +245,6 @@ func TestRestoreMergesIntoAStoreThatLacksTheConsortiumsFirstID(t *testing.T) {
 	// A new database takes the record from the generator, whose owner it checks.
 	require.NoError(t, os.RemoveAll(store.GetDirectory(rejoined)))
 	require.Equal(t, "spring", readMix(t, rejoined, 7).GetName())
-}
-
-func TestRestoreIntoARejoinedHomeWithoutItsKeyKeepsItsAccounts(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1)
-	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
-	addDesigner(t, home)
-	writeFile(t, getIdentityPath(home, "61.model"), "")
-	archive := archiveStore(t, home, func(records *store.Store) { putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1}) })
-	archiveStore(t, rejoined, func(*store.Store) {})
-	designer := addDesigner(t, rejoined)
-	require.NoError(t, os.Remove(getIdentityPath(rejoined, keyFile)))
-	restoreHome(t, archive, rejoined)
-	accounts, _ := openWorkspaces(t, rejoined)
-	require.Contains(t, accounts.ListAccounts(), designer)
-	require.FileExists(t, getIdentityPath(rejoined, "61.model"))
 }
 
 func TestRestoreKeepsAGeneratorThatIsLaterThanTheBackup(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -68,12 +67,12 @@ func TestDamagedIdentityFileIsNamedAndCostsOnlyItself(t *testing.T) {
 			putSealedMix(t, records, "spring")
 			writeFile(t, getIdentityPath(home, name), "\x00")
 			var omissions OmissionError
-			require.ErrorAs(t, WriteArchive(&archive, home, records), &omissions)
+			require.ErrorAs(t, writeArchive(t, &archive, home, records), &omissions)
 			require.Len(t, omissions, 1)
 			require.Contains(t, omissions[0], name)
 		})
 		for restoredHome, hasJoined := range map[string]bool{t.TempDir(): false, cluster.EnrollStudio("studio-a").Home: true} {
-			result, err := RestoreArchive(bytes.NewReader(archive.Bytes()), restoredHome)
+			result, err := restoreArchive(bytes.NewReader(archive.Bytes()), restoredHome)
 			if name != keyFile && name != profileFile {
 				require.Equal(t, []string{name}, result.DamagedFiles)
 			} else if !hasJoined {
@@ -86,7 +85,7 @@ func TestDamagedIdentityFileIsNamedAndCostsOnlyItself(t *testing.T) {
 			require.NotEqual(t, "\x00", string(content))
 		}
 		if name == keyFile {
-			_, err := RestoreArchive(&archive, cluster.EnrollStudio("studio-b").Home)
+			_, err := restoreArchive(&archive, cluster.EnrollStudio("studio-b").Home)
 			require.ErrorContains(t, err, "belongs to studio-b")
 		}
 	}
@@ -97,7 +96,7 @@ func TestBackupNamesAMissingGeneratorAndMissingSealingKeys(t *testing.T) {
 	useStore(t, home, func(records *store.Store) {
 		putSealedMix(t, records, "spring")
 		require.NoError(t, os.Remove(getGeneratorPath(home)))
-		err := WriteArchive(io.Discard, home, records)
+		err := writeArchive(t, io.Discard, home, records)
 		require.ErrorAs(t, err, new(OmissionError))
 		require.ErrorContains(t, err, getGeneratorPath(home)+" is missing")
 		require.ErrorContains(t, err, "sealing-keys.json is missing")
@@ -107,7 +106,7 @@ func TestBackupNamesAMissingGeneratorAndMissingSealingKeys(t *testing.T) {
 		require.NoError(t, err)
 		record.IsDeleted = true
 		require.NoError(t, records.PutMix(record))
-		require.NoError(t, WriteArchive(io.Discard, home, records))
+		require.NoError(t, writeArchive(t, io.Discard, home, records))
 	})
 }
 
@@ -117,13 +116,13 @@ func TestRestoredHomeAcceptsOnlyItsBackupAndItsOwn(t *testing.T) {
 	addDesigner(t, home)
 	restoreHome(t, first, restoredHome)
 	require.NoError(t, os.RemoveAll(store.GetDirectory(restoredHome)))
-	_, err := RestoreArchive(bytes.NewReader(archiveHome(t, home)), restoredHome)
+	_, err := restoreArchive(bytes.NewReader(archiveHome(t, home)), restoredHome)
 	require.ErrorContains(t, err, "of another backup")
 	restoreHome(t, first, restoredHome)
 	restoreHome(t, archiveHome(t, restoredHome), restoredHome)
 
 	restoreHome(t, first, thirdHome)
-	_, err = RestoreArchive(bytes.NewReader(archiveHome(t, restoredHome)), thirdHome)
+	_, err = restoreArchive(bytes.NewReader(archiveHome(t, restoredHome)), thirdHome)
 	require.ErrorContains(t, err, "of another backup")
 }
 
@@ -131,7 +130,7 @@ func TestRestoredTokensDoNotEndBesideAnAgentThatDoesNotRespond(t *testing.T) {
 	home := t.TempDir()
 	restoreHome(t, archiveHome(t, coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home), home)
 	openStore(t, home)
-	require.ErrorContains(t, EndRestoredTokens(home), "stop the agent")
+	require.ErrorContains(t, EndRestoredTokens(closeTables(home)), "stop the agent")
 	require.True(t, HasRestoredTokens(home))
 }
 
@@ -144,7 +143,7 @@ func TestRestoreKeepsTheLaterRecordsOfAStore(t *testing.T) {
 	useStore(t, home, func(records *store.Store) {
 		putSealedMix(t, records, "spring")
 		require.NoError(t, records.PutLedgerEntry(&apiv1.LedgerEntry{UnixMs: 1}, 1))
-		require.NoError(t, WriteArchive(&archive, home, records))
+		require.NoError(t, writeArchive(t, &archive, home, records))
 		putSealedMix(t, records, "summer")
 		require.NoError(t, records.PutLedgerEntry(&apiv1.LedgerEntry{UnixMs: 2}, 2))
 	})
@@ -210,67 +209,6 @@ func TestRestoreKeepsTheLaterRecordsOfTheStyles(t *testing.T) {
 	}
 }
 
-func TestRestoreGivesALaterWorkspaceAnAccount(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1)
-	home := cluster.EnrollStudio("studio-a").Home
-	earlier, designer := archiveHome(t, home), addDesigner(t, home)
-	_, workspaces := openWorkspaces(t, home)
-	_, err := workspaces.SaveBlend(designer.GetID(),
-		&apiv1.SavedBlend{Mix: 7, Name: "bold", Weights: []*apiv1.StudioWeight{{Studio: "studio-b", Weight: 1}}})
-	require.NoError(t, err)
-	later := archiveHome(t, home)
-	require.NoError(t, os.RemoveAll(pki.GetIdentityDirectory(home)))
-	requireAccount := func(archive []byte, expectedName string) {
-		restoreHome(t, archive, home)
-		accounts, _ := openWorkspaces(t, home)
-		require.Len(t, accounts.ListAccounts(), 2)
-		require.Equal(t, designer.GetID(), accounts.ListAccounts()[1].GetID())
-		require.Equal(t, expectedName, accounts.ListAccounts()[1].Name)
-	}
-	requireAccount(earlier, "restored-"+designer.GetID())
-	require.NoError(t, EndRestoredTokens(home))
-	requireAccount(later, designer.Name)
-}
-
-func TestRestoreOfALostKeyReplacesNoOtherFile(t *testing.T) {
-	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
-	createKeyring(t, home)
-	writeFile(t, getIdentityPath(home, "limits.json"), `{"is_paused": false}`)
-	writeFile(t, getIdentityPath(home, "61.model"), "")
-	archive, designer := archiveHome(t, home), addDesigner(t, home)
-	const limits = `{"is_paused": true}`
-	writeFile(t, getIdentityPath(home, "limits.json"), limits)
-	for _, lostFiles := range [][]string{{"61.model", keyFile}, {keyFile, profileFile}} {
-		for _, name := range lostFiles {
-			require.NoError(t, os.Remove(getIdentityPath(home, name)))
-		}
-		restoreHome(t, archive, home)
-		_, err := pki.OpenCredentials(home)
-		require.NoError(t, err)
-		accounts, _ := openWorkspaces(t, home)
-		require.Contains(t, accounts.ListAccounts(), designer)
-		actual, err := os.ReadFile(getIdentityPath(home, "limits.json"))
-		require.NoError(t, err)
-		require.JSONEq(t, limits, string(actual))
-		require.NoFileExists(t, getIdentityPath(home, "61.model"))
-	}
-}
-
-func TestRestoreReturnsSingleLostFiles(t *testing.T) {
-	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
-	writeFile(t, getIdentityPath(home, "limits.json"), "{}")
-	writeFile(t, getIdentityPath(home, "descriptions.json"), "{}")
-	archive := archiveHome(t, home)
-	for _, name := range []string{"limits.json", "authority.pem"} {
-		require.NoError(t, os.Remove(getIdentityPath(home, name)))
-		restoreHome(t, archive, home)
-		require.FileExists(t, getIdentityPath(home, name))
-	}
-	require.NoError(t, os.Remove(getIdentityPath(home, "descriptions.json")))
-	restoreHome(t, archive, home)
-	require.NoFileExists(t, getIdentityPath(home, "descriptions.json"), "the coordinator has the later texts")
-}
-
 func TestDamagedRecordOfTheStylesIsReplacedByItsCopyOrStaysDamaged(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	for _, name := range []string{styles.MembershipFile, styles.DefinitionsFile} {
@@ -280,7 +218,7 @@ func TestDamagedRecordOfTheStylesIsReplacedByItsCopyOrStaysDamaged(t *testing.T)
 			useStore(t, home, func(records *store.Store) {
 				writeFile(t, getIdentityPath(home, name), "damaged record")
 				writeFile(t, filepath.Join(pki.GetStateDirectory(home), name), copied)
-				require.ErrorContains(t, WriteArchive(&archive, home, records), name)
+				require.ErrorContains(t, writeArchive(t, &archive, home, records), name)
 			})
 			rejoined := cluster.EnrollStudio("studio-a").Home
 			restoreHome(t, archive.Bytes(), rejoined)
@@ -289,17 +227,6 @@ func TestDamagedRecordOfTheStylesIsReplacedByItsCopyOrStaysDamaged(t *testing.T)
 			require.Contains(t, string(actual), expected)
 		}
 	}
-}
-
-func TestBackupNamesDamageThatStillDecodes(t *testing.T) {
-	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
-	addDesigner(t, home)
-	path := getIdentityPath(home, "accounts.json")
-	intact, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Contains(t, string(intact), `"token_hash"`)
-	writeFile(t, path, string(bytes.Replace(intact, []byte(`"token_hash"`), []byte(`"token_hasi"`), 1)))
-	require.ErrorContains(t, WriteArchive(io.Discard, home, openStore(t, home)), "accounts.json")
 }
 
 func TestBackupWithoutAMembershipAddsDefinitionsOnlyToANewIdentity(t *testing.T) {
@@ -319,51 +246,6 @@ func TestBackupWithoutAMembershipAddsDefinitionsOnlyToANewIdentity(t *testing.T)
 	}
 }
 
-func TestRestoredAccountOwnsItsMixesAndNotItsSuccessors(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1)
-	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
-	designer := addDesigner(t, home)
-	archive := archiveHome(t, home)
-	accounts, workspaces := openWorkspaces(t, rejoined)
-	_, err := accounts.AddAccount(account.Account{Name: designer.Name})
-	require.NoError(t, err)
-	require.NoError(t, accounts.RemoveAccount(designer.Name, []string{"later"}, workspaces.RemoveWorkspace))
-	restoreHome(t, archive, rejoined)
-	accounts, _ = openWorkspaces(t, rejoined)
-	restored := accounts.ListAccounts()[1]
-	require.True(t, restored.HasRequested(&apiv1.MixRequest{Id: "own", Designer: designer.Name}))
-	require.False(t, restored.HasRequested(&apiv1.MixRequest{Id: "later", Designer: designer.Name}))
-}
-
-func TestRestoredAccountOwnsItsMixesAlthoughItsRemovalIsRecorded(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1)
-	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
-	designer := addDesigner(t, home)
-	image := copyHome(t, home)
-	accounts, workspaces := openWorkspaces(t, home)
-	require.NoError(t, accounts.RemoveAccount(designer.Name, []string{"own"}, workspaces.RemoveWorkspace))
-	restoreHome(t, archiveHome(t, home), image)
-	restoreHome(t, archiveHome(t, image), rejoined)
-	accounts, _ = openWorkspaces(t, rejoined)
-	require.True(t, accounts.ListAccounts()[1].HasRequested(&apiv1.MixRequest{Id: "own", Designer: designer.Name}))
-}
-
-func TestBackupWithoutSealingKeysReplacesOnlyALostKey(t *testing.T) {
-	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
-	var archive bytes.Buffer
-	writeFile(t, getIdentityPath(home, "limits.json"), "{}")
-	useStore(t, home, func(records *store.Store) { require.NoError(t, WriteArchive(&archive, home, records)) })
-	createKeyring(t, home)
-	const limits = `{"is_paused": true}`
-	writeFile(t, getIdentityPath(home, "limits.json"), limits)
-	require.NoError(t, os.Remove(getIdentityPath(home, keyFile)))
-	restoreHome(t, archive.Bytes(), home)
-	require.FileExists(t, getIdentityPath(home, keyFile))
-	actual, err := os.ReadFile(getIdentityPath(home, "limits.json"))
-	require.NoError(t, err)
-	require.JSONEq(t, limits, string(actual))
-}
-
 func TestBackupHasTheCopyOfAMissingRecordOfTheStyles(t *testing.T) {
 	home, restoredHome := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home, t.TempDir()
 	names := []string{styles.MembershipFile, styles.DefinitionsFile}
@@ -374,21 +256,5 @@ func TestBackupHasTheCopyOfAMissingRecordOfTheStyles(t *testing.T) {
 	restoreHome(t, archiveHome(t, home), restoredHome)
 	for _, name := range names {
 		require.FileExists(t, getIdentityPath(restoredHome, name))
-	}
-}
-
-func TestAccountOwnsNoRestoredMixOfAnotherAccountOfItsName(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1)
-	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
-	request := &apiv1.MixRequest{Id: "own", Designer: addDesigner(t, home).Name, Cohort: []*apiv1.Share{{Studio: "studio-a"}}}
-	require.Equal(t, request.GetDesigner(), addDesigner(t, rejoined).Name)
-	archive := archiveStore(t, home, func(records *store.Store) {
-		spec := &apiv1.MixSpec{Number: 7, Request: request}
-		require.NoError(t, records.PutMix(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: spec}}))
-	})
-	for restoredHome, expected := range map[string]bool{home: true, rejoined: false} {
-		restoreHome(t, archive, restoredHome)
-		accounts, _ := openWorkspaces(t, restoredHome)
-		require.Equal(t, expected, accounts.ListAccounts()[1].HasRequested(request))
 	}
 }

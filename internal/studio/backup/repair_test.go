@@ -36,12 +36,12 @@ func addPhotos(t *testing.T, home string) (index *apiv1.Workspace, paths []strin
 
 func archiveHome(t *testing.T, home string) []byte {
 	var archive bytes.Buffer
-	require.NoError(t, WriteArchive(&archive, home, openStore(t, t.TempDir())))
+	require.NoError(t, writeArchive(t, &archive, home, openStore(t, t.TempDir())))
 	return archive.Bytes()
 }
 
 func restoreHome(t *testing.T, archive []byte, home string) {
-	_, err := RestoreArchive(bytes.NewReader(archive), home)
+	_, err := restoreArchive(bytes.NewReader(archive), home)
 	require.NoError(t, err)
 }
 
@@ -63,7 +63,7 @@ func TestBackupNamesDamagedPhotosAndRestoreRepairsThem(t *testing.T) {
 	require.NoError(t, os.Remove(paths[1]))
 
 	var omissions OmissionError
-	require.ErrorAs(t, WriteArchive(io.Discard, home, openStore(t, t.TempDir())), &omissions)
+	require.ErrorAs(t, writeArchive(t, io.Discard, home, openStore(t, t.TempDir())), &omissions)
 	require.Len(t, omissions, 2)
 	require.Contains(t, omissions[0], "coat.png")
 	require.Contains(t, omissions[1], "dress.png")
@@ -79,7 +79,6 @@ func TestRepeatedRestoreKeepsNamesAndRemovesEarlierStaging(t *testing.T) {
 	staging := filepath.Join(home, ".restore-123")
 	require.NoError(t, os.Mkdir(staging, 0o700))
 	require.NoError(t, os.Remove(paths[0]))
-	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(paths[0]), "index-1")))
 	restoreHome(t, archive, home)
 	requireWorkspace(t, home, expected)
 	require.NoDirExists(t, staging)
@@ -91,7 +90,7 @@ func TestRestoreRefusesDirectoriesThatTheStoreWouldReplaceOrDelete(t *testing.T)
 	for _, suffix := range []string{".previous", ".removed"} {
 		directory := store.GetDirectory(home) + suffix
 		require.NoError(t, os.MkdirAll(directory, 0o700))
-		_, err := RestoreArchive(bytes.NewReader(archive), home)
+		_, err := restoreArchive(bytes.NewReader(archive), home)
 		require.ErrorContains(t, err, directory)
 		require.NoError(t, os.Remove(directory))
 	}
@@ -101,7 +100,7 @@ func TestRestoreAfterAJoinReturnsEveryAccountAndSetting(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	home := cluster.EnrollStudio("studio-a").Home
 	accounts, _ := openWorkspaces(t, home)
-	token, err := accounts.AddAccount(account.Account{Name: "kenji", IsOwner: true, DefaultStyle: "flats"})
+	token, err := accounts.AddAccount(&apiv1.Account{Name: "kenji", Role: apiv1.AccountRole_ACCOUNT_ROLE_OWNER, DefaultStyle: "flats"})
 	require.NoError(t, err)
 	_, err = accounts.SetDefaultStyle(account.OwnerName, "ink")
 	require.NoError(t, err)
@@ -117,7 +116,6 @@ func TestRestoreAfterAJoinReturnsEveryAccountAndSetting(t *testing.T) {
 	}
 	_, err = restored.Authenticate(token)
 	require.Error(t, err)
-	require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(rejoined), "limits.json"))
 }
 
 func TestRestoreReplacesTheOwnerToken(t *testing.T) {
@@ -147,7 +145,7 @@ func TestRestoreAdoptsTheConsortiumIDOfABackupWithTheSameAuthority(t *testing.T)
 	archive, rejoined := archiveHome(t, original.Home), cluster.EnrollStudio("studio-a")
 	restoreHome(t, archive, rejoined.Home)
 	require.Equal(t, "first-authority", rejoined.Credentials.GetConsortiumID())
-	_, err := RestoreArchive(bytes.NewReader(archive), coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home)
+	_, err := restoreArchive(bytes.NewReader(archive), coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home)
 	require.ErrorContains(t, err, "in consortium first-authority")
 }
 

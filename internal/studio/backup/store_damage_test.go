@@ -20,7 +20,7 @@ func TestCredentialsIdentifyAStoreWithoutAnOwnerRecord(t *testing.T) {
 	useStore(t, home, func(records *store.Store) {
 		putSealedMix(t, records, "coats")
 		createKeyring(t, home)
-		require.NoError(t, WriteArchive(&archive, home, records))
+		require.NoError(t, writeArchive(t, &archive, home, records))
 	})
 	for _, damagedHome := range []string{home, otherHome, keylessHome} {
 		for range 2 { // The second opening moves the records into a table.
@@ -34,7 +34,7 @@ func TestCredentialsIdentifyAStoreWithoutAnOwnerRecord(t *testing.T) {
 	}
 	require.NoError(t, os.Remove(getIdentityPath(keylessHome, keyFile)))
 	for refusedHome, expectedOwner := range map[string]string{otherHome: "studio-b", keylessHome: "an unknown studio"} {
-		_, err := RestoreArchive(bytes.NewReader(archive.Bytes()), refusedHome)
+		_, err := restoreArchive(bytes.NewReader(archive.Bytes()), refusedHome)
 		require.ErrorContains(t, err, "store belongs to "+expectedOwner)
 	}
 	restoreHome(t, archive.Bytes(), home)

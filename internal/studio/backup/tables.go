@@ -7,6 +7,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
 // extractTableRecords returns the records of the backup in staging, and removes them from its identity directory.
@@ -18,7 +19,7 @@ func extractTableRecords(staging string) ([]records.Record, error) {
 	return archived.ListRecords(), errors.Join(archived.Close(), os.RemoveAll(records.ListPaths(staging)[0]))
 }
 
-func mergeTableRecords(home string, archived []records.Record) error {
+func mergeTableRecords(staging, home string, archived []records.Record) error {
 	existing, err := migrate.OpenHome(home, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
@@ -27,5 +28,8 @@ func mergeTableRecords(home string, archived []records.Record) error {
 		batch.Merge(archived...)
 		return nil
 	})
+	if err == nil {
+		err = workspace.RestoreFiles(staging, home, existing)
+	}
 	return errors.Join(err, existing.Close())
 }

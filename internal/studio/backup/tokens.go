@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/migrate"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
@@ -29,7 +32,8 @@ func getRestoreMarkerPath(home string) string {
 
 // markTokensRestored also ends the built-in owner's token, which that machine's disk holds in plain text.
 func markTokensRestored(home, archiveDigest string) error {
-	return errors.Join(account.EndOwnerToken(home), atomicfile.WriteFile(getRestoreMarkerPath(home), []byte(archiveDigest+" "+rand.Text())))
+	return errors.Join(os.RemoveAll(agentclient.GetOwnerTokenPath(home)),
+		atomicfile.WriteFile(getRestoreMarkerPath(home), []byte(archiveDigest+" "+rand.Text())))
 }
 
 // removeEnrollmentKeys deletes the keys of the joins of the machine that wrote the backup in staging. With one of them, a join with
@@ -91,17 +95,21 @@ func CheckTokensCanEnd(home string) error {
 	case isDamageError(err):
 		return fmt.Errorf("%w\nthe join needs that file to end this home's tokens: repair it with `sketchmix studio restore`, or move it away. "+
 			"Each workspace then gets an account named restored-ID, which `sketchmix studio account list` shows", err)
-	case !errors.Is(err, fs.ErrNotExist):
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
-	return nil
+	tables, err := migrate.OpenHome(home, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	return tables.Close()
 }
 
 const runningAgentFormat = "stop the agent before you join, because the join ends this home's tokens and workers: %w"
 
 // hasTokenFiles is also true if the owner has deleted the built-in owner's token, or if EndRestoredTokens was interrupted.
 func hasTokenFiles(home string) bool {
-	return HasTokens(home) || slices.ContainsFunc([]string{"accounts.json", "workers.json", "lan.pem"}, func(name string) bool {
+	return HasTokens(home) || slices.ContainsFunc([]string{records.FileName, "accounts.json", "workers.json", "lan.pem"}, func(name string) bool {
 		_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(home), name))
 		return !errors.Is(err, fs.ErrNotExist)
 	})
@@ -119,7 +127,11 @@ func EndRestoredTokens(home string) error {
 		return fmt.Errorf(runningAgentFormat, err)
 	}
 	defer lock.Close()
-	err = errors.Join(account.EndTokens(home), account.EndOwnerToken(home)) // EndTokens creates a new token of the owner.
+	tables, err := migrate.OpenHome(home, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	err = errors.Join(account.EndTokens(home, tables), tables.Close())
 	for _, name := range []string{"workers.json", "lan.pem"} {
 		err = errors.Join(err, atomicfile.RemoveAll(filepath.Join(pki.GetIdentityDirectory(home), name)))
 	}

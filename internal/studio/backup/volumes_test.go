@@ -39,7 +39,7 @@ func TestRestoreRenamesNoFileIntoADirectoryOfTheHome(t *testing.T) {
 	record := &storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7}}, Generator: &apiv1.GeneratorInfo{}}
 	require.NoError(t, records.PutGenerator(record, &storepb.Generator{Info: record.GetGenerator(), Generator: []byte("weights")}))
 	require.NoError(t, records.PutMix(record))
-	require.NoError(t, WriteArchive(&archive, original, records))
+	require.NoError(t, writeArchive(t, &archive, original, records))
 
 	home, linkDirectory := t.TempDir(), t.TempDir()
 	listFiles := func(pattern string) (paths []string) {
@@ -57,7 +57,7 @@ func TestRestoreRenamesNoFileIntoADirectoryOfTheHome(t *testing.T) {
 	}
 	var stagedFiles []fs.FileInfo
 	stagedGenerator := filepath.Join("state", stagingPrefix+"*", "state", "generators", "7")
-	_, err := RestoreArchive(io.MultiReader(&archive, endObserver(func() {
+	_, err := restoreArchive(io.MultiReader(&archive, endObserver(func() {
 		coordinatortest.WaitUntil(t, "the generator is staged", func() bool {
 			return len(listFiles(stagedGenerator)) == 1
 		})

@@ -15,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
@@ -47,6 +48,7 @@ type Config struct {
 	// SharesSlots makes workers run the tasks of the agent's slots instead of adding their own.
 	SharesSlots bool
 
+	Records  *records.Store
 	Group    *lifecycle.Group
 	Observer client.Observer
 	Logger   *slog.Logger

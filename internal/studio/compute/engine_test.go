@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,6 +20,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -50,9 +50,10 @@ func startEngine(t *testing.T, home string, limits *apiv1.ComputeLimits, runTask
 	extra := training.Model{
 		Definition: gan.ListDefinitions()[0], NewTrainer: func([]byte) (training.StyleTrainer, error) { return f, nil },
 	}
-	var err error
+	tables, err := records.Open(home, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
 	f.Engine, err = Open(Config{
-		Home: home, Limits: limits, MaxScanInterval: time.Minute,
+		Home: home, Records: tables, Limits: limits, MaxScanInterval: time.Minute,
 		Group: group, Observer: client.NopObserver{}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		FindExtraModel: func(string) (training.Model, bool) { return extra, true },
 		ReportBacklog:  func(time.Duration) {}, OnChange: func() {},
@@ -67,6 +68,7 @@ func startEngine(t *testing.T, home string, limits *apiv1.ComputeLimits, runTask
 		group.Stop()
 		group.Wait()
 		f.Close()
+		require.NoError(t, tables.Close())
 	})
 	t.Cleanup(f.stopEngine)
 	return f
@@ -226,8 +228,4 @@ func TestLaterOfOwnersLimitAndStartSettingWins(t *testing.T) {
 	require.EqualValues(t, 2, restartEngine(4, nil))
 	require.EqualValues(t, 3, restartEngine(3, nil))
 	require.EqualValues(t, 4, restartEngine(4, nil))
-
-	version1 := []byte(`{"format_version": 1, "limits": {"slot_count": 1}}`)
-	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "limits.json"), version1, 0o600))
-	require.EqualValues(t, 4, restartEngine(4, nil), "the start setting was in effect under the release that wrote the file")
 }

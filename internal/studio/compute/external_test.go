@@ -22,6 +22,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -43,7 +44,7 @@ func testWithExternalHead(t *testing.T, test func(*testing.T, *externalFixture))
 		home, group := t.TempDir(), lifecycle.NewGroup()
 		require.NoError(t, os.MkdirAll(pki.GetIdentityDirectory(home), 0o700))
 		engine, err := Open(Config{
-			Home: home, MaxScanInterval: time.Hour, Models: gan.ListTestModels()[:1], PreparedModels: []string{},
+			Home: home, Records: records.NewInMemory(), MaxScanInterval: time.Hour, Models: gan.ListTestModels()[:1], PreparedModels: []string{},
 			Data: styles.RenderedSource{dataset.DefaultStyle: {PairCount: pairCount, RenderPairs: func(size int) *dataset.Pairs {
 				return synthetic.NewStudio(1, 0).RenderPairs(pairCount, size)
 			}}},

@@ -1,10 +1,7 @@
 package compute
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
@@ -13,22 +10,22 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/jsonfile"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
 const (
-	// limitsFormatVersion 2 adds StartLimits.
-	limitsFormatVersion = 2
-	bytesPerKilobit     = 125
-	minUplinkKbps       = (client.MinUplinkBytesPerSecond + bytesPerKilobit - 1) / bytesPerKilobit
+	bytesPerKilobit = 125
+	minUplinkKbps   = (client.MinUplinkBytesPerSecond + bytesPerKilobit - 1) / bytesPerKilobit
 )
 
-type limitsFile struct {
-	FormatVersion int                  `json:"format_version"`
-	Limits        *apiv1.ComputeLimits `json:"limits"`
-	// StartLimits holds the flags and settings of the agent that wrote the file.
+// LimitsTable has one record, with an empty key.
+var LimitsTable = records.NewTable[StoredLimits]("limits")
+
+// StoredLimits holds the fields that the owner has set.
+type StoredLimits struct {
+	Limits *apiv1.ComputeLimits `json:"limits"`
+	// StartLimits holds the flags and settings of the agent that wrote the record.
 	StartLimits *apiv1.ComputeLimits `json:"start_limits"`
 }
 
@@ -41,24 +38,20 @@ type limitsState struct {
 	pauseReason string
 }
 
-func (e *Engine) getLimitsPath() string {
-	return filepath.Join(pki.GetIdentityDirectory(e.config.Home), "limits.json")
-}
-
 func (e *Engine) openLimits() error {
-	file := limitsFile{Limits: &apiv1.ComputeLimits{}}
-	if err := jsonfile.ReadAndMigrateFile(e.getLimitsPath(), limitsFormatVersion, &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	record, exists, err := LimitsTable.Get(e.config.Records, "")
+	if err != nil {
 		return err
 	}
 	defaults := &apiv1.ComputeLimits{
 		IsPaused: new(false), SlotCount: new(uint32(max(1, runtime.GOMAXPROCS(0)/2))),
 		MaxUplinkKbps: new(uint32(0)), ActiveHours: new(""),
 	}
-	stored, start := mergeLimits(file.Limits), mergeLimits(e.config.Limits)
+	stored, start := mergeLimits(record.Limits), mergeLimits(e.config.Limits)
 	// The later decision wins: a start setting replaces the owner's limit only if it has changed since. With format
 	// version 1 it always did.
 	for field, value := range start.ProtoReflect().Range {
-		if previous := file.StartLimits.ProtoReflect(); !previous.Has(field) || !previous.Get(field).Equal(value) {
+		if previous := record.StartLimits.ProtoReflect(); !previous.Has(field) || !previous.Get(field).Equal(value) {
 			stored.ProtoReflect().Clear(field)
 		}
 	}
@@ -66,7 +59,7 @@ func (e *Engine) openLimits() error {
 	if err := validateLimits(effective); err != nil {
 		return err
 	}
-	if file.FormatVersion != 0 && !proto.Equal(file.StartLimits, start) {
+	if exists && !proto.Equal(record.StartLimits, start) {
 		if err := e.storeLimits(stored); err != nil {
 			return err
 		}
@@ -76,7 +69,11 @@ func (e *Engine) openLimits() error {
 }
 
 func (e *Engine) storeLimits(stored *apiv1.ComputeLimits) error {
-	return jsonfile.WriteFile(e.getLimitsPath(), limitsFile{limitsFormatVersion, stored, mergeLimits(e.config.Limits)})
+	return e.config.Records.Update(func(batch *records.Batch) error {
+		LimitsTable.Put(batch, "", StoredLimits{stored, mergeLimits(e.config.Limits)})
+		batch.UseReserve() // A full disk must not prevent a pause.
+		return nil
+	})
 }
 
 func mergeLimits(layers ...*apiv1.ComputeLimits) *apiv1.ComputeLimits {

@@ -1,18 +1,12 @@
 package compute
 
 import (
-	"google.golang.org/protobuf/proto"
-
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 )
 
-// ListMissingFiles returns the paths of the lost identity files whose limits, workers or models e still has in memory.
+// ListMissingFiles returns the paths of the lost identity files whose workers or models e still has in memory.
 func (e *Engine) ListMissingFiles() []string {
-	e.limits.mutex.Lock()
-	hasStoredLimits := proto.Size(e.limits.stored) > 0
-	e.limits.mutex.Unlock()
-	paths := append(atomicfile.ListMissingFiles(map[string]bool{e.getLimitsPath(): hasStoredLimits}), e.workers.ListMissingFiles()...)
+	paths := e.workers.ListMissingFiles()
 	for _, trainer := range e.listExternalTrainers() {
 		name := trainer.DescribeModel().GetManifest().GetName()
 		if len(external.ListMissingModelFiles(e.config.Home, name)) == 0 {

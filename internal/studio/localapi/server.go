@@ -21,6 +21,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
@@ -41,9 +42,10 @@ type Config struct {
 
 	Group *lifecycle.Group
 	// Store is only read. Mix records are changed through Mixes.
-	Store  *store.Store
-	Ledger *ledger.Ledger
-	Client *client.Client
+	Store   *store.Store
+	Records *records.Store
+	Ledger  *ledger.Ledger
+	Client  *client.Client
 	// ByteCounts is the traffic with the coordinator.
 	ByteCounts *client.ByteCounts
 	Compute    *compute.Engine
@@ -97,29 +99,27 @@ func Listen(config Config) (_ *Server, err error) {
 		statuses:   lru.NewCache[statusKey, *apiv1.MixStatus](maxCachedTimingCount),
 		bodyBudget: semaphore.NewWeighted(maxDrawRequestBytes), generatorSlots: semaphore.NewWeighted(generatorSlotCount),
 	}
-	if server.accounts, err = openAccounts(config.Home); err != nil {
+	if server.accounts, err = openAccounts(config.Home, config.Records); err != nil {
 		return nil, err
 	}
 	if server.hook, err = config.Events.OpenHook(config.HookCommand); err != nil {
 		return nil, err
 	}
 	quotaBytes := cmp.Or(config.WorkspaceQuotaBytes, workspace.DefaultQuotaBytes)
-	if server.workspaces, err = workspace.Open(config.Home, quotaBytes, config.Logger); err != nil {
+	if server.workspaces, err = workspace.Open(config.Home, config.Records, quotaBytes, config.Logger); err != nil {
 		return nil, err
 	}
 	return server, server.openListeners()
 }
 
-// openAccounts leaves no workspace of home without an account, although accounts.json may have been lost.
-func openAccounts(home string) (*account.Registry, error) {
-	accountIDs, err := workspace.ListAccountIDs(home)
-	if err == nil {
-		err = account.AddMissingAccounts(home, accountIDs)
-	}
-	if err != nil {
+// openAccounts leaves no workspace of home without an account, although all records may have been lost.
+func openAccounts(home string, tables *records.Store) (*account.Registry, error) {
+	accountIDs, listErr := workspace.ListAccountIDs(home)
+	accounts, err := account.Open(home, tables)
+	if err := cmp.Or(listErr, err); err != nil {
 		return nil, err
 	}
-	return account.Open(home)
+	return accounts, accounts.AddMissingAccounts(accountIDs)
 }
 
 func (s *Server) isRequester(spec *apiv1.MixSpec) bool { return spec.GetRequester() == s.studio }

@@ -6,10 +6,9 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/studio/account"
-	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/web"
 )
 
@@ -19,12 +18,8 @@ type (
 )
 
 func (s *agentService) AddAccount(ctx context.Context, request *accountRequest) (_ *tokenResponse, err error) {
-	added := account.Account{Name: request.Msg.GetName(), IsOwner: request.Msg.GetRole() == apiv1.AccountRole_ACCOUNT_ROLE_OWNER}
+	added := proto.CloneOf(request.Msg)
 	if added.DefaultStyle, err = s.resolveStyle(ctx, request.Msg.GetDefaultStyle()); err != nil {
-		return nil, err
-	}
-	added.IsPredecessorListPending = !s.tryCopyMixList(ctx)
-	if added.PredecessorMixes, err = s.listRequestedIDs(added.Name); err != nil {
 		return nil, err
 	}
 	token, err := s.accounts.AddAccount(added)
@@ -32,43 +27,6 @@ func (s *agentService) AddAccount(ctx context.Context, request *accountRequest) 
 		return nil, err
 	}
 	return s.buildTokenResponse(ctx, token)
-}
-
-// tryCopyMixList reports whether the store now holds every mix that the coordinator has of this studio.
-func (s *Server) tryCopyMixList(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	return s.mixes.GetSessionStatus().IsConnected && s.mixes.CopyMixList(ctx) == nil
-}
-
-// completePredecessorList must precede each request of caller to the coordinator, which drops designer_id below feature level 3. It
-// returns the updated account.
-func (s *Server) completePredecessorList(ctx context.Context, caller account.Account) (account.Account, error) {
-	if !caller.IsPredecessorListPending {
-		return caller, nil
-	}
-	mixIDs, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable, func(ctx context.Context) ([]string, error) {
-		if err := s.mixes.CopyMixList(ctx); err != nil {
-			return nil, err
-		}
-		return s.listRequestedIDs(caller.Name)
-	})
-	if err != nil {
-		return caller, err
-	}
-	return s.accounts.CompletePredecessorList(caller, mixIDs)
-}
-
-// listRequestedIDs returns the IDs of the mixes that any account has requested under name, and that may have no designer_id.
-func (s *Server) listRequestedIDs(name string) ([]string, error) {
-	ids := s.mixes.ListUnansweredIDs(name)
-	err := s.store.VisitMixes(func(record *storepb.MixRecord) error {
-		if s.hasRequested(account.Account{Name: name}, record) {
-			ids = append(ids, record.GetMix().GetSpec().GetRequest().GetId())
-		}
-		return nil
-	})
-	return ids, err
 }
 
 func (s *agentService) ResetToken(ctx context.Context, request *accountRequest) (*tokenResponse, error) {
@@ -117,18 +75,11 @@ func (s *agentService) ListAccounts(
 
 func (s *agentService) RemoveAccount(ctx context.Context, request *accountRequest) (*emptyResponse, error) {
 	defer s.calls.endInvalidCalls(ctx, s.accounts)
-	name := request.Msg.GetName()
-	for _, stored := range s.accounts.ListAccounts() {
-		if strings.EqualFold(stored.Name, name) {
-			name = stored.Name
-		}
-	}
-	// The store may lack these mixes when the name is added again.
-	mixIDs, err := s.listRequestedIDs(name)
+	id, err := s.accounts.RemoveAccount(request.Msg.GetName())
 	if err != nil {
 		return nil, err
 	}
-	return buildResponse(&apiv1.EmptyResponse{}, s.accounts.RemoveAccount(name, mixIDs, s.workspaces.RemoveWorkspace))
+	return buildResponse(&apiv1.EmptyResponse{}, s.workspaces.RemoveWorkspace(id))
 }
 
 func (s *agentService) GetSessionToken(

@@ -142,7 +142,7 @@ func (s *agentService) Draw(
 		return s.workspaces.VisitFile(ctx, accountID, id, visit)
 	}}
 	source.CheckFile = func(id string) error {
-		_, err := s.workspaces.FindPath(accountID, id, false)
+		_, err := s.workspaces.FindPath(accountID, id)
 		return err
 	}
 	response := &apiv1.DrawResponse{Mix: found.key.mix, IsPreview: found.preview != nil}

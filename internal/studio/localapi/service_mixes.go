@@ -51,13 +51,6 @@ func (s *Server) createMix(
 	}
 	complete := buildMixRequest(request, plan, getCaller(ctx).Name)
 	complete.RepeatedMix, complete.Mix.DesignerId = repeatedMix, getCaller(ctx).GetID()
-	if len(complete.Mix.GetCohort()) > 1 {
-		caller, err := s.completePredecessorList(ctx, getCaller(ctx))
-		if err != nil {
-			return nil, err
-		}
-		ctx = context.WithValue(ctx, callerKey{}, caller)
-	}
 	mix, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeOutcomeUnknown, func(ctx context.Context) (*apiv1.Mix, error) {
 		return s.mixes.CreateMix(ctx, complete)
 	})

@@ -232,9 +232,8 @@ func (s *agentService) CreateBackup(
 ) error {
 	output := bufio.NewWriterSize(backupWriter{stream}, streamChunkBytes)
 	// These files are optional, so only their readers can tell a lost one from one that never existed.
-	missingPaths := slices.Concat(s.accounts.ListMissingFiles(), s.compute.ListMissingFiles(), s.mixes.ListMissingFiles(),
-		s.workspaces.ListMissingDirectories())
-	err := backup.WriteArchive(output, s.config.Home, s.store, consent.PendingSharingFile)
+	missingPaths := slices.Concat(s.compute.ListMissingFiles(), s.mixes.ListMissingFiles())
+	err := backup.WriteArchive(output, s.config.Home, s.config.Records, s.store, consent.PendingSharingFile, "generation.json")
 	omissions, isValid := errors.AsType[backup.OmissionError](err)
 	if err != nil && !isValid {
 		return err

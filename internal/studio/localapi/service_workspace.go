@@ -69,7 +69,7 @@ func (s *Server) uploadFile(writer http.ResponseWriter, request *http.Request) {
 func (s *Server) downloadFile(writer http.ResponseWriter, request *http.Request) {
 	accountID, id, isThumbnail := getCaller(request.Context()).GetID(), request.PathValue("id"), request.URL.Query().Has("thumbnail")
 	var thumbnail []byte
-	path, err := s.workspaces.FindPath(accountID, id, false)
+	path, err := s.workspaces.FindPath(accountID, id)
 	if err == nil && isThumbnail {
 		thumbnail, err = s.workspaces.ReadThumbnail(request.Context(), accountID, id)
 	} else if err == nil {

@@ -22,8 +22,8 @@ import (
 
 // Old files have no times. Their values get these versions, so a home's beat a backup's, and any later write beats both.
 const (
-	backupBaseVersion = 1
-	homeBaseVersion   = 1 << 20
+	backupBaseVersion = 1 << 20
+	homeBaseVersion   = 1 << 30
 )
 
 // step migrates one domain. Steps run in the order of their files' names.

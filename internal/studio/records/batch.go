@@ -20,6 +20,7 @@ type Reader interface {
 // Batch collects the writes of one Update. A write that cannot be encoded fails that Update.
 type Batch struct {
 	committed, writes recordSet
+	clock             *uint64
 	usesReserve       bool
 	baseVersion       uint64
 	commitCallbacks   []func()
@@ -46,7 +47,12 @@ func (b *Batch) Merge(records ...Record) {
 
 // getNextVersion returns the time, so that the later write of two homes wins, but at least one more than previous.
 func (b *Batch) getNextVersion(previous Record) uint64 {
-	return max(min(previous.Version, finalVersion-1)+1, cmp.Or(b.baseVersion, uint64(max(0, time.Now().UnixMicro()))))
+	if b.baseVersion > 0 {
+		b.baseVersion++
+	} else {
+		*b.clock = max(*b.clock+1, uint64(max(0, time.Now().UnixMicro())))
+	}
+	return max(min(previous.Version, finalVersion-1)+1, cmp.Or(b.baseVersion, *b.clock))
 }
 
 func (b *Batch) getRecord(table, key string) Record {

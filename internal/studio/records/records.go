@@ -84,10 +84,12 @@ type Store struct {
 	logger *slog.Logger
 	lock   *flock.Flock
 
-	// writeMutex serializes batches, and guards files. It is taken before mutex.
+	// writeMutex serializes batches, and guards the following fields. It is taken before mutex.
 	writeMutex sync.Mutex
 	files      []*file
 	isClosed   bool
+	// clock is the Unix time of the latest write, in microseconds. It rises with each write.
+	clock uint64
 
 	// mutex guards the following fields. A writer holds both mutexes, so either one suffices to read.
 	mutex   sync.RWMutex
@@ -167,7 +169,7 @@ func (s *Store) Update(fill func(*Batch) error) error {
 	if s.isClosed {
 		return errors.New("the record store is closed")
 	}
-	batch := &Batch{committed: s.records, writes: recordSet{}}
+	batch := &Batch{committed: s.records, writes: recordSet{}, clock: &s.clock}
 	if err := fill(batch); err != nil || batch.err != nil {
 		return cmp.Or(err, batch.err)
 	}

@@ -2,9 +2,12 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
@@ -91,6 +94,24 @@ func (t Table[T]) List(reader Reader) (values map[string]T, err error) {
 		}
 	}
 	return values, nil
+}
+
+// ListInWriteOrder returns all values by ascending version.
+func (t Table[T]) ListInWriteOrder(reader Reader) (values []T, err error) {
+	records := slices.DeleteFunc(slices.Collect(maps.Values(reader.copyTable(t.name))), Record.isTombstone)
+	slices.SortFunc(records, func(first, second Record) int {
+		return cmp.Or(cmp.Compare(first.Version, second.Version), cmp.Compare(first.Key, second.Key))
+	})
+	values = make([]T, len(records))
+	for i := 0; i < len(records) && err == nil; i++ {
+		values[i], err = t.decodeRecord(records[i])
+	}
+	return values, err
+}
+
+// IsUnknown reports whether key has neither a value nor a tombstone.
+func (t Table[T]) IsUnknown(reader Reader, key string) bool {
+	return reader.getRecord(t.name, key).Table == ""
 }
 
 // IsDeleted reports whether key has a tombstone.

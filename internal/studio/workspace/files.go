@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -23,6 +24,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
 const (
@@ -80,17 +82,21 @@ func (s *Store) AddFile(ctx context.Context, accountID string, file *apiv1.Works
 func (s *Store) commitFile(accountID string, file *apiv1.WorkspaceFile, uploadPath string, thumbnail []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, err := s.updateIndex(accountID, func(index *apiv1.Workspace) error {
-		if !hasFile(index, file.GetId()) {
-			if err := checkQuota(index, file.GetSizeBytes()); err != nil {
-				return err
-			}
-			index.Files = append(index.Files, file)
-		}
-		path := s.getPath(accountID, file.GetId())
-		return errors.Join(blobfile.Write(path+thumbnailSuffix, thumbnail), atomicfile.Rename(uploadPath, path))
+	index, err := s.GetWorkspace(accountID)
+	if err == nil && !slices.ContainsFunc(index.GetFiles(), func(other *apiv1.WorkspaceFile) bool { return other.GetId() == file.GetId() }) {
+		err = checkQuota(index, file.GetSizeBytes())
+	}
+	if err != nil {
+		return err
+	}
+	path := s.getPath(accountID, file.GetId())
+	if err := errors.Join(blobfile.Write(path+thumbnailSuffix, thumbnail), atomicfile.Rename(uploadPath, path)); err != nil {
+		return err
+	}
+	return s.records.Update(func(batch *records.Batch) error {
+		GetFileTable(accountID).PutIfChanged(batch, file.GetId(), file)
+		return nil
 	})
-	return err
 }
 
 // writeThumbnail decodes content as the models do, because browsers cannot show every format that they read.
@@ -130,46 +136,41 @@ func (s *Store) visitPath(ctx context.Context, path string, visit func(content [
 	return visit(content)
 }
 
-// FindPath returns the path of one of the account's files, or of its thumbnail.
-func (s *Store) FindPath(accountID, id string, isThumbnail bool) (string, error) {
-	path := s.getPath(accountID, id)
-	if isThumbnail {
-		path += thumbnailSuffix
+// FindPath returns the path of one of the account's files.
+func (s *Store) FindPath(accountID, id string) (string, error) {
+	file, exists, err := GetFileTable(accountID).Get(s.records, id)
+	if !exists || !idPattern.MatchString(id) {
+		return "", cmp.Or[error](err, apiv1.NewInvalidRequest("your workspace has no file %.40q; it may have been removed", id))
 	}
-	if _, err := os.Stat(path); err != nil || !idPattern.MatchString(id) {
-		return "", apiv1.NewInvalidRequest("your workspace has no file %.40q; it may have been removed", id)
+	if _, err := os.Stat(s.getPath(accountID, id)); err != nil {
+		return "", apiv1.NewInvalidRequest("the stored copy of %q is missing; add the file again", file.GetName())
 	}
-	return path, nil
+	return s.getPath(accountID, id), nil
 }
 
 // VisitFile calls visit with the content of a file, once there is memory for it. A wrong checksum is an error.
 func (s *Store) VisitFile(ctx context.Context, accountID, id string, visit func(content []byte) error) error {
-	path, err := s.FindPath(accountID, id, false)
-	if err != nil {
-		return err
-	}
-	index, err := s.GetWorkspace(accountID)
-	if err != nil {
+	path, findErr := s.FindPath(accountID, id)
+	file, exists, err := GetFileTable(accountID).Get(s.records, id)
+	if err := cmp.Or(findErr, err); err != nil {
 		return err
 	}
 	return s.visitPath(ctx, path, func(content []byte) error {
-		for _, file := range index.GetFiles() {
-			if file.GetId() == id && !isIntact(file, content) {
-				return apiv1.NewInvalidRequest("the stored copy of %q is damaged; add the file again", file.GetName())
-			}
+		if exists && !isIntact(file, content) {
+			return apiv1.NewInvalidRequest("the stored copy of %q is damaged; add the file again", file.GetName())
 		}
 		return visit(content)
 	})
 }
 
-// isIntact accepts any content for an entry of a rebuilt index, which has no checksum.
+// isIntact accepts any content for a recovered file, which has no checksum.
 func isIntact(file *apiv1.WorkspaceFile, content []byte) bool {
 	return file.Checksum == nil || file.GetChecksum() == crc32.ChecksumIEEE(content)
 }
 
 // ReadThumbnail returns the JPEG thumbnail of one of the account's files. It replaces one that is missing or damaged.
 func (s *Store) ReadThumbnail(ctx context.Context, accountID, id string) ([]byte, error) {
-	path, err := s.FindPath(accountID, id, false)
+	path, err := s.FindPath(accountID, id)
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +183,7 @@ func (s *Store) ReadThumbnail(ctx context.Context, accountID, id string) ([]byte
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, err := s.FindPath(accountID, id, false); err != nil {
+	if _, err := s.FindPath(accountID, id); err != nil {
 		return nil, err
 	}
 	if err := blobfile.WriteUnsynced(path+thumbnailSuffix, thumbnail.Bytes()); err != nil {
@@ -195,29 +196,18 @@ func (s *Store) ReadThumbnail(ctx context.Context, accountID, id string) ([]byte
 func (s *Store) RemoveFiles(accountID string, ids []string) (*apiv1.Workspace, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	index, err := s.updateIndex(accountID, func(index *apiv1.Workspace) error {
-		index.Files = slices.DeleteFunc(index.Files, func(file *apiv1.WorkspaceFile) bool { return slices.Contains(ids, file.GetId()) })
-		return nil
-	})
-	for _, id := range ids {
-		if path := s.getPath(accountID, id); err == nil && idPattern.MatchString(id) {
-			err = errors.Join(os.RemoveAll(path), os.RemoveAll(path+thumbnailSuffix))
+	err := s.records.Update(func(batch *records.Batch) error {
+		files, err := GetFileTable(accountID).List(batch)
+		for _, id := range ids {
+			if files[id] != nil {
+				GetFileTable(accountID).Delete(batch, id)
+			}
 		}
-	}
-	if err != nil {
+		batch.UseReserve() // A removal frees space.
+		return err
+	})
+	if err := cmp.Or(err, s.reconcileDirectory(accountID)); err != nil {
 		return nil, err
 	}
-	return index, atomicfile.SyncDirectory(s.getPath(accountID, ""))
-}
-
-// listStoredFiles describes the files of an account without its index.
-func (s *Store) listStoredFiles(accountID string) (files []*apiv1.WorkspaceFile, err error) {
-	entries, err := os.ReadDir(s.getPath(accountID, ""))
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && idPattern.MatchString(entry.Name()) {
-			name := fmt.Sprint("Recovered ", len(files)+1)
-			files = append(files, &apiv1.WorkspaceFile{Id: entry.Name(), Name: name, SizeBytes: uint64(info.Size())})
-		}
-	}
-	return files, err
+	return s.GetWorkspace(accountID)
 }

@@ -1,229 +1,189 @@
-// Package workspace keeps each account's photos, sketches and blends in the studio's home, within a quota.
+// Package workspace keeps each account's photos, sketches and blends in the studio's home, within a quota. Two tables per account
+// list them.
 //
-//	workspaces/ACCOUNT_ID/index-1      an apiv1.Workspace
-//	workspaces/ACCOUNT_ID/ID           a file as it was uploaded
+//	workspaces/ACCOUNT_ID/ID           a file as it was uploaded, under a digest of its name and content
 //	workspaces/ACCOUNT_ID/ID.jpg       its thumbnail, a blobfile value that is computed again if it is not intact
 //
-// A file is durable before the index names it, and leaves the index before it is deleted.
+// A file is durable before its record, and has a tombstone before it is deleted.
 package workspace
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
 const (
 	// DefaultQuotaBytes holds 200 photos from a camera. Fifteen designers can fill 30 GiB.
 	DefaultQuotaBytes = 2 << 30
-	// maxItemCount bounds the files, and the blends, of an index that each change rewrites.
+	// maxItemCount bounds the files, and the blends, of a workspace, which each change returns whole.
 	maxItemCount        = 1000
-	indexFile           = "index-1"
 	directoryName       = "workspaces"
 	uploadDirectoryName = "uploads"
 )
 
+var accountIDPattern = regexp.MustCompile(`^[0-9a-z]+$`)
+
+// GetFileTable returns the table of an account's files, by ID.
+func GetFileTable(accountID string) records.Table[*apiv1.WorkspaceFile] {
+	return records.NewMessageTable[*apiv1.WorkspaceFile]("workspace_files/" + accountID)
+}
+
+// GetBlendTable returns the table of an account's blends, by FormatBlendKey.
+func GetBlendTable(accountID string) records.Table[*apiv1.SavedBlend] {
+	return records.NewMessageTable[*apiv1.SavedBlend]("workspace_blends/" + accountID)
+}
+
+// FormatBlendKey identifies a blend by its mix and name.
+func FormatBlendKey(blend *apiv1.SavedBlend) string {
+	return fmt.Sprintf("%d/%s", blend.GetMix(), blend.GetName())
+}
+
 // Store holds the workspaces of all accounts. It is safe for concurrent use.
 type Store struct {
-	directory  string
+	home       string
+	records    *records.Store
 	quotaBytes uint64
 	logger     *slog.Logger
 	// readBudget bounds the bytes of the files that are in memory.
 	readBudget *semaphore.Weighted
-	// mutex guards the indexes, the files' presence, removedAccounts, isExpectedByPath and recreatedAccounts.
+	// mutex orders the changes of the tables and of the files' presence.
 	mutex sync.Mutex
-	// removedAccounts keeps a call in progress from creating the workspace of a removed account again.
-	removedAccounts map[string]bool
-	// isExpectedByPath has the directory of each workspace that has existed since Open, and was not removed.
-	isExpectedByPath map[string]bool
-	// recreatedAccounts has each account whose directory was lost since Open, and created again by a change.
-	recreatedAccounts map[string]bool
 }
 
-// Open returns the store in home, and completes the removals and deletes the uploads that a crash interrupted.
-func Open(home string, quotaBytes uint64, logger *slog.Logger) (*Store, error) {
-	store := &Store{
-		directory: filepath.Join(home, directoryName), quotaBytes: quotaBytes, logger: logger,
-		readBudget: semaphore.NewWeighted(2 * MaxFileBytes), removedAccounts: map[string]bool{}, isExpectedByPath: map[string]bool{},
-		recreatedAccounts: map[string]bool{},
-	}
+// Open returns the workspaces of home, whose records are in tables. It completes the removals that a crash has interrupted or a
+// restore has added.
+func Open(home string, tables *records.Store, quotaBytes uint64, logger *slog.Logger) (*Store, error) {
+	store := &Store{home: home, records: tables, quotaBytes: quotaBytes, logger: logger, readBudget: semaphore.NewWeighted(2 * MaxFileBytes)}
 	accountIDs, err := ListAccountIDs(home)
 	for _, accountID := range accountIDs {
-		store.isExpectedByPath[store.getPath(accountID, "")] = true
-		if err := store.removeUnlistedFiles(accountID); err != nil {
-			logger.Warn("cannot delete a workspace's removed files", "error", err)
+		if err := store.reconcileDirectory(accountID); err != nil {
+			logger.Warn("cannot compare a workspace's files with its records", "error", err)
 		}
 	}
-	return store, errors.Join(err, os.RemoveAll(store.getUploadDirectory()), os.MkdirAll(store.getUploadDirectory(), 0o700),
+	return store, errors.Join(err, os.RemoveAll(store.getUploadDirectory()), atomicfile.CreateDirectory(store.getUploadDirectory(), 0o700),
 		atomicfile.SyncDirectory(home))
 }
 
-// removeUnlistedFiles deletes the files, thumbnails and temporary files that the account's index does not name.
-func (s *Store) removeUnlistedFiles(accountID string) error {
-	index, err := s.readIndex(accountID)
-	if err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(s.getPath(accountID, ""))
+// ListAccountIDs returns the accounts that have a directory in home.
+func ListAccountIDs(home string) (accountIDs []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(home, directoryName))
 	for _, entry := range entries {
-		id := strings.TrimSuffix(entry.Name(), thumbnailSuffix)
-		if (idPattern.MatchString(id) && !hasFile(index, id)) || strings.HasSuffix(entry.Name(), ".tmp") {
-			err = errors.Join(err, os.Remove(s.getPath(accountID, entry.Name())))
+		if entry.IsDir() && accountIDPattern.MatchString(entry.Name()) && entry.Name() != uploadDirectoryName {
+			accountIDs = append(accountIDs, entry.Name())
 		}
+	}
+	return accountIDs, ignoreNotExist(err)
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
 	return err
 }
 
-func (s *Store) getUploadDirectory() string { return filepath.Join(s.directory, uploadDirectoryName) }
+// reconcileDirectory deletes the account's removed and temporary files. A file without a record gets one, which the original
+// replaces in a merge.
+func (s *Store) reconcileDirectory(accountID string) error {
+	if account.IdentityTable.IsDeleted(s.records, accountID) {
+		return atomicfile.RemoveAll(s.getPath(accountID, ""))
+	}
+	var recovered []*apiv1.WorkspaceFile
+	table := GetFileTable(accountID)
+	entries, err := os.ReadDir(s.getPath(accountID, ""))
+	err = ignoreNotExist(err)
+	for _, entry := range entries {
+		name := entry.Name()
+		if table.IsDeleted(s.records, strings.TrimSuffix(name, thumbnailSuffix)) || strings.HasSuffix(name, ".tmp") {
+			err = errors.Join(err, os.Remove(s.getPath(accountID, name)))
+		} else if info, err := entry.Info(); err == nil && idPattern.MatchString(name) && table.IsUnknown(s.records, name) {
+			recovered = append(recovered,
+				&apiv1.WorkspaceFile{Id: name, Name: fmt.Sprint("Recovered ", len(recovered)+1), SizeBytes: uint64(info.Size())})
+		}
+	}
+	return errors.Join(err, s.records.Update(func(batch *records.Batch) error {
+		batch.SetBaseVersion(1)
+		for _, file := range recovered {
+			table.Put(batch, file.GetId(), file)
+		}
+		return nil
+	}))
+}
+
+func (s *Store) getUploadDirectory() string { return s.getPath(uploadDirectoryName, "") }
 
 func (s *Store) getPath(accountID, name string) string {
-	return filepath.Join(s.directory, accountID, name)
+	return filepath.Join(s.home, directoryName, accountID, name)
 }
 
-// readStoredIndex returns an empty index with an error.
-func (s *Store) readStoredIndex(accountID string) (*apiv1.Workspace, error) {
-	index := &apiv1.Workspace{}
-	encoded, err := blobfile.Read(s.getPath(accountID, indexFile))
-	if err == nil {
-		err = proto.Unmarshal(encoded, index)
-	}
-	return index, err
-}
-
-// readIndex requires mutex.
-func (s *Store) readIndex(accountID string) (*apiv1.Workspace, error) {
-	index, err := s.readStoredIndex(accountID)
-	if errors.Is(err, blobfile.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
-		err = s.rebuildIndex(accountID, index, err)
-	}
-	s.updateUsage(index)
-	return index, err
-}
-
-// rebuildIndex fills index from the account's files. A new account has neither an index nor files.
-func (s *Store) rebuildIndex(accountID string, index *apiv1.Workspace, cause error) (err error) {
-	index.Files, err = s.listStoredFiles(accountID)
-	if err != nil || len(index.GetFiles()) == 0 && errors.Is(cause, fs.ErrNotExist) {
-		return ignoreNotExist(err)
-	}
-	s.logger.Error("a workspace's index is damaged or missing; its files are kept, without their names and blends", "error", cause)
-	return s.writeIndex(accountID, index)
-}
-
-func (s *Store) writeIndex(accountID string, index *apiv1.Workspace) error {
-	encoded, err := proto.Marshal(index)
-	if err != nil {
-		return err
-	}
-	return blobfile.Write(s.getPath(accountID, indexFile), encoded)
-}
-
-func (s *Store) updateUsage(index *apiv1.Workspace) {
-	index.UsedBytes, index.QuotaBytes = 0, s.quotaBytes
-	for _, file := range index.GetFiles() {
-		index.UsedBytes += file.GetSizeBytes()
-	}
-}
-
-// GetWorkspace returns the index of an account.
+// GetWorkspace returns the files and blends of an account, oldest first. It fails for a removed account, so that a call in progress
+// does not create its workspace again.
 func (s *Store) GetWorkspace(accountID string) (*apiv1.Workspace, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.readIndex(accountID)
-}
-
-// ListMissingDirectories returns the paths of the workspaces that were lost since Open, and a description of each that was created again.
-func (s *Store) ListMissingDirectories() []string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	missing := atomicfile.ListMissingFiles(s.isExpectedByPath)
-	for _, accountID := range slices.Sorted(maps.Keys(s.recreatedAccounts)) {
-		missing = append(missing, "the earlier content of "+s.getPath(accountID, ""))
-	}
-	return missing
-}
-
-// updateIndex requires mutex.
-func (s *Store) updateIndex(accountID string, update func(*apiv1.Workspace) error) (*apiv1.Workspace, error) {
-	if s.removedAccounts[accountID] {
+	if account.IdentityTable.IsDeleted(s.records, accountID) {
 		return nil, apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID, "the account has been removed")
 	}
-	changeMutex.RLock()
-	defer changeMutex.RUnlock()
-	if err := os.Mkdir(s.getPath(accountID, ""), 0o700); !errors.Is(err, fs.ErrExist) {
-		if err == nil && s.isExpectedByPath[s.getPath(accountID, "")] {
-			s.recreatedAccounts[accountID] = true
-		}
-		if err := errors.Join(err, atomicfile.SyncDirectory(s.directory)); err != nil {
-			return nil, err
-		}
+	files, filesErr := GetFileTable(accountID).ListInWriteOrder(s.records)
+	blends, blendsErr := GetBlendTable(accountID).ListInWriteOrder(s.records)
+	index := &apiv1.Workspace{Files: files, Blends: blends, QuotaBytes: s.quotaBytes}
+	for _, file := range files {
+		index.UsedBytes += file.GetSizeBytes()
 	}
-	s.isExpectedByPath[s.getPath(accountID, "")] = true
-	index, err := s.readIndex(accountID)
-	if err == nil {
-		err = update(index)
-	}
-	if err != nil {
-		return nil, err
-	}
-	s.updateUsage(index)
-	return index, s.writeIndex(accountID, index)
+	return index, errors.Join(filesErr, blendsErr)
 }
 
 // SaveBlend replaces the blend of the same mix and name. A blend without weights is deleted.
 func (s *Store) SaveBlend(accountID string, blend *apiv1.SavedBlend) (*apiv1.Workspace, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.updateIndex(accountID, func(index *apiv1.Workspace) error {
-		index.Blends = slices.DeleteFunc(index.Blends, func(other *apiv1.SavedBlend) bool { return isSameBlend(other, blend) })
+	index, err := s.GetWorkspace(accountID)
+	if err != nil {
+		return nil, err
+	}
+	table, key := GetBlendTable(accountID), FormatBlendKey(blend)
+	others := slices.DeleteFunc(index.GetBlends(), func(other *apiv1.SavedBlend) bool { return FormatBlendKey(other) == key })
+	err = s.records.Update(func(batch *records.Batch) error {
 		if len(blend.GetWeights()) == 0 {
+			table.Delete(batch, key)
 			return nil
 		}
-		if len(index.GetBlends()) >= maxItemCount {
-			oldest := slices.IndexFunc(index.GetBlends(), func(other *apiv1.SavedBlend) bool { return other.GetName() == "" })
+		if len(others) >= maxItemCount {
+			oldest := slices.IndexFunc(others, func(other *apiv1.SavedBlend) bool { return other.GetName() == "" })
 			if oldest < 0 {
 				return newQuotaError("you have %d named blends, which is the limit; remove one first", maxItemCount)
 			}
-			index.Blends = slices.Delete(index.Blends, oldest, oldest+1)
+			table.Delete(batch, FormatBlendKey(others[oldest]))
 		}
-		index.Blends = append(index.Blends, blend)
+		table.Put(batch, key, blend)
 		return nil
 	})
-}
-
-func isSameBlend(first, second *apiv1.SavedBlend) bool {
-	return first.GetMix() == second.GetMix() && first.GetName() == second.GetName()
-}
-
-func hasFile(index *apiv1.Workspace, id string) bool {
-	return slices.ContainsFunc(index.GetFiles(), func(file *apiv1.WorkspaceFile) bool { return file.GetId() == id })
+	if err != nil {
+		return nil, err
+	}
+	return s.GetWorkspace(accountID)
 }
 
 func newQuotaError(format string, arguments ...any) error {
 	return apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_QUOTA_EXCEEDED, format, arguments...)
 }
 
-// RemoveWorkspace durably deletes everything of an account, and refuses its later changes.
+// RemoveWorkspace durably deletes the files of a removed account.
 func (s *Store) RemoveWorkspace(accountID string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.removedAccounts[accountID] = true
-	delete(s.isExpectedByPath, s.getPath(accountID, ""))
-	delete(s.recreatedAccounts, accountID)
-	changeMutex.RLock()
-	defer changeMutex.RUnlock()
-	return atomicfile.RemoveAll(s.getPath(accountID, ""))
+	return s.reconcileDirectory(accountID)
 }

@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"strings"
@@ -10,13 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
-func TestWorkspaceKeepsFilesWithinItsQuotaAndOutlastsADamagedIndex(t *testing.T) {
+func TestWorkspaceKeepsItsQuotaAndOutlastsItsRecords(t *testing.T) {
 	photo, err := drawing.EncodePhoto(make([]uint8, 16), 4)
 	require.NoError(t, err)
-	store, err := Open(t.TempDir(), uint64(2*len(photo)), slog.New(slog.DiscardHandler))
+	store, err := Open(t.TempDir(), records.NewInMemory(), uint64(2*len(photo)), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	addPhoto := func(accountID, name string, content []byte) (string, error) {
 		file := &apiv1.WorkspaceFile{Name: name, SizeBytes: uint64(len(photo))}
@@ -36,19 +39,19 @@ func TestWorkspaceKeepsFilesWithinItsQuotaAndOutlastsADamagedIndex(t *testing.T)
 	require.ErrorContains(t, err, "remove some photos")
 	_, err = addPhoto("kenji", "dress", photo)
 	require.NoError(t, err)
-	for _, foreignID := range []string{id, "../maria/" + id, indexFile} {
-		_, err = store.FindPath("kenji", foreignID, false)
+	for _, foreignID := range []string{id, "../maria/" + id} {
+		_, err = store.FindPath("kenji", foreignID)
 		require.Error(t, err)
 	}
 
-	require.NoError(t, os.WriteFile(store.getPath("maria", indexFile), []byte("damaged"), 0o600))
 	index, err := store.RemoveFiles("maria", []string{id})
 	require.NoError(t, err)
 	require.Len(t, index.GetFiles(), 1)
 	require.EqualValues(t, len(photo), index.GetUsedBytes())
 	require.NoFileExists(t, store.getPath("maria", id))
 
-	require.NoError(t, os.Remove(store.getPath("maria", indexFile)))
+	store, err = Open(store.home, records.NewInMemory(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
 	index, err = store.GetWorkspace("maria")
 	require.NoError(t, err)
 	require.Len(t, index.GetFiles(), 1)
@@ -57,7 +60,7 @@ func TestWorkspaceKeepsFilesWithinItsQuotaAndOutlastsADamagedIndex(t *testing.T)
 func TestDamagedFileIsRefusedUntilItIsAddedAgain(t *testing.T) {
 	photo, err := drawing.EncodePhoto(make([]uint8, 16), 4)
 	require.NoError(t, err)
-	store, err := Open(t.TempDir(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	store, err := Open(t.TempDir(), records.NewInMemory(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	file := &apiv1.WorkspaceFile{Name: "coat", SizeBytes: uint64(len(photo))}
 	readFile := func() error {
@@ -80,17 +83,21 @@ func addTestPhoto(t *testing.T, store *Store, name string) (string, error) {
 	return file.GetId(), err
 }
 
-func TestOpenDeletesFilesThatTheIndexHasDropped(t *testing.T) {
+func TestOpenCompletesAnInterruptedRemoval(t *testing.T) {
 	home := t.TempDir()
-	store, err := Open(home, DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	store, err := Open(home, records.NewInMemory(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	kept, err := addTestPhoto(t, store, "coat")
 	require.NoError(t, err)
-	removed := store.getPath("maria", strings.Repeat("a", 32))
+	id, err := addTestPhoto(t, store, "dress")
+	require.NoError(t, err)
+	_, err = store.RemoveFiles("maria", []string{id})
+	require.NoError(t, err)
+	removed := store.getPath("maria", id)
 	require.NoError(t, os.WriteFile(removed, nil, 0o600))
 	require.NoError(t, os.WriteFile(removed+thumbnailSuffix, nil, 0o600))
 
-	_, err = Open(home, DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	_, err = Open(home, store.records, DefaultQuotaBytes, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	require.NoFileExists(t, removed)
 	require.NoFileExists(t, removed+thumbnailSuffix)
@@ -99,16 +106,16 @@ func TestOpenDeletesFilesThatTheIndexHasDropped(t *testing.T) {
 }
 
 func TestRemovedWorkspaceIsNotCreatedAgain(t *testing.T) {
-	store, err := Open(t.TempDir(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	store, err := Open(t.TempDir(), records.NewInMemory(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	require.NoError(t, store.RemoveWorkspace("maria"))
+	require.NoError(t, removeAccount(store, "maria"))
 	_, err = addTestPhoto(t, store, "coat")
 	require.Error(t, err)
 	require.NoDirExists(t, store.getPath("maria", ""))
 }
 
 func TestDamagedThumbnailIsComputedAgain(t *testing.T) {
-	store, err := Open(t.TempDir(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	store, err := Open(t.TempDir(), records.NewInMemory(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	id, err := addTestPhoto(t, store, "coat")
 	require.NoError(t, err)
@@ -123,4 +130,11 @@ func TestDamagedThumbnailIsComputedAgain(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
+}
+
+func removeAccount(store *Store, accountID string) error {
+	return errors.Join(store.records.Update(func(batch *records.Batch) error {
+		account.IdentityTable.Delete(batch, accountID)
+		return nil
+	}), store.RemoveWorkspace(accountID))
 }

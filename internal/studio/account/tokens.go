@@ -1,0 +1,64 @@
+package account
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+)
+
+// TokenTable has account IDs as keys.
+var TokenTable = records.NewTable[Token]("account_tokens")
+
+// Token is valid only under the studio's key with KeyFingerprint. So a join also ends the tokens that a later restore adds.
+type Token struct {
+	Hash           []byte `json:"hash"`
+	KeyFingerprint []byte `json:"key_fingerprint"`
+}
+
+// listTokenHashes returns the valid tokens by account ID.
+func (r *Registry) listTokenHashes() (map[string][]byte, error) {
+	tokens, err := TokenTable.List(r.records)
+	hashes := map[string][]byte{}
+	for id, token := range tokens {
+		if bytes.Equal(token.KeyFingerprint, r.keyFingerprint) {
+			hashes[id] = token.Hash
+		}
+	}
+	return hashes, err
+}
+
+// grantToken replaces the token of an account.
+func (r *Registry) grantToken(batch *records.Batch, accountID, token string) {
+	TokenTable.Put(batch, accountID, Token{agentclient.HashToken(token), r.keyFingerprint})
+}
+
+func openOwnerToken(path string) (string, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	if token := strings.TrimSpace(string(encoded)); token != "" {
+		return token, nil
+	}
+	token := rand.Text()
+	return token, atomicfile.WriteFile(path, []byte(token+"\n"))
+}
+
+// EndTokens ends every token and session of home, and keeps the accounts. No Registry may be open.
+func EndTokens(home string, store *records.Store) error {
+	err := store.Update(func(batch *records.Batch) error {
+		tokens, err := TokenTable.List(batch)
+		for id := range tokens {
+			TokenTable.Delete(batch, id)
+		}
+		return err
+	})
+	return errors.Join(err, atomicfile.RemoveAll(agentclient.GetOwnerTokenPath(home)))
+}
