@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/sketchmix/sketchmix/internal/resemblance"
 	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 )
 
@@ -44,7 +45,7 @@ type State struct {
 	stylesByName map[string]*pb.Style
 	// assignments holds at most one per style, in the order in which the sketch last entered the styles.
 	assignments map[sketchKey][]*pb.Assignment
-	signatures  map[sketchKey]*Signature
+	signatures  map[sketchKey]*resemblance.Signature
 }
 
 // findLiveStyle returns nil if the style has ended, or a later one has its name.
@@ -206,7 +207,7 @@ func (b *Builder) putStyle(style *pb.Style) {
 
 func (b *Builder) putSketch(sketch *pb.Sketch) {
 	key := sketchKey(sketch.GetDigest())
-	if signature := decodeSignature(sketch.GetSignature()); signature != nil {
+	if signature := resemblance.DecodeSignature(sketch.GetSignature()); signature != nil {
 		b.state.signatures[key] = signature
 	}
 	for _, contentID := range sketch.GetContentIds() {
