@@ -60,7 +60,7 @@ func (s *Signature) isEditNeighbor(other *Signature) bool {
 
 // FindOriginal returns the index of the original of which signature is a copy or an edit, or -1. accepted holds the sketches of the
 // style that it would enter, and all holds every sketch of the studio. A match counts only if few of them are similarly close.
-func (c *Collection) FindOriginal(signature *Signature, accepted, all []Signature) int {
+func (c *Collection) FindOriginal(signature *Signature, accepted, all []Signature) (originalIndex int, isCopy bool) {
 	copyIndex, copyDistance, editIndex, editDistance := -1, maxCopyDistance, -1, maxEditDistance
 	for index := range c.originals {
 		if distance := computeDistance(&signature.Sheet, &c.originals[index].Sheet, copyDistance); distance <= copyDistance {
@@ -77,12 +77,12 @@ func (c *Collection) FindOriginal(signature *Signature, accepted, all []Signatur
 	isCopyNeighbor := func(other *Signature) bool { return computeDistance(&signature.Sheet, &other.Sheet, radius) < radius }
 	switch {
 	case copyIndex >= 0 && !hasMoreNeighbors(all, maxNeighborCount, isCopyNeighbor):
-		return copyIndex
+		return copyIndex, true
 	case editIndex >= 0 && !hasMoreNeighbors(accepted, 0, signature.isEditNeighbor) &&
 		!hasMoreNeighbors(all, maxNeighborCount, signature.isEditNeighbor):
-		return editIndex
+		return editIndex, false
 	}
-	return -1
+	return -1, false
 }
 
 func hasMoreNeighbors(signatures []Signature, maxCount int, isNeighbor func(*Signature) bool) bool {

@@ -28,6 +28,8 @@ const (
 // sketchKey holds the bytes of pb.Assignment.Sketch.
 type sketchKey string
 
+func (k sketchKey) isDigest() bool { return len(k) == sha256.Size }
+
 // EncodeContentID returns the pb.Assignment.Sketch of a pair whose sketch has not been decoded.
 func EncodeContentID(contentID uint64) []byte {
 	return binary.LittleEndian.AppendUint64(nil, contentID)

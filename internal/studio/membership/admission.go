@@ -1,0 +1,261 @@
+package membership
+
+// This file has the rules for a sketch that no style has had.
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/resemblance"
+	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
+)
+
+const (
+	// NewDirectoryDelay is the time in which the owner can object to a new subdirectory of a shared style.
+	NewDirectoryDelay = time.Hour
+	// fileNameRetention is how long the name of a pair that has disappeared holds others. Cameras and scanners reuse names.
+	fileNameRetention = 7 * 24 * time.Hour
+)
+
+// admission judges the unknown sketches of one style.
+type admission struct {
+	*decider
+	style *scannedStyle
+	// hasAssignedPair is the set of directories in which the style has ever had one.
+	hasAssignedPair map[string]bool
+	// movedHolds has, by directory, the verdict of a held sketch that has left its style.
+	movedHolds map[string]Verdict
+	// blocker is the reason for which no sketch can be judged yet, or the zero value.
+	blocker     Verdict
+	getEvidence func() *evidence
+}
+
+// newAdmission takes the verdicts of the style's known sketches.
+func newAdmission(d *decider, style *scannedStyle, verdicts []Verdict) *admission {
+	a := &admission{decider: d, style: style, hasAssignedPair: map[string]bool{}, movedHolds: map[string]Verdict{}}
+	a.blocker, a.getEvidence = a.findBlocker(), sync.OnceValue(a.collectEvidence)
+	for key := range d.state.assignments {
+		if assignment := d.state.findAssignment(key, style.id); assignment.GetStatus() == statusAssigned {
+			for _, location := range assignment.GetLocations() {
+				a.hasAssignedPair[path.Dir(location.GetPhotoPath())] = true
+			}
+		}
+	}
+	for _, sketch := range style.sketches {
+		if verdict, last := verdicts[sketch.pairIndexes[0]], d.findLastAssignment(sketch.key); verdict.Outcome == Held && last != nil && !d.isScanned(last) {
+			a.movedHolds[path.Dir(sketch.Path)] = Verdict{Held, pb.Reason_REASON_HELD_DIRECTORY, verdict.OtherStyleID, sketch.Path}
+		}
+	}
+	return a
+}
+
+// judgeSketch applies the first rule that matches.
+func (a *admission) judgeSketch(sketch *scannedSketch) Verdict {
+	isShared, directory := a.style.sharing.IsShared(), path.Dir(sketch.Path)
+	if isShared && !sketch.isDecoded() {
+		return Verdict{Reason: pb.Reason_REASON_NOT_DECODED}
+	}
+	if isShared && a.blocker.Reason != pb.Reason_REASON_UNSPECIFIED {
+		return a.blocker
+	}
+	if isShared {
+		if hold, isFound := a.getEvidence().findRelatedPair(sketch.Pair, a.style.hadSketch); isFound {
+			return hold
+		}
+	}
+	if edited := a.getPathIndex().recordedPairs[foldPath(sketch.Path)]; edited != nil {
+		if verdict, isKnown := a.judgeKnownSketch(a.style, &scannedSketch{sketchKey(edited.GetSketch()), sketch.Pair, nil}); isKnown {
+			return verdict
+		}
+	}
+	if hold, isFound := a.movedHolds[directory]; isFound && !a.hasAssignedPair[directory] {
+		return hold
+	}
+	if isShared {
+		return a.judgeAddition(sketch)
+	}
+	return Verdict{Outcome: Assigned}
+}
+
+// judgeAddition judges a new drawing at a new path of a shared style.
+func (a *admission) judgeAddition(sketch *scannedSketch) Verdict {
+	if vanished, isFound := a.getEvidence().vanishedByName[path.Base(foldPath(sketch.Path))]; isFound {
+		return vanished.withReason(pb.Reason_REASON_SAME_FILE_NAME)
+	}
+	own := a.state.findAssignment(sketch.key, a.style.id)
+	if own.GetIsReleased() || a.isReleased(a.style, sketch) || slices.ContainsFunc(a.state.assignments[sketch.key], a.isRemoved) {
+		return Verdict{Outcome: Assigned}
+	}
+	for _, name := range a.style.UnmatchedInnerStyles {
+		if styleID := a.state.findStyleID(name); a.style.sharing.IsWiderThan(a.getSharing(styleID)) {
+			return Verdict{Reason: pb.Reason_REASON_UNMATCHED_LINE, OtherStyleID: styleID}
+		}
+	}
+	hasWaited := own != nil && !own.GetIsAbsent() && a.scan.Time.Sub(time.Unix(0, own.GetChangeTimeNs())).Abs() >= NewDirectoryDelay
+	switch {
+	case a.style.hadSketch && a.scan.HoldsAdditions:
+		return Verdict{Outcome: Held, Reason: pb.Reason_REASON_POLICY}
+	case a.style.hadSketch && !a.hasAssignedPair[path.Dir(sketch.Path)] && !hasWaited:
+		return Verdict{Reason: pb.Reason_REASON_NEW_DIRECTORY}
+	}
+	return Verdict{Outcome: Assigned}
+}
+
+// findBlocker looks for a less shared sketch with which a new one cannot be compared yet.
+func (a *admission) findBlocker() Verdict {
+	if a.style.mayBeReplaced {
+		return Verdict{Reason: pb.Reason_REASON_NOT_DECODED}
+	}
+	for _, styleID := range slices.Sorted(maps.Keys(a.stylesByID)) {
+		other := a.stylesByID[styleID]
+		if !a.style.sharing.IsWiderThan(other.sharing) {
+			continue
+		}
+		if other.UnreadableDirectory != "" {
+			return Verdict{Waiting, pb.Reason_REASON_UNREADABLE_STYLE, styleID, other.UnreadableDirectory}
+		}
+		for index := range other.Pairs {
+			if pair := &other.Pairs[index]; pair.IsPending && pair.SketchDigest == "" && !a.hasDecodedVersion(pair) {
+				return Verdict{Waiting, pb.Reason_REASON_UNREADABLE_STYLE, styleID, pair.Path}
+			}
+		}
+	}
+	return Verdict{}
+}
+
+// hasDecodedVersion reports whether the log has the digest of the sketch of a pair that is renamed, touched or unreadable.
+func (d *decider) hasDecodedVersion(pair *Pair) bool {
+	if pair.ContentID == 0 {
+		return sketchKey(d.getPathIndex().recordedPairs[foldPath(pair.Path)].GetSketch()).isDigest()
+	}
+	return d.keysByContentID[pair.ContentID].isDigest()
+}
+
+// pathIndex is by the result of foldPath.
+type pathIndex struct {
+	presentPairs map[string]presentPair
+	// recordedPairs has the assigned or held sketch that was at a path last.
+	recordedPairs map[string]*pb.Assignment
+}
+
+type presentPair struct {
+	pair    *Pair
+	styleID string
+}
+
+func (d *decider) getPathIndex() *pathIndex {
+	if d.pathIndex != nil {
+		return d.pathIndex
+	}
+	d.pathIndex = &pathIndex{map[string]presentPair{}, map[string]*pb.Assignment{}}
+	for styleID, style := range d.stylesByID {
+		for index := range style.Pairs {
+			d.pathIndex.presentPairs[foldPath(style.Pairs[index].Path)] = presentPair{&style.Pairs[index], styleID}
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(d.state.assignments)) {
+		for _, assignment := range d.state.assignments[key] {
+			for _, location := range assignment.GetLocations() {
+				name := foldPath(location.GetPhotoPath())
+				other := d.pathIndex.recordedPairs[name]
+				isLater := other == nil || (other.GetIsAbsent() && (!assignment.GetIsAbsent() || assignment.GetChangeTimeNs() >= other.GetChangeTimeNs()))
+				if isLater && assignment.GetStatus() != statusWaiting {
+					d.pathIndex.recordedPairs[name] = assignment
+				}
+			}
+		}
+	}
+	return d.pathIndex
+}
+
+// evidence indexes the sketches that may not enter one style. Each value is the hold of a pair that is related to such a sketch.
+type evidence struct {
+	byDigest, vanishedByName map[string]Verdict
+	collections              []*collection
+	// acceptedSignatures are those of the style's own sketches.
+	acceptedSignatures, allSignatures []resemblance.Signature
+}
+
+// collection holds the signatures from one other style. holds is parallel to them.
+type collection struct {
+	*resemblance.Collection
+	signatures []resemblance.Signature
+	holds      []Verdict
+}
+
+func (v Verdict) withReason(reason pb.Reason) Verdict {
+	v.Reason = reason
+	return v
+}
+
+func (a *admission) collectEvidence() *evidence {
+	e := &evidence{byDigest: map[string]Verdict{}, vanishedByName: map[string]Verdict{}}
+	collections, ownPhotos := map[string]*collection{}, map[string]bool{}
+	for _, key := range slices.Sorted(maps.Keys(a.state.assignments)) {
+		signature, assignments := a.state.signatures[key], a.state.assignments[key]
+		if signature != nil {
+			e.allSignatures = append(e.allSignatures, *signature)
+		}
+		if own := a.state.findAssignment(key, a.style.id); isInUse(own) {
+			for _, location := range own.GetLocations() {
+				ownPhotos[string(location.GetPhotoDigest())] = true
+			}
+			if signature != nil {
+				e.acceptedSignatures = append(e.acceptedSignatures, *signature)
+			}
+			continue
+		}
+		origin := a.findNarrowerOrigin(a.style, key)
+		if origin == nil {
+			continue
+		}
+		hold := newHold(origin)
+		for _, location := range origin.GetLocations() {
+			hold.RelatedPath = location.GetPhotoPath()
+			e.byDigest[string(key)], e.byDigest[string(location.GetPhotoDigest())] = hold, hold
+			if name := foldPath(hold.RelatedPath); a.getPathIndex().presentPairs[name].pair == nil && !slices.ContainsFunc(assignments, a.isScanned) &&
+				(!origin.GetIsAbsent() || a.scan.Time.Sub(time.Unix(0, origin.GetChangeTimeNs())) < fileNameRetention) {
+				e.vanishedByName[path.Base(name)] = hold
+			}
+		}
+		if signature == nil {
+			continue
+		}
+		if collections[hold.OtherStyleID] == nil {
+			collections[hold.OtherStyleID] = &collection{}
+			e.collections = append(e.collections, collections[hold.OtherStyleID])
+		}
+		target := collections[hold.OtherStyleID]
+		target.signatures, target.holds = append(target.signatures, *signature), append(target.holds, hold)
+	}
+	maps.DeleteFunc(e.byDigest, func(digest string, _ Verdict) bool { return ownPhotos[digest] })
+	for _, target := range e.collections {
+		target.Collection = resemblance.NewCollection(target.signatures)
+	}
+	return e
+}
+
+// findRelatedPair returns the hold of a pair that has the photo of an indexed one, or resembles it. A studio's designers often draw the
+// same garments, so a common photo holds only an addition, and none of a style's first pairs.
+func (e *evidence) findRelatedPair(pair *Pair, isAddition bool) (hold Verdict, isFound bool) {
+	if hold, isFound = e.byDigest[pair.SketchDigest]; isFound { // The other pair's sides are exchanged or undeclared.
+		return hold.withReason(pb.Reason_REASON_RESEMBLANCE), true
+	}
+	photoHold, hasPhoto := e.byDigest[pair.PhotoDigest]
+	if hasPhoto && isAddition {
+		return photoHold.withReason(pb.Reason_REASON_SAME_PHOTO), true
+	}
+	if pair.Signature == nil {
+		return Verdict{}, false
+	}
+	for _, candidates := range e.collections {
+		// Two tracings of one photo resemble each other like an edit.
+		if index, isCopy := candidates.FindOriginal(pair.Signature, e.acceptedSignatures, e.allSignatures); isCopy || (index >= 0 && !hasPhoto) {
+			return candidates.holds[index].withReason(pb.Reason_REASON_RESEMBLANCE), true
+		}
+	}
+	return Verdict{}, false
+}

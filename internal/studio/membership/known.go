@@ -1,0 +1,138 @@
+package membership
+
+// This file has the rules for a sketch that the log knows.
+
+import (
+	"slices"
+	"strings"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
+)
+
+// judgeKnownSketch returns false if no style has had the sketch, and nothing in the log prevents its assignment.
+func (d *decider) judgeKnownSketch(style *scannedStyle, sketch *scannedSketch) (verdict Verdict, isKnown bool) {
+	own, assigned := d.state.findAssignment(sketch.key, style.id), Verdict{Outcome: Assigned}
+	if isInUse(own) || (own.GetStatus() == statusHeld && d.isReleased(style, sketch)) {
+		return assigned, true
+	}
+	if own.GetStatus() == statusHeld && !d.isRemoved(own) {
+		return newHold(own), true
+	}
+	last := d.findLastAssignment(sketch.key)
+	if origin := d.findNarrowerOrigin(style, sketch.key); origin != nil {
+		return newHold(origin), true
+	} else if last == nil {
+		return Verdict{}, false
+	}
+	// A sketch that disappeared in the scan in which it appeared here has been moved.
+	isDeleted := last != own && last.GetIsAbsent() && (own == nil || last.GetChangeTimeNs() < own.GetChangeTimeNs())
+	if (isDeleted && style.sharing.IsShared()) || d.hasLeftDefinition(last, style, sketch) || d.hasWidenedSinceTaken(style, sketch.key) ||
+		d.scan.Command.HeldPaths[sketch.Path] {
+		return newHold(last), true
+	}
+	return assigned, true
+}
+
+// newHold returns the verdict for a sketch that origin keeps out of a style.
+func newHold(origin *pb.Assignment) Verdict {
+	if origin.GetStatus() == statusHeld {
+		return Verdict{Held, origin.GetReason(), origin.GetOriginStyleId(), origin.GetRelatedPath()}
+	}
+	return Verdict{Outcome: Held, Reason: pb.Reason_REASON_OTHER_STYLE, OtherStyleID: origin.GetStyleId()}
+}
+
+// getSharing returns nil for a style that has ended, or is withdrawn by this decision.
+func (d *decider) getSharing(styleID string) *apiv1.Sharing {
+	if style := d.state.findLiveStyle(styleID); style != nil && !slices.Contains(d.decision.WithdrawnStyles, style.GetName()) {
+		return d.scan.Sharing.FindStyle(style.GetName())
+	}
+	return nil
+}
+
+// getRemovedStyle returns nil unless the scan's command removes a style.
+func (d *decider) getRemovedStyle() *pb.Style {
+	if name := d.scan.Command.RemovedStyle; name != "" {
+		return d.state.stylesByName[name]
+	}
+	return nil
+}
+
+// isRemoved reports whether assignment is one of the style that the scan's command removes, or a hold on account of that style.
+func (d *decider) isRemoved(assignment *pb.Assignment) bool {
+	removed := d.getRemovedStyle()
+	return removed != nil && slices.Contains([]string{assignment.GetStyleId(), assignment.GetOriginStyleId()}, FormatStyleID(removed))
+}
+
+// findLastAssignment returns that of the style which the sketch has entered last, or nil.
+func (d *decider) findLastAssignment(key sketchKey) *pb.Assignment {
+	for _, assignment := range slices.Backward(d.state.assignments[key]) {
+		if assignment.GetStatus() == statusAssigned && !d.isRemoved(assignment) {
+			return assignment
+		}
+	}
+	return nil
+}
+
+// findNarrowerOrigin returns an assignment to which style would add a recipient, or nil. Those that count are the holds, the present
+// ones, and the last one that was assigned with all later ones.
+func (d *decider) findNarrowerOrigin(style *scannedStyle, key sketchKey) *pb.Assignment {
+	if !style.sharing.IsShared() {
+		return nil
+	}
+	// A style that has lost all its sketches, as through an outage or a rename, regains them unless another style has taken them.
+	own := d.state.findAssignment(key, style.id)
+	isReturning, isSuperseded := own.GetStatus() == statusAssigned && !style.hasSketch, false
+	for _, other := range slices.Backward(d.state.assignments[key]) {
+		record := d.state.findLiveStyle(other.GetStyleId())
+		isRenamedBack := isReturning && record != nil && !record.GetIsDefinition() && d.stylesByID[other.GetStyleId()] == nil
+		switch {
+		case other == own && isReturning:
+			return nil
+		case d.isRemoved(other):
+			continue
+		case other.GetStatus() == statusHeld:
+			if other.GetOriginStyleId() != style.id && !isSuperseded {
+				return other
+			}
+		case !isRenamedBack && (!isSuperseded || d.isScanned(other)) && style.sharing.IsWiderThan(d.getSharing(other.GetStyleId())):
+			return other
+		}
+		isSuperseded = isSuperseded || other.GetStatus() == statusAssigned
+	}
+	return nil
+}
+
+// hasLeftDefinition reports whether a rename, and no change of lines, may have put the sketch outside the definition that has it.
+// The style around that definition must not take it, because the owner may share that style later.
+func (d *decider) hasLeftDefinition(last *pb.Assignment, style *scannedStyle, sketch *scannedSketch) bool {
+	if last.GetStyleId() == style.id || !d.state.findLiveStyle(last.GetStyleId()).GetIsDefinition() {
+		return false
+	}
+	hasLocation := func(isMatch func(photoPath string) bool) bool {
+		return slices.ContainsFunc(last.GetLocations(), func(location *pb.Location) bool { return isMatch(location.GetPhotoPath()) })
+	}
+	if hasLocation(func(photoPath string) bool { return photoPath == sketch.Path }) {
+		return false
+	}
+	if origin := d.stylesByID[last.GetStyleId()]; origin != nil && origin.HasUnmatchedLine {
+		return true
+	}
+	return !d.getSharing(last.GetStyleId()).IsShared() &&
+		hasLocation(func(photoPath string) bool { return getLayoutRoot(photoPath) == getLayoutRoot(sketch.Path) })
+}
+
+// getLayoutRoot returns NAME for a path below styles/NAME, and otherwise "".
+func getLayoutRoot(filePath string) string {
+	if names := strings.Split(strings.ToLower(filePath), "/"); len(names) > 1 && names[0] == "styles" {
+		return names[1]
+	}
+	return ""
+}
+
+// hasWidenedSinceTaken reports whether a sketch of the removed style returns to one that has gained a recipient since it left.
+func (d *decider) hasWidenedSinceTaken(style *scannedStyle, key sketchKey) bool {
+	removed := d.getRemovedStyle()
+	return removed != nil && removed.InitialSharing != nil && d.state.findAssignment(key, FormatStyleID(removed)) != nil &&
+		style.sharing.IsWiderThan(removed.GetInitialSharing().FindStyle(style.Name))
+}

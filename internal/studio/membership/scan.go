@@ -1,0 +1,102 @@
+package membership
+
+import (
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/resemblance"
+	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
+)
+
+// Scan is the input of Decide.
+type Scan struct {
+	Styles  []Style
+	Sharing *apiv1.Sharing
+	Time    time.Time
+	// UnreadablePaths is the set of the files and directories of photos that could not be listed. Their pairs are not deleted.
+	UnreadablePaths map[string]bool
+	// HoldsAdditions makes every new drawing of a shared style need a release.
+	HoldsAdditions bool
+	Command        Command
+}
+
+// Style holds the pairs whose paths propose one style.
+type Style struct {
+	Name  string
+	Pairs []Pair
+	// IsDefinition is set unless the style is a directory. Lines is empty for a definition that cannot be stored.
+	IsDefinition bool
+	Lines        []string
+	// IsConflict marks the pseudo-style of the pairs that two definitions list.
+	IsConflict bool
+	// HasUnmatchedLine is set if one of the definition's lines matches no pair.
+	HasUnmatchedLine bool
+	// UnmatchedInnerStyles names the definitions that list a directory inside this style which has no pair.
+	UnmatchedInnerStyles []string
+	// UnreadableDirectory is one of the style's directories that could not be listed, or "".
+	UnreadableDirectory string
+}
+
+// Pair is a photo and a sketch.
+type Pair struct {
+	// Path is that of the photo. It is valid UTF-8.
+	Path string
+	// ContentID identifies the two files without decoding them. It is 0 if one is unreadable.
+	ContentID uint64
+	// ImportID is the ID under which a home without content IDs knew the pair. It is 0 until both files are decoded.
+	ImportID uint64
+	// Each digest holds the bytes of the SHA-256 of an image's pixels. It is empty until that file is decoded.
+	SketchDigest, PhotoDigest string
+	// Signature is nil unless the sketch is decoded and large enough.
+	Signature *resemblance.Signature
+	// IsPending is set if the pair is neither decoded nor known to be undecodable.
+	IsPending bool
+}
+
+func (p *Pair) isDecoded() bool { return p.SketchDigest != "" && p.PhotoDigest != "" }
+
+// Command is what the owner has changed since the previous scan. The zero value is none.
+type Command struct {
+	// AddedStyle is the name of a new definition, and TakenLines holds the lines that it took, by the name of their definition.
+	AddedStyle string
+	TakenLines map[string][]string
+	// HeldPaths is the set of AddedStyle's photos that a private style listed and the owner did not name.
+	HeldPaths map[string]bool
+	// RemovedStyle is the name of a definition whose pairs return to their previous styles.
+	RemovedStyle string
+	// ReleasedPaths is the set of the photos whose hold or delay ends.
+	ReleasedPaths map[string]bool
+}
+
+// Outcome says whether a style may use a pair.
+type Outcome uint8
+
+// The outcomes of a scan.
+const (
+	// Waiting ends without a command.
+	Waiting Outcome = iota
+	Held
+	// Admitted pairs are assigned once Decision.Widening is committed.
+	Admitted
+	Assigned
+)
+
+// Verdict is the result for one pair.
+type Verdict struct {
+	Outcome Outcome
+	// The remaining fields explain Waiting and Held. OtherStyleID and RelatedPath may be empty.
+	Reason                    pb.Reason
+	OtherStyleID, RelatedPath string
+}
+
+// Decision is the result of Decide.
+type Decision struct {
+	// Restriction applies first, together with the withdrawal of WithdrawnStyles. A change is nil if it would be empty.
+	Restriction, Widening *pb.Change
+	// WithdrawnStyles lists the names whose style has ended, so that no later style inherits its sharing.
+	WithdrawnStyles []string
+	// Verdicts holds, by style name, one for each of Style.Pairs.
+	Verdicts map[string][]Verdict
+	// UnverifiedPaths holds, by style name, the sorted photos of the assigned pairs whose present files are unreadable or not decoded.
+	UnverifiedPaths map[string][]string
+}
