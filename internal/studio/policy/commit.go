@@ -1,0 +1,173 @@
+package policy
+
+// This file builds a home's requests to the coordinator, and the records with which it keeps what the coordinator has told it.
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+)
+
+// importedLogName is the baseline_name of the log from below feature level 4.
+const importedLogName = "ordered below level 4"
+
+// BuildReport returns the next request that commits the home's restrictions, or nil if the coordinator lacks nothing.
+func (p *Policy) BuildReport() *apiv1.CommitDecisionsRequest {
+	isEnforced := isEqualSharing(p.Point.GetSharing(), apiv1.IntersectSharing(p.Point.GetSharing(), p.Sharing))
+	if p.Point.GetIsReported() && p.IsConfirmed() && isEnforced {
+		return nil
+	}
+	request := &apiv1.CommitDecisionsRequest{Sharing: p.Sharing, IsPartial: len(p.uncommitted) > apiv1.MaxCommitIDCount}
+	for index, record := range p.uncommitted {
+		if index < apiv1.MaxCommitIDCount {
+			request.Ids = append(request.Ids, record.GetId())
+		}
+		request.WithdrawnStyles = append(request.WithdrawnStyles, record.GetWithdrawnStyles()...)
+	}
+	request.WithdrawnStyles = slices.Compact(slices.Sorted(slices.Values(request.GetWithdrawnStyles())))
+	request.Digests = p.buildDigests(p.committed, request.GetWithdrawnStyles())
+	return request
+}
+
+// buildDigests keeps the commit point's digest of a style whose pairs the home cannot verify. It omits that digest if the home has
+// changed the style since base, so that no other home continues with a pair that this one has withdrawn.
+func (p *Policy) buildDigests(base fold, withdrawnStyles []string) *apiv1.DecisionDigests {
+	stored, missed := p.Point.GetLog().GetDigests(), p.ListMissedRevocations()
+	revocations := listRevocationDigests(stored)
+	for kind := range policypb.AccessKind(accessKindCount) {
+		if !slices.Contains(missed, kind) {
+			revocations[kind] = p.final.getRevocationDigest(kind)
+		}
+	}
+	digests := &apiv1.DecisionDigests{Tokens: revocations[0], Workers: revocations[1], Models: revocations[2]}
+	for _, style := range ListStyleNames(p.Sharing) {
+		if IsPrivate(p.Sharing, style) {
+			continue
+		}
+		own := computeStyleDigest(p.Membership, style)
+		if p.hasVerifiedPairs(style) {
+			digests.Styles = append(digests.Styles, own)
+		} else if !slices.Contains(withdrawnStyles, style) && bytes.Equal(own.GetPairs(), computeStyleDigest(base.membership, style).GetPairs()) {
+			digests.Styles = append(digests.Styles, &apiv1.StyleDigest{Style: style, Pairs: findStyleDigest(stored.GetStyles(), style)})
+		}
+	}
+	return digests
+}
+
+// CheckWidening returns the request that commits widening, or ErrOffline or an ErrStale. The policy must be confirmed, so that no
+// earlier restriction follows the widening.
+func (p *Policy) CheckWidening(widening *policypb.Record) (*apiv1.CommitDecisionsRequest, error) {
+	if !p.IsSynchronized || !p.IsConfirmed() {
+		return nil, ErrOffline
+	}
+	input := p.WithRecords(widening)
+	input.Point = p.Point.CloneVT()
+	input.Point.Log.Ids, input.Point.Sharing = append(input.Point.Log.Ids, widening.GetId()), ApplySharing(p.Sharing, widening)
+	next := Derive(input, p)
+	for _, style := range next.ListUnconfirmedStyles() {
+		if p.Membership.ComputeDigest(style) != next.Membership.ComputeDigest(style) && !next.hasVerifiedPairs(style) {
+			return nil, next.CheckAdmission(style)
+		}
+	}
+	return &apiv1.CommitDecisionsRequest{
+		Ids: []uint64{widening.GetId()}, IsWidening: true, Sharing: next.Sharing, WithdrawnStyles: widening.GetWithdrawnStyles(),
+		Digests: next.buildDigests(p.final, widening.GetWithdrawnStyles()),
+	}, nil
+}
+
+// ObservePoint returns the records, without IDs, that the home must store together with point, which it has just read. They keep
+// what a later commit point may lack.
+func (p *Policy) ObservePoint(point *apiv1.CommitPoint) (observed []*policypb.Record) {
+	input := p.Input
+	input.Point, input.IsSynchronized = point, false
+	if p.Point.GetToken() == 0 && point.GetLog() == nil && len(p.Point.GetLog().GetIds()) > 0 {
+		imported := &policypb.Record{Kind: policypb.Kind_KIND_BASELINE, BaselineName: importedLogName, ImportedIds: p.Point.GetLog().GetIds()}
+		observed = append(observed, imported)
+		input = input.WithRecords(&policypb.Record{
+			Id: 1, Order: 1<<64 - 1, Kind: imported.GetKind(), BaselineName: importedLogName, ImportedIds: imported.GetImportedIds(),
+		})
+	}
+	next := Derive(input, p)
+	if restriction := buildNarrowing(next.Sharing, point.GetSharing()); restriction != nil {
+		observed = append(observed, restriction)
+	}
+	if gap := p.findLostEvidence(point); gap != nil {
+		observed = append(observed, &policypb.Record{Gap: gap})
+	}
+	return observed
+}
+
+// buildNarrowing returns the restriction that limits sharing to enforced, or nil if it allows no more.
+func buildNarrowing(sharing, enforced *apiv1.Sharing) *policypb.Record {
+	restriction, subjects := &policypb.Record{}, []string{}
+	for _, style := range ListStyleNames(apiv1.IntersectSharing(nil, enforced)) {
+		if sharing.FindStyle(style) == nil {
+			restriction.Sharing = append(restriction.Sharing, ListStyleSharing(enforced, style)...) // It needs approval.
+		}
+	}
+	for _, style := range ListStyleNames(sharing) {
+		if AllowsMore(ExtractStyle(enforced, style), ExtractStyle(sharing, style)) {
+			restriction.Sharing = append(restriction.Sharing, ListStyleSharing(enforced, style)...)
+		}
+	}
+	for _, limit := range restriction.GetSharing() {
+		subjects = append(subjects, DescribeStyle(limit.GetStyle()))
+	}
+	if enforced.GetForbidsPrivateRequests() && !sharing.GetForbidsPrivateRequests() {
+		restriction.ForbidsPrivateRequests, subjects = new(true), append(subjects, "requests with unshared styles")
+	}
+	if len(subjects) == 0 {
+		return nil
+	}
+	restriction.Summary = "adopted the coordinator's narrower consent for " + strings.Join(subjects, ", ")
+	return restriction
+}
+
+// findLostEvidence returns a gap if point, after a rollback, no longer lists the records that the home knows it lacks.
+func (p *Policy) findLostEvidence(point *apiv1.CommitPoint) *policypb.Gap {
+	if p.IsCurrent() || point.GetGeneration() == p.Point.GetGeneration() {
+		return nil
+	}
+	missingIDs := slices.Compact(slices.Sorted(slices.Values(p.staleness.missingIDs)))
+	if !slices.ContainsFunc(missingIDs, func(id uint64) bool { return !slices.Contains(point.GetLog().GetIds(), id) }) {
+		return nil
+	}
+	gap := p.BuildGap(p.hasVerifiedPairs)
+	gap.MissingIds = missingIDs
+	return gap
+}
+
+// BuildGap returns a gap after which the styles for which isVerified is true continue with their present pairs.
+func (p *Policy) BuildGap(isVerified func(style string) bool) *policypb.Gap {
+	gap := &policypb.Gap{MissingIds: []uint64{unknownID}}
+	for _, style := range ListStyleNames(p.Sharing) {
+		if !IsPrivate(p.Sharing, style) && isVerified(style) {
+			gap.Styles = append(gap.Styles, computeStyleDigest(p.Membership, style))
+		}
+	}
+	return gap
+}
+
+// HasUncommitted reports whether a report has yet to commit a record of kind.
+func (p *Policy) HasUncommitted(kind policypb.Kind) bool {
+	return slices.ContainsFunc(p.uncommitted, func(record *policypb.Record) bool { return record.GetKind() == kind })
+}
+
+// BuildJoin returns the record of an enrollment, to which the coordinator has answered with enrolled. A home that has a consent
+// keeps it, except for the default style's list, which the owner has just stated. The join has ended all tokens and workers.
+func (p *Policy) BuildJoin(enrolled *apiv1.Sharing) *policypb.Record {
+	join := &policypb.Record{Kind: policypb.Kind_KIND_JOIN, Revocations: []*policypb.Revocation{
+		{Kind: policypb.AccessKind_ACCESS_KIND_TOKENS, IsTotal: true}, {Kind: policypb.AccessKind_ACCESS_KIND_WORKERS, IsTotal: true},
+	}}
+	if slices.ContainsFunc(p.applied, func(record *policypb.Record) bool { return len(record.GetSharing()) > 0 }) {
+		join.Sharing = ListStyleSharing(enrolled, "")
+		join.Sharing[0].Sharing.RequiresApproval = enrolled.GetRequiresApproval() || p.Sharing.GetRequiresApproval()
+	} else {
+		join.Sharing = ListStyleSharing(enrolled, ListStyleNames(enrolled)...)
+		join.ForbidsPrivateRequests = new(enrolled.GetForbidsPrivateRequests())
+	}
+	return join
+}

@@ -1,0 +1,100 @@
+package policy
+
+import (
+	"cmp"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+)
+
+const (
+	// reasonNotShared names no studio, which would tell the cohort whom the owner shares with.
+	reasonNotShared = "it does not share its style with this whole cohort"
+	// conflictingPin equals no public key.
+	conflictingPin = "\x00"
+)
+
+// mixDecision accumulates the policypb.MixDecision values of one mix.
+type mixDecision struct {
+	departure               string
+	isApproved, predatesPin bool
+}
+
+func (p *Policy) applyMixDecision(decision *policypb.MixDecision) {
+	key := string(decision.GetGenesisHash())
+	previous := p.mixes[key]
+	p.mixes[key] = mixDecision{
+		departure:  cmp.Or(previous.departure, decision.GetDeparture()),
+		isApproved: previous.isApproved || decision.GetIsApproved(), predatesPin: previous.predatesPin || decision.GetPredatesPin(),
+	}
+}
+
+// applyPin trusts neither of two keys that different homes have pinned, because either may be the replaced one.
+func (p *Policy) applyPin(pin *policypb.KeyPin) {
+	switch p.pins[pin.GetStudio()] {
+	case "", string(pin.GetKey()), string(pin.GetPreviousKey()):
+		p.pins[pin.GetStudio()] = string(pin.GetKey())
+	default:
+		p.pins[pin.GetStudio()] = conflictingPin
+	}
+}
+
+// GetPinnedKey returns the pin of studio, which is empty if it has none.
+func (p *Policy) GetPinnedKey(studio string) []byte { return []byte(p.pins[studio]) }
+
+// HasKeyChanged reports whether studio has a pinned key other than key. That includes an empty key, with which a coordinator
+// could otherwise obtain an unsealed head.
+func (p *Policy) HasKeyChanged(studio string, key []byte) bool {
+	return p.pins[studio] != "" && p.pins[studio] != string(key)
+}
+
+// AcceptsUnsealedMix reports whether the owner has approved the mix, or it was live before its requester's first key was pinned.
+func (p *Policy) AcceptsUnsealedMix(spec *apiv1.MixSpec) bool {
+	recorded := p.mixes[string(spec.GetGenesisHash())]
+	return recorded.isApproved || recorded.predatesPin
+}
+
+// Decision is the studio's part in one mix. The zero value allows it.
+type Decision struct {
+	// Refusal, if set, is why the studio leaves the mix. The coordinator and the cohort read it.
+	Refusal string
+	// IsApprovalPending is set while the mix waits for the owner's approval.
+	IsApprovalPending bool
+}
+
+// DecideMix applies the policy to a mix of which the studio is a member.
+func (p *Policy) DecideMix(spec *apiv1.MixSpec) Decision { return p.DecideMixUnder(p.Sharing, spec) }
+
+// DecideMixUnder is DecideMix with sharing instead of the present consent.
+func (p *Policy) DecideMixUnder(sharing *apiv1.Sharing, spec *apiv1.MixSpec) Decision {
+	recorded := p.mixes[string(spec.GetGenesisHash())]
+	cohort, isRequester := spec.GetRequest().GetCohort(), spec.GetRequester() == p.Studio
+	style := sharing.FindStyle(cohort[spec.FindMember(p.Studio)].GetStyle())
+	switch {
+	case recorded.departure != "":
+		return Decision{Refusal: recorded.departure}
+	case style.FindForbiddenStudio(p.Studio, cohort) != "" && (!isRequester || sharing.GetForbidsPrivateRequests()):
+		return Decision{Refusal: reasonNotShared}
+	}
+	return Decision{IsApprovalPending: !isRequester && style.GetRequiresApproval() && !recorded.isApproved}
+}
+
+// LiveMix is an unfinished mix of which the studio is an active member.
+type LiveMix struct {
+	Spec              *apiv1.MixSpec
+	HasDeliveredDelta bool
+}
+
+// ListMixEffects returns what restriction means for mixes. The studio leaves permanently those that it forbids. A new need for
+// approval exempts those that already have a delta of the studio.
+func (p *Policy) ListMixEffects(restriction *policypb.Record, mixes []LiveMix) (effects []*policypb.MixDecision) {
+	next := ApplySharing(p.Sharing, restriction)
+	for _, mix := range mixes {
+		after := p.DecideMixUnder(next, mix.Spec)
+		isExempt := after.IsApprovalPending && p.DecideMix(mix.Spec) == Decision{} && mix.HasDeliveredDelta
+		if isExempt || after.Refusal != "" {
+			effects = append(effects, &policypb.MixDecision{GenesisHash: mix.Spec.GetGenesisHash(), Departure: after.Refusal, IsApproved: isExempt})
+		}
+	}
+	return effects
+}

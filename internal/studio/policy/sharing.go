@@ -1,0 +1,115 @@
+package policy
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+)
+
+// ExtractStyle returns a copy of the consent for one style, without the fields that concern the whole studio.
+func ExtractStyle(sharing *apiv1.Sharing, style string) *apiv1.Sharing {
+	found := sharing.FindStyle(style)
+	extracted := &apiv1.Sharing{IsSharedWithAll: found.GetIsSharedWithAll(), RequiresApproval: found.GetRequiresApproval()}
+	if !extracted.GetIsSharedWithAll() {
+		extracted.Studios = slices.Compact(slices.Sorted(slices.Values(found.GetStudios())))
+	}
+	return extracted
+}
+
+// IsPrivate reports whether a style is shared with no studio.
+func IsPrivate(sharing *apiv1.Sharing, style string) bool {
+	found := sharing.FindStyle(style)
+	return !found.GetIsSharedWithAll() && len(found.GetStudios()) == 0
+}
+
+// IsWider reports whether the consent for style allows something that the consent for other does not.
+func IsWider(sharing *apiv1.Sharing, style, other string) bool {
+	return isWiderConsent(ExtractStyle(sharing, style), ExtractStyle(sharing, other))
+}
+
+// IsNarrowed reports whether previous allows something for style that next does not.
+func IsNarrowed(previous, next *apiv1.Sharing, style string) bool {
+	return isWiderConsent(ExtractStyle(previous, style), ExtractStyle(next, style))
+}
+
+// isWiderConsent compares two results of ExtractStyle.
+func isWiderConsent(own, other *apiv1.Sharing) bool {
+	return !IsPrivate(own, "") && !proto.Equal(own, apiv1.IntersectSharing(own, other))
+}
+
+// ReplaceStyle makes replacement the consent for one style of sharing.
+func ReplaceStyle(sharing *apiv1.Sharing, style string, replacement *apiv1.Sharing) {
+	replacement = ExtractStyle(replacement, "")
+	if style == "" {
+		sharing.IsSharedWithAll, sharing.Studios = replacement.GetIsSharedWithAll(), replacement.GetStudios()
+		sharing.RequiresApproval = replacement.GetRequiresApproval()
+		return
+	}
+	sharing.Styles = slices.DeleteFunc(sharing.Styles, func(named *apiv1.StyleSharing) bool { return named.GetStyle() == style })
+	if !IsPrivate(replacement, "") || replacement.GetRequiresApproval() {
+		sharing.Styles = append(sharing.Styles, &apiv1.StyleSharing{Style: style, Sharing: replacement})
+	}
+	slices.SortFunc(sharing.Styles, func(first, second *apiv1.StyleSharing) int {
+		return strings.Compare(first.GetStyle(), second.GetStyle())
+	})
+}
+
+// ListStyleNames returns the default style and every style that sharing mentions.
+func ListStyleNames(sharing *apiv1.Sharing) []string {
+	names := []string{""}
+	for _, named := range sharing.GetStyles() {
+		names = append(names, named.GetStyle())
+	}
+	return names
+}
+
+// ComputeTag returns a short text that changes whenever the consent for style does.
+func ComputeTag(sharing *apiv1.Sharing, style string) string {
+	extracted := ExtractStyle(sharing, style)
+	hash := sha256.Sum256(fmt.Append(nil, extracted.GetIsSharedWithAll(), extracted.GetRequiresApproval(), extracted.GetStudios()))
+	return hex.EncodeToString(hash[:8])
+}
+
+// AllowsMore reports whether next, a consent for one style, has a studio that previous lacks, or ends its need for approval.
+func AllowsMore(previous, next *apiv1.Sharing) bool {
+	return !isEqualSharing(next, apiv1.IntersectSharing(previous, next))
+}
+
+func isEqualSharing(first, second *apiv1.Sharing) bool {
+	return proto.Equal(apiv1.IntersectSharing(first, first), apiv1.IntersectSharing(second, second))
+}
+
+// ListStyleSharing returns the consent of each of styles, as a record holds it. With a nil sharing, a restriction makes them
+// private and keeps their need for approval.
+func ListStyleSharing(sharing *apiv1.Sharing, styles ...string) (listed []*apiv1.StyleSharing) {
+	for _, style := range styles {
+		listed = append(listed, &apiv1.StyleSharing{Style: style, Sharing: ExtractStyle(sharing, style)})
+	}
+	return listed
+}
+
+// ApplySharing returns the consent after record. It does not modify sharing.
+func ApplySharing(sharing *apiv1.Sharing, record *policypb.Record) *apiv1.Sharing {
+	if len(record.GetSharing()) == 0 && record.ForbidsPrivateRequests == nil {
+		return sharing
+	}
+	next, isRestriction := proto.CloneOf(sharing), record.GetKind() == policypb.Kind_KIND_RESTRICTION
+	for _, stated := range record.GetSharing() {
+		replacement := stated.GetSharing()
+		if isRestriction {
+			replacement = apiv1.IntersectSharing(ExtractStyle(next, stated.GetStyle()), replacement)
+		}
+		ReplaceStyle(next, stated.GetStyle(), replacement)
+	}
+	if record.ForbidsPrivateRequests != nil {
+		next.ForbidsPrivateRequests = record.GetForbidsPrivateRequests() || (isRestriction && sharing.GetForbidsPrivateRequests())
+	}
+	return next
+}

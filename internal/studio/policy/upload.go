@@ -1,0 +1,59 @@
+package policy
+
+import (
+	"errors"
+	"fmt"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+var (
+	// ErrOffline means that the home has not reported to the coordinator in the present session.
+	ErrOffline = errors.New("the agent has not compared its decisions with the coordinator's")
+	// ErrForbidden means that the owner's decisions do not allow an upload.
+	ErrForbidden = errors.New("the owner's consent does not cover the upload")
+)
+
+// Upload describes something that was learned from a style and is about to leave the studio.
+type Upload struct {
+	Style string
+	// Sources are the revisions that shaped it, including those of the styles from which its training started.
+	Sources []*apiv1.PairSource
+	// Mix is nil for a deposit.
+	Mix *apiv1.MixSpec
+	// Recipients are the studios to which a deposit is sealed.
+	Recipients []string
+}
+
+// CheckUpload returns the token of the commit point that upload must name. The caller must then check that Membership assigns
+// every pair of upload.Sources.
+func (p *Policy) CheckUpload(upload Upload) (commitToken uint64, err error) {
+	if !p.IsSynchronized {
+		return 0, ErrOffline
+	}
+	if upload.Mix != nil && p.DecideMix(upload.Mix) != (Decision{}) {
+		return 0, fmt.Errorf("%w to mix %d", ErrForbidden, upload.Mix.GetNumber())
+	}
+	if upload.Mix == nil && IsPrivate(p.Sharing, upload.Style) {
+		return 0, fmt.Errorf("%w: %s is private", ErrForbidden, DescribeStyle(upload.Style))
+	}
+	for _, recipient := range upload.Recipients {
+		if !p.Sharing.FindStyle(upload.Style).IsSharedWith(recipient) {
+			return 0, fmt.Errorf("%w: %s is not shared with %s", ErrForbidden, DescribeStyle(upload.Style), recipient)
+		}
+	}
+	for _, source := range upload.Sources {
+		if err := p.CheckPairs(source.GetStyle()); err != nil {
+			return 0, err
+		}
+	}
+	return p.Point.GetToken(), p.CheckPairs(upload.Style)
+}
+
+// DescribeStyle names a style in a sentence.
+func DescribeStyle(style string) string {
+	if style == "" {
+		return "the default style"
+	}
+	return "style " + style
+}
