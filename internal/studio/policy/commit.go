@@ -78,24 +78,20 @@ func (p *Policy) CheckWidening(widening *policypb.Record) (*apiv1.CommitDecision
 	}, nil
 }
 
-// ObservePoint returns the records, without IDs, that the home must store together with point, which it has just read. They keep
-// what a later commit point may lack.
-func (p *Policy) ObservePoint(point *apiv1.CommitPoint) (observed []*policypb.Record) {
-	input := p.Input
-	input.Point, input.IsSynchronized = point, false
-	if p.Point.GetToken() == 0 && point.GetLog() == nil && len(p.Point.GetLog().GetIds()) > 0 {
-		imported := &policypb.Record{Kind: policypb.Kind_KIND_BASELINE, BaselineName: importedLogName, ImportedIds: p.Point.GetLog().GetIds()}
-		observed = append(observed, imported)
-		input = input.WithRecords(&policypb.Record{
-			Id: 1, Order: 1<<64 - 1, Kind: imported.GetKind(), BaselineName: importedLogName, ImportedIds: imported.GetImportedIds(),
-		})
+// ObservePoint returns the records that the home must store together with point, which it has just read. They keep what a later
+// commit point may lack. stamp gives a record its ID and its order.
+func (p *Policy) ObservePoint(point *apiv1.CommitPoint, stamp func(*policypb.Record) *policypb.Record) (observed []*policypb.Record) {
+	if p.Point.GetToken() == 0 && point.GetToken() != 0 && len(p.orderedIDs) > 0 {
+		imported := &policypb.Record{Kind: policypb.Kind_KIND_BASELINE, BaselineName: importedLogName, ImportedIds: p.orderedIDs}
+		observed = append(observed, stamp(imported))
 	}
-	next := Derive(input, p)
-	if restriction := buildNarrowing(next.Sharing, point.GetSharing()); restriction != nil {
-		observed = append(observed, restriction)
+	input := p.WithRecords(observed...)
+	input.Point, input.IsSynchronized = point, false
+	if restriction := buildNarrowing(Derive(input, p).Sharing, point.GetSharing()); restriction != nil {
+		observed = append(observed, stamp(restriction))
 	}
 	if gap := p.findLostEvidence(point); gap != nil {
-		observed = append(observed, &policypb.Record{Gap: gap})
+		observed = append(observed, stamp(&policypb.Record{Gap: gap}))
 	}
 	return observed
 }

@@ -32,6 +32,9 @@ type Input struct {
 
 // WithRecords returns a copy of i that also has added.
 func (i Input) WithRecords(added ...*policypb.Record) Input {
+	if len(added) == 0 {
+return i
+}
 	records := make(map[uint64]*policypb.Record, len(i.Records)+len(added))
 	maps.Copy(records, i.Records)
 	for _, record := range added {
@@ -50,6 +53,8 @@ type Policy struct {
 
 	// applied holds the records that apply, in order. uncommitted holds those of them that a report must commit.
 	applied, uncommitted []*policypb.Record
+	// orderedIDs holds the IDs that baselines import, and then those of the commit point.
+	orderedIDs []uint64
 	// mixes is keyed by genesis hash, and pins by studio.
 	mixes map[string]mixDecision
 	pins  map[string]string
@@ -80,15 +85,15 @@ func Derive(input Input, previous *Policy) *Policy {
 	for _, id := range log.GetIds() {
 		isCommitted[id] = true
 	}
-	var orderedIDs []uint64
 	for _, baseline := range selectBaselines(input.Records, isCommitted) {
 		p.applyRecord(baseline, isCommitted[baseline.GetId()])
-		orderedIDs = append(orderedIDs, baseline.GetImportedIds()...)
+		p.orderedIDs = append(p.orderedIDs, baseline.GetImportedIds()...)
 	}
 	if log.GetOmittedCount() > 0 {
 		p.markStale(unknownID)
 	}
-	for _, id := range append(orderedIDs, log.GetIds()...) {
+	p.orderedIDs = append(p.orderedIDs, log.GetIds()...)
+	for _, id := range p.orderedIDs {
 		isCommitted[id] = true
 		if record := input.Records[id]; record == nil {
 			p.markStale(id)

@@ -1,0 +1,204 @@
+// Package decisions stores a studio's decision log, has the coordinator order it, and publishes the resulting policy.Policy.
+package decisions
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+)
+
+// The keys of pointTable. A merge may replace the latest point with a stale home's, which omits IDs.
+const (
+	latestPointKey   = "latest"
+	completePointKey = "complete"
+)
+
+var (
+	recordTable = records.NewMessageTable[*policypb.Record]("decisions")
+	pointTable  = records.NewMessageTable[*apiv1.CommitPoint]("commit-points")
+)
+
+// PutRecord adds a record that has its ID to the log of a home in which no agent runs.
+func PutRecord(batch *records.Batch, record *policypb.Record) {
+	recordTable.Put(batch, fmt.Sprintf("%016x", record.GetId()), record)
+}
+
+// Config holds the dependencies of a Log. The callbacks are optional, and none is called with a lock of the log held.
+type Config struct {
+	Studio      string
+	Store       *records.Store
+	Coordinator Coordinator
+	Logger      *slog.Logger
+	// OnChange aborts, before it returns, all training and uploads that GetPolicy now forbids.
+	OnChange func()
+	// ListLiveMixes returns the mixes that a restriction of the consent can affect.
+	ListLiveMixes func() []policy.LiveMix
+}
+
+// Log is safe for concurrent use. Its methods that change the policy call Config.OnChange, so their callers must hold no lock that
+// this takes.
+type Log struct {
+	config Config
+	policy atomic.Pointer[policy.Policy]
+	// trigger wakes RunSynchronizationLoop.
+	trigger chan struct{}
+	// exchange admits one sequence of calls to the coordinator at a time. It is taken before mutex.
+	exchange *semaphore.Weighted
+	// failure is the result of the latest synchronization.
+	failure atomic.Pointer[error]
+
+	// writeMutex orders the writes to the store and guards lastOrder. It is taken before mutex.
+	writeMutex sync.Mutex
+	lastOrder  uint64
+
+	// mutex orders the changes of policy and guards the fields below. It is never held during I/O.
+	mutex sync.Mutex
+	// sessionCount increases when a session begins or ends.
+	sessionCount uint64
+	hasSession   bool
+	// changed is closed and replaced with each policy.
+	changed chan struct{}
+}
+
+// Open reads the log from config.Store.
+func Open(config Config) (*Log, error) {
+	log := &Log{config: config, trigger: make(chan struct{}, 1), exchange: semaphore.NewWeighted(1), changed: make(chan struct{})}
+	log.policy.Store(policy.Derive(policy.Input{Studio: config.Studio}, nil))
+	return log, log.loadRecords()
+}
+
+// Reload adopts the records that a merge has added to the store.
+func (l *Log) Reload() error {
+	defer l.notifyChange()
+	defer l.RequestSynchronization()
+	return l.loadRecords()
+}
+
+func (l *Log) loadRecords() error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	stored, listErr := recordTable.List(l.config.Store)
+	point, _, err := pointTable.Get(l.config.Store, latestPointKey)
+	if err := errors.Join(listErr, err); err != nil {
+		return err
+	}
+	for _, record := range stored {
+		l.lastOrder = max(l.lastOrder, record.GetOrder())
+	}
+	l.publishPolicy(func(input *policy.Input) {
+		if *input = input.WithRecords(slices.Collect(maps.Values(stored))...); input.Point == nil {
+			input.Point = point
+		}
+	})
+	return nil
+}
+
+// GetPolicy returns the present policy. It takes no lock.
+func (l *Log) GetPolicy() *policy.Policy { return l.policy.Load() }
+
+// WatchPolicy returns the present policy, and a channel that is closed when another replaces it.
+func (l *Log) WatchPolicy() (*policy.Policy, <-chan struct{}) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.GetPolicy(), l.changed
+}
+
+func (l *Log) publishPolicy(update func(*policy.Input)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previous := l.GetPolicy()
+	input := previous.Input
+	update(&input)
+	l.policy.Store(policy.Derive(input, previous))
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+func (l *Log) notifyChange() {
+	if l.config.OnChange != nil {
+		l.config.OnChange()
+	}
+}
+
+func generateID() uint64 { return max(1, rand.Uint64()) }
+
+// stampLocked gives record its time, its order, and an ID if it has none. It requires writeMutex.
+func (l *Log) stampLocked(record *policypb.Record) *policypb.Record {
+	now := time.Now()
+	l.lastOrder = max(l.lastOrder+1, uint64(max(0, now.UnixMicro())))
+	record.Id, record.UnixMs, record.Order = cmp.Or(record.GetId(), generateID()), now.UnixMilli(), l.lastOrder
+	return record
+}
+
+// appendRecord stores record as one of kind, in one batch with the writes of fill, which may be nil. A restriction applies in this
+// process even if the disk refuses it.
+func (l *Log) appendRecord(kind policypb.Kind, record *policypb.Record, fill func(*records.Batch) error) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	record.Kind = kind
+	isRestriction := kind == policypb.Kind_KIND_RESTRICTION
+	l.stampLocked(record)
+	err := l.config.Store.Update(func(batch *records.Batch) (err error) {
+		if isRestriction {
+			batch.UseReserve()
+		}
+		if fill != nil {
+			err = fill(batch)
+		}
+		PutRecord(batch, record)
+		return err
+	})
+	if err == nil || (isRestriction && fill == nil) {
+		l.publishPolicy(func(input *policy.Input) { *input = input.WithRecords(record) })
+	}
+	return err
+}
+
+// Restrict stores record as a restriction and enforces it, without the coordinator. The log owns record afterwards.
+func (l *Log) Restrict(record *policypb.Record) error { return l.RestrictWith(record, nil) }
+
+// RestrictWith is Restrict, in one batch with the writes of fill. An error of fill discards both.
+func (l *Log) RestrictWith(record *policypb.Record, fill func(*records.Batch) error) error {
+	if l.config.ListLiveMixes != nil && (len(record.GetSharing()) > 0 || record.GetForbidsPrivateRequests()) {
+		record.Mixes = append(record.Mixes, l.GetPolicy().ListMixEffects(record, l.config.ListLiveMixes())...)
+	}
+	defer l.notifyChange()
+	defer l.RequestSynchronization()
+	return l.appendRecord(policypb.Kind_KIND_RESTRICTION, record, fill)
+}
+
+// AddLocalRecord stores record with policypb.Kind_KIND_LOCAL, in one batch with the writes of fill, which may be nil. It does not
+// call Config.OnChange.
+func (l *Log) AddLocalRecord(record *policypb.Record, fill func(*records.Batch) error) error {
+	return l.appendRecord(policypb.Kind_KIND_LOCAL, record, fill)
+}
+
+// WaitUntil returns the first policy for which condition is true.
+func (l *Log) WaitUntil(ctx context.Context, condition func(*policy.Policy) bool) (*policy.Policy, error) {
+	for {
+		current, changed := l.WatchPolicy()
+		if condition(current) {
+			return current, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

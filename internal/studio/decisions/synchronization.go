@@ -1,0 +1,209 @@
+package decisions
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+)
+
+const (
+	// ConfirmationTimeout is how long a decision waits for the coordinator. It covers an election.
+	ConfirmationTimeout = 5 * time.Second
+	// maxRetryDelay bounds the doubling delay after a failed synchronization.
+	maxRetryDelay = 30 * time.Second
+)
+
+// ErrOutcomeUnknown means that a widening was sent and not answered. It applies if the coordinator has committed it.
+var ErrOutcomeUnknown = errors.New("the coordinator has not answered, and may have committed the change")
+
+// BeginSession makes the log report before the next upload. It calls no callback and waits for no I/O.
+func (l *Log) BeginSession() {
+	l.setSession(true)
+	l.RequestSynchronization()
+}
+
+// EndSession forbids uploads, because another home may decide while this one is offline. It calls no callback and waits for no I/O.
+func (l *Log) EndSession() { l.setSession(false) }
+
+func (l *Log) setSession(hasSession bool) {
+	l.publishPolicy(func(input *policy.Input) {
+		l.sessionCount++
+		l.hasSession, input.IsSynchronized = hasSession, false
+	})
+}
+
+// RequestSynchronization makes RunSynchronizationLoop call Synchronize, as after a refusal of the commit point's token.
+func (l *Log) RequestSynchronization() { lifecycle.SendTrigger(l.trigger) }
+
+// GetProblem returns the error for which the log stays unsynchronized, or "".
+func (l *Log) GetProblem() string {
+	if err := l.failure.Load(); err != nil && *err != nil && !l.GetPolicy().IsSynchronized {
+		return "the agent uploads nothing, because it cannot compare its consent with the coordinator's: " + (*err).Error()
+	}
+	return ""
+}
+
+// RunSynchronizationLoop serves RequestSynchronization until ctx ends, and repeats a synchronization that has failed.
+func (l *Log) RunSynchronizationLoop(ctx context.Context) error {
+	var retry <-chan time.Time
+	for delay := lifecycle.RetryInterval; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-retry:
+			delay = min(2*delay, maxRetryDelay)
+		case <-l.trigger:
+			delay = lifecycle.RetryInterval
+		}
+		retry = nil
+		err := l.Synchronize(ctx)
+		if l.failure.Store(&err); err != nil && ctx.Err() == nil {
+			l.config.Logger.Warn("cannot send the decisions to the coordinator", "error", err)
+			retry = time.After(delay)
+		}
+	}
+}
+
+// WaitForConfirmation reports whether the coordinator commits all restrictions within ConfirmationTimeout.
+func (l *Log) WaitForConfirmation(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, ConfirmationTimeout)
+	defer cancel()
+	_, err := l.WaitUntil(ctx, (*policy.Policy).IsConfirmed)
+	return err == nil
+}
+
+// Synchronize reads the commit point, and commits every restriction that it lacks.
+func (l *Log) Synchronize(ctx context.Context) error {
+	if err := l.exchange.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.notifyChange()
+	defer l.exchange.Release(1)
+	return l.reportRestrictions(ctx)
+}
+
+// IsOutdated reports whether err refuses a request because it names an earlier commit point.
+func IsOutdated(err error) bool {
+	return apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_COMMIT_POINT_OUTDATED
+}
+
+// reportRestrictions requires exchange.
+func (l *Log) reportRestrictions(ctx context.Context) error {
+	l.mutex.Lock()
+	sessionCount := l.sessionCount
+	l.mutex.Unlock()
+	for err := l.readPoint(ctx); ; {
+		if err != nil {
+			return err
+		}
+		current := l.GetPolicy()
+		report := current.BuildReport()
+		if report == nil {
+			break
+		}
+		if err = l.commitRequest(ctx, current.Point, report); IsOutdated(err) {
+			err = l.readPoint(ctx)
+		} else if err == nil && !report.GetIsPartial() && !l.GetPolicy().Point.GetIsReported() {
+			err = errors.New("the coordinator has not accepted the report")
+		}
+	}
+	l.publishPolicy(func(input *policy.Input) { input.IsSynchronized = l.hasSession && l.sessionCount == sessionCount })
+	return nil
+}
+
+func (l *Log) readPoint(ctx context.Context) error {
+	point, err := l.config.Coordinator.GetCommitPoint(ctx, l.GetPolicy().Point)
+	if err != nil {
+		return err
+	}
+	if point.GetLog().GetOmittedCount() > 0 {
+		complete, _, err := pointTable.Get(l.config.Store, completePointKey)
+		if err != nil {
+			return err
+		}
+		point.Log = point.GetLog().ExpandIDs(complete.GetLog())
+	}
+	return l.adoptPoint(point)
+}
+
+func (l *Log) commitRequest(ctx context.Context, base *apiv1.CommitPoint, request *apiv1.CommitDecisionsRequest) error {
+	point, err := l.config.Coordinator.CommitDecisions(ctx, base, request)
+	if err != nil {
+		return err
+	}
+	return l.adoptPoint(point)
+}
+
+// adoptPoint applies point in this process even if the disk refuses it, so that a full disk delays no restriction.
+func (l *Log) adoptPoint(point *apiv1.CommitPoint) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if proto.Equal(point, l.GetPolicy().Point) {
+		return nil
+	}
+	observed := l.GetPolicy().ObservePoint(point, l.stampLocked)
+	err := l.config.Store.Update(func(batch *records.Batch) error {
+		for _, record := range observed {
+			batch.UseReserve()
+			PutRecord(batch, record)
+		}
+		if pointTable.Put(batch, latestPointKey, point); point.GetLog().GetOmittedCount() == 0 {
+			pointTable.Put(batch, completePointKey, &apiv1.CommitPoint{Log: &apiv1.CommittedLog{Ids: point.GetLog().GetIds()}})
+		}
+		return nil
+	})
+	l.publishPolicy(func(input *policy.Input) {
+		*input = input.WithRecords(observed...)
+		input.Point = point
+	})
+	return err
+}
+
+// Widen reports, and then commits the record that build returns for the resulting policy. The record applies only if that
+// succeeds within ConfirmationTimeout, or perhaps after an ErrOutcomeUnknown. It is never sent again. If build returns a nil
+// record, nothing is committed. build must not call the log.
+func (l *Log) Widen(ctx context.Context, build func(*policy.Policy) (*policypb.Record, error)) error {
+	ctx, cancel := context.WithTimeout(ctx, ConfirmationTimeout)
+	defer cancel()
+	_, err := l.WaitUntil(ctx, func(current *policy.Policy) bool { return current.IsSynchronized })
+	if err != nil || l.exchange.Acquire(ctx, 1) != nil {
+		return policy.ErrOffline
+	}
+	defer l.notifyChange()
+	defer l.exchange.Release(1)
+	var current *policy.Policy
+	for current == nil || !current.IsConfirmed() {
+		if err := l.reportRestrictions(ctx); err != nil {
+			return fmt.Errorf("%w: %w", policy.ErrOffline, err)
+		}
+		current = l.GetPolicy()
+	}
+	record, err := build(current)
+	if err != nil || record == nil {
+		return err
+	}
+	record.Id, record.Kind = generateID(), policypb.Kind_KIND_WIDENING
+	request, err := current.CheckWidening(record)
+	if err == nil {
+		err = l.appendRecord(record.GetKind(), record, nil)
+	}
+	if err != nil {
+		return err
+	}
+	if err = l.commitRequest(ctx, current.Point, request); err != nil {
+		l.RequestSynchronization()
+		if apiv1.FindRefusal(err) == nil {
+			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		}
+	}
+	return err
+}
