@@ -38,7 +38,7 @@ func PutRecord(batch *records.Batch, record *policypb.Record) {
 	recordTable.Put(batch, fmt.Sprintf("%016x", record.GetId()), record)
 }
 
-// Config holds the dependencies of a Log. The callbacks are optional, and none is called with a lock of the log held.
+// Config holds the dependencies of a Log. The callbacks are optional.
 type Config struct {
 	Studio      string
 	Store       *records.Store
@@ -48,6 +48,12 @@ type Config struct {
 	OnChange func()
 	// ListLiveMixes returns the mixes that a restriction of the consent can affect.
 	ListLiveMixes func() []policy.LiveMix
+	// EndAccess ends all tokens, workers or models, in a home that has missed a revocation of that kind. It runs with the log's
+	// writes blocked.
+	EndAccess func(policypb.AccessKind, *records.Batch) error
+	// ListForeignRevisions returns whether the studio has published a catalogue entry, and the styles whose revision in it this
+	// home has never had.
+	ListForeignRevisions func(context.Context) (styles []string, isPublished bool, err error)
 }
 
 // Log is safe for concurrent use. Its methods that change the policy call Config.OnChange, so their callers must hold no lock that

@@ -18,6 +18,8 @@ import (
 const (
 	// ConfirmationTimeout is how long a decision waits for the coordinator. It covers an election.
 	ConfirmationTimeout = 5 * time.Second
+	// maxReportRequestCount bounds one synchronization. The next one continues the report.
+	maxReportRequestCount = 64
 	// maxRetryDelay bounds the doubling delay after a failed synchronization.
 	maxRetryDelay = 30 * time.Second
 )
@@ -101,9 +103,11 @@ func (l *Log) reportRestrictions(ctx context.Context) error {
 	l.mutex.Lock()
 	sessionCount := l.sessionCount
 	l.mutex.Unlock()
-	for err := l.readPoint(ctx); ; {
+	for requestCount, err := 0, l.readPoint(ctx); ; requestCount++ {
 		if err != nil {
 			return err
+		} else if requestCount == maxReportRequestCount {
+			return fmt.Errorf("the coordinator still lacks restrictions after %d requests", requestCount)
 		}
 		current := l.GetPolicy()
 		report := current.BuildReport()
@@ -112,8 +116,6 @@ func (l *Log) reportRestrictions(ctx context.Context) error {
 		}
 		if err = l.commitRequest(ctx, current.Point, report); IsOutdated(err) {
 			err = l.readPoint(ctx)
-		} else if err == nil && !report.GetIsPartial() && !l.GetPolicy().Point.GetIsReported() {
-			err = errors.New("the coordinator has not accepted the report")
 		}
 	}
 	l.publishPolicy(func(input *policy.Input) { input.IsSynchronized = l.hasSession && l.sessionCount == sessionCount })
@@ -132,7 +134,10 @@ func (l *Log) readPoint(ctx context.Context) error {
 		}
 		point.Log = point.GetLog().ExpandIDs(complete.GetLog())
 	}
-	return l.adoptPoint(point)
+	if err := l.adoptPoint(point); err != nil {
+		return err
+	}
+	return errors.Join(l.compareCatalogEntry(ctx), l.endMissedAccess())
 }
 
 func (l *Log) commitRequest(ctx context.Context, base *apiv1.CommitPoint, request *apiv1.CommitDecisionsRequest) error {
@@ -143,7 +148,7 @@ func (l *Log) commitRequest(ctx context.Context, base *apiv1.CommitPoint, reques
 	return l.adoptPoint(point)
 }
 
-// adoptPoint applies point in this process even if the disk refuses it, so that a full disk delays no restriction.
+// adoptPoint uses the reserved disk space, because a restriction is confirmed only through it.
 func (l *Log) adoptPoint(point *apiv1.CommitPoint) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
@@ -152,8 +157,8 @@ func (l *Log) adoptPoint(point *apiv1.CommitPoint) error {
 	}
 	observed := l.GetPolicy().ObservePoint(point, l.stampLocked)
 	err := l.config.Store.Update(func(batch *records.Batch) error {
+		batch.UseReserve()
 		for _, record := range observed {
-			batch.UseReserve()
 			PutRecord(batch, record)
 		}
 		if pointTable.Put(batch, latestPointKey, point); point.GetLog().GetOmittedCount() == 0 {

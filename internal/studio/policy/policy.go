@@ -33,8 +33,8 @@ type Input struct {
 // WithRecords returns a copy of i that also has added.
 func (i Input) WithRecords(added ...*policypb.Record) Input {
 	if len(added) == 0 {
-return i
-}
+		return i
+	}
 	records := make(map[uint64]*policypb.Record, len(i.Records)+len(added))
 	maps.Copy(records, i.Records)
 	for _, record := range added {
@@ -170,7 +170,7 @@ func (p *Policy) applyRecord(record *policypb.Record, isCommitted bool) {
 
 // buildMembership continues from the first of candidates whose steps are a prefix of those of f.
 func (f *fold) buildMembership(candidates ...fold) {
-	start := fold{membership: membership.NewBuilder(nil).Build()}
+	start := fold{membership: &membership.State{}}
 	hasSameRecord := func(first, second step) bool { return first.record.GetId() == second.record.GetId() }
 	for _, candidate := range slices.Backward(candidates) {
 		stepCount := len(candidate.steps)

@@ -132,7 +132,7 @@ func (p *Policy) CheckAdmission(style string) error {
 // BuildConfirmation returns what the owner confirms by stating the consent of a style, or nil. Repeating the present consent
 // confirms the style. So does widening it after a join, but a restriction is no decision to share pairs.
 func (p *Policy) BuildConfirmation(style string, previous, stated *apiv1.Sharing) *policypb.Confirmation {
-	if p.IsCurrent() || IsNarrowed(previous, stated, "") || (AllowsMore(previous, stated) && !p.staleness.hasJoined) {
+	if p.IsCurrent() || IsPrivate(stated, "") || IsNarrowed(previous, stated, "") || (AllowsMore(previous, stated) && !p.staleness.hasJoined) {
 		return nil
 	}
 	isOther := func(unconfirmed string) bool { return unconfirmed != style }

@@ -68,3 +68,6 @@ func (b *Batch) copyTable(table string) map[string]Record {
 	maps.Copy(records, b.writes[table])
 	return records
 }
+
+// GetBaseVersion returns the argument of SetBaseVersion, or 0.
+func (b *Batch) GetBaseVersion() uint64 { return b.baseVersion }

@@ -1,0 +1,114 @@
+package decisions
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+)
+
+// enrollmentTable has the fingerprint of each studio key whose consent the log holds.
+var enrollmentTable = records.NewTable[bool]("enrollments")
+
+// MarkEnrollmentImported keeps ImportEnrollment from adding a record for the key.
+func MarkEnrollmentImported(batch *records.Batch, keyFingerprint []byte) {
+	enrollmentTable.Put(batch, fmt.Sprintf("%x", keyFingerprint), true)
+}
+
+// ImportEnrollment records, once for each key, the consent with which the studio has joined. All copies of a home derive the
+// record's ID and order alike, so a copy that starts later cannot place the join after a withdrawal.
+func (l *Log) ImportEnrollment(keyFingerprint []byte, enrolled *apiv1.Sharing, joinTime time.Time) error {
+	if _, isImported, err := enrollmentTable.Get(l.config.Store, fmt.Sprintf("%x", keyFingerprint)); isImported || err != nil {
+		return err
+	}
+	join := l.GetPolicy().BuildJoin(enrolled)
+	join.Id, join.UnixMs = max(1, binary.BigEndian.Uint64(keyFingerprint)), joinTime.UnixMilli()
+	join.Author, join.Summary = "owner", "joined, and "+describeSharing("", join.GetSharing()[0].GetSharing())
+	l.writeMutex.Lock()
+	join.Order = max(l.lastOrder+1, uint64(max(0, joinTime.UnixMicro())))
+	l.writeMutex.Unlock()
+	err := l.config.Store.Update(func(batch *records.Batch) error {
+		PutRecord(batch, join)
+		MarkEnrollmentImported(batch, keyFingerprint)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return l.loadRecords()
+}
+
+func describeSharing(style string, stated *apiv1.Sharing) string {
+	return fmt.Sprintf("set the sharing of %s to %s", policy.DescribeStyle(style), enrollment.DescribeSharing(stated))
+}
+
+// WideningError reports a command whose restriction is stored and enforced, and whose widening has failed.
+type WideningError struct{ Cause error }
+
+func (e WideningError) Error() string {
+	return "any restriction is saved and in force, but the wider consent is not confirmed; repeat the change when the agent is connected: " +
+		e.Cause.Error()
+}
+
+func (e WideningError) Unwrap() error { return e.Cause }
+
+// SetSharing makes stated the consent of a style. It first restricts the consent to stated, even if that seems redundant, because
+// a widening may be committed without the home's knowledge.
+func (l *Log) SetSharing(ctx context.Context, author, style string, stated *apiv1.Sharing, mayConfirm bool) error {
+	stated = policy.ExtractStyle(stated, "")
+	previous := policy.ExtractStyle(l.GetPolicy().Sharing, style)
+	sharing := []*apiv1.StyleSharing{{Style: style, Sharing: stated}}
+	restriction := &policypb.Record{Author: author, Sharing: sharing}
+	if policy.AllowsMore(stated, previous) {
+		restriction.Summary = describeSharing(style, apiv1.IntersectSharing(previous, stated))
+	}
+	if err := l.Restrict(restriction); err != nil {
+		return err
+	}
+	build := func(current *policy.Policy) *policypb.Record {
+		widening := &policypb.Record{Author: author, Sharing: sharing, Summary: describeSharing(style, stated)}
+		if mayConfirm {
+			widening.Confirmation = current.BuildConfirmation(style, previous, stated)
+		}
+		if policy.AllowsMore(policy.ExtractStyle(current.Sharing, style), stated) && policy.AllowsMore(previous, stated) {
+			return widening
+		} else if widening.GetConfirmation() == nil {
+			return nil
+		}
+		widening.Sharing, widening.Summary = nil, "confirmed the pairs of "+policy.DescribeStyle(style)
+		return widening
+	}
+	return l.widenIfNeeded(ctx, build)
+}
+
+// SetForbidsPrivateRequests changes whether designers may mix a style with studios that it is not shared with.
+func (l *Log) SetForbidsPrivateRequests(ctx context.Context, author string, isForbidden bool) error {
+	record := &policypb.Record{Author: author, ForbidsPrivateRequests: &isForbidden, Summary: "allowed requests with unshared styles"}
+	if isForbidden {
+		record.Summary = "forbade requests with unshared styles"
+		return l.Restrict(record)
+	}
+	return l.widenIfNeeded(ctx, func(current *policy.Policy) *policypb.Record {
+		if !current.Sharing.GetForbidsPrivateRequests() {
+			return nil
+		}
+		return record
+	})
+}
+
+// widenIfNeeded needs no coordinator if build returns nil for the present policy.
+func (l *Log) widenIfNeeded(ctx context.Context, build func(*policy.Policy) *policypb.Record) error {
+	if build(l.GetPolicy()) == nil {
+		return nil
+	}
+	if err := l.Widen(ctx, func(current *policy.Policy) (*policypb.Record, error) { return build(current), nil }); err != nil {
+		return WideningError{err}
+	}
+	return nil
+}

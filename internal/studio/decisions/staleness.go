@@ -1,0 +1,51 @@
+package decisions
+
+import (
+	"context"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+)
+
+var accessNames = map[policypb.AccessKind]string{
+	policypb.AccessKind_ACCESS_KIND_TOKENS:  "accounts' tokens",
+	policypb.AccessKind_ACCESS_KIND_WORKERS: "workers",
+	policypb.AccessKind_ACCESS_KIND_MODELS:  "external models",
+}
+
+// endMissedAccess ends all access of each kind of which another home has revoked some, because this one cannot know which.
+func (l *Log) endMissedAccess() error {
+	if l.config.EndAccess == nil {
+		return nil
+	}
+	for _, kind := range l.GetPolicy().ListMissedRevocations() {
+		record := &policypb.Record{
+			Summary:     "ended all " + accessNames[kind] + ", because this home has missed the revocation of one",
+			Revocations: []*policypb.Revocation{{Kind: kind, IsTotal: true}},
+		}
+		err := l.appendRecord(policypb.Kind_KIND_RESTRICTION, record, func(batch *records.Batch) error { return l.config.EndAccess(kind, batch) })
+		if err != nil {
+			return err
+		}
+		l.config.Logger.Warn(record.GetSummary())
+	}
+	return nil
+}
+
+// compareCatalogEntry records a gap if another home may have decided while the coordinator kept no log. The catalogue entry is
+// the only evidence of that, so it is read after a migration or a join, before this home publishes its own.
+func (l *Log) compareCatalogEntry(ctx context.Context) error {
+	current := l.GetPolicy()
+	hasJoined := current.HasUncommitted(policypb.Kind_KIND_JOIN)
+	hasCoordinatorLog := current.Point.GetToken() != 0 && current.Point.GetLog() != nil
+	if l.config.ListForeignRevisions == nil || hasCoordinatorLog || (!hasJoined && !current.HasUncommitted(policypb.Kind_KIND_BASELINE)) {
+		return nil
+	}
+	styles, isPublished, err := l.config.ListForeignRevisions(ctx)
+	if err != nil || !isPublished || (len(styles) == 0 && !hasJoined) {
+		return err
+	}
+	gap := current.BuildGap(func(style string) bool { return !slices.Contains(styles, style) })
+	return l.appendRecord(policypb.Kind_KIND_RESTRICTION, &policypb.Record{Gap: gap}, nil)
+}
