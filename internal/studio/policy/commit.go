@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
 
@@ -68,7 +69,9 @@ func (p *Policy) CheckWidening(widening *policypb.Record) (*apiv1.CommitDecision
 	input.Point.Log.Ids, input.Point.Sharing = append(input.Point.Log.Ids, widening.GetId()), ApplySharing(p.Sharing, widening)
 	next := Derive(input, p)
 	for _, style := range next.ListUnconfirmedStyles() {
-		if p.Membership.ComputeDigest(style) != next.Membership.ComputeDigest(style) && !next.hasVerifiedPairs(style) {
+		// An assignment that changes nothing here would still follow, and so end, a hold that the home lacks.
+		isInStyle := func(assignment *membershippb.Assignment) bool { return strings.HasPrefix(assignment.GetStyleId(), style+"#") }
+		if slices.ContainsFunc(widening.GetMembership().GetAssignments(), isInStyle) && !next.hasVerifiedPairs(style) {
 			return nil, next.CheckAdmission(style)
 		}
 	}

@@ -60,6 +60,8 @@ type Decision struct {
 	Refusal string
 	// IsApprovalPending is set while the mix waits for the owner's approval.
 	IsApprovalPending bool
+	// IsPrivate is set if the studio is the requester, and may upload nothing that it has learned from its style.
+	IsPrivate bool
 }
 
 // DecideMix applies the policy to a mix of which the studio is a member.
@@ -70,13 +72,14 @@ func (p *Policy) DecideMixUnder(sharing *apiv1.Sharing, spec *apiv1.MixSpec) Dec
 	recorded := p.mixes[string(spec.GetGenesisHash())]
 	cohort, isRequester := spec.GetRequest().GetCohort(), spec.GetRequester() == p.Studio
 	style := sharing.FindStyle(cohort[spec.FindMember(p.Studio)].GetStyle())
+	isShared := style.FindForbiddenStudio(p.Studio, cohort) == ""
 	switch {
 	case recorded.departure != "":
 		return Decision{Refusal: recorded.departure}
-	case style.FindForbiddenStudio(p.Studio, cohort) != "" && (!isRequester || sharing.GetForbidsPrivateRequests()):
+	case !isShared && (!isRequester || sharing.GetForbidsPrivateRequests()):
 		return Decision{Refusal: reasonNotShared}
 	}
-	return Decision{IsApprovalPending: !isRequester && style.GetRequiresApproval() && !recorded.isApproved}
+	return Decision{IsApprovalPending: !isRequester && style.GetRequiresApproval() && !recorded.isApproved, IsPrivate: !isShared}
 }
 
 // LiveMix is an unfinished mix of which the studio is an active member.
