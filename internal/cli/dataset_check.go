@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/gan/groups"
@@ -50,10 +51,11 @@ type datasetCheckOptions struct {
 	size        int
 	previewPath string
 	printsJSON  bool
+	sides       *apiv1.UpdateSidesRequest
 }
 
 func newDatasetCheckCommand() *cobra.Command {
-	var options datasetCheckOptions
+	options := datasetCheckOptions{sides: &apiv1.UpdateSidesRequest{}}
 	command := &cobra.Command{
 		Use:   "check DIR",
 		Short: "Read a data set as the agent would, name each unusable file and write a preview sheet",
@@ -73,6 +75,7 @@ func newDatasetCheckCommand() *cobra.Command {
 	command.Flags().StringVar(&options.previewPath, "preview", "",
 		"PNG `file` for the preview sheet (default: a new temporary file)")
 	command.Flags().BoolVar(&options.printsJSON, "json", false, "print the report as JSON")
+	addSidesFlags(command, options.sides)
 	return command
 }
 
@@ -83,6 +86,9 @@ func checkDataset(ctx context.Context, directory string, options datasetCheckOpt
 	if err != nil {
 		report.Problems = append(report.Problems, dataset.Problem{Path: ".", Reason: err.Error()})
 		return report, fmt.Errorf("data set %q is not usable", directory)
+	}
+	if err := declareSides(listing, directory, options.sides); err != nil {
+		return report, err
 	}
 	previewPath := cmp.Or(options.previewPath, filepath.Join(os.TempDir(), previewFilePattern))
 	if listing.ContainsPath(filepath.Dir(previewPath)) || listing.ContainsPath(previewPath) {
@@ -112,6 +118,13 @@ func checkDataset(ctx context.Context, directory string, options datasetCheckOpt
 	return report, nil
 }
 
+// declareSides applies the flags of addSidesFlags to the listing of directory.
+func declareSides(listing *dataset.Listing, directory string, request *apiv1.UpdateSidesRequest) error {
+	sides, err := listing.ResolveSides(request.GetPhotoSides(), dataset.MakePathsRelative(directory, request.GetReleasedPaths()))
+	listing.DeclareSides(sides)
+	return err
+}
+
 // addStyle imports a style at size, or at its own size if that is 0, and returns its rows of the preview.
 func (r *datasetReport) addStyle(ctx context.Context, style *dataset.Style, size, rowCount int) ([]dataset.SheetRow, error) {
 	if size == 0 {
@@ -130,7 +143,7 @@ func (r *datasetReport) addStyle(ctx context.Context, style *dataset.Style, size
 		Name: style.Name, PairCount: len(index.Entries), DistinctSketchCount: index.DistinctSketchCount,
 		ImageSize: size, IsUsable: index.DistinctSketchCount >= dataset.MinPairCount,
 	}
-	rows := buildPreviewRows(style.Name, sample, rowCount)
+	rows := append(style.PreviewUndeclaredSides(ctx, size, previewColumnCount), buildPreviewRows(style.Name, sample, rowCount)...)
 	for groupIndex, members := range groups.FindGroups(sample) {
 		group := groupReport{PairCount: len(members) * checked.PairCount / len(entries)}
 		typical := members[:min(len(members), previewColumnCount)]

@@ -59,6 +59,16 @@ func TestDatasetCheck(t *testing.T) {
 		require.Equal(t, dataset.MinPairCount, report.PairCount)
 		require.False(t, report.IsUsable)
 	})
+	t.Run("uses a pix2pix layout only as declared", func(t *testing.T) {
+		require.NoError(t, os.Rename(filepath.Join(directory, "photos"), filepath.Join(directory, "trainB")))
+		require.NoError(t, os.Rename(filepath.Join(directory, "sketches"), filepath.Join(directory, "trainA")))
+		report, _ := checkAsJSON(directory)
+		require.Zero(t, report.PairCount)
+		require.Contains(t, report.Problems[0].Reason, "--photo-side B")
+		require.FileExists(t, report.PreviewPath)
+		output, _ := runDatasetCheck(t, directory, "--photo-side", "B")
+		require.Contains(t, output, "pairs: 64,")
+	})
 	t.Run("prints JSON for a missing directory", func(t *testing.T) {
 		report, err := checkAsJSON(filepath.Join(directory, "absent"))
 		require.Error(t, err)

@@ -25,6 +25,7 @@ func newLeakageCommand() *cobra.Command {
 	flags := command.Flags()
 	modelName := flags.String("model", gan.DefaultModelName, "`name` of a built-in model")
 	dataDirectory := flags.String("data", "", "`directory` of a studio's pairs (default: procedural pairs, for the gray models)")
+	photoSides := flags.StringArray("photo-side", nil, "`side` with the photos if --data has a pix2pix layout: A, B, left or right")
 	trialCount := flags.Uint64("trials", 2, "`number` of random data sets, each with 4 logos in sketches and 4 in photos")
 	flags.IntVar(&options.PairCount, "pairs", dataset.MinPairCount, "`number` of pairs in each data set")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -37,7 +38,7 @@ func newLeakageCommand() *cobra.Command {
 		ctx, results := createParallelContext(command), leakage.Results{}
 		channelCount := dataset.GetModelChannelCount(config.ImageSize)
 		if *dataDirectory != "" {
-			if pairs, err = dataset.LoadPairs(ctx, *dataDirectory, "", config.ImageSize, channelCount); err != nil {
+			if pairs, err = dataset.LoadPairs(ctx, *dataDirectory, "", config.ImageSize, channelCount, *photoSides...); err != nil {
 				return err
 			}
 		} else if channelCount > 1 {

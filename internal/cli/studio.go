@@ -24,6 +24,7 @@ func newStudioCommand() *cobra.Command {
 		newStudioResumeCommand(),
 		newStudioRunCommand(),
 		newStudioShareCommand(),
+		newStudioSidesCommand(),
 		newStudioStatusCommand(),
 		newStudioStyleCommand(),
 		newStudioUsesCommand(),

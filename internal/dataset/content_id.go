@@ -63,7 +63,6 @@ func (l *Listing) IdentifyPairs(ctx context.Context, previous DigestCache) (map[
 			return nil, nil, err
 		}
 		var readablePairs []filePair
-		isUnreadable := map[string]bool{}
 		identified[style.Name] = nil
 		for index, files := range style.pairs {
 			pair, isReadable := IdentifiedPair{SketchID: digests[index][sketchSide].digest}, true
@@ -77,13 +76,9 @@ func (l *Listing) IdentifyPairs(ctx context.Context, previous DigestCache) (map[
 			}
 			if isReadable {
 				identified[style.Name], readablePairs = append(identified[style.Name], pair), append(readablePairs, files)
-			} else {
-				isUnreadable[files[0].path] = true
 			}
 		}
-		if style.pairs = readablePairs; len(isUnreadable) > 0 {
-			style.removeLayoutPairs(isUnreadable)
-		}
+		style.pairs = readablePairs
 	}
 	return identified, current, nil
 }
@@ -130,7 +125,7 @@ func (l *Listing) ComputeEntryIDs(ctx context.Context, isSelected func(photoPath
 	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
 		for _, files := range slices.Concat(style.pairs, style.excludedPairs) {
 			orientations := []filePair{files}
-			if style.findLayout(files).hasUnnamedSides {
+			if style.findLayout(files).isUndeclared {
 				orientations = append(orientations, filePair{files[sketchSide], files[photoSide]})
 			}
 			if !slices.ContainsFunc(orientations, func(pair filePair) bool { return isSelected(pair[photoSide].path) }) {

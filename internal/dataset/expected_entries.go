@@ -8,7 +8,7 @@ import "context"
 func (s *Style) ListExpectedEntries(ctx context.Context, knownIDs map[string][]uint64, hashesFiles bool) (entries []Entry, err error) {
 	for _, files := range s.pairs {
 		sides := []int{photoSide}
-		if s.findLayout(files).hasUnnamedSides {
+		if s.findLayout(files).isUndeclared {
 			sides = append(sides, sketchSide)
 		}
 		previousCount := len(entries)

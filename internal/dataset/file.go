@@ -59,9 +59,15 @@ type loadedImage struct {
 var (
 	errFileChanged     = errors.New("the file changed while it was read")
 	errGeneratedSketch = errors.New("the sketch was drawn by sketchmix, so it holds other studios' styles; remove it")
-	errSwappedPair     = errors.New("the photo looks like the style's sketches, and the sketch like its photos; exchange them if they are " +
-		"swapped, and otherwise put the style's images in directories named " + PhotosDirectory + " and " + SketchesDirectory)
 )
+
+// decodeError is the failure of a file that has no valid image, as while it is being written.
+type decodeError struct{ error }
+
+func isDecodeError(err error) bool {
+	_, isMatch := errors.AsType[decodeError](err)
+	return isMatch
+}
 
 // isReadError reports whether err comes from the file system. It says nothing of the file's content, so it may be temporary.
 func isReadError(err error) bool {
@@ -129,7 +135,7 @@ func (f imageFile) loadImage(ctx context.Context, directory string, side int, op
 		}
 		reduced, err := decodeImage(ctx, content, target)
 		if err != nil {
-			return err
+			return decodeError{err}
 		}
 		if loaded.digest, err = f.hashContent(content); err != nil {
 			return err

@@ -79,8 +79,11 @@ func findNestedLayout(directory, name string) []string {
 
 // scanStyle lists the pairs below root, which is relative to the data set's directory.
 func (w *walker) scanStyle(ctx context.Context, name, root string, subdirectories []string) (*Style, error) {
-	hasNamedSides := strings.EqualFold(path.Base(subdirectories[0]), PhotosDirectory)
-	style := &Style{Name: name, directory: w.root}
+	layout := &sourceLayout{styleName: name, directory: path.Join(root, subdirectories[0])}
+	if !strings.EqualFold(path.Base(subdirectories[0]), PhotosDirectory) {
+		layout.sideNames, layout.isUndeclared = letteredSides, true
+	}
+	style := &Style{Name: name, directory: w.root, layouts: []*sourceLayout{layout}}
 	var files fileGroup
 	for side, subdirectory := range subdirectories {
 		subdirectory = path.Join(root, subdirectory)
@@ -101,6 +104,7 @@ func (w *walker) scanStyle(ctx context.Context, name, root string, subdirectorie
 			style.problems = append(style.problems, Problem{file.path, "unpaired: the name ends in neither _A nor _B"})
 		}
 	} else {
+		layout.sideNames = [...]Side{SideLeft, SideRight}
 		for _, file := range files[0] {
 			pair := filePair{file, file}
 			pair[0].part, pair[1].part = leftHalf, rightHalf
@@ -108,7 +112,6 @@ func (w *walker) scanStyle(ctx context.Context, name, root string, subdirectorie
 		}
 	}
 	style.problems, w.problems = append(style.problems, w.problems...), nil
-	style.layouts = []*sourceLayout{newSourceLayout(style, path.Join(root, subdirectories[0])+"/", !hasNamedSides)}
 	return style, nil
 }
 

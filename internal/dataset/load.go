@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -21,11 +22,6 @@ type LoadOptions struct {
 	Cache *Cache
 	// RunParallel calls process for each index below count until one fails. If it is nil, every core is used.
 	RunParallel func(ctx context.Context, count int, process func(ctx context.Context, index int) error) error
-	// WasImported reports whether an earlier import had the pair with an Entry.ID. It may be nil, and is called concurrently.
-	WasImported func(id uint64) bool
-	// WasSwapped reports whether the pair with id was last imported under swappedID, which is its ID with the sides exchanged. It
-	// may be nil, requires WasImported, and is called concurrently.
-	WasSwapped func(id, swappedID uint64) bool
 }
 
 // Entry is one usable pair.
@@ -48,10 +44,14 @@ type Index struct {
 	DistinctSketchCount int
 	// Problems lists the style's files that are not used, sorted by path.
 	Problems []Problem
+	// SidesProblem is the reason of one of Problems if a layout lacks the declaration of its photo side.
+	SidesProblem string
 	// Warnings lists the files that are used but may be wrong.
 	Warnings []Problem
 	// ReadErrorCount is the number of Problems that are file system errors. Another Import may read those files.
 	ReadErrorCount int
+	// DamagedPaths holds both paths of each pair with a file that does not decode. It may be half-written, so the pair is not deleted.
+	DamagedPaths []string
 	// DecodedFileCount is the number of files that were decoded and not taken from the cache.
 	DecodedFileCount int
 }
@@ -61,8 +61,8 @@ type loadedPair struct {
 	images           [sideCount]*loadedImage
 	failures         [sideCount]error
 	decodedFileCount int
-	// inkSum is the sum of the sketch's ink over its pixels. Only Import sets it.
-	inkSum float64
+	// looksSwapped is set by checkSides.
+	looksSwapped bool
 }
 
 func loadPair(ctx context.Context, directory string, files filePair, options LoadOptions) (pair loadedPair) {
@@ -87,32 +87,29 @@ func (p *loadedPair) computeID() uint64 {
 
 // Import decodes the pairs that options.Cache lacks. An unusable file is a Problem and not an error.
 func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error) {
-	index := &Index{Problems: slices.Clone(s.problems)}
-	files, gaps, references, err := s.orientPairs(ctx, options, index)
-	if err != nil {
-		return nil, err
+	files, layoutProblems := s.listDeclaredPairs()
+	index := &Index{Problems: append(layoutProblems, s.problems...)}
+	if len(layoutProblems) > 0 {
+		index.SidesProblem = layoutProblems[0].Reason
 	}
 	pairs, sketchDigests := make([]loadedPair, len(files)), make([][sha256.Size]byte, len(files))
-	err = options.processPairs(ctx, len(files), func(ctx context.Context, position int) error {
-		if pairs[position] = loadPair(ctx, s.directory, files[position], options); pairs[position].isComplete() {
-			if s.invalidatesSideCheck(ctx, files[position], gaps[files[position]]) {
-				return fmt.Errorf("read the pair of %q: %w", files[position][0].path, errFileChanged)
-			}
-			images := pairs[position].images
-			sketchDigests[position] = sha256.Sum256(images[sketchSide].pixels)
-			pairs[position].inkSum = sumInk(images[sketchSide].pixels)
-			images[photoSide].pixels, images[sketchSide].pixels = nil, nil
+	err := options.processPairs(ctx, len(files), func(ctx context.Context, position int) error {
+		pair := loadPair(ctx, s.directory, files[position], options)
+		if pair.checkSides(options); pair.isComplete() {
+			sketchDigests[position] = sha256.Sum256(pair.images[sketchSide].pixels)
 		}
+		for _, loaded := range pair.images {
+			if loaded != nil {
+				loaded.pixels = nil
+			}
+		}
+		pairs[position] = pair
 		return ctx.Err()
 	})
 	if err != nil {
 		return nil, err
 	}
-	for _, reference := range references {
-		if err := reference.rejectSwappedPairs(ctx, s.directory, files, pairs, options); err != nil {
-			return nil, err
-		}
-	}
+	rejectSwappedPairs(files, pairs, s.releasedPaths)
 	distinctSketches := map[[sha256.Size]byte]bool{}
 	for position, pair := range pairs {
 		if index.addPair(files[position], pair); pair.isComplete() {
@@ -136,6 +133,9 @@ func (i *Index) addPair(files filePair, pair loadedPair) {
 		if isReadError(failure) {
 			i.ReadErrorCount++
 		}
+	}
+	if slices.ContainsFunc(pair.failures[:], isDecodeError) {
+		i.DamagedPaths = append(i.DamagedPaths, files[photoSide].path, files[sketchSide].path)
 	}
 	if !pair.isComplete() {
 		return
@@ -219,12 +219,18 @@ func ListIDs(entries []Entry) []uint64 {
 	return ids
 }
 
-// LoadPairs returns every usable pair of a style of the data set in directory, without a cache.
-func LoadPairs(ctx context.Context, directory, styleName string, size, channelCount int) (*Pairs, error) {
+// LoadPairs returns every usable pair of a style of the data set in directory, without a cache. photoSides holds
+// declarations in the form of FormatPhotoSide.
+func LoadPairs(ctx context.Context, directory, styleName string, size, channelCount int, photoSides ...string) (*Pairs, error) {
 	listing, err := Scan(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
+	sides, err := listing.ResolveSides(photoSides, nil)
+	if err != nil {
+		return nil, err
+	}
+	listing.DeclareSides(sides)
 	style := listing.FindStyle(styleName)
 	if style == nil {
 		return nil, fmt.Errorf("data set %q has no style %q", directory, styleName)
@@ -233,6 +239,8 @@ func LoadPairs(ctx context.Context, directory, styleName string, size, channelCo
 	index, err := style.Import(ctx, options)
 	if err != nil {
 		return nil, err
+	} else if index.SidesProblem != "" {
+		return nil, errors.New(index.SidesProblem)
 	}
 	pairs, _, err := style.ReadPairs(ctx, index.Entries, options)
 	return pairs, err

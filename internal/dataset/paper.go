@@ -1,6 +1,7 @@
 package dataset
 
 import (
+	"errors"
 	"fmt"
 	"image"
 	"math"
@@ -27,6 +28,8 @@ const (
 	// minInvertedPaperFraction is the part of an inverted sketch that is bare paper. Unevenly lit paper has no tone so common.
 	minInvertedPaperFraction = 0.6
 )
+
+var errNotOnLightPaper = errors.New("sketch is not dark lines on light paper")
 
 func computeToneFraction(luminances []float64, tone float64) float64 {
 	count := 0
@@ -128,8 +131,8 @@ func (r *reducedImage) measurePaper(sheet image.Rectangle) (float64, error) {
 	hasLightLines := lighterSum > minInvertedQuotient*darkerSum &&
 		computeToneFraction(luminances, border) >= minInvertedPaperFraction
 	if paper < minPaperLuminance || border < maxInvertedBorderLuminance || hasLightLines {
-		return 0, fmt.Errorf("sketch is not dark lines on light paper (paper luminance %.0f and border luminance %.0f of 255); "+
-			"invert, brighten or crop it", paper, border)
+		return 0, fmt.Errorf("%w (paper luminance %.0f and border luminance %.0f of 255); invert, brighten or crop it",
+			errNotOnLightPaper, paper, border)
 	}
 	return paper, nil
 }

@@ -1,9 +1,6 @@
 package dataset
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"io"
 	"math"
 	"slices"
@@ -23,18 +20,6 @@ func (s *Style) samplePairs(count int) (sample []filePair) {
 		sample = append(sample, s.pairs[position*len(s.pairs)/count])
 	}
 	return sample
-}
-
-// samplePairsByHash returns the count pairs whose paths have the lowest hashes, so an added pair replaces at most one of them.
-func (s *Style) samplePairsByHash(count int) []filePair {
-	hashes := make(map[string]uint64, len(s.pairs))
-	for _, pair := range s.pairs {
-		digest := sha256.Sum256([]byte(pair[0].path))
-		hashes[pair[0].path] = binary.LittleEndian.Uint64(digest[:])
-	}
-	return slices.SortedFunc(slices.Values(s.pairs), func(first, second filePair) int {
-		return cmp.Compare(hashes[first[0].path], hashes[second[0].path])
-	})[:min(count, len(s.pairs))]
 }
 
 // SelectImageSize returns the largest of sizes that the style's files have enough pixels for, or else the smallest. It returns 0 if

@@ -33,6 +33,7 @@ type Listing struct {
 	visited                           map[string]string
 	directoryStatuses, layoutStatuses directoryStatuses
 	definitions                       []definition
+	layouts                           []*sourceLayout
 	// invalidStyles holds the pairs of the definitions with an invalid name. Each has the name of its file's path. It also
 	// holds ConflictStyle.
 	invalidStyles []*Style
@@ -51,8 +52,8 @@ type Style struct {
 	excludedPairs []filePair
 	// layouts holds those that the pairs come from, in the order of the pairs. Only a definition has several.
 	layouts []*sourceLayout
-	// sampledStyle is set in a result of SelectSample. Its pairs count as the style's when the sides are decided.
-	sampledStyle *Style
+	// releasedPaths is Sides.ReleasedPaths.
+	releasedPaths []string
 	// unmatchedDefinition has a line inside this style that matches no pair, or is the zero value. If that line's files were
 	// renamed, they are now among this style's pairs.
 	unmatchedDefinition definition
@@ -95,7 +96,7 @@ func ScanWithDefinitions(ctx context.Context, directory string, previous Definit
 		switch {
 		case err == nil:
 			style.root = root.path
-			listing.Styles = append(listing.Styles, style)
+			listing.Styles, listing.layouts = append(listing.Styles, style), append(listing.layouts, style.layouts...)
 		case root.name == DefaultStyle || ctx.Err() != nil:
 			return nil, err
 		default:
@@ -262,15 +263,15 @@ func (s *Style) SelectSample(preferredPaths []string, count int) *Style {
 		}
 	}
 	sample := *s
-	sample.pairs, sample.sampledStyle = nil, s
+	sample.pairs = nil
 	for _, index := range slices.Sorted(slices.Values(indexes)) {
 		sample.pairs = append(sample.pairs, s.pairs[index])
 	}
 	return &sample
 }
 
-// GetFingerprint returns a string that changes when a pair is added, removed, renamed or rewritten, or a problem changes.
-// It covers all pairs of a layout that does not name the sides, because they decide those.
+// GetFingerprint returns a string that changes when a pair is added, removed, renamed or rewritten, or a problem or a
+// declaration of sides changes.
 func (s *Style) GetFingerprint() string {
 	digest := sha256.New()
 	for _, pair := range s.pairs {
@@ -280,11 +281,9 @@ func (s *Style) GetFingerprint() string {
 		}
 	}
 	for _, layout := range s.layouts {
-		if layout.hasUnnamedSides {
-			digest.Write([]byte(layout.getCachedFingerprint()))
-		}
+		_, _ = fmt.Fprint(digest, layout.isUndeclared)
 	}
-	_, _ = fmt.Fprint(digest, s.problems)
+	_, _ = fmt.Fprint(digest, s.problems, s.releasedPaths)
 	return hex.EncodeToString(digest.Sum(nil))
 }
 
@@ -292,9 +291,9 @@ func (s *Style) GetFingerprint() string {
 func (s *Style) ContainsIndex(index *Index) bool {
 	pairs := make(map[filePair]bool, len(s.pairs))
 	for _, pair := range s.pairs {
-		pairs[pair] = true
+		pairs[pair] = !s.findLayout(pair).isUndeclared
 	}
 	return !slices.ContainsFunc(index.Entries, func(entry Entry) bool {
-		return !pairs[entry.files] && !pairs[filePair{entry.files[sketchSide], entry.files[photoSide]}]
+		return !pairs[entry.files]
 	})
 }

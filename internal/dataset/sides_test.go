@@ -1,77 +1,91 @@
 package dataset
 
 import (
-	"image"
-	"image/color"
+	"bytes"
+	"path"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// drawProduct returns a 64×48 image with a filled rectangle on a fifth of it, whose outline has another color.
-func drawProduct(backdrop, outline, fill color.Color) image.Image {
-	picture, garment := image.NewRGBA(image.Rect(0, 0, 64, 48)), image.Rect(20, 12, 44, 36)
-	for index := range 64 * 48 {
-		point, pixel := image.Pt(index%64, index/64), backdrop
-		if point.In(garment.Inset(1)) {
-			pixel = fill
-		} else if point.In(garment) {
-			pixel = outline
-		}
-		picture.Set(point.X, point.Y, pixel)
-	}
-	return picture
+func scanWithSides(t *testing.T, directory string, declarations []string, releasedPaths ...string) *Listing {
+	listing := scanListing(t, directory)
+	sides, err := listing.ResolveSides(declarations, releasedPaths)
+	require.NoError(t, err)
+	listing.DeclareSides(sides)
+	return listing
 }
 
-func TestSketchesOnGrayOrTintedPaperAreNotTakenAsPhotos(t *testing.T) {
-	for _, garment := range []color.Color{color.RGBA{90, 110, 150, 255}, color.Gray{100}} {
-		for _, paper := range []color.Color{color.Gray{205}, color.Gray{140}, color.RGBA{220, 200, 150, 255}} {
-			for _, paths := range [][2]string{{"trainA/1.png", "trainB/1.png"}, {"train/B/1.png", "train/A/1.png"}} {
-				directory := t.TempDir()
-				writeFile(t, directory, paths[0], encodePNG(t, drawProduct(color.White, garment, garment)))
-				writeFile(t, directory, paths[1], encodePNG(t, drawProduct(paper, color.Black, paper)))
-				contents := loadContents(t, directory, 16, "")
-				require.Empty(t, slices.Concat(contents.Problems, contents.Warnings))
-				require.Len(t, contents.Entries, 1)
-				require.Equal(t, paths[0], contents.Entries[0].Path, "garment %v, paper %v", garment, paper)
-			}
-		}
-	}
+func importStyle(t *testing.T, style *Style, size int) *Index {
+	index, err := style.Import(t.Context(), LoadOptions{Size: size, ChannelCount: GetModelChannelCount(size)})
+	require.NoError(t, err)
+	return index
 }
 
-func TestAmbiguousSidesGiveAProblemAndNoPair(t *testing.T) {
-	pastel := color.RGBA{250, 215, 215, 255}
-	photo, filled := drawProduct(color.White, pastel, pastel), drawProduct(color.White, color.Black, color.Black)
+func TestPix2pixLayoutIsUsedOnlyAsDeclared(t *testing.T) {
+	t.Parallel()
+	expected := &Pairs{Size: 16, Photos: bytes.Repeat([]byte{90}, 256), Sketches: invertPixels(drawGray(16, 16, getTonedGarment).Pix)}
 	for _, test := range []struct {
-		files        map[string]image.Image
-		path, reason string
+		side  Side
+		files map[string][]int
 	}{
-		{map[string]image.Image{"A/1.png": photo, "B/1.png": photo}, "A", "cannot tell the photos from the sketches"},
-		{map[string]image.Image{"A/1.png": photo, "B/1.png": filled}, "A", "cannot tell the photos from the sketches"},
-		{map[string]image.Image{"train/1.png": photo}, "train", "not side-by-side pairs"},
+		{SideRight, map[string][]int{"train/A/1_AB.png": {sketchSide, photoSide}}},
+		{SideLeft, map[string][]int{"train/1.png": {photoSide, sketchSide}}},
+		{SideB, map[string][]int{"trainA/A/1.png": {sketchSide}, "TrainB/A/1.png": {photoSide}}},
+		{SideA, map[string][]int{"train_A/1_B.png": {photoSide}, "train_B/1_A.png": {sketchSide}}},
+		{SideB, map[string][]int{"train/A/1.png": {sketchSide}, "train/B/1.png": {photoSide}}},
+		{SideB, map[string][]int{"train/1_A.png": {sketchSide}, "train/1_B.png": {photoSide}}},
 	} {
-		directory := t.TempDir()
-		for name, picture := range test.files {
-			writeFile(t, directory, name, encodePNG(t, picture))
+		for styleName, root := range map[string]string{DefaultStyle: ".", "Anna": "styles/Anna"} {
+			directory, declaration := t.TempDir(), FormatPhotoSide(styleName, test.side)
+			for name, sides := range test.files {
+				writeFile(t, directory, path.Join(root, name), encodeScene(t, sides...))
+			}
+			undeclared, declared := scanListing(t, directory).Styles[0], scanWithSides(t, directory, []string{declaration}).Styles[0]
+			index := importStyle(t, undeclared, 16)
+			require.Empty(t, index.Entries, test)
+			require.Contains(t, index.Problems[0].Reason, "`sketchmix studio sides --photo-side "+declaration+"`")
+			require.True(t, slices.ContainsFunc(undeclared.PreviewUndeclaredSides(t.Context(), 16, 4), func(row SheetRow) bool {
+				return row.label == declaration && bytes.Equal(ConvertToGray(row.pixels), expected.Photos)
+			}), test)
+			require.NotEqual(t, undeclared.GetFingerprint(), declared.GetFingerprint())
+
+			index = importStyle(t, declared, 16)
+			require.Empty(t, slices.Concat(index.Problems, index.Warnings), test)
+			pairs, _, err := declared.ReadPairs(t.Context(), index.Entries, LoadOptions{Size: 16, ChannelCount: 1})
+			require.NoError(t, err)
+			require.Equal(t, expected, pairs, test)
+			require.Equal(t, declaration, FormatPhotoSide(index.Entries[0].FindPhotoSide()), test)
+			require.Equal(t, 16, declared.SelectImageSize([]int{16, 32}))
+			require.True(t, declared.ContainsIndex(index))
+			require.False(t, undeclared.ContainsIndex(index))
 		}
-		contents := loadContents(t, directory, 16, "")
-		require.Empty(t, contents.Entries)
-		requireProblems(t, contents.Problems, map[string]string{test.path: test.reason})
 	}
 }
 
-func TestPaleOrGrayGarmentsAreThePhotosOfLineSketches(t *testing.T) {
-	blue := color.RGBA{30, 50, 170, 255}
-	for _, tones := range [][2]uint8{{215, 205}, {205, 210}, {225, 235}, {255, 235}, {230, 60}} {
-		for _, pen := range []color.Color{color.Black, blue} {
-			directory, garment := t.TempDir(), color.Gray{tones[1]}
-			writeFile(t, directory, "A/1.png", encodePNG(t, drawProduct(color.White, pen, color.White)))
-			writeFile(t, directory, "B/1.png", encodePNG(t, drawProduct(color.Gray{tones[0]}, garment, garment)))
-			entries := loadContents(t, directory, 16, "").Entries
-			require.Len(t, entries, 1, "tones %v, pen %v", tones, pen)
-			require.Equal(t, "B/1.png", entries[0].Path, "tones %v, pen %v", tones, pen)
-		}
+func TestDefinitionHasTheSidesOfEachOfItsLayouts(t *testing.T) {
+	t.Parallel()
+	directory := writeMarkedFiles(t, map[string]uint8{
+		"A/x/1.png": 1, "B/x/1.png": 2, "styles/anna/A/2.png": 3, "styles/anna/B/2.png": 4, "styles/bea/A/3.png": 5, "styles/bea/B/3.png": 6,
+	})
+	writeFile(t, directory, "styles/client.txt", []byte("A/x\nstyles/anna/B\nstyles/bea/A"))
+	index := importStyle(t, scanWithSides(t, directory, []string{"B", "anna=A"}).FindStyle("client"), 4)
+	require.Equal(t, map[string]int{"B/x": 1, "styles/anna/A": 1}, countPhotosByDirectory(index.Entries))
+	requireProblems(t, index.Problems, map[string]string{"styles/bea/A": "--photo-side bea=A"})
+	require.False(t, scanWithSides(t, directory, []string{"A", "anna=A"}).FindStyle("client").ContainsIndex(index))
+}
+
+func TestDeclarationThatMatchesNothingIsRefused(t *testing.T) {
+	t.Parallel()
+	listing := scanListing(t, writeMarkedFiles(t, map[string]uint8{"A/fall/1.png": 1, "B/fall/1.png": 2}))
+	for _, declarations := range [][]string{{"left"}, {""}, {"anna=A"}, {"A", "B"}} {
+		_, err := listing.ResolveSides(declarations, nil)
+		require.ErrorContains(t, err, "expected one", declarations)
+	}
+	for _, name := range []string{"A/fa", "", "/", ".."} {
+		_, err := listing.ResolveSides(nil, []string{name})
+		require.ErrorContains(t, err, "no pair is at or below", name)
 	}
 }
 
@@ -82,7 +96,18 @@ func TestHalvesAreThoseOfTheDisplayedImage(t *testing.T) {
 		require.NoError(t, err)
 		return reduced.listValues(reduced.findBounds(), luminancePlane, white)
 	}
-	for _, name := range []string{"gray_lossy_orientation_2.jpg", "gray_lossy_orientation_3.jpg", "gray_lossy_orientation_4.jpg"} {
+	for _, orientation := range "2345678" {
+		name := "gray_lossy_orientation_" + string(orientation) + ".jpg"
 		require.InDeltaSlice(t, readLeftHalf("gray.png"), readLeftHalf(name), 4, name)
 	}
+}
+
+func TestHalfWrittenFileIsNamedAsDamaged(t *testing.T) {
+	t.Parallel()
+	directory := writeMarkedFiles(t, map[string]uint8{"photos/a.png": 1, "sketches/b.png": 2, "photos/blank.png": 3, "sketches/blank.png": 255})
+	writeFile(t, directory, "sketches/a.png", encodeMarkedImage(t, 1)[:40])
+	writeFile(t, directory, "photos/b.png", nil)
+	index := importStyle(t, scanListing(t, directory).Styles[0], 4)
+	require.Len(t, index.Problems, 3)
+	require.Equal(t, []string{"photos/a.png", "sketches/a.png", "photos/b.png", "sketches/b.png"}, index.DamagedPaths)
 }

@@ -3,37 +3,27 @@ package dataset
 import (
 	"slices"
 	"strings"
-	"sync"
 )
 
-// sourceLayout holds all pairs of one layout's directories, including those that a definition or a hold takes from its style.
+// sourceLayout is the set of directories from which some pairs come, whichever styles have those pairs.
 type sourceLayout struct {
-	Style
-	// pathPrefix begins the path of the first file of each pair.
-	pathPrefix string
-	// hasUnnamedSides is set if only the content tells which file of a pair is the photo.
-	hasUnnamedSides bool
-	// getCachedFingerprint returns the first result of GetFingerprint.
-	getCachedFingerprint func() string
-}
-
-func newSourceLayout(style *Style, pathPrefix string, hasUnnamedSides bool) *sourceLayout {
-	layout := &sourceLayout{
-		Style: Style{directory: style.directory, pairs: slices.Clone(style.pairs)}, pathPrefix: pathPrefix, hasUnnamedSides: hasUnnamedSides,
-	}
-	layout.getCachedFingerprint = sync.OnceValue(layout.GetFingerprint)
-	return layout
+	// styleName is that of the directory that holds the layout.
+	styleName string
+	// directory holds one file of each pair. It is relative to the data set's directory.
+	directory string
+	// sideNames names the files of a pair in the order of the scan. It is zero for the photos and sketches directories.
+	sideNames [sideCount]Side
+	// isUndeclared is set while it is unknown which file of a pair is the photo.
+	isUndeclared bool
 }
 
 func (l *sourceLayout) containsPair(pair filePair) bool {
-	return strings.HasPrefix(pair[0].path, l.pathPrefix)
+	return isAtOrBelow(pair[0].path, l.directory) || isAtOrBelow(pair[1].path, l.directory)
 }
 
-// selectStylePairs returns a copy of the layout that has only the pairs of style.
-func (l *sourceLayout) selectStylePairs(style *Style) *sourceLayout {
-	subset := *l
-	subset.pairs = slices.DeleteFunc(slices.Clone(style.pairs), func(pair filePair) bool { return !l.containsPair(pair) })
-	return &subset
+func isAtOrBelow(name, directory string) bool {
+	rest, hasPrefix := strings.CutPrefix(name, directory)
+	return hasPrefix && (rest == "" || rest[0] == '/')
 }
 
 // addPair appends a pair of layout to the style.
@@ -46,11 +36,4 @@ func (s *Style) addPair(pair filePair, layout *sourceLayout) {
 // findLayout returns the layout of one of the style's pairs.
 func (s *Style) findLayout(pair filePair) *sourceLayout {
 	return s.layouts[slices.IndexFunc(s.layouts, func(layout *sourceLayout) bool { return layout.containsPair(pair) })]
-}
-
-// removeLayoutPairs keeps the unreadable pairs, which are by the path of their first file, from deciding the sides of a layout.
-func (s *Style) removeLayoutPairs(isUnreadable map[string]bool) {
-	for _, layout := range s.layouts {
-		layout.pairs = slices.DeleteFunc(layout.pairs, func(pair filePair) bool { return isUnreadable[pair[0].path] })
-	}
 }

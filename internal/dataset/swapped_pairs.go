@@ -1,160 +1,114 @@
 package dataset
 
-// This file finds single pairs whose sides are the opposite of their style's.
+// This file finds pairs whose content contradicts their sides. It never selects a side. journal/declared-sides.md has the
+// measurements behind its limits.
 
 import (
-	"cmp"
-	"context"
-	"encoding/binary"
-	"io"
-	"math"
+	"errors"
+	"fmt"
+	"path"
 	"slices"
 )
 
 const (
-	// minCandidateInkQuotient is the quotient of a sketch's ink and the median from which its pair is checked. It spares most pairs
-	// a second decoding.
-	minCandidateInkQuotient = 1.5
-	// rangeMarginShare widens the range of a sample's values at both ends, because the sample lacks the extremes.
-	rangeMarginShare = 0.25
+	// minOutlineShare is the result of measureOutlineShare from which an image is an outlined drawing.
+	minOutlineShare = 0.8
+	// maxLighterShare is the share of a drawing that may be lighter than its border. Paper is the lightest part of a sketch.
+	maxLighterShare = 0.02
+	// minDirectoryPairCount is the number of pairs from which a directory is judged as a whole.
+	minDirectoryPairCount = 4
+
+	swapRemedy = "correct the files or the declared photo side; if both are right, run `sketchmix studio sides --release PATH` " +
+		"with this path or its directory"
 )
 
-// sideReference holds what the single pairs of one layout are compared with.
-type sideReference struct {
-	// firstIndex and endIndex delimit the layout's pairs in the result of orientPairs.
-	firstIndex, endIndex int
-	// sample holds the sampled pairs that each confirm the sides alone, with the photos on photoSide.
-	sample [][sideCount]appearance
+var errSwappedPair = errors.New("the sides look swapped, because the photo is an outline on paper and the sketch is not; " + swapRemedy)
+
+// checkSides sets looksSwapped from the pair's own pixels.
+func (p *loadedPair) checkSides(options LoadOptions) {
+	photo, sketch := p.images[photoSide], p.images[sketchSide]
+	if photo == nil || (sketch == nil && !errors.Is(p.failures[sketchSide], errNotOnLightPaper)) {
+		return
+	}
+	luminances := photo.pixels
+	if options.ChannelCount == ColorChannelCount {
+		luminances = ConvertToGray(luminances)
+	}
+	share := measureOutlineShare(luminances, options.Size)
+	p.looksSwapped = share >= minOutlineShare && (sketch == nil || measureOutlineShare(invertPixels(sketch.pixels), options.Size) < share/2)
 }
 
-// selectConfirmingPairs returns sideReference.sample for a sample with the photos on side.
-func selectConfirmingPairs(sample [][sideCount]appearance, side int) (confirming [][sideCount]appearance) {
-	for index, pair := range sample {
-		if isPhotoSide(sample[index:index+1], side) {
-			confirming = append(confirming, [sideCount]appearance{pair[side], pair[sideCount-1-side]})
+// measureOutlineShare follows each row and column from both ends to its first dark pixel, and returns the share of those that
+// belong to a line and not to a filled area. It returns 0 for an image that is not on paper.
+func measureOutlineShare(luminances []uint8, size int) float64 {
+	type ray struct{ start, step int }
+	var rays []ray
+	var border []float64
+	for index := range size {
+		rays = append(rays, ray{index * size, 1}, ray{(index+1)*size - 1, -1}, ray{index, size}, ray{(size-1)*size + index, -size})
+	}
+	for _, r := range rays {
+		border = append(border, float64(luminances[r.start]))
+	}
+	paper, lighterCount := int(computeMedian(border)), 0
+	for _, luminance := range luminances {
+		if int(luminance) > paper+paperTolerance {
+			lighterCount++
 		}
 	}
-	return confirming
-}
-
-// isSwapped reports whether pair alone points to the opposite sides, and each of its images resembles the other side of the sample.
-// The first condition also holds for a white garment with dark lines opposite a painting.
-func (r sideReference) isSwapped(pair [sideCount]appearance) bool {
-	return isPhotoSide([][sideCount]appearance{pair}, sketchSide) &&
-		r.resemblesSide(pair[photoSide], sketchSide) && r.resemblesSide(pair[sketchSide], photoSide)
-}
-
-func (r sideReference) resemblesSide(measured appearance, side int) bool {
-	const enclosedShareScale = 20 // The margin of 1 is then a share of 5%.
-	for _, getValue := range []func(appearance) float64{
-		appearance.getAreaScore, appearance.getStrokeContrast, appearance.getCrossingCount,
-		func(a appearance) float64 { return a.backdrop.darkness },
-		func(a appearance) float64 { return a.fill.darkness },
-		func(a appearance) float64 { return enclosedShareScale * a.enclosedShare },
-	} {
-		lowest, highest := math.Inf(1), math.Inf(-1)
-		for _, pair := range r.sample {
-			lowest, highest = min(lowest, getValue(pair[side])), max(highest, getValue(pair[side]))
+	if paper < minPaperLuminance || float64(lighterCount) > maxLighterShare*float64(len(luminances)) {
+		return 0
+	}
+	contrast, darknesses := paper-int(slices.Min(luminances)), make([]int, size)
+	var edgeCount, lineCount float64
+	for _, r := range rays {
+		for index := range darknesses {
+			darknesses[index] = paper - int(luminances[r.start+index*r.step])
 		}
-		if value, margin := getValue(measured), 1+rangeMarginShare*(highest-lowest); value < lowest-margin || value > highest+margin {
-			return false
-		}
-	}
-	return true
-}
-
-// listCandidates returns the indexes of the layout's loaded pairs whose sketches have enough ink to be photos.
-func (r sideReference) listCandidates(pairs []loadedPair) (indexes []int) {
-	var inkSums []float64
-	for index := r.firstIndex; index < r.endIndex; index++ {
-		if pairs[index].isComplete() {
-			indexes, inkSums = append(indexes, index), append(inkSums, pairs[index].inkSum)
-		}
-	}
-	if len(indexes) == 0 {
-		return nil
-	}
-	threshold := minCandidateInkQuotient * computeMedian(inkSums)
-	return slices.DeleteFunc(indexes, func(index int) bool { return pairs[index].inkSum <= threshold })
-}
-
-func sumInk(sketch []uint8) float64 {
-	sum := 0
-	for _, ink := range sketch {
-		sum += int(ink)
-	}
-	return float64(sum)
-}
-
-// rejectSwappedPairs gives a failure to each of pairs that is swapped, or that a read error leaves unjudged. files holds their files.
-func (r sideReference) rejectSwappedPairs(ctx context.Context, directory string, files []filePair, pairs []loadedPair, options LoadOptions) error {
-	candidates := r.listCandidates(pairs)
-	if len(candidates) == 0 {
-		return nil
-	}
-	sampled := r.selectSampleIndexes(pairs)
-	indexes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(sampled, candidates))))
-	measured := make([][sideCount]appearance, len(pairs))
-	if err := options.processPairs(ctx, len(indexes), func(ctx context.Context, position int) (err error) {
-		index := indexes[position]
-		for side, file := range files[index] {
-			if measured[index][side], err = file.loadAppearance(ctx, directory, options.Cache); err != nil {
-				pairs[index].images[side], pairs[index].failures[side] = nil, err
-				break
+		if first := slices.IndexFunc(darknesses, func(darkness int) bool { return darkness > max(toneTolerance, contrast/6) }); first >= 0 {
+			if edgeCount++; 4*measureLineContrast(darknesses[first:], size) >= contrast {
+				lineCount++
 			}
 		}
-		return ctx.Err()
-	}); err != nil {
-		return err
 	}
-	for _, index := range sampled {
-		if pairs[index].isComplete() {
-			r.sample = append(r.sample, selectConfirmingPairs(measured[index:index+1], photoSide)...)
-		}
-	}
-	for _, index := range candidates {
-		if pairs[index].isComplete() && len(r.sample) >= minVariationPairCount && r.isSwapped(measured[index]) {
-			pairs[index].images[photoSide], pairs[index].failures[photoSide] = nil, errSwappedPair
-		}
-	}
-	return nil
+	return lineCount / max(1, edgeCount)
 }
 
-// selectSampleIndexes returns the indexes of the layout's loaded pairs with the lowest IDs, which no rename changes.
-func (r sideReference) selectSampleIndexes(pairs []loadedPair) (indexes []int) {
-	for index := r.firstIndex; index < r.endIndex; index++ {
-		if pairs[index].isComplete() {
-			indexes = append(indexes, index)
-		}
+// measureLineContrast returns by how much the start of darknesses exceeds the lightest value within a line's width after it.
+func measureLineContrast(darknesses []int, size int) (contrast int) {
+	const risePixels, linesPerSide = 3, 12
+	line := darknesses[:min(len(darknesses), risePixels+size/linesPerSide)]
+	for index, darkness := range line[:min(len(line), risePixels)] {
+		contrast = max(contrast, darkness-slices.Min(line[index:]))
 	}
-	slices.SortFunc(indexes, func(first, second int) int { return cmp.Compare(pairs[first].computeID(), pairs[second].computeID()) })
-	return indexes[:min(len(indexes), unnamedSideSampleCount)]
+	return contrast
 }
 
-// loadAppearance is measureAppearance with a cache, in which the appearances are the images of a third side.
-func (f imageFile) loadAppearance(ctx context.Context, directory string, cache *Cache) (result appearance, err error) {
-	const fieldBytes = 8
-	fields := []*float64{
-		&result.darkness, &result.saturation, &result.strokeContrast, &result.crossingCount, &result.enclosedShare, &result.tonedShare,
-		&result.fill.darkness, &result.fill.red, &result.fill.blue, &result.backdrop.darkness, &result.backdrop.red, &result.backdrop.blue,
+// rejectSwappedPairs gives a failure to each pair that looks swapped, and to all pairs of a directory in which most do, unless
+// releasedPaths lists it. files holds the files of pairs.
+func rejectSwappedPairs(files []filePair, pairs []loadedPair, releasedPaths []string) {
+	getDirectories := func(index int) [sideCount]string {
+		return [...]string{path.Dir(files[index][photoSide].path), path.Dir(files[index][sketchSide].path)}
 	}
-	format, key := cacheFormat{sideCount, appearanceGridSize, fieldBytes * len(fields)}, f.computeVersionKey()
-	if cached := cache.readImage(format, key); cached != nil {
-		for index, field := range fields {
-			*field = math.Float64frombits(binary.LittleEndian.Uint64(cached.pixels[fieldBytes*index:]))
+	pairCounts, swappedCounts := map[[sideCount]string]int{}, map[[sideCount]string]int{}
+	for index, pair := range pairs {
+		if pair.looksSwapped {
+			swappedCounts[getDirectories(index)]++
 		}
-		return result, nil
+		if pair.looksSwapped || pair.isComplete() {
+			pairCounts[getDirectories(index)]++
+		}
 	}
-	if err := f.readContent(directory, func(content *io.SectionReader) (err error) {
-		result, err = measureAppearance(ctx, content, f.part)
-		return err
-	}); err != nil {
-		return result, err
+	isReleased := buildPathMatcher(releasedPaths)
+	for index := range pairs {
+		pair, pairCount, swappedCount := &pairs[index], pairCounts[getDirectories(index)], swappedCounts[getDirectories(index)]
+		switch {
+		case swappedCount == 0 || isReleased(files[index]):
+		case pair.looksSwapped:
+			pair.images[photoSide], pair.failures = nil, [sideCount]error{photoSide: errSwappedPair}
+		case pair.isComplete() && pairCount >= minDirectoryPairCount && 2*swappedCount > pairCount:
+			pair.images[photoSide], pair.failures[photoSide] = nil,
+				fmt.Errorf("the sides look swapped in %d of the %d pairs of this directory; %s", swappedCount, pairCount, swapRemedy)
+		}
 	}
-	record := &loadedImage{}
-	for _, field := range fields {
-		record.pixels = binary.LittleEndian.AppendUint64(record.pixels, math.Float64bits(*field))
-	}
-	cache.writeImage(format, key, record)
-	return result, nil
 }

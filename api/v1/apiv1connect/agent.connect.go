@@ -110,6 +110,9 @@ const (
 	// AgentServiceRemoveStyleProcedure is the fully-qualified name of the AgentService's RemoveStyle
 	// RPC.
 	AgentServiceRemoveStyleProcedure = "/sketchmix.v1.AgentService/RemoveStyle"
+	// AgentServiceUpdateSidesProcedure is the fully-qualified name of the AgentService's UpdateSides
+	// RPC.
+	AgentServiceUpdateSidesProcedure = "/sketchmix.v1.AgentService/UpdateSides"
 	// AgentServiceReleasePairsProcedure is the fully-qualified name of the AgentService's ReleasePairs
 	// RPC.
 	AgentServiceReleasePairsProcedure = "/sketchmix.v1.AgentService/ReleasePairs"
@@ -206,6 +209,8 @@ type AgentServiceClient interface {
 	DefineStyle(context.Context, *connect.Request[v1.DefineStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	SplitStyle(context.Context, *connect.Request[v1.SplitStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	RemoveStyle(context.Context, *connect.Request[v1.RemoveStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
+	// UpdateSides declares which image of a pair is the photo. An empty request changes nothing.
+	UpdateSides(context.Context, *connect.Request[v1.UpdateSidesRequest]) (*connect.Response[v1.DeclaredSides], error)
 	// ReleasePairs lets pairs that are held back join the style in which they are, and take its sharing.
 	ReleasePairs(context.Context, *connect.Request[v1.ReleasePairsRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	// ListUses says which mixes used some pairs, and who holds what was learned from them.
@@ -437,6 +442,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("RemoveStyle")),
 			connect.WithClientOptions(opts...),
 		),
+		updateSides: connect.NewClient[v1.UpdateSidesRequest, v1.DeclaredSides](
+			httpClient,
+			baseURL+AgentServiceUpdateSidesProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("UpdateSides")),
+			connect.WithClientOptions(opts...),
+		),
 		releasePairs: connect.NewClient[v1.ReleasePairsRequest, v1.ListStylesResponse](
 			httpClient,
 			baseURL+AgentServiceReleasePairsProcedure,
@@ -570,6 +581,7 @@ type agentServiceClient struct {
 	defineStyle       *connect.Client[v1.DefineStyleRequest, v1.ListStylesResponse]
 	splitStyle        *connect.Client[v1.SplitStyleRequest, v1.ListStylesResponse]
 	removeStyle       *connect.Client[v1.RemoveStyleRequest, v1.ListStylesResponse]
+	updateSides       *connect.Client[v1.UpdateSidesRequest, v1.DeclaredSides]
 	releasePairs      *connect.Client[v1.ReleasePairsRequest, v1.ListStylesResponse]
 	listUses          *connect.Client[v1.ListUsesRequest, v1.ListUsesResponse]
 	approveMix        *connect.Client[v1.MixSelector, v1.LocalMix]
@@ -748,6 +760,11 @@ func (c *agentServiceClient) RemoveStyle(ctx context.Context, req *connect.Reque
 	return c.removeStyle.CallUnary(ctx, req)
 }
 
+// UpdateSides calls sketchmix.v1.AgentService.UpdateSides.
+func (c *agentServiceClient) UpdateSides(ctx context.Context, req *connect.Request[v1.UpdateSidesRequest]) (*connect.Response[v1.DeclaredSides], error) {
+	return c.updateSides.CallUnary(ctx, req)
+}
+
 // ReleasePairs calls sketchmix.v1.AgentService.ReleasePairs.
 func (c *agentServiceClient) ReleasePairs(ctx context.Context, req *connect.Request[v1.ReleasePairsRequest]) (*connect.Response[v1.ListStylesResponse], error) {
 	return c.releasePairs.CallUnary(ctx, req)
@@ -882,6 +899,8 @@ type AgentServiceHandler interface {
 	DefineStyle(context.Context, *connect.Request[v1.DefineStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	SplitStyle(context.Context, *connect.Request[v1.SplitStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	RemoveStyle(context.Context, *connect.Request[v1.RemoveStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
+	// UpdateSides declares which image of a pair is the photo. An empty request changes nothing.
+	UpdateSides(context.Context, *connect.Request[v1.UpdateSidesRequest]) (*connect.Response[v1.DeclaredSides], error)
 	// ReleasePairs lets pairs that are held back join the style in which they are, and take its sharing.
 	ReleasePairs(context.Context, *connect.Request[v1.ReleasePairsRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	// ListUses says which mixes used some pairs, and who holds what was learned from them.
@@ -1109,6 +1128,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("RemoveStyle")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceUpdateSidesHandler := connect.NewUnaryHandler(
+		AgentServiceUpdateSidesProcedure,
+		svc.UpdateSides,
+		connect.WithSchema(agentServiceMethods.ByName("UpdateSides")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceReleasePairsHandler := connect.NewUnaryHandler(
 		AgentServiceReleasePairsProcedure,
 		svc.ReleasePairs,
@@ -1271,6 +1296,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceSplitStyleHandler.ServeHTTP(w, r)
 		case AgentServiceRemoveStyleProcedure:
 			agentServiceRemoveStyleHandler.ServeHTTP(w, r)
+		case AgentServiceUpdateSidesProcedure:
+			agentServiceUpdateSidesHandler.ServeHTTP(w, r)
 		case AgentServiceReleasePairsProcedure:
 			agentServiceReleasePairsHandler.ServeHTTP(w, r)
 		case AgentServiceListUsesProcedure:
@@ -1438,6 +1465,10 @@ func (UnimplementedAgentServiceHandler) SplitStyle(context.Context, *connect.Req
 
 func (UnimplementedAgentServiceHandler) RemoveStyle(context.Context, *connect.Request[v1.RemoveStyleRequest]) (*connect.Response[v1.ListStylesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.RemoveStyle is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) UpdateSides(context.Context, *connect.Request[v1.UpdateSidesRequest]) (*connect.Response[v1.DeclaredSides], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.UpdateSides is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) ReleasePairs(context.Context, *connect.Request[v1.ReleasePairsRequest]) (*connect.Response[v1.ListStylesResponse], error) {

@@ -127,7 +127,7 @@ func (e *Engine) openStyles() (err error) {
 		data = styles.RenderedSource{}
 	}
 	e.Styles, err = styles.Open(styles.Config{
-		Home: e.config.Home, Data: data, MaxScanInterval: e.config.MaxScanInterval,
+		Home: e.config.Home, Records: e.config.Records, Data: data, MaxScanInterval: e.config.MaxScanInterval,
 		Models: e.config.Models, PreparedModels: e.config.PreparedModels, GetSharing: e.config.GetSharing,
 		WithdrawStyle: e.config.WithdrawStyle, IsConnected: e.config.IsConnected,
 		RunInSlot: e.runBackgroundWork, OnChange: e.notifyChange, Group: e.config.Group, Logger: e.logger,

@@ -119,7 +119,5 @@ func (l *Library) buildLoadOptions(size, channelCount int, target *activity, sta
 			return training.Yield(ctx)
 		})
 	}
-	return dataset.LoadOptions{
-		Size: size, ChannelCount: channelCount, Cache: l.cache, RunParallel: runParallel, WasImported: l.buildImportCheck(),
-	}
+	return dataset.LoadOptions{Size: size, ChannelCount: channelCount, Cache: l.cache, RunParallel: runParallel}
 }

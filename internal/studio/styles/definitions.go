@@ -66,6 +66,9 @@ func (l *Library) scanStyles(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := l.declareSides(snapshot.listing); err != nil {
+		return nil, err
+	}
 	if err := l.storeScannedDefinitions(previous, snapshot.listing.ListDefinitions()); err != nil {
 		return nil, err
 	}

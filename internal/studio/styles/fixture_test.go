@@ -23,6 +23,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
@@ -41,6 +42,7 @@ type fixture struct {
 	t               *testing.T
 	home, directory string
 	group           *lifecycle.Group
+	records         *records.Store
 	isOffline       atomic.Bool
 
 	stateMutex sync.Mutex // guards the fields below
@@ -57,7 +59,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{
 			t: t, home: t.TempDir(), directory: filepath.Join(t.TempDir(), "pairs"),
-			sharing: &apiv1.Sharing{IsSharedWithAll: true},
+			sharing: &apiv1.Sharing{IsSharedWithAll: true}, records: records.NewInMemory(),
 		}
 		require.NoError(t, os.Mkdir(pki.GetIdentityDirectory(f.home), 0o700))
 		f.writePairs(".", pairCount)
@@ -148,7 +150,7 @@ func (f *fixture) restartLibrary() {
 	f.stopLibrary()
 	f.group = lifecycle.NewGroup()
 	config := Config{
-		Home: f.home, Data: DirectorySource(f.directory), MaxScanInterval: scanInterval, GetSharing: f.getSharing,
+		Home: f.home, Records: f.records, Data: DirectorySource(f.directory), MaxScanInterval: scanInterval, GetSharing: f.getSharing,
 		RunInSlot: func(ctx context.Context, _ string, _ func() bool, work func(context.Context) error) error {
 			f.stateMutex.Lock()
 			resumed := f.resumed

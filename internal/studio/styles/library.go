@@ -21,13 +21,15 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // Config holds the settings and dependencies of a Library.
 type Config struct {
-	Home string
-	Data DataSource
+	Home    string
+	Records *records.Store
+	Data    DataSource
 	// MaxScanInterval is the longest time between two scans of Data.
 	MaxScanInterval time.Duration
 	// Models are the built-in models. It must not be empty.

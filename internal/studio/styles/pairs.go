@@ -116,7 +116,9 @@ func (l *Library) ReadSamplePairs(ctx context.Context, styleName string, size, c
 	if err != nil {
 		return nil, err
 	}
-	pairs, _, err := sample.ReadPairs(ctx, index.Entries, options)
+	// Only a whole import shows whether any other pair is skipped as swapped.
+	imported := slices.DeleteFunc(index.Entries, func(entry dataset.Entry) bool { return pathsByID[entry.ID] == nil })
+	pairs, _, err := sample.ReadPairs(ctx, imported, options)
 	return pairs, err
 }
 

@@ -214,7 +214,6 @@ func (l *Library) importRevision(ctx context.Context, target *style, next *revis
 	selected := l.measureStyle(target, next.snapshot) // A partner may request a mix during the import.
 	options := l.buildLoadOptions(selected.ImageSize, dataset.GetModelChannelCount(selected.ImageSize),
 		&target.importing, StageImport)
-	options.WasSwapped = l.buildSwapCheck()
 	if next.index, err = next.snapshot.Import(ctx, options); err != nil {
 		return nil, err
 	}

@@ -1,46 +1,64 @@
 package styles
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"maps"
+	"path"
 	"slices"
-	"sync"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
-// buildSwapCheck returns a dataset.LoadOptions.WasSwapped that covers the history of every style, because pairs can change their
-// style. It returns nil before the first import, which then reads no file for the check.
-func (l *Library) buildSwapCheck() func(id, swappedID uint64) bool {
-	if !slices.ContainsFunc(slices.Collect(maps.Values(l.listHistories())), func(recorded *history) bool { return len(recorded.Changes) > 0 }) {
-		return nil
-	}
-	getAdditions := sync.OnceValue(l.listAdditionsOfStyles) // Most layouts name their sides, and never need it.
-	return func(id, swappedID uint64) bool {
-		return slices.ContainsFunc(getAdditions(), func(additions map[uint64]int) bool { return additions[swappedID] > additions[id] })
-	}
+var (
+	// PhotoSides holds dataset.Sides.PhotoSides.
+	PhotoSides = records.NewTable[dataset.Side]("photo-sides")
+	// releasedSidePaths has dataset.Sides.ReleasedPaths as its keys.
+	releasedSidePaths = records.NewTable[bool]("released-side-paths")
+)
+
+// GetSides returns the owner's declarations.
+func (l *Library) GetSides() (dataset.Sides, error) {
+	photoSides, sidesErr := PhotoSides.List(l.config.Records)
+	released, pathsErr := releasedSidePaths.List(l.config.Records)
+	return dataset.Sides{PhotoSides: photoSides, ReleasedPaths: slices.Sorted(maps.Keys(released))}, errors.Join(sidesErr, pathsErr)
 }
 
-// buildImportCheck returns a dataset.LoadOptions.WasImported that covers the history of every style.
-func (l *Library) buildImportCheck() func(id uint64) bool {
-	getAdditions := sync.OnceValue(l.listAdditionsOfStyles)
-	return func(id uint64) bool {
-		return slices.ContainsFunc(getAdditions(), func(additions map[uint64]int) bool { return additions[id] > 0 })
-	}
-}
-
-// listAdditionsOfStyles returns the result of listLastAdditions for each style.
-func (l *Library) listAdditionsOfStyles() (additions []map[uint64]int) {
-	for _, recorded := range l.listHistories() {
-		additions = append(additions, recorded.listLastAdditions())
-	}
-	return additions
-}
-
-// listLastAdditions returns, by pair ID, the number of the last change that added the pair. The first change has number 1.
-func (h *history) listLastAdditions() map[uint64]int {
-	changeNumbers := map[uint64]int{}
-	for index, step := range h.Changes {
-		for id := range step.Added {
-			changeNumbers[id] = index + 1
+// UpdateSides stores all changes of request or none, and returns once a scan has applied them.
+func (l *Library) UpdateSides(ctx context.Context, request *apiv1.UpdateSidesRequest) error {
+	return l.changeDefinition(ctx, func(directory string) error {
+		listing, err := dataset.Scan(ctx, directory)
+		if err != nil {
+			return err
 		}
-	}
-	return changeNumbers
+		added, err := listing.ResolveSides(request.GetPhotoSides(), dataset.MakePathsRelative(directory, request.GetReleasedPaths()))
+		if err != nil {
+			return err
+		}
+		return l.config.Records.Update(func(batch *records.Batch) error {
+			for styleName, side := range added.PhotoSides {
+				PhotoSides.Put(batch, styleName, side)
+			}
+			for _, name := range added.ReleasedPaths {
+				releasedSidePaths.Put(batch, name, true)
+			}
+			for _, name := range dataset.MakePathsRelative(directory, request.GetRecheckedPaths()) {
+				if _, isReleased, _ := releasedSidePaths.Get(batch, path.Clean(name)); !isReleased {
+					return fmt.Errorf("%.200q is not released, expected a path that `sketchmix studio sides` lists", name)
+				}
+				releasedSidePaths.Delete(batch, path.Clean(name))
+			}
+			return nil
+		})
+	})
+}
+
+// declareSides applies the stored declarations to a new listing.
+func (l *Library) declareSides(listing *dataset.Listing) error {
+	sides, err := l.GetSides()
+	listing.DeclareSides(sides)
+	return err
 }

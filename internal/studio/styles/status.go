@@ -114,6 +114,8 @@ func (l *Library) findDataProblem(target *style) string {
 		return fmt.Sprintf("the data set has no style %.80q", target.name)
 	case target.hasChanged() || target.isUsable():
 		return target.importing.problem
+	case target.revision.index.SidesProblem != "":
+		return target.revision.index.SidesProblem
 	}
 	return fmt.Sprint(checkSketchCount(target.revision.index.DistinctSketchCount))
 }

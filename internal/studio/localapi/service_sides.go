@@ -1,0 +1,29 @@
+package localapi
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+)
+
+func (s *agentService) UpdateSides(
+	ctx context.Context, request *connect.Request[apiv1.UpdateSidesRequest],
+) (*connect.Response[apiv1.DeclaredSides], error) {
+	if proto.Size(request.Msg) > 0 {
+		if err := s.compute.Styles.UpdateSides(ctx, request.Msg); err != nil {
+			return nil, err
+		}
+	}
+	sides, err := s.compute.Styles.GetSides()
+	response := &apiv1.DeclaredSides{ReleasedPaths: sides.ReleasedPaths}
+	for _, styleName := range slices.Sorted(maps.Keys(sides.PhotoSides)) {
+		response.PhotoSides = append(response.PhotoSides, dataset.FormatPhotoSide(styleName, sides.PhotoSides[styleName]))
+	}
+	return buildResponse(response, err)
+}
