@@ -32,7 +32,7 @@ func TestStudioUnitAllowsWritesToExactlyTheGuidesHomeAndStylesDirectory(t *testi
 	settings := readUnitSettings(t, "sketchmix-studio.service")
 	for key, expected := range map[string]string{
 		"User": user, "StateDirectory": stateDirectory, "ReadWritePaths": "-" + stylesDirectory,
-		"ProtectSystem": "strict", "ProtectHome": "read-only",
+		"ProtectSystem": "strict", "ProtectHome": "read-only", "OOMPolicy": "continue",
 	} {
 		require.Equal(t, []string{expected}, settings[key], key)
 	}

@@ -7,18 +7,21 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-// hookTimeout allows for a slow mail server, and keeps a hook that hangs from delaying later events for long.
-const hookTimeout = time.Minute
-
-// hookRetryDelays separate the attempts for one event. They outlast a short outage of the hook's destination.
-var hookRetryDelays = []time.Duration{time.Second, 10 * time.Second}
+const (
+	// hookTimeout allows for a slow mail server, and keeps a hook that hangs from delaying later events for long.
+	hookTimeout = time.Minute
+	// The delay between the attempts for one event doubles from minRetryDelay to maxRetryDelay.
+	minRetryDelay, maxRetryDelay = time.Second, time.Hour
+	// maxAttemptCount attempts take three days of one run of the agent. A count does not depend on the wall clock or on sleep.
+	maxAttemptCount = 85
+)
 
 // EncodeJSON returns event as one line of JSON, as the hook and `studio events --json` get it.
 func EncodeJSON(event *apiv1.StudioEvent) []byte {
@@ -37,12 +40,22 @@ func EncodeJSON(event *apiv1.StudioEvent) []byte {
 	return append(line, '\n')
 }
 
-// Hook runs a shell command for each event, in order. It stores its position, so a restart skips no event and repeats
-// at most one.
+// Hook runs a shell command for each event, in order. An event for which the command fails is retried later, and delays no other.
+// The hook stores its position and those events, so a restart skips no event and repeats at most one.
 type Hook struct {
 	log          *Log
 	command      string
+	deliverEvent func(context.Context, *apiv1.StudioEvent) error
 	lastSequence uint64
+	// retries are in the order of their events, and at most maxEventCount.
+	retries []*delivery
+}
+
+type delivery struct {
+	event        *apiv1.StudioEvent
+	attemptCount int
+	delay        time.Duration
+	dueTime      time.Time
 }
 
 // OpenHook returns a hook that continues where the previous one stopped. If the agent last ran with an empty command, it begins
@@ -57,21 +70,29 @@ func (l *Log) OpenHook(command string) (*Hook, error) {
 		position, _ = l.getLastSequence()
 	}
 	hook := &Hook{log: l, command: command}
+	hook.deliverEvent = hook.runCommand
+	if command != "" {
+		for _, event := range state.GetFailedEvents() {
+			hook.retries = append(hook.retries, &delivery{event: event, attemptCount: 1})
+		}
+	}
 	return hook, hook.storePosition(position)
 }
 
 // Run delivers events until ctx ends or the store fails. With an empty command, it returns at once.
 func (h *Hook) Run(ctx context.Context) error {
 	for h.command != "" && ctx.Err() == nil {
-		response, err := h.log.ListEvents(ctx, h.lastSequence)
+		deliveries, err := h.waitForDeliveries(ctx)
 		if err != nil {
 			return fmt.Errorf("read the events for --hook: %w", err)
 		}
-		for _, event := range response.GetEvents() {
-			if h.deliverEvent(ctx, event); ctx.Err() != nil {
+		for _, next := range deliveries {
+			err := h.deliverEvent(ctx, next.event)
+			if ctx.Err() != nil {
 				break
 			}
-			if err := h.storePosition(event.GetSequence()); err != nil {
+			h.recordAttempt(next, err)
+			if err := h.storePosition(h.lastSequence); err != nil {
 				return err
 			}
 		}
@@ -79,25 +100,54 @@ func (h *Hook) Run(ctx context.Context) error {
 	return nil
 }
 
+// waitForDeliveries returns at most one due retry, followed by the new events.
+func (h *Hook) waitForDeliveries(ctx context.Context) (deliveries []*delivery, err error) {
+	var retry *delivery
+	if len(h.retries) > 0 {
+		retry = slices.MinFunc(h.retries, func(first, second *delivery) int { return first.dueTime.Compare(second.dueTime) })
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, retry.dueTime)
+		defer cancel()
+	}
+	response, err := h.log.ListEvents(ctx, h.lastSequence)
+	if retry != nil && !time.Now().Before(retry.dueTime) {
+		deliveries = append(deliveries, retry)
+	}
+	for _, event := range response.GetEvents() {
+		deliveries = append(deliveries, &delivery{event: event})
+	}
+	return deliveries, err
+}
+
+func (h *Hook) recordAttempt(attempted *delivery, err error) {
+	sequence := attempted.event.GetSequence()
+	if attempted.attemptCount++; attempted.attemptCount == 1 {
+		h.lastSequence, h.retries = sequence, append(h.retries, attempted)
+	}
+	if err == nil || attempted.attemptCount == maxAttemptCount {
+		h.retries = slices.DeleteFunc(h.retries, func(retry *delivery) bool { return retry == attempted })
+	}
+	if err != nil {
+		attempted.delay = min(max(2*attempted.delay, minRetryDelay), maxRetryDelay)
+		attempted.dueTime = time.Now().Add(attempted.delay)
+		h.log.logger.Error("--hook failed", "sequence", sequence, "remaining_attempts", maxAttemptCount-attempted.attemptCount, "error", err)
+	}
+	if len(h.retries) > maxEventCount {
+		h.log.logger.Error("--hook has failed for too many events, so the oldest is skipped", "sequence", h.retries[0].event.GetSequence())
+		h.retries = h.retries[1:]
+	}
+}
+
 func (h *Hook) storePosition(sequence uint64) error {
 	h.lastSequence = sequence
 	state := &storepb.HookState{IsDisabled: h.command == "", Position: sequence}
+	for _, retry := range h.retries {
+		state.FailedEvents = append(state.FailedEvents, retry.event)
+	}
 	if err := errors.Join(h.log.store.PutHookState(state), h.log.store.Sync()); err != nil {
 		return fmt.Errorf("store the position of --hook: %w", err)
 	}
 	return nil
-}
-
-func (h *Hook) deliverEvent(ctx context.Context, event *apiv1.StudioEvent) {
-	err := h.runCommand(ctx, event)
-	for _, delay := range hookRetryDelays {
-		if err != nil && clock.Sleep(ctx, delay) == nil {
-			err = h.runCommand(ctx, event)
-		}
-	}
-	if err != nil && ctx.Err() == nil {
-		h.log.logger.Error("--hook failed, and the event is skipped", "sequence", event.GetSequence(), "error", err)
-	}
 }
 
 // runCommand passes the event as data only, because other studios choose parts of its text.

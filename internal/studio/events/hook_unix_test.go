@@ -7,12 +7,16 @@ import (
 	"context"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 func (a *testAgent) openHook(command string) *Hook {
@@ -44,6 +48,35 @@ func TestHookReceivesTheEventsThatARestartInterrupted(t *testing.T) {
 		return strings.Count(string(received), "\n") >= 2
 	}, time.Minute, 10*time.Millisecond)
 	require.Regexp(t, `^\{"sequence":2,.*"kind":"problem".*\}\n\$\(echo expanded\)\n$`, string(received))
+}
+
+func TestFailedEventIsRetriedAndDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		agent := openTestAgent(t, "a", t.TempDir())
+		agent.openHook("mail")
+		agent.appendProblems(3, "")
+		runHook := func(duration, outage time.Duration, failingSequences ...uint64) (delivered []uint64) {
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			hook, startTime := agent.openHook("mail"), time.Now()
+			hook.deliverEvent = func(_ context.Context, event *apiv1.StudioEvent) error {
+				if time.Since(startTime) < outage && slices.Contains(failingSequences, event.GetSequence()) {
+					return os.ErrDeadlineExceeded
+				}
+				delivered = append(delivered, event.GetSequence())
+				return nil
+			}
+			require.NoError(t, hook.Run(ctx))
+			agent.cutPower()
+			return delivered
+		}
+		const day = 24 * time.Hour
+		require.Equal(t, []uint64{2}, runHook(time.Millisecond, day, 1, 3))
+		require.Equal(t, []uint64{1, 3}, runHook(3*day, 2*day, 1, 3))
+		agent.appendProblems(1, "")
+		require.Empty(t, runHook(5*day, 4*day, 4), "the attempts end after three days")
+		require.Empty(t, runHook(day, 0))
+	})
 }
 
 func TestEventsAreKeptUntilTheHookHasReceivedThem(t *testing.T) {

@@ -163,7 +163,9 @@ type HookState struct {
 	// The agent last ran without a hook.
 	IsDisabled bool `protobuf:"varint,1,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
 	// The sequence number of the last event that the hook has received.
-	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The events up to position for which the hook has failed and will be run again, oldest first.
+	FailedEvents  []*v1.StudioEvent `protobuf:"bytes,3,rep,name=failed_events,json=failedEvents,proto3" json:"failed_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *HookState) GetPosition() uint64 {
 	return 0
 }
 
+func (x *HookState) GetFailedEvents() []*v1.StudioEvent {
+	if x != nil {
+		return x.FailedEvents
+	}
+	return nil
+}
+
 var File_internal_studio_store_storepb_events_proto protoreflect.FileDescriptor
 
 const file_internal_studio_store_storepb_events_proto_rawDesc = "" +
@@ -231,11 +240,12 @@ const file_internal_studio_store_storepb_events_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a;\n" +
 	"\rProblemsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"H\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x01\n" +
 	"\tHookState\x12\x1f\n" +
 	"\vis_disabled\x18\x01 \x01(\bR\n" +
 	"isDisabled\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bpositionB>Z<github.com/sketchmix/sketchmix/internal/studio/store/storepbb\x06proto3"
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12>\n" +
+	"\rfailed_events\x18\x03 \x03(\v2\x19.sketchmix.v1.StudioEventR\ffailedEventsB>Z<github.com/sketchmix/sketchmix/internal/studio/store/storepbb\x06proto3"
 
 var (
 	file_internal_studio_store_storepb_events_proto_rawDescOnce sync.Once
@@ -264,11 +274,12 @@ var file_internal_studio_store_storepb_events_proto_depIdxs = []int32{
 	6, // 1: sketchmix.studio.store.Event.record:type_name -> sketchmix.studio.store.MixRecord
 	3, // 2: sketchmix.studio.store.ReportedCondition.revisions:type_name -> sketchmix.studio.store.ReportedCondition.RevisionsEntry
 	4, // 3: sketchmix.studio.store.ReportedCondition.problems:type_name -> sketchmix.studio.store.ReportedCondition.ProblemsEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: sketchmix.studio.store.HookState.failed_events:type_name -> sketchmix.v1.StudioEvent
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_studio_store_storepb_events_proto_init() }
