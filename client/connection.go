@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"strconv"
@@ -114,10 +113,7 @@ func (c *connection) performHandshake(
 	}
 	secured := rpc.NewSocket(socket, tls.Client, config)
 	if err := secured.GetTLS().HandshakeContext(ctx); err != nil {
-		if _, isUnverified := errors.AsType[*tls.CertificateVerificationError](err); isUnverified {
-			return fmt.Errorf("%w: %w", ErrWrongAuthority, err)
-		}
-		return err
+		return ExplainHandshakeError(err)
 	}
 	c.roundTripTime = min(time.Since(c.startTime), maxRoundTripTime)
 
@@ -214,7 +210,7 @@ func (s *securedSocket) Read(buffer []byte) (int, error) {
 	s.connection.isBroken.CompareAndSwap(false, s.connection.ctx.Err() == nil)
 	// In TLS 1.3, the alert that rejects a client certificate arrives after the client's handshake has returned.
 	if alert, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && alert.Op == "remote error" {
-		cause = fmt.Errorf("%w: %w", ErrNotAuthorized, err)
+		cause = explainAlert(alert)
 	}
 	s.connection.fail(cause)
 	return count, err

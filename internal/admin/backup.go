@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -13,22 +14,30 @@ import (
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
+	"github.com/sketchmix/sketchmix/internal/nodepool"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // WriteBackup replaces the file at path with a backup of the live cluster. A failure leaves a regular file unchanged.
 func (c *Client) WriteBackup(ctx context.Context, path string) error {
+	var outputMutex sync.Mutex // guards the output and the two variables below
+	var hasEnded bool
 	var outputErr error // a failure that another node cannot repair
-	err := c.pool.CallAnyNode(ctx, func(url string) error {
+	_, err := nodepool.CallAnyNode(ctx, c.pool, 0, func(ctx context.Context, url string) (*struct{}, error) {
 		service := apiv1connect.NewAdminServiceClient(c.pool.HTTPClient, url)
 		stream, err := service.GetBackup(ctx, connect.NewRequest(&apiv1.GetBackupRequest{}))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		defer stream.Close()
 		// The output is opened after the first message, because a FIFO can be written only once.
 		if !stream.Receive() {
-			return cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
+			return nil, cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
+		}
+		outputMutex.Lock()
+		defer outputMutex.Unlock()
+		if hasEnded {
+			return nil, nil
 		}
 		err = atomicfile.WriteStream(path, func(writer io.Writer) error {
 			for hasMessage := true; hasMessage; hasMessage = stream.Receive() {
@@ -39,10 +48,10 @@ func (c *Client) WriteBackup(ctx context.Context, path string) error {
 			return stream.Err()
 		})
 		if _, isNodeError := errors.AsType[*connect.Error](err); isNodeError && !atomicfile.IsStream(path) {
-			return err
+			return nil, err
 		}
-		outputErr = err
-		return nil
+		hasEnded, outputErr = true, err
+		return nil, nil
 	})
 	return errors.Join(err, outputErr)
 }

@@ -14,6 +14,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/nodepool"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
@@ -175,7 +176,7 @@ func (c *Client) storeMembers(members []*apiv1.NodeAddress) error {
 func (c *Client) callNode(node pki.Node, config *tls.Config, call func(apiv1connect.AdminServiceClient) error) error {
 	httpClient := nodepool.NewHTTPClient(config, c.dial)
 	defer httpClient.CloseIdleConnections()
-	return nodepool.ExplainCertificateError(call(apiv1connect.NewAdminServiceClient(httpClient, "https://"+node.ClientAddress)))
+	return client.ExplainHandshakeError(call(apiv1connect.NewAdminServiceClient(httpClient, "https://"+node.ClientAddress)))
 }
 
 func getNodeStatus(ctx context.Context, service apiv1connect.AdminServiceClient) (*apiv1.NodeStatus, error) {

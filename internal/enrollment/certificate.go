@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,29 +23,31 @@ func requestCertificate[Request any](
 	method nodepool.UnaryMethod[apiv1connect.IdentityServiceClient, Request, apiv1.CertificateResponse], request *Request,
 ) (*apiv1.CertificateResponse, error) {
 	defer pool.Close()
-	var accepted *apiv1.CertificateResponse
-	err := pool.CallAnyNode(ctx, func(url string) error {
+	var expired atomic.Pointer[apiv1.CertificateResponse]
+	attempt := func(ctx context.Context, url string) (*apiv1.CertificateResponse, error) {
 		response, err := method(apiv1connect.NewIdentityServiceClient(pool.HTTPClient, url), ctx, connect.NewRequest(request))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if len(response.Msg.GetChain()) == 0 {
-			return errors.New("the response has an empty certificate chain")
+			return nil, errors.New("the response has an empty certificate chain")
 		}
 		certificate, err := x509.ParseCertificate(response.Msg.GetChain()[0])
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if err = pki.CheckValidityStart(certificate); err == nil {
-			if accepted = response.Msg; time.Now().Before(certificate.NotAfter) {
-				return nil
+			if time.Now().Before(certificate.NotAfter) {
+				return response.Msg, nil
 			}
+			expired.Store(response.Msg)
 			err = x509.CertificateInvalidError{Cert: certificate, Reason: x509.Expired}
 		}
-		return &tls.CertificateVerificationError{Err: err}
-	})
-	if accepted == nil {
-		return nil, err
+		return nil, &tls.CertificateVerificationError{Err: err}
 	}
-	return accepted, nil
+	accepted, err := nodepool.CallAnyNode(ctx, pool, 0, attempt)
+	if err != nil && expired.Load() != nil {
+		return expired.Load(), nil
+	}
+	return accepted, err
 }

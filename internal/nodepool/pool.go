@@ -5,8 +5,6 @@ package nodepool
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -18,17 +16,13 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 const (
 	connectTimeout = 5 * time.Second
 	// pingInterval detects a paused or partitioned node, without limiting the duration of a large transfer.
-	pingInterval  = 3 * time.Second
-	retryInterval = 100 * time.Millisecond
-	// maxRetryInterval bounds the exponential backoff between passes over the nodes.
-	maxRetryInterval = time.Second
+	pingInterval = 3 * time.Second
 )
 
 // Pool sends each call to one node, and repeats it on the others until it has an answer.
@@ -74,59 +68,6 @@ func NewHTTPClient(config *tls.Config, dial client.DialFunc) *http.Client {
 	}}
 }
 
-// UnaryMethod is a method expression of a generated client, such as apiv1connect.AdminServiceClient.Invite.
-type UnaryMethod[Service, Request, Response any] = func(
-	Service, context.Context, *connect.Request[Request],
-) (*connect.Response[Response], error)
-
-// CallUnary is CallAnyNode for one unary method.
-func CallUnary[Service, Request, Response any](
-	ctx context.Context, pool *Pool, newService func(connect.HTTPClient, string, ...connect.ClientOption) Service,
-	method UnaryMethod[Service, Request, Response], request *Request,
-) (*Response, error) {
-	var message *Response
-	err := pool.CallAnyNode(ctx, func(url string) error {
-		response, err := method(newService(pool.HTTPClient, url), ctx, connect.NewRequest(request))
-		if err == nil {
-			message = response.Msg
-		}
-		return err
-	})
-	return message, err
-}
-
-// CallAnyNode calls attempt with the URL of one node after another, until it succeeds, fails permanently or ctx ends.
-func (p *Pool) CallAnyNode(ctx context.Context, attempt func(url string) error) error {
-	failures := map[string]error{}
-	for interval := retryInterval; ; interval = min(2*interval, maxRetryInterval) {
-		addresses, certificateErrorCount := p.listAddresses(), 0
-		for _, address := range addresses {
-			err := attempt("https://" + address)
-			if err == nil {
-				p.PreferAddress(address)
-				return nil
-			}
-			if permanentErr := p.findPermanentError(err); permanentErr != nil {
-				return permanentErr
-			}
-			if ctx.Err() == nil || failures[address] == nil {
-				failures[address] = ExplainCertificateError(err)
-			}
-			if _, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err); isCertificateError {
-				certificateErrorCount++
-			}
-		}
-		if certificateErrorCount == len(addresses) {
-			return fmt.Errorf("no coordinator node has a valid certificate:\n%w", joinFailures(addresses, failures))
-		}
-		if clock.Sleep(ctx, interval) != nil {
-			return fmt.Errorf("no coordinator node answered (%w); "+
-				"check that a majority of the nodes is running and reachable:\n%w",
-				ctx.Err(), joinFailures(addresses, failures))
-		}
-	}
-}
-
 // PreferAddress makes the next call begin with the node at address.
 func (p *Pool) PreferAddress(address string) {
 	p.mutex.Lock()
@@ -141,14 +82,6 @@ func (p *Pool) listAddresses() []string {
 	defer p.mutex.Unlock()
 	index := max(slices.Index(addresses, p.lastAddress), 0)
 	return slices.Concat(addresses[index:], addresses[:index])
-}
-
-func joinFailures(addresses []string, failures map[string]error) error {
-	var joined error
-	for _, address := range addresses {
-		joined = errors.Join(joined, fmt.Errorf("  %s: %w", address, failures[address]))
-	}
-	return joined
 }
 
 // findPermanentError returns the error to report if every node would answer with err, and otherwise nil.
@@ -173,12 +106,4 @@ func (p *Pool) findPermanentError(err error) error {
 	default:
 		return nil
 	}
-}
-
-// ExplainCertificateError adds the remedy to the error of an expired certificate.
-func ExplainCertificateError(err error) error {
-	if invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err); isInvalid && invalid.Reason == x509.Expired {
-		return fmt.Errorf("%w: correct this machine's clock, or have the administrator run `sketchmix cluster renew`", err)
-	}
-	return err
 }

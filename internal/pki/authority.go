@@ -16,6 +16,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 const (
@@ -27,7 +29,7 @@ const (
 	OperatorLifetime = 2 * 365 * 24 * time.Hour
 	// ServerName is in every node certificate. Clients verify it instead of a host name, so that NAT, proxies and
 	// changed addresses need no new certificate.
-	ServerName = "coordinator.sketchmix.internal"
+	ServerName = apiv1.NodeServerName
 
 	authorityLifetime = 25 * 365 * 24 * time.Hour
 )
