@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -22,43 +23,75 @@ const (
 	lanKeyFile = "lan.pem"
 	// lanLifetime and MaxClockError together stay below the 825 days that Apple's systems accept.
 	lanLifetime = 800 * 24 * time.Hour
+	// maxLANAddressCount bounds the earlier addresses that a certificate keeps.
+	maxLANAddressCount = 64
 )
 
 // LANIdentity authenticates an agent within its studio. It is a self-signed certificate that cannot sign others, so a
 // browser that trusts it trusts nothing else, and the consortium's authority has no part in it. Workers pin its key,
 // which never changes.
-type LANIdentity struct{ keyPair *tls.Certificate }
+type LANIdentity struct {
+	path string
 
-// OpenLANIdentity reads or creates the LAN identity in home. It signs a new certificate for the same key only if the
-// stored one is past half of its lifetime or lacks a host of ListLANHosts or extraHosts, because a browser asks again
-// about each new certificate.
+	mutex   sync.Mutex // guards keyPair and the file at path
+	keyPair *tls.Certificate
+}
+
+// OpenLANIdentity reads or creates the LAN identity in home, with a certificate for ListLANHosts and extraHosts.
 func OpenLANIdentity(home string, extraHosts ...string) (*LANIdentity, error) {
-	path := filepath.Join(GetIdentityDirectory(home), lanKeyFile)
-	hosts := slices.Concat(ListLANHosts(), []string{"localhost", "127.0.0.1"}, extraHosts)
-	template := newTemplate(roleAgent, "sketchmix agent", lanLifetime)
-	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
-	for _, host := range hosts {
-		if address := net.ParseIP(host); address != nil {
-			template.IPAddresses = append(template.IPAddresses, address)
-		} else {
-			template.DNSNames = append(template.DNSNames, host)
-		}
-	}
-	keyPair, err := readKeyPair(path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		keyPair, err = generateCertificate(template, nil)
-	case err != nil:
-	case time.Until(keyPair.Leaf.NotAfter) > lanLifetime/2 &&
-		!slices.ContainsFunc(hosts, func(host string) bool { return keyPair.Leaf.VerifyHostname(host) != nil }):
-		return &LANIdentity{keyPair}, nil
-	default:
-		keyPair, err = certifyKey(template, keyPair.PrivateKey.(crypto.Signer), nil)
+	identity := &LANIdentity{path: filepath.Join(GetIdentityDirectory(home), lanKeyFile)}
+	var err error
+	if identity.keyPair, err = readKeyPair(identity.path); errors.Is(err, fs.ErrNotExist) {
+		identity.keyPair, err = generateCertificate(newLANTemplate(nil), nil)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &LANIdentity{keyPair}, writeKeyPair(path, keyPair)
+	return identity, identity.updateCertificate(slices.Concat(extraHosts, ListLANHosts()))
+}
+
+func newLANTemplate(hosts []string) *x509.Certificate {
+	template := newTemplate(roleAgent, "sketchmix agent", lanLifetime)
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	for index, host := range hosts {
+		if slices.Index(hosts, host) < index {
+			continue
+		}
+		if address := net.ParseIP(host); address == nil {
+			template.DNSNames = append(template.DNSNames, host)
+		} else if len(template.IPAddresses) < maxLANAddressCount {
+			template.IPAddresses = append(template.IPAddresses, address)
+		}
+	}
+	return template
+}
+
+// updateCertificate signs a new certificate for the same key only if the present one lacks one of hosts, is not valid yet or is past
+// half of its lifetime, because a browser asks again about each new one. It keeps the earlier hosts, to which a laptop returns.
+func (l *LANIdentity) updateCertificate(hosts []string) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	present := l.keyPair.Leaf
+	hosts = append([]string{"localhost", "127.0.0.1"}, hosts...)
+	if time.Now().After(present.NotBefore) && time.Until(present.NotAfter) > lanLifetime/2 &&
+		!slices.ContainsFunc(hosts, func(host string) bool { return present.VerifyHostname(host) != nil }) {
+		return nil
+	}
+	for _, address := range present.IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	keyPair, err := certifyKey(newLANTemplate(append(hosts, present.DNSNames...)), l.keyPair.PrivateKey.(crypto.Signer), nil)
+	if err != nil {
+		return err
+	}
+	l.keyPair = keyPair
+	return writeKeyPair(l.path, keyPair)
+}
+
+func (l *LANIdentity) getKeyPair() *tls.Certificate {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.keyPair
 }
 
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9.-]*$`)
@@ -79,22 +112,32 @@ func ListLANHosts() []string {
 	return hosts
 }
 
-// GetFingerprint returns the SHA-256 of the certificate, as a browser shows it.
+// GetFingerprint returns the SHA-256 of the certificate, as a browser shows it at any of ListLANHosts.
 func (l *LANIdentity) GetFingerprint() string {
-	return fmt.Sprintf("% X", sha256.Sum256(l.keyPair.Leaf.Raw))
+	_ = l.updateCertificate(ListLANHosts()) // A certificate that cannot be stored still serves until the next start.
+	return fmt.Sprintf("% X", sha256.Sum256(l.getKeyPair().Leaf.Raw))
 }
 
-// GetBrowserTLS returns the configuration of a listener that asks for no client certificate.
+// GetBrowserTLS returns the configuration of a listener that asks for no client certificate. Its certificate follows changes of the
+// machine's addresses and clock.
 func (l *LANIdentity) GetBrowserTLS() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*l.keyPair}}
+	return &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		var hosts []string
+		if local, isTCP := hello.Conn.LocalAddr().(*net.TCPAddr); isTCP && local.IP.To4() != nil {
+			hosts = []string{local.IP.String()}
+		}
+		_ = l.updateCertificate(hosts) // as in GetFingerprint
+		return l.getKeyPair(), nil
+	}}
 }
 
 // GetWorkerTLS returns the configuration of the listener for workers. The handshake proves only that the client holds
 // its certificate's key: the handler must compare Identity.KeyFingerprint with those of the issued tokens.
 func (l *LANIdentity) GetWorkerTLS() *tls.Config {
-	config := l.GetBrowserTLS()
-	config.ClientAuth, config.SessionTicketsDisabled = tls.RequireAnyClientCert, true
-	return config
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*l.getKeyPair()},
+		ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true,
+	}
 }
 
 // WorkerToken is a worker's whole credential, so a worker stores nothing. It has the encoding of a Token with the prefix
@@ -105,7 +148,7 @@ type WorkerToken struct{ token *Token }
 func (l *LANIdentity) NewWorkerToken(studio string, addresses []string) WorkerToken {
 	seed := make([]byte, seedBytes)
 	rand.Read(seed)
-	return WorkerToken{&Token{Studio: studio, Addresses: addresses, authorityHash: hashAuthority(l.keyPair.Leaf), seed: seed}}
+	return WorkerToken{&Token{Studio: studio, Addresses: addresses, authorityHash: hashAuthority(l.getKeyPair().Leaf), seed: seed}}
 }
 
 // ParseWorkerToken is ParseToken for a worker's token.

@@ -1,12 +1,15 @@
 package pki
 
 import (
+	"crypto"
 	"crypto/tls"
 	"crypto/x509"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -51,6 +54,35 @@ func TestLANCertificateChangesOnlyForANewHost(t *testing.T) {
 	roots.AddCert(renamed.keyPair.Leaf)
 	_, err = requestOverTLS(t, renamed.GetBrowserTLS(), &tls.Config{RootCAs: roots, ServerName: "agent.example.com"})
 	require.NoError(t, err)
+}
+
+// localSocket is a connection that has arrived at the address ip.
+type localSocket struct {
+	net.Conn
+	ip string
+}
+
+func (s localSocket) LocalAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(s.ip)} }
+
+func TestLANCertificateFollowsTheAddressAndTheClock(t *testing.T) {
+	_, identity := createLANIdentity(t)
+	getCertificate := func(ip string) *x509.Certificate {
+		keyPair, err := identity.GetBrowserTLS().GetCertificate(&tls.ClientHelloInfo{Conn: localSocket{ip: ip}})
+		require.NoError(t, err)
+		_, err = keyPair.Leaf.Verify(x509.VerifyOptions{Roots: newPool(keyPair.Leaf), DNSName: ip})
+		require.NoError(t, err)
+		return keyPair.Leaf
+	}
+	getCertificate("192.0.2.1")
+	require.Equal(t, getCertificate("198.51.100.1").Raw, getCertificate("192.0.2.1").Raw, "a return changes nothing")
+	for _, offsetYears := range []int{-10, 10} {
+		template := newLANTemplate([]string{"localhost", "127.0.0.1"})
+		template.NotBefore, template.NotAfter = time.Now().AddDate(offsetYears, 0, 0), time.Now().AddDate(offsetYears+2, 0, 0)
+		var err error
+		identity.keyPair, err = certifyKey(template, identity.keyPair.PrivateKey.(crypto.Signer), nil)
+		require.NoError(t, err)
+		getCertificate("127.0.0.1")
+	}
 }
 
 func TestWorkerTokenPinsTheAgentKey(t *testing.T) {

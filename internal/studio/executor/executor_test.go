@@ -76,7 +76,7 @@ func TestActiveHours(t *testing.T) {
 		require.NoError(t, err)
 		var actualHours []int
 		for _, hour := range []int{0, 7, 12, 19} {
-			if hours.Contains(time.Date(2027, 1, 1, hour, 0, 0, 0, time.UTC)) {
+			if hours.Contains(time.Date(2027, 1, 1, hour, 0, 0, 0, time.Local)) {
 				actualHours = append(actualHours, hour)
 			}
 		}

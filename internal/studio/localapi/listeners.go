@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/descriptors"
@@ -23,14 +22,38 @@ type endpoints struct {
 	// meantime, and leave a script in the browser that would read a later sign-in link of that origin.
 	pageURL string
 	// The fields below are empty without Config.LANListenAddress.
-	lanURLs        []string
-	lanFingerprint string
+	lanHost, lanPort string
+	lanIdentity      *pki.LANIdentity
 }
 
 // GetURL returns the loopback URL of the local API.
 func (s *Server) GetURL() string { return s.endpoints.apiURL }
 
-func (e *endpoints) listPageURLs() []string { return append(slices.Clone(e.lanURLs), e.pageURL) }
+// listLANHosts is evaluated on each use, because a laptop's addresses change.
+func (e *endpoints) listLANHosts() []string {
+	if e.lanHost == "" || net.ParseIP(e.lanHost).IsUnspecified() {
+		return pki.ListLANHosts()
+	}
+	return []string{e.lanHost}
+}
+
+func (e *endpoints) listLANURLs() (urls []string) {
+	if e.lanIdentity != nil {
+		for _, host := range e.listLANHosts() {
+			urls = append(urls, "https://"+net.JoinHostPort(host, e.lanPort))
+		}
+	}
+	return urls
+}
+
+func (e *endpoints) listPageURLs() []string { return append(e.listLANURLs(), e.pageURL) }
+
+func (e *endpoints) getLANFingerprint() string {
+	if e.lanIdentity == nil {
+		return ""
+	}
+	return e.lanIdentity.GetFingerprint()
+}
 
 // openListeners opens the listeners, and publishes the loopback URL and a token of the owner.
 func (s *Server) openListeners() error {
@@ -77,11 +100,8 @@ func (e *endpoints) listenOnLAN(home, address string, logger *slog.Logger) error
 	if err != nil {
 		return fmt.Errorf("expected HOST:PORT or :PORT, such as :7443: %w", err)
 	}
-	hosts := []string{host}
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		hosts = pki.ListLANHosts()
-	}
-	identity, err := pki.OpenLANIdentity(home, hosts...)
+	e.lanHost = host
+	e.lanIdentity, err = pki.OpenLANIdentity(home, e.listLANHosts()...)
 	if err != nil {
 		return err
 	}
@@ -89,11 +109,7 @@ func (e *endpoints) listenOnLAN(home, address string, logger *slog.Logger) error
 	if err != nil {
 		return err
 	}
-	listener = tls.NewListener(descriptors.LimitLANListener(listener, logger), identity.GetBrowserTLS())
-	e.listeners, e.lanFingerprint = append(e.listeners, listener), identity.GetFingerprint()
-	_, port, _ := net.SplitHostPort(listener.Addr().String())
-	for _, host := range hosts {
-		e.lanURLs = append(e.lanURLs, "https://"+net.JoinHostPort(host, port))
-	}
+	_, e.lanPort, _ = net.SplitHostPort(listener.Addr().String())
+	e.listeners = append(e.listeners, tls.NewListener(descriptors.LimitLANListener(listener, logger), e.lanIdentity.GetBrowserTLS()))
 	return nil
 }

@@ -55,7 +55,7 @@ func (s *Server) Serve() {
 		ErrorLog:    slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return group.GetContext() },
 	}
-	s.config.Logger.Info("the local API and the designer's page are listening", "url", s.GetURL(), "lan_urls", s.endpoints.lanURLs)
+	s.config.Logger.Info("the local API and the designer's page are listening", "url", s.GetURL(), "lan_urls", s.endpoints.listLANURLs())
 	group.StartLoop(s.hook.Run)
 	group.StartLoop(s.runEventLoop)
 	for _, listener := range s.endpoints.listeners {

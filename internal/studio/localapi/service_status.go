@@ -25,7 +25,7 @@ func (s *agentService) GetStatus(
 		IsReady: s.compute.IsReady() && session.HasSynchronized, IsConnected: session.IsConnected,
 		LiveMixCount: uint32(session.LiveMixCount),
 		SentBytes:    s.config.ByteCounts.Sent.Load(), ReceivedBytes: s.config.ByteCounts.Received.Load(),
-		PageUrls: s.endpoints.listPageURLs(), PageCertificateFingerprint: s.endpoints.lanFingerprint,
+		PageUrls: s.endpoints.listPageURLs(), PageCertificateFingerprint: s.endpoints.getLANFingerprint(),
 	}
 	s.compute.FillStatus(status)
 	var messages []string
