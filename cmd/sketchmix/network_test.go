@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -125,14 +126,19 @@ func startStudioBehindProxy(t *testing.T, directory, name string, proxy *tunnelP
 	process = newProxiedProcess(name, "studio", "run", "--synthetic", "--stall-file", filepath.Join(directory, name+"-stalled"))
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() }) // The end of the test has killed it.
-	coordinatortest.WaitUntil(t, name+" is ready", func() bool {
-		if agent, err = agentclient.Open(filepath.Join(directory, name)); err != nil {
+	return process, waitForAgent(t, filepath.Join(directory, name))
+}
+
+func waitForAgent(t *testing.T, home string) (agent apiv1connect.AgentServiceClient) {
+	coordinatortest.WaitUntil(t, "the agent in "+home+" is ready", func() bool {
+		var err error
+		if agent, err = agentclient.Open(home); err != nil {
 			return false
 		}
 		status, err := agent.GetStatus(coordinatortest.NewContext(t), connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
 		return err == nil && status.Msg.GetIsReady()
 	})
-	return process, agent
+	return agent
 }
 
 func TestAgentsWorkThroughHTTPSProxyAndAfterSleep(t *testing.T) {
@@ -164,6 +170,45 @@ func TestAgentsWorkThroughHTTPSProxyAndAfterSleep(t *testing.T) {
 	require.NoError(t, os.Remove(stallFile))
 	waitForExplanation(requester, "Complete.")
 	waitForExplanation(laptop, "Complete.")
+}
+
+func TestAgentUsesTheProxyOfItsJoin(t *testing.T) {
+	t.Parallel()
+	definition, err := loadmodel.NewModel(2000)
+	require.NoError(t, err)
+	directory, proxy := startNodeBehindProxy(t, definition)
+	home, adminHome := filepath.Join(directory, "paris"), filepath.Join(directory, admin.AdminHomeName)
+	token, err := newProcess(t, "admin", "invite", "paris", "--proxy", proxy.url, "--home", adminHome).Output()
+	require.NoError(t, err)
+	require.NoError(t, newProcess(t, "studio", "join", string(token), "--share-with", "all", "--proxy", proxy.url, "--home", home).Run())
+	agent := newProcess(t, "studio", "run", "--synthetic", "--home", home)
+	require.NoError(t, agent.Start())
+	t.Cleanup(func() { _ = agent.Wait() }) // The end of the test has killed it.
+	waitForAgent(t, home)
+}
+
+func TestAgentWorksAndStopsWithoutAReaderOfItsLog(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.StartCluster(t, 1)
+	for _, readerState := range []string{"stalled", "closed"} {
+		reader, output, err := os.Pipe()
+		require.NoError(t, err)
+		defer reader.Close()
+		defer output.Close()
+		require.NoError(t, output.SetWriteDeadline(time.Now().Add(time.Second)))
+		_, err = output.Write(make([]byte, 1<<22))
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded, "the pipe is full")
+		if readerState == "closed" {
+			require.NoError(t, reader.Close())
+		}
+		home := cluster.EnrollStudio(readerState).Home
+		agent := newProcess(t, "studio", "run", "--synthetic", "--home", home)
+		agent.Stderr = output
+		require.NoError(t, agent.Start())
+		waitForAgent(t, home)
+		require.NoError(t, agent.Process.Signal(syscall.SIGTERM))
+		require.NoError(t, agent.Wait())
+	}
 }
 
 func TestAgentLogsWhyItExits(t *testing.T) {

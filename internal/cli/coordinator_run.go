@@ -52,7 +52,7 @@ On SIGTERM or SIGINT it transfers its leadership and exits.`,
 		go hugepages.AdviseHeap(ctx)
 		return coordinator.Run(ctx, coordinator.Config{
 			Home: getHome(command), Models: gan.ListDefinitions(), RetiredModels: retired.ListModelNames(),
-			Dial: dial, Logger: newLogger(command),
+			Dial: dial, Logger: newServiceLogger(command),
 			Release: getBuildVersion(), ShouldTuneHeap: true,
 			ClientListenAddress: *clientAddress, PeerListenAddress: *peerAddress, Backups: backups,
 		})

@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/sketchmix/sketchmix/internal/logwriter"
 )
 
 const (
@@ -33,6 +35,7 @@ func Run(arguments []string) int {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
+	defer logwriter.Stderr.Flush()
 	root := newRootCommand()
 	root.SetArgs(arguments)
 	command, err := root.ExecuteContextC(ctx)
@@ -45,7 +48,7 @@ func Run(arguments []string) int {
 	if root.Flag("log-format").Value.String() == "json" {
 		newLogger(command).Error("exiting", "reason", err.Error())
 	} else {
-		fmt.Fprintln(os.Stderr, "sketchmix:", err)
+		fmt.Fprintln(root.ErrOrStderr(), "sketchmix:", err)
 	}
 	if _, isMixFailure := errors.AsType[mixFailure](err); isMixFailure {
 		return exitCodeMixFailed

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -30,16 +29,6 @@ func getDefaultHome() string {
 }
 
 // newLogger returns the logger that --log-format and --log-level select. It writes to standard error.
-func newLogger(command *cobra.Command) *slog.Logger {
-	var level slog.Level
-	_ = level.UnmarshalText([]byte(command.Flag("log-level").Value.String())) // the flag has validated it
-	options := &slog.HandlerOptions{Level: level}
-	if command.Flag("log-format").Value.String() == "json" {
-		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
-	}
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
-}
-
 // applySettings gives each flag that is not on the command line the value of its environment variable (--log-level
 // is SKETCHMIX_LOG_LEVEL), or else its value in the configuration file. It runs before every command, so no
 // command may define a PersistentPreRunE of its own.

@@ -98,6 +98,7 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 			return err
 		}
 	}
+	request.ProxyURL = command.Flag("proxy").Value.String()
 	if request.Dial, err = getDialer(command); err != nil {
 		return err
 	}

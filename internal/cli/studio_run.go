@@ -56,7 +56,8 @@ func newStudioRunCommand() *cobra.Command {
 		"cap on the cores of all work, including image decoding and drawing (default: no cap)",
 	)
 	flags.IntVar(&config.MaxUplinkKbps, "max-uplink-kbps", 0, "cap on the uplink, in 1,000 bit/s (default: no cap)")
-	addProxyFlag(command)
+	flags.StringVar(&config.ProxyURL, "proxy", "", "`URL` of an HTTP CONNECT proxy through which to reach the coordinator nodes, "+
+		`or "" for HTTPS_PROXY and NO_PROXY (default: the one given to studio join)`)
 	flags.StringVar(
 		&config.ListenAddress,
 		"listen",
@@ -99,7 +100,10 @@ func newStudioRunCommand() *cobra.Command {
 
 func runStudio(command *cobra.Command, options studioRunOptions) (err error) {
 	config := options.config
-	config.Home, config.Logger, config.ProxyURL = getHome(command), newLogger(command), command.Flag("proxy").Value.String()
+	config.Home, config.Logger = getHome(command), newServiceLogger(command)
+	if credentials, err := pki.OpenCredentials(config.Home); err == nil && !command.Flag("proxy").Changed { // studio.New reports err.
+		config.ProxyURL = credentials.GetProfile().ProxyURL
+	}
 	if options.maxCoreCount < 0 {
 		return fmt.Errorf("--max-cores is %d, expected at least 1, or 0 for no cap", options.maxCoreCount)
 	}

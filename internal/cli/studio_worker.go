@@ -50,7 +50,7 @@ func newStudioWorkerCommand() *cobra.Command {
 		if config.ActiveHours, err = executor.ParseActiveHours(activeHours); err != nil {
 			return err
 		}
-		config.Models, config.Logger = compute.ListBuiltInModels(), newLogger(command)
+		config.Models, config.Logger = compute.ListBuiltInModels(), newServiceLogger(command)
 		if slowdown != 0 {
 			config.WrapRunner = func(run executor.Runner) executor.Runner {
 				return executor.AddSlowdown(run, slowdown, command.Context().Done())

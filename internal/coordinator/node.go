@@ -23,6 +23,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
 	"github.com/sketchmix/sketchmix/internal/descriptors"
+	"github.com/sketchmix/sketchmix/internal/logwriter"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 )
@@ -148,6 +149,9 @@ func (n *node) openReplica(listener net.Listener) (err error) {
 func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "sketchmix_dropped_log_lines_total", Help: "Log lines that standard error did not accept."},
+		func() float64 { return float64(logwriter.Stderr.GetDroppedLineCount()) }))
 	n.server = server.New(server.Config{
 		Node: n.replica, StateMachine: n.stateMachine, Logger: n.config.Logger, Registerer: registry,
 	})

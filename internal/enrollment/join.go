@@ -40,6 +40,8 @@ type JoinRequest struct {
 	PrepareHome func(credentials *pki.Credentials, addresses []string) error
 	// Dial is nil for a direct connection.
 	Dial client.DialFunc
+	// ProxyURL is the proxy that Dial uses, if the owner has named one. The home stores it for the agent.
+	ProxyURL string
 	// ReportUnknownStudio, if set, is called for each studio in Sharing that was never invited or was removed.
 	ReportUnknownStudio func(studio string)
 }
@@ -76,7 +78,7 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 			return nil, err
 		}
 	}
-	profile.Addresses = response.GetNodeAddresses()
+	profile.Addresses, profile.ProxyURL = response.GetNodeAddresses(), request.ProxyURL
 	if err := credentials.Save(request.Home, profile); err != nil {
 		return nil, err
 	}

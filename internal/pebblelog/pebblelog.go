@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+
+	"github.com/sketchmix/sketchmix/internal/logwriter"
 )
 
 // Logger implements pebble.Logger.
@@ -27,5 +29,6 @@ func (l Logger) Errorf(format string, values ...any) {
 // HTTP server recovers from, every later write would block.
 func (l Logger) Fatalf(format string, values ...any) {
 	l.Errorf(format, values...)
+	logwriter.Stderr.Flush()
 	os.Exit(1)
 }

@@ -55,6 +55,8 @@ type Profile struct {
 	Addresses []string `json:"addresses,omitempty"`
 	// DataDirectory is the absolute path of the studio's photos and sketches. It may be empty.
 	DataDirectory string `json:"data_directory,omitempty"`
+	// ProxyURL is the --proxy of the last join, which the agent uses unless it has its own.
+	ProxyURL string `json:"proxy_url,omitempty"`
 	// ConsortiumID is empty unless the consortium has replaced its authority. See GetConsortiumID.
 	ConsortiumID string `json:"consortium_id,omitempty"`
 	// Sharing is the owner's consent.
