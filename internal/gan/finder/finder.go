@@ -84,7 +84,7 @@ func (f *Finder) computeLogits(photo []plane.Plane, border plane.Plane) plane.Pl
 	defer tapes.Put(tape)
 	tape.ResetForInference()
 	blocks := tape.MoveSpaceToDepth(tape.WrapValues(nn.NewShape(1, Size, Size, featureCount), features), unet.BlockSize)
-	logits := plane.Plane{Width: Size, Height: Size, Values: f.network.Apply(tape, blocks).Values}
+	logits := plane.Plane{Width: Size, Height: Size, Values: f.network.Apply(tape, blocks, nil).Values}
 	if logits.SelectAbove(0).ComputeMean() < minAreaShare {
 		logits = contrasts.MapValues(func(contrast float32) float32 { return contrast - 1 })
 	}

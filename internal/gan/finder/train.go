@@ -44,7 +44,7 @@ func Train(ctx context.Context, stepCount int, sampleExample func(random *rand.R
 		if err != nil {
 			return nil, err
 		}
-		logits := network.Apply(&tape, tape.MoveSpaceToDepth(inputs, unet.BlockSize))
+		logits := network.Apply(&tape, tape.MoveSpaceToDepth(inputs, unet.BlockSize), nil)
 		gradients := tape.GetGradients(logits)
 		for index, logit := range logits.Values { // The logistic loss. The clamp keeps gradients from becoming denormal.
 			probability := 1 / (1 + math.Exp(float64(-plane.Clamp(logit, -12, 12))))

@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"image"
 	"math"
 	"slices"
 )
@@ -18,6 +19,21 @@ func ConvertBool(isSet bool) float32 {
 // SelectAbove returns the mask of the pixels that exceed threshold.
 func (p Plane) SelectAbove(threshold float32) Plane {
 	return p.MapValues(func(value float32) float32 { return ConvertBool(value > threshold) })
+}
+
+// FindBounds returns the bounding box of the pixels above 0.
+func (p Plane) FindBounds() (bounds image.Rectangle) {
+	for y := range p.Height {
+		row := p.GetRow(y)
+		if start := slices.IndexFunc(row, func(value float32) bool { return value > 0 }); start >= 0 {
+			end := len(row)
+			for !(row[end-1] > 0) {
+				end--
+			}
+			bounds = bounds.Union(image.Rect(start, y, end, y+1))
+		}
+	}
+	return bounds
 }
 
 // Invert returns 1 minus each pixel.

@@ -2,10 +2,8 @@ package teacher
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 
-	"github.com/sketchmix/sketchmix/internal/gan/finder"
 	"github.com/sketchmix/sketchmix/internal/gan/unet"
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
@@ -109,7 +107,7 @@ func (r *run) trainStep() {
 	tape.AddSquaredError(residuals, nil, pixelWeight*r.toneWeight)
 	tape.AddSquaredError(tape.Blur(residuals, r.toneTaps), nil, r.toneWeight)
 	if len(r.warps) > 0 {
-		r.addEdgeReward(crops.photos, fakes)
+		r.addEdgeReward(crops.photos, fakes, targets)
 	}
 	// The adversarial loss fades in, once the generator draws lines and the critic tells them from real ones.
 	if ramp := min(1, 10*float32(r.stepIndex)/float32(r.plan.stepCount)-0.5); ramp > 0 {
@@ -127,30 +125,4 @@ func (r *run) trainStep() {
 	for index, parameter := range r.live.ListParameters() {
 		nn.CombineValues(averages[index].Values, averages[index].Values, 1-rate, parameter.Values, rate)
 	}
-}
-
-// addEdgeReward moves ink inside the garment onto the photo's edges, without changing its amount. Registration leaves the
-// interior lines of freehand sketches too far from their seams for the tone loss to place them.
-func (r *run) addEdgeReward(photos, fakes *nn.Tensor) {
-	const step = finder.ChannelCount
-	tape := &r.tape
-	coverage := tape.Blur(tape.SliceChannels(photos, 0, 1), r.coarseTaps)
-	interior := tape.Clamp(tape.ApplyAffine(coverage, 5/finder.MaskValue, -4), 0, 1) // 0 up to a coverage of 80%
-	edges := tape.NewInput(fakes.Shape)
-	clear(edges.Values)
-	for image := range photos.BatchSize {
-		for y := 1; y < photos.Height-1; y++ {
-			for x := 1; x < photos.Width-1; x++ {
-				pixel, squareSum := edges.GetOffset(image, y, x), float32(0)
-				for index := step*pixel + 1; index < step*(pixel+1); index += 2 { // the tone and the chroma
-					slopeX := photos.Values[index+step] - photos.Values[index-step]
-					slopeY := photos.Values[index+step*photos.Width] - photos.Values[index-step*photos.Width]
-					squareSum += slopeX*slopeX + slopeY*slopeY
-				}
-				edges.Values[pixel] = float32(math.Sqrt(float64(squareSum)))
-			}
-		}
-	}
-	rewards := tape.Multiply(tape.Combine(tape.Blur(edges, r.fineTaps), 1, tape.Blur(edges, r.ridgeTaps), -1), interior).Values
-	nn.AddScaledValues(tape.GetGradients(fakes), rewards, -r.edgeWeight*r.toneWeight/float32(len(rewards)))
 }

@@ -3,6 +3,8 @@ package teacher
 import (
 	"context"
 
+	"github.com/sketchmix/sketchmix/internal/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/gan/layout"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/gan/registration"
 	"github.com/sketchmix/sketchmix/internal/training"
@@ -66,7 +68,23 @@ func (r *run) updatePairs(ctx context.Context, update func(index int)) error {
 		r.registered[index] = r.pairs.GetSketch(index)
 		if len(r.warps) > 0 {
 			r.registered[index] = plane.EncodeBytes(r.warps[index].Apply(r.decodeSketch(index))...)
+			if r.options.HasLayout {
+				r.adoptSketchLayout(index)
+			}
 		}
 		return training.Yield(ctx)
 	})
+}
+
+// adoptSketchLayout replaces the layout planes of a pair's photo with those of its registered sketch. A center line or a button
+// is placed by the outline that was drawn. Under the photo's planes such marks scatter, and the teacher omits them.
+func (r *run) adoptSketchLayout(index int) {
+	region := registration.FindRegion(r.decodeSketch(index)).Resize(r.pairs.Size, r.pairs.Size).SelectAbove(0.5)
+	planes := plane.EncodeBytes(r.warps[index].Apply(layout.ComputePlanes(region)...)...)
+	for pixel := range region.Values {
+		channels := r.prepared[index][pixel*(finder.ChannelCount+layout.PlaneCount)+finder.ChannelCount:][:layout.PlaneCount]
+		depth := channels[layout.Depth] // The outline must follow the photo, and a sketch's region can miss its concave parts.
+		copy(channels, planes[pixel*layout.PlaneCount:])
+		channels[layout.Depth] = depth
+	}
 }

@@ -45,6 +45,8 @@ type Teacher struct {
 	hasLayout bool
 	network   *unet.Network
 	tile      *nn.Parameter
+	// position maps the features of the layout planes to the network's first layer, if hasLayout is set.
+	position nn.Layer
 }
 
 // New returns a teacher and a finder of zeros, for a caller that fills their parameters before using them. If hasLayout is
@@ -55,18 +57,13 @@ func New(size int, hasLayout bool) (*Teacher, error) {
 	}
 	t := &Teacher{
 		Finder: finder.New(), size: size, hasLayout: hasLayout,
-		tile: nn.NewParameter("teacher.tile", nn.NewShape(1, tileSize, tileSize, tileChannelCount)),
+		network: unet.New("teacher", finder.ChannelCount*blockArea+noiseCount+tileChannelCount, 32, 32, 48, 48),
+		tile:    nn.NewParameter("teacher.tile", nn.NewShape(1, tileSize, tileSize, tileChannelCount)),
 	}
-	inputCount := finder.ChannelCount*blockArea + noiseCount + tileChannelCount + t.countLayoutPlanes()
-	t.network = unet.New("teacher", inputCount, 32, 32, 48, 48)
+	if hasLayout {
+		t.position = nn.NewLayer("teacher.position", 1, positionFeatureCount, 32)
+	}
 	return t, nil
-}
-
-func (t *Teacher) countLayoutPlanes() int {
-	if t.hasLayout {
-		return layout.PlaneCount
-	}
-	return 0
 }
 
 func (t *Teacher) getVersion() byte {
@@ -86,7 +83,11 @@ func (t *Teacher) Prepare(photo []uint8) []uint8 {
 
 // ListParameters returns views of all weights but those of the finder.
 func (t *Teacher) ListParameters() nn.Parameters {
-	return append(slices.Clip(t.network.Parameters), t.tile)
+	parameters := append(slices.Clip(t.network.Parameters), t.tile)
+	if t.hasLayout {
+		parameters = append(parameters, t.position.Kernel, t.position.Bias)
+	}
+	return parameters
 }
 
 // Draw returns the ink for the result of Prepare. seed selects the random texture.
@@ -104,10 +105,11 @@ func (t *Teacher) Draw(prepared []uint8, seed uint64) []uint8 {
 func (t *Teacher) generateSketches(tape *nn.Tape, crops inputs, offsets []int, random *rand.Rand) *nn.Tensor {
 	blocks := tape.MoveSpaceToDepth(crops.photos, unet.BlockSize)
 	blocks = tape.ConcatenateChannels(blocks, t.sampleTexture(tape, blocks, offsets, random))
+	var positions *nn.Tensor
 	if t.hasLayout {
-		blocks = tape.ConcatenateChannels(blocks, crops.positions)
+		positions = tape.ApplyLayer(crops.positions, t.position, 1)
 	}
-	return tape.Clamp(t.network.Apply(tape, blocks), 0, 1)
+	return tape.Clamp(t.network.Apply(tape, blocks, positions), 0, 1)
 }
 
 // sampleTexture returns white noise and the tile for each block, multiplied by the garment's mask.

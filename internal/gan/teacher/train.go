@@ -186,6 +186,9 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 		start, r.plan = options.Parent, childPlan
 	default:
 		start.network.Initialize(random)
+		if start.hasLayout {
+			nn.FillNormal(start.position.Kernel.Values, 0.3, random)
+		}
 		if start.Finder, err = finder.LoadPublic(); err != nil {
 			return nil, err
 		}
@@ -203,6 +206,9 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 	}
 	r.live.network.AddToOptimizer(r.optimizer, generatorRate, generatorRate/5)
 	r.optimizer.AddAdam(tileRate, r.live.tile)
+	if options.HasLayout {
+		r.optimizer.AddMuon(generatorRate, r.live.position.Kernel)
+	}
 	r.critic = newCritic(random, r.optimizer)
 	return r, nil
 }
@@ -232,20 +238,6 @@ func (r *run) scaleToneLoss() {
 	}
 	r.toneTaps, r.toneWeight = nn.NewGaussianTaps(toneSigma*math.Sqrt(r.getScale())), 1/meanSquare
 	r.coarseTaps = nn.NewGaussianTaps(edgeCoarseSigma * r.getScale())
-}
-
-// scaleEdgeReward gives the full reward to line drawings, which have a quarter of their ink inside the outline. It gives none
-// to bare silhouettes, and little to filled styles, whose hatch it would tear.
-func (r *run) scaleEdgeReward() {
-	indices, interiorShare := spreadIndices(r.pairs.GetCount(), alignmentSampleCount/2), float32(0)
-	for _, index := range indices {
-		sketch := r.decodeSketch(index)
-		share, _ := registration.ComputeHull(sketch).Erode(hullTolerance * float32(sketch.Width)).ComputeWeightedMoments(sketch)
-		interiorShare += share / float32(len(indices))
-	}
-	const outlineExponent, peakScale = 3, 256.0 / 27
-	strength := peakScale * float64(interiorShare) * math.Pow(float64(1-interiorShare), outlineExponent)
-	r.edgeWeight = maxEdgeWeight * float32(strength*math.Sqrt(r.getScale()))
 }
 
 // getScale returns the number of the pairs' pixels per pixel at size 128, for which the lengths of the losses were tuned.

@@ -69,8 +69,13 @@ func (n *Network) AddToOptimizer(optimizer *nn.Optimizer, rate, outputRate float
 }
 
 // Apply returns an image whose sides are BlockSize times those of blocks, which must be divisible by 2 once per level.
-func (n *Network) Apply(tape *nn.Tape, blocks *nn.Tensor) *nn.Tensor {
-	hidden := n.applyLevels(tape, tape.ApplyLayer(blocks, n.input, 1), n.levels)
+// offsets, unless it is nil, is added to the output of the first layer.
+func (n *Network) Apply(tape *nn.Tape, blocks, offsets *nn.Tensor) *nn.Tensor {
+	hidden := tape.ApplyLayer(blocks, n.input, 1)
+	if offsets != nil {
+		hidden = tape.Combine(hidden, 1, offsets, 1)
+	}
+	hidden = n.applyLevels(tape, hidden, n.levels)
 	return tape.MoveDepthToSpace(tape.ApplyLayer(hidden, n.output, 1), BlockSize)
 }
 
