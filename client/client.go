@@ -53,6 +53,7 @@ type Client struct {
 	byteCounts           ByteCounts
 	backlogMs            atomic.Int64             // -1 until SetBacklog
 	epoch                atomic.Uint64            // see apiv1.EpochHeader
+	generation           atomic.Value             // a string, from the last session
 	featureLevel         atomic.Uint32            // that of the last session
 	restoreUnixMs        atomic.Int64             // that of the last page of ListMixes
 	styleHolders         atomic.Pointer[[]string] // those of the last empty page of ListMixes

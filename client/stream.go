@@ -40,6 +40,9 @@ func (c *Client) runStream(conn *connection) error {
 		if level := response.GetFeatureLevel(); level > 0 {
 			c.featureLevel.Store(level)
 		}
+		if generation := response.GetGeneration(); generation != "" {
+			c.generation.Store(generation)
+		}
 		for _, reply := range response.GetReplies() {
 			c.handleReply(reply)
 		}
@@ -98,3 +101,9 @@ func (s *sessionSender) buildMessage(batch []*request) *apiv1.SessionRequest {
 
 // GetFeatureLevel returns the cluster's level in the latest session, or 0 before the first. A change of level ends the session.
 func (c *Client) GetFeatureLevel() uint32 { return c.featureLevel.Load() }
+
+// GetGeneration returns a value that changes with each recovery and growth of the cluster. It is "" below feature level 4.
+func (c *Client) GetGeneration() string {
+	generation, _ := c.generation.Load().(string)
+	return generation
+}

@@ -1285,7 +1285,8 @@ type Overview struct {
 	FeatureLevel  uint32   `protobuf:"varint,21,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	RetiredModels []string `protobuf:"bytes,22,rep,name=retired_models,json=retiredModels,proto3" json:"retired_models,omitempty"`
 	// The studios without a key whose invitation was revoked, has expired or has otherwise ended.
-	UninvitedStudios []string `protobuf:"bytes,23,rep,name=uninvited_studios,json=uninvitedStudios,proto3" json:"uninvited_studios,omitempty"`
+	UninvitedStudios []string   `protobuf:"bytes,23,rep,name=uninvited_studios,json=uninvitedStudios,proto3" json:"uninvited_studios,omitempty"`
+	Pins             *PinReport `protobuf:"bytes,40,opt,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1390,6 +1391,13 @@ func (x *Overview) GetUninvitedStudios() []string {
 	return nil
 }
 
+func (x *Overview) GetPins() *PinReport {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
 // ManifestList is the output of `sketchmix admin model list --json`.
 type ManifestList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1488,7 +1496,9 @@ func (x *ListReceiptsResponse) GetReceipts() []*Receipt {
 }
 
 type GetNodeStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the administrator's home. A node that lacks its generation stops serving.
+	Pin           *Pin `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1521,6 +1531,13 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetNodeStatusRequest) GetPin() *Pin {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
 }
 
 // NodeAddress names a node and its addresses, as HOST:PORT.
@@ -2588,7 +2605,7 @@ var File_api_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\x12\n" +
+	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x17api/v1/generation.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\x12\n" +
 	"\x10GetRosterRequest\"\x8a\a\n" +
 	"\x06Roster\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x12&\n" +
@@ -2673,7 +2690,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\fafter_number\x18\x01 \x01(\x04R\vafterNumber\"K\n" +
 	"\x17ListAuditEventsResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.sketchmix.v1.AuditEventR\x06events\"\x14\n" +
-	"\x12GetOverviewRequest\"\xd1\x04\n" +
+	"\x12GetOverviewRequest\"\xfe\x04\n" +
 	"\bOverview\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x120\n" +
 	"\n" +
@@ -2686,7 +2703,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"endedMixes\x12#\n" +
 	"\rfeature_level\x18\x15 \x01(\rR\ffeatureLevel\x12%\n" +
 	"\x0eretired_models\x18\x16 \x03(\tR\rretiredModels\x12+\n" +
-	"\x11uninvited_studios\x18\x17 \x03(\tR\x10uninvitedStudios\x1aA\n" +
+	"\x11uninvited_studios\x18\x17 \x03(\tR\x10uninvitedStudios\x12+\n" +
+	"\x04pins\x18( \x01(\v2\x17.sketchmix.v1.PinReportR\x04pins\x1aA\n" +
 	"\x13EndedMixCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"k\n" +
@@ -2694,8 +2712,9 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\tmanifests\x18\x01 \x03(\v2\x16.sketchmix.v1.ManifestR\tmanifests\x12%\n" +
 	"\x0eretired_models\x18\x02 \x03(\tR\rretiredModels\"I\n" +
 	"\x14ListReceiptsResponse\x121\n" +
-	"\breceipts\x18\x01 \x03(\v2\x15.sketchmix.v1.ReceiptR\breceipts\"\x16\n" +
-	"\x14GetNodeStatusRequest\"k\n" +
+	"\breceipts\x18\x01 \x03(\v2\x15.sketchmix.v1.ReceiptR\breceipts\";\n" +
+	"\x14GetNodeStatusRequest\x12#\n" +
+	"\x03pin\x18\x01 \x01(\v2\x11.sketchmix.v1.PinR\x03pin\"k\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
@@ -2875,12 +2894,14 @@ var file_api_v1_admin_proto_goTypes = []any{
 	(*Settings)(nil),                   // 45: sketchmix.v1.Settings
 	(*Mix)(nil),                        // 46: sketchmix.v1.Mix
 	(*Manifest)(nil),                   // 47: sketchmix.v1.Manifest
-	(*Receipt)(nil),                    // 48: sketchmix.v1.Receipt
-	(*Model)(nil),                      // 49: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 50: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 51: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 52: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 53: sketchmix.v1.ListMixesResponse
+	(*PinReport)(nil),                  // 48: sketchmix.v1.PinReport
+	(*Receipt)(nil),                    // 49: sketchmix.v1.Receipt
+	(*Pin)(nil),                        // 50: sketchmix.v1.Pin
+	(*Model)(nil),                      // 51: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 52: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 53: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 54: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 55: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
 	43, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
@@ -2902,60 +2923,62 @@ var file_api_v1_admin_proto_depIdxs = []int32{
 	47, // 16: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
 	24, // 17: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
 	46, // 18: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
-	47, // 19: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	48, // 20: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
-	24, // 21: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
-	26, // 22: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
-	27, // 23: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
-	31, // 24: sketchmix.v1.StartRecoveryRequest.ended_accesses:type_name -> sketchmix.v1.EndedAccess
-	2,  // 25: sketchmix.v1.StartRecoveryRequest.version1_rosters:type_name -> sketchmix.v1.Roster
-	42, // 26: sketchmix.v1.StartRecoveryRequest.style_holders:type_name -> sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry
-	24, // 27: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	4,  // 28: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
-	4,  // 29: sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry.value:type_name -> sketchmix.v1.StudioHistory
-	8,  // 30: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
-	11, // 31: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	13, // 32: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	13, // 33: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	10, // 34: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	49, // 35: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	19, // 36: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	50, // 37: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	51, // 38: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	17, // 39: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
-	23, // 40: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	33, // 41: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	34, // 42: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	28, // 43: sketchmix.v1.AdminService.SealRecovery:input_type -> sketchmix.v1.SealRecoveryRequest
-	30, // 44: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
-	36, // 45: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	38, // 46: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 47: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
-	6,  // 48: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
-	9,  // 49: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
-	12, // 50: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	14, // 51: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	52, // 52: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	45, // 53: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	15, // 54: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	20, // 55: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	53, // 56: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	22, // 57: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	18, // 58: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	25, // 59: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	35, // 60: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	35, // 61: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	29, // 62: sketchmix.v1.AdminService.SealRecovery:output_type -> sketchmix.v1.SealRecoveryResponse
-	32, // 63: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.StartRecoveryResponse
-	37, // 64: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	39, // 65: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	2,  // 66: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
-	7,  // 67: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
-	49, // [49:68] is the sub-list for method output_type
-	30, // [30:49] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	48, // 19: sketchmix.v1.Overview.pins:type_name -> sketchmix.v1.PinReport
+	47, // 20: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	49, // 21: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	50, // 22: sketchmix.v1.GetNodeStatusRequest.pin:type_name -> sketchmix.v1.Pin
+	24, // 23: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
+	26, // 24: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
+	27, // 25: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
+	31, // 26: sketchmix.v1.StartRecoveryRequest.ended_accesses:type_name -> sketchmix.v1.EndedAccess
+	2,  // 27: sketchmix.v1.StartRecoveryRequest.version1_rosters:type_name -> sketchmix.v1.Roster
+	42, // 28: sketchmix.v1.StartRecoveryRequest.style_holders:type_name -> sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry
+	24, // 29: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	4,  // 30: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
+	4,  // 31: sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry.value:type_name -> sketchmix.v1.StudioHistory
+	8,  // 32: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
+	11, // 33: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	13, // 34: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	13, // 35: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	10, // 36: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
+	51, // 37: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	19, // 38: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	52, // 39: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	53, // 40: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	17, // 41: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	23, // 42: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	33, // 43: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	34, // 44: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	28, // 45: sketchmix.v1.AdminService.SealRecovery:input_type -> sketchmix.v1.SealRecoveryRequest
+	30, // 46: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
+	36, // 47: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	38, // 48: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 49: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
+	6,  // 50: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
+	9,  // 51: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	12, // 52: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	14, // 53: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	54, // 54: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	45, // 55: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	15, // 56: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	20, // 57: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	55, // 58: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	22, // 59: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	18, // 60: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	25, // 61: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	35, // 62: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	35, // 63: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	29, // 64: sketchmix.v1.AdminService.SealRecovery:output_type -> sketchmix.v1.SealRecoveryResponse
+	32, // 65: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.StartRecoveryResponse
+	37, // 66: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	39, // 67: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	2,  // 68: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
+	7,  // 69: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
+	51, // [51:70] is the sub-list for method output_type
+	32, // [32:51] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }
@@ -2965,6 +2988,7 @@ func file_api_v1_admin_proto_init() {
 	}
 	file_api_v1_commit_point_proto_init()
 	file_api_v1_coordinator_proto_init()
+	file_api_v1_generation_proto_init()
 	file_api_v1_mix_proto_init()
 	file_api_v1_model_proto_init()
 	file_api_v1_studio_proto_init()

@@ -554,8 +554,10 @@ type SessionResponse struct {
 	// With unknown_mixes: the shortest time for which the cluster has ever been set to keep the record of an ended mix.
 	// 0 if the node does not report it.
 	ReceiptRetentionMs uint64 `protobuf:"varint,7,opt,name=receipt_retention_ms,json=receiptRetentionMs,proto3" json:"receipt_retention_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The cluster's generation; present from feature level 4 when it has changed. See GenerationService.
+	Generation    string `protobuf:"bytes,140,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionResponse) Reset() {
@@ -635,6 +637,13 @@ func (x *SessionResponse) GetReceiptRetentionMs() uint64 {
 		return x.ReceiptRetentionMs
 	}
 	return 0
+}
+
+func (x *SessionResponse) GetGeneration() string {
+	if x != nil {
+		return x.Generation
+	}
+	return ""
 }
 
 // Reply answers an Upload or a Skip. Without a refusal, the delta is durable on a majority or the skip is granted.
@@ -2380,7 +2389,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\rR\x05round\x12\x1f\n" +
 	"\vround_count\x18\x04 \x01(\rR\n" +
 	"roundCount\x12\"\n" +
-	"\rround_cost_us\x18\x05 \x01(\rR\vroundCostUs\"\xbc\x02\n" +
+	"\rround_cost_us\x18\x05 \x01(\rR\vroundCostUs\"\xdd\x02\n" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.sketchmix.v1.ReplyR\areplies\x12.\n" +
 	"\x06events\x18\x02 \x03(\v2\x16.sketchmix.v1.MixEventR\x06events\x12'\n" +
@@ -2388,7 +2397,10 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\runknown_mixes\x18\x04 \x03(\x04R\funknownMixes\x12%\n" +
 	"\x0enode_addresses\x18\x05 \x03(\tR\rnodeAddresses\x12#\n" +
 	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x120\n" +
-	"\x14receipt_retention_ms\x18\a \x01(\x04R\x12receiptRetentionMs\"W\n" +
+	"\x14receipt_retention_ms\x18\a \x01(\x04R\x12receiptRetentionMs\x12\x1f\n" +
+	"\n" +
+	"generation\x18\x8c\x01 \x01(\tR\n" +
+	"generation\"W\n" +
 	"\x05Reply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +

@@ -29,7 +29,7 @@ func (c *Client) GetNodeStatus(ctx context.Context, name string) (*apiv1.NodeSta
 	var status *apiv1.NodeStatus
 	err := c.callNode(nodes[index], c.credentials.GetExpiredNodeClientTLS(name),
 		func(service apiv1connect.AdminServiceClient) (err error) {
-			status, err = getNodeStatus(ctx, service)
+			status, err = c.getNodeStatus(ctx, service)
 			return err
 		})
 	return status, err
@@ -54,7 +54,7 @@ func (c *Client) RenewCertificates(ctx context.Context) ([]string, error) {
 	for _, node := range nodes {
 		err := c.callNode(node, c.credentials.GetExpiredNodeClientTLS(node.Name),
 			func(service apiv1connect.AdminServiceClient) error {
-				return renewNodeCertificate(ctx, service, authority, node)
+				return c.renewNodeCertificate(ctx, service, authority, node)
 			})
 		if err != nil {
 			failures = errors.Join(failures,
@@ -102,7 +102,7 @@ func (c *Client) probeNodes(ctx context.Context, nodes []pki.Node, getTLS func(n
 	for i, node := range nodes {
 		group.Go(func() {
 			_ = c.callNode(node, getTLS(node.Name), func(service apiv1connect.AdminServiceClient) (err error) {
-				statuses[i], err = getNodeStatus(ctx, service)
+				statuses[i], err = c.getNodeStatus(ctx, service)
 				return err
 			})
 		})
@@ -111,10 +111,10 @@ func (c *Client) probeNodes(ctx context.Context, nodes []pki.Node, getTLS func(n
 	return statuses
 }
 
-func renewNodeCertificate(
+func (c *Client) renewNodeCertificate(
 	ctx context.Context, service apiv1connect.AdminServiceClient, authority *pki.Authority, node pki.Node,
 ) error {
-	status, err := getNodeStatus(ctx, service)
+	status, err := c.getNodeStatus(ctx, service)
 	if err != nil {
 		return err
 	}
@@ -179,8 +179,9 @@ func (c *Client) callNode(node pki.Node, config *tls.Config, call func(apiv1conn
 	return client.ExplainHandshakeError(call(apiv1connect.NewAdminServiceClient(httpClient, "https://"+node.ClientAddress)))
 }
 
-func getNodeStatus(ctx context.Context, service apiv1connect.AdminServiceClient) (*apiv1.NodeStatus, error) {
-	response, err := service.GetNodeStatus(ctx, connect.NewRequest(&apiv1.GetNodeStatusRequest{}))
+func (c *Client) getNodeStatus(ctx context.Context, service apiv1connect.AdminServiceClient) (*apiv1.NodeStatus, error) {
+	pin, _, _ := c.credentials.GetPin() // A pin that cannot be stored is valid too.
+	response, err := service.GetNodeStatus(ctx, connect.NewRequest(&apiv1.GetNodeStatusRequest{Pin: pin}))
 	if err != nil {
 		return nil, err
 	}

@@ -30,10 +30,11 @@ const (
 type ClusterStatus struct {
 	// IsAvailable reports that a majority of the nodes answers. Otherwise only Nodes and Warnings are filled, and the
 	// first warning is the cause.
-	IsAvailable  bool           `json:"is_available"`
-	FeatureLevel uint32         `json:"feature_level"`
-	Nodes        []NodeReport   `json:"nodes"`
-	Studios      []StudioReport `json:"studios"`
+	IsAvailable  bool             `json:"is_available"`
+	FeatureLevel uint32           `json:"feature_level"`
+	Nodes        []NodeReport     `json:"nodes"`
+	Studios      []StudioReport   `json:"studios"`
+	Generation   GenerationReport `json:"generation,omitzero"`
 	// MixCounts has an entry for every state.
 	MixCounts map[string]uint32 `json:"mix_counts"`
 	// LiveMixes lists the waiting mixes, then the running ones, then the queue, each oldest first.
@@ -112,6 +113,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 	status := SummarizeOverview(overview)
 	if status.IsAvailable = err == nil; status.IsAvailable {
 		err = c.storeMembers(overview.GetMembers())
+		status.describePins(overview.GetPins())
 		if status.FeatureLevel = max(overview.GetFeatureLevel(), 1); status.FeatureLevel < apiv1.MaxFeatureLevel {
 			status.addWarning("the cluster stays at feature level %d until every node is upgraded and running",
 				status.FeatureLevel)

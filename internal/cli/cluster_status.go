@@ -63,6 +63,9 @@ func writeClusterStatus(output io.Writer, status *admin.ClusterStatus) error {
 		})
 	}
 	err := writeTable(output, "NODE\tADDRESS\tHEALTH\tROLE\tLOG INDEX\tRELEASE\tDETAIL", nodeRows)
+	if status.Generation.Generation != "" {
+		fmt.Fprintln(output, "\nGeneration:", status.Generation)
+	}
 	if status.IsAvailable {
 		fmt.Fprintln(output)
 		err = errors.Join(err, writeStudioTable(output, status.Studios))

@@ -134,6 +134,7 @@ func (n *node) openReplica(listener net.Listener) (err error) {
 		GetPeerName:     pki.GetNodeName,
 		StateMachine:    n.stateMachine,
 		CanLoadState:    n.stateMachine.CanLoadState,
+		ListWitnesses:   n.listWitnesses,
 		Logger:          n.config.Logger,
 		ResolvePeer:     func(peer replica.Peer) replica.Peer { return replica.Peer(profile.ResolveNode(pki.Node(peer))) },
 		OnStatusChange: func(replica.Status) {
@@ -166,7 +167,8 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 	})
 	n.adminServer.Register(mux)
 	httpServer := &http.Server{
-		Handler: mux, TLSConfig: n.credentials.GetServerTLS(), ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelInfo),
+		Handler: mux, TLSConfig: n.credentials.GetAnnouncingServerTLS(n.getAnnouncement),
+		ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelInfo),
 	}
 	if n.config.WrapHandler != nil {
 		httpServer.Handler = n.config.WrapHandler(mux)

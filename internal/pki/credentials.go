@@ -42,6 +42,7 @@ type Credentials struct {
 	authority   *x509.Certificate
 	issuer      *tls.Certificate // nil unless the role is RoleNode
 	revocations revocationState
+	pins        pinState
 
 	mutex   sync.Mutex // guards the fields below
 	home    string     // empty until Save

@@ -167,13 +167,19 @@ func (c *Credentials) installCertificateLists(certificates []*x509.Certificate) 
 	}
 }
 
-// loadHandshakeKeyPair returns the key pair with the revocation lists before the authority, which must end the chain.
-// The newest is first, because release 178d49d reads no other. A studio has its lists from the nodes, so it saves those bytes.
+// loadHandshakeKeyPair saves a studio the bytes of the revocation lists, which it has from the nodes.
 func (c *Credentials) loadHandshakeKeyPair() *tls.Certificate {
-	keyPair := *c.loadKeyPair()
-	if signed := c.GetRevocationList().ListSignedForms(); signed != nil && parseIdentity(keyPair.Leaf).Role != RoleStudio {
-		keyPair.Certificate = slices.Insert(slices.Clone(keyPair.Certificate), len(keyPair.Certificate)-1, signed...)
+	if keyPair := c.loadKeyPair(); parseIdentity(keyPair.Leaf).Role == RoleStudio {
+		return keyPair
 	}
+	return c.loadKeyPairWithLists()
+}
+
+// loadKeyPairWithLists returns a copy of the key pair with the revocation lists before the authority, which must end the chain.
+func (c *Credentials) loadKeyPairWithLists() *tls.Certificate {
+	keyPair := *c.loadKeyPair()
+	keyPair.Certificate = slices.Insert(slices.Clone(keyPair.Certificate), len(keyPair.Certificate)-1,
+		c.GetRevocationList().ListSignedForms()...)
 	return &keyPair
 }
 
@@ -199,6 +205,7 @@ func (c *Credentials) ExchangeRevocationList(
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	var revocationErr error
 	config := c.GetClientTLS()
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.loadKeyPairWithLists(), nil }
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		revocationErr = c.checkPeerRevocation(state)
 		return nil

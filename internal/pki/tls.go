@@ -9,13 +9,13 @@ import (
 	"time"
 )
 
-// GetClientTLS returns the configuration of a connection to any node.
+// GetClientTLS returns the configuration of a connection to any node that has the pinned generation.
 func (c *Credentials) GetClientTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:       tls.VersionTLS13,
 		RootCAs:          newPool(c.authority),
 		ServerName:       ServerName,
-		VerifyConnection: c.checkPeerRevocation,
+		VerifyConnection: c.checkCurrentNode,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate,
 			error) {
 			return c.loadHandshakeKeyPair(), nil
@@ -23,10 +23,10 @@ func (c *Credentials) GetClientTLS() *tls.Config {
 	}
 }
 
-// GetNodeClientTLS returns the configuration of a connection to the named node.
+// GetNodeClientTLS returns the configuration of a connection to the named node, of any generation.
 func (c *Credentials) GetNodeClientTLS(name string) *tls.Config {
 	config := c.GetClientTLS()
-	config.ServerName = formatNodeServerName(name)
+	config.ServerName, config.VerifyConnection = formatNodeServerName(name), c.checkAnyNode
 	return config
 }
 
@@ -35,9 +35,11 @@ func (c *Credentials) GetExpiredNodeClientTLS(name string) *tls.Config {
 	return c.acceptExpiredServer(c.GetNodeClientTLS(name))
 }
 
-// GetProbeTLS is GetClientTLS that also accepts an expired node certificate, because such a node serves its open connections.
+// GetProbeTLS is GetClientTLS that also accepts an outdated node, and an expired one, which serves its open connections.
 func (c *Credentials) GetProbeTLS() *tls.Config {
-	return c.acceptExpiredServer(c.GetClientTLS())
+	config := c.GetClientTLS()
+	config.VerifyConnection = c.checkAnyNode
+	return c.acceptExpiredServer(config)
 }
 
 func (c *Credentials) acceptExpiredServer(config *tls.Config) *tls.Config {

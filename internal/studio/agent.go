@@ -32,6 +32,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/witness"
 )
 
 // Agent is one studio's agent. Any number may run in one process.
@@ -49,6 +50,7 @@ type Agent struct {
 	byteCounts  client.ByteCounts
 	instance    *mixes.Instance
 	client      *client.Client
+	witness     *witness.Witness
 	consent     *consent.Registry
 	compute     *compute.Engine
 	mixes       *mixes.Runner
@@ -139,6 +141,7 @@ func (a *Agent) openClient() (err error) {
 		Instances: a.instance.Numbers, IsInstanceTentative: a.instance.IsTentative,
 		MaxUplinkBytesPerSecond: a.config.MaxUplinkKbps * 1000 / 8, OnUploadProgress: a.ledger.RecordProgress,
 	})
+	a.witness = witness.New(witness.Config{Credentials: a.credentials, Dial: a.dial, GetGeneration: a.client.GetGeneration, Logger: a.logger})
 	return err
 }
 
@@ -163,7 +166,8 @@ func (a *Agent) openMixes() (err error) {
 	}
 	a.mixes, err = mixes.Open(mixes.Config{
 		Home: a.config.Home, Studio: a.studio, NewCodec: a.config.NewCodec, Keyring: a.keyring, Credentials: a.credentials,
-		RetiredModels: retired.ListModelNames(), ConflictCheckInterval: a.config.conflictCheckInterval,
+		DescribeOutage: a.witness.DescribeWait,
+		RetiredModels:  retired.ListModelNames(), ConflictCheckInterval: a.config.conflictCheckInterval,
 		Group: a.group, Store: a.store, Ledger: a.ledger, Client: a.client, Compute: a.compute, Consent: a.consent,
 		Observer: a.config.Observer, Logger: a.logger, OnChange: a.detector.RecordMixChange, Instance: a.instance,
 	})
@@ -182,6 +186,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.group.StartLoop(a.runLedgerLoop)
 	a.group.StartGoroutine(func() { enrollment.RunRenewalLoop(a.group.GetContext(), a.credentials, a.dial, a.logger) })
 	a.group.StartLoop(a.consent.RunSynchronizationLoop)
+	a.group.StartGoroutine(func() { a.witness.Run(a.group.GetContext()) })
 	a.group.StartLoop(a.compute.Run)
 	a.group.StartLoop(a.mixes.Run)
 	a.localAPI.Serve()

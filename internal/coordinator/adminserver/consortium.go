@@ -113,7 +113,7 @@ func (s *Server) GetOverview(
 	err := s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
 		overview.Studios, overview.LiveMixes = machine.ListStudios(), machine.ListLiveMixes("")
 		overview.Settings, overview.Manifests = machine.GetSettings(), machine.ListManifests()
-		overview.FeatureLevel = machine.GetFeatureLevel()
+		overview.FeatureLevel, overview.Pins = machine.GetFeatureLevel(), s.reportPins(machine)
 		for _, manifest := range overview.Manifests {
 			if machine.IsRetired(manifest.GetName()) {
 				overview.RetiredModels = append(overview.RetiredModels, manifest.GetName())

@@ -18,8 +18,11 @@ const backupChunkBytes = 1 << 20
 
 // GetNodeStatus implements AdminService.
 func (s *Server) GetNodeStatus(
-	context.Context, *connect.Request[apiv1.GetNodeStatusRequest],
+	ctx context.Context, request *connect.Request[apiv1.GetNodeStatusRequest],
 ) (*connect.Response[apiv1.NodeStatus], error) {
+	if err := s.fenceIfOutdated(ctx, request.Msg.GetPin()); err != nil {
+		return nil, encodeError(err)
+	}
 	// The level is read first, so that the log in status contains the entry that raised it.
 	featureLevel := s.config.StateMachine.GetFeatureLevel()
 	status := s.config.Node.GetStatus()

@@ -76,6 +76,8 @@ func (s *Server) Register(mux *http.ServeMux) {
 	handler = limitBodyTime(http.MaxBytesHandler(handler, maxIdentityRequestBytes))
 	mux.Handle(apiv1connect.IdentityServiceEnrollProcedure, s.requireRole(handler, pki.RoleInvitation))
 	mux.Handle(apiv1connect.IdentityServiceRenewCertificateProcedure, s.requireRole(handler, pki.RoleRenewal))
+	path, handler = apiv1connect.NewGenerationServiceHandler(s, connect.WithReadMaxBytes(maxIdentityRequestBytes))
+	mux.Handle(path, s.requireRole(limitBodyTime(http.MaxBytesHandler(handler, maxIdentityRequestBytes)), pki.RoleStudio))
 	for pattern, handler := range map[string]http.Handler{
 		"GET /metrics": promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{}),
 		"GET /healthz": http.HandlerFunc(serveHealth),

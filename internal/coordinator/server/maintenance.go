@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -96,9 +95,8 @@ func (s *Server) explainUnavailability() error {
 	switch status := s.node.GetStatus(); {
 	case s.GetDivergence() != "":
 		return newUnavailableError(s.GetDivergence())
-	case len(status.WaitingFor) > 0:
-		return newUnavailableError(fmt.Sprintf("node %q is recovering and waits for %s",
-			status.Name, strings.Join(status.WaitingFor, ", ")))
+	case status.Wait.Cause != "":
+		return newUnavailableError(fmt.Sprintf("node %q %s", status.Name, status.Wait.Description))
 	case status.IsRecovering:
 		return newUnavailableError(fmt.Sprintf("node %q is recovering", status.Name))
 	case status.IsDraining:

@@ -12,6 +12,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/generation"
 )
 
 const (
@@ -65,6 +66,7 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 	heartbeat := time.NewTimer(heartbeatInterval)
 	defer heartbeat.Stop()
 	var sentAddresses *[]string
+	var sentGeneration *generation.Generation
 	var lastReceivedBytes int64
 	for !current.isHalfClosed.Load() || !current.outbox.isDrained() {
 		isDue := false
@@ -93,6 +95,9 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 		if addresses := s.addresses.Load(); addresses != sentAddresses {
 			response.NodeAddresses, sentAddresses = *addresses, addresses
 			response.FeatureLevel = s.directory.featureLevel.Load()
+		}
+		if latest := s.node.GetStatus().Generation; (sentGeneration == nil || *sentGeneration != latest) && s.directory.featureLevel.Load() >= 4 {
+			response.Generation, sentGeneration = latest.String(), new(latest)
 		}
 		// Heartbeats during another call, such as a waiting offer, spare the client's uplink its probes.
 		if current.isUnsubscribed.Load() && current.connection.callCount.Load() == 1 {

@@ -117,6 +117,8 @@ func (t *transaction) applyCommand(command *statepb.Command, result *Result) err
 		return t.setRevocationList(operation.SetRevocationList)
 	case *statepb.Command_AddRevocationForks:
 		return t.addRevocationForks(operation.AddRevocationForks)
+	case *statepb.Command_RecordPin:
+		return t.recordPin(command.Studio, operation.RecordPin)
 	case *statepb.Command_Invite:
 		return t.inviteStudio(command.Studio, operation.Invite)
 	case *statepb.Command_Enroll:

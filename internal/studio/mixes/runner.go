@@ -31,6 +31,8 @@ type Config struct {
 	RetiredModels []string
 	// ConflictCheckInterval is DefaultConflictCheckInterval, except in a test.
 	ConflictCheckInterval time.Duration
+	// DescribeOutage, if set, says what a cluster that accepts no session waits for.
+	DescribeOutage func() string
 	// NewCodec is the function NewCodec, except in a load test.
 	NewCodec func(plan *model.Layout) Codec
 	// OnChange receives each change of a record, and returns the events to store with it. previous is nil for a new record, which

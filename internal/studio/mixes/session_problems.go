@@ -22,5 +22,8 @@ func (r *Runner) ListSessionProblems() []compute.Problem {
 		{Source: "session/conflict", Message: r.conflictProblem},
 		{Source: "session/consent", Message: r.config.Consent.GetComparisonProblem()},
 	}
+	if !r.isConnected && r.config.DescribeOutage != nil {
+		problems = append(problems, compute.Problem{Source: "session/outage", Message: r.config.DescribeOutage()})
+	}
 	return slices.DeleteFunc(problems, func(problem compute.Problem) bool { return problem.Message == "" })
 }

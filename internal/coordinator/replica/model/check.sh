@@ -18,6 +18,7 @@ fi
 declare -A parameters=(
   [NODES]=3 [LEARNERS]=0 [SUSPENDED]=0 [REMOVED]=0 [SUSPENSION]=0 [MEMBERSHIP]=0 [SNAPSHOTS]=0 [LATE_REPORT]=1
   [MAX_TERM]=2 [MAX_ENTRIES]=1 [MAX_CAMPAIGNS]=1 [MAX_DISK_FAULTS]=1 [MAX_RESTARTS]=0 [SPECIFICATION]=recovery
+  [RECOVERIES]=1 [IMAGES]=0 [PROMOTIONS]=0 [ENROLLMENTS]=0 [LOST_PINS]=0 [LOSSLESS]=0
 )
 for override in $overrides; do parameters[${override%=*}]=${override#*=}; done
 if [[ $selection != "$name" ]]; then name=$selection expected=safe tier=full parameters[REMOVED]=0; fi

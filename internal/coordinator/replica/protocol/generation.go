@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"cmp"
-	"fmt"
-)
+import "github.com/sketchmix/sketchmix/internal/generation"
 
 const (
 	termsPerEpoch = 1 << 20
@@ -30,21 +27,8 @@ func (p *Ping) PredatesRecovery(membership Membership) bool {
 	return !p.HasNoData && IsRecoveryBetween(p.MembershipTerm, membership.Position.Term)
 }
 
-// Generation orders the histories of one cluster. It rises with every change after which a quorum need not include any
-// active voter of an earlier membership.
-type Generation struct {
-	Epoch uint64 `json:"epoch"`
-	// PromotionCount is the number of promotions to voter within Epoch.
-	PromotionCount uint64 `json:"promotion_count,omitempty"`
-}
-
-// IsBefore reports whether other outranks g.
-func (g Generation) IsBefore(other Generation) bool {
-	return cmp.Or(cmp.Compare(g.Epoch, other.Epoch), cmp.Compare(g.PromotionCount, other.PromotionCount)) < 0
-}
-
-// String returns EPOCH.PROMOTION_COUNT.
-func (g Generation) String() string { return fmt.Sprintf("%d.%d", g.Epoch, g.PromotionCount) }
+// Generation orders the histories of one cluster.
+type Generation = generation.Generation
 
 func (m Membership) getGeneration() Generation {
 	return Generation{Epoch: getEpoch(m.Position.Term), PromotionCount: m.PromotionCount}

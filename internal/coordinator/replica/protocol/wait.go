@@ -29,10 +29,18 @@ func (c *Core) describeWait() Wait {
 			"start the nodes that have that generation, or else run `sketchmix cluster recover`",
 		}
 	}
-	if c.raft == nil || c.isVerified() || c.leaderID != 0 {
+	if c.raft == nil || c.leaderID != 0 {
 		return Wait{}
 	}
-	if names := c.listAwaitedPeers(); len(names) > 0 {
+	names := c.listAwaitedPeers()
+	if c.isVerified() && !c.membership.hasMajority(func(member Member) bool { return c.isCounted(member.ID) && c.isRunning(member.Name) }) {
+		for _, member := range c.membership.Members {
+			if c.isCountedVoter(member) && !c.isRunning(member.Name) {
+				names = append(names, member.Name)
+			}
+		}
+	}
+	if len(names) > 0 {
 		return Wait{
 			WaitForNodes, "is recovering and waits for " + strings.Join(names, ", "),
 			"start the missing nodes, or if they are lost, run `sketchmix cluster recover`",

@@ -74,6 +74,7 @@ type Command struct {
 	//	*Command_ModelPiece
 	//	*Command_AddRevocationForks
 	//	*Command_CommitDecisions
+	//	*Command_RecordPin
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -433,6 +434,15 @@ func (x *Command) GetCommitDecisions() *v1.CommitDecisionsRequest {
 	return nil
 }
 
+func (x *Command) GetRecordPin() *PinnedGeneration {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordPin); ok {
+			return x.RecordPin
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -557,6 +567,10 @@ type Command_CommitDecisions struct {
 	CommitDecisions *v1.CommitDecisionsRequest `protobuf:"bytes,60,opt,name=commit_decisions,json=commitDecisions,proto3,oneof"`
 }
 
+type Command_RecordPin struct {
+	RecordPin *PinnedGeneration `protobuf:"bytes,140,opt,name=record_pin,json=recordPin,proto3,oneof"`
+}
+
 func (*Command_Upload) isCommand_Operation() {}
 
 func (*Command_Claim) isCommand_Operation() {}
@@ -614,6 +628,8 @@ func (*Command_ModelPiece) isCommand_Operation() {}
 func (*Command_AddRevocationForks) isCommand_Operation() {}
 
 func (*Command_CommitDecisions) isCommand_Operation() {}
+
+func (*Command_RecordPin) isCommand_Operation() {}
 
 // Upload is a delta that the proposing node has validated against header.phase of the mix's model.
 type Upload struct {
@@ -1798,7 +1814,7 @@ var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescr
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xd0\x11\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\x98\x12\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
 	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x12\x1a\n" +
@@ -1849,7 +1865,9 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\vmodel_piece\x183 \x01(\v2\x1e.sketchmix.state.v1.ModelPieceH\x00R\n" +
 	"modelPiece\x12W\n" +
 	"\x14add_revocation_forks\x185 \x01(\v2#.sketchmix.state.v1.RevocationForksH\x00R\x12addRevocationForks\x12Q\n" +
-	"\x10commit_decisions\x18< \x01(\v2$.sketchmix.v1.CommitDecisionsRequestH\x00R\x0fcommitDecisionsB\v\n" +
+	"\x10commit_decisions\x18< \x01(\v2$.sketchmix.v1.CommitDecisionsRequestH\x00R\x0fcommitDecisions\x12F\n" +
+	"\n" +
+	"record_pin\x18\x8c\x01 \x01(\v2$.sketchmix.state.v1.PinnedGenerationH\x00R\trecordPinB\v\n" +
 	"\toperationB\x10\n" +
 	"\x0e_base_revisionB\x16\n" +
 	"\x14_revocation_sequenceJ\x04\b\r\x10\x0e\"m\n" +
@@ -1992,9 +2010,10 @@ var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*v1.StudioProfile)(nil),          // 29: sketchmix.v1.StudioProfile
 	(*v1.PauseMixesRequest)(nil),      // 30: sketchmix.v1.PauseMixesRequest
 	(*v1.CommitDecisionsRequest)(nil), // 31: sketchmix.v1.CommitDecisionsRequest
-	(*v1.DeltaHeader)(nil),            // 32: sketchmix.v1.DeltaHeader
-	(*v1.Studio)(nil),                 // 33: sketchmix.v1.Studio
-	(*v1.Sharing)(nil),                // 34: sketchmix.v1.Sharing
+	(*PinnedGeneration)(nil),          // 32: sketchmix.state.v1.PinnedGeneration
+	(*v1.DeltaHeader)(nil),            // 33: sketchmix.v1.DeltaHeader
+	(*v1.Studio)(nil),                 // 34: sketchmix.v1.Studio
+	(*v1.Sharing)(nil),                // 35: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	18, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
@@ -2027,19 +2046,20 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	19, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
 	17, // 28: sketchmix.state.v1.Command.add_revocation_forks:type_name -> sketchmix.state.v1.RevocationForks
 	31, // 29: sketchmix.state.v1.Command.commit_decisions:type_name -> sketchmix.v1.CommitDecisionsRequest
-	32, // 30: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
-	3,  // 31: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
-	33, // 32: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
-	5,  // 33: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
-	33, // 34: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
-	4,  // 35: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
-	7,  // 36: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	34, // 37: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	32, // 30: sketchmix.state.v1.Command.record_pin:type_name -> sketchmix.state.v1.PinnedGeneration
+	33, // 31: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	3,  // 32: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
+	34, // 33: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
+	5,  // 34: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
+	34, // 35: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
+	4,  // 36: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
+	7,  // 37: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	35, // 38: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
@@ -2047,6 +2067,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 	if File_internal_coordinator_state_statepb_command_proto != nil {
 		return
 	}
+	file_internal_coordinator_state_statepb_pin_proto_init()
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Upload)(nil),
 		(*Command_Claim)(nil),
@@ -2077,6 +2098,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_ModelPiece)(nil),
 		(*Command_AddRevocationForks)(nil),
 		(*Command_CommitDecisions)(nil),
+		(*Command_RecordPin)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[5].OneofWrappers = []any{}

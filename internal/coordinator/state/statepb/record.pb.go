@@ -430,7 +430,8 @@ type StudioRecord struct {
 	// The studio has a CommittedLog. Nothing clears it. Feature level 4.
 	HasCommitted bool `protobuf:"varint,30,opt,name=has_committed,json=hasCommitted,proto3" json:"has_committed,omitempty"`
 	// See CommitPoint.is_reported.
-	IsReported    bool `protobuf:"varint,31,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	IsReported    bool           `protobuf:"varint,31,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	Witness       *WitnessRecord `protobuf:"bytes,140,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +562,13 @@ func (x *StudioRecord) GetIsReported() bool {
 		return x.IsReported
 	}
 	return false
+}
+
+func (x *StudioRecord) GetWitness() *WitnessRecord {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
 }
 
 type MixRecord struct {
@@ -1113,7 +1121,7 @@ var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescri
 
 const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\x8c\a\n" +
+	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\x8c\a\n" +
 	"\aGlobals\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\bsettings\x18\x02 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12&\n" +
@@ -1152,7 +1160,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xfe\x04\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xbc\x05\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1170,7 +1178,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x11sharing_change_id\x18\x16 \x01(\x06R\x0fsharingChangeId\x12#\n" +
 	"\rhas_committed\x18\x1e \x01(\bR\fhasCommitted\x12\x1f\n" +
 	"\vis_reported\x18\x1f \x01(\bR\n" +
-	"isReported\"\xdd\x04\n" +
+	"isReported\x12<\n" +
+	"\awitness\x18\x8c\x01 \x01(\v2!.sketchmix.state.v1.WitnessRecordR\awitness\"\xdd\x04\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
@@ -1256,9 +1265,10 @@ var file_internal_coordinator_state_statepb_record_proto_goTypes = []any{
 	(*v1.Studio)(nil),        // 13: sketchmix.v1.Studio
 	(*Invite)(nil),           // 14: sketchmix.state.v1.Invite
 	(*ClientEpoch)(nil),      // 15: sketchmix.state.v1.ClientEpoch
-	(*v1.MixSpec)(nil),       // 16: sketchmix.v1.MixSpec
-	(*v1.MixStatus)(nil),     // 17: sketchmix.v1.MixStatus
-	(*v1.MixUsage)(nil),      // 18: sketchmix.v1.MixUsage
+	(*WitnessRecord)(nil),    // 16: sketchmix.state.v1.WitnessRecord
+	(*v1.MixSpec)(nil),       // 17: sketchmix.v1.MixSpec
+	(*v1.MixStatus)(nil),     // 18: sketchmix.v1.MixStatus
+	(*v1.MixUsage)(nil),      // 19: sketchmix.v1.MixUsage
 }
 var file_internal_coordinator_state_statepb_record_proto_depIdxs = []int32{
 	11, // 0: sketchmix.state.v1.Globals.settings:type_name -> sketchmix.v1.Settings
@@ -1270,18 +1280,19 @@ var file_internal_coordinator_state_statepb_record_proto_depIdxs = []int32{
 	13, // 6: sketchmix.state.v1.StudioRecord.studio:type_name -> sketchmix.v1.Studio
 	14, // 7: sketchmix.state.v1.StudioRecord.invitation:type_name -> sketchmix.state.v1.Invite
 	15, // 8: sketchmix.state.v1.StudioRecord.epochs:type_name -> sketchmix.state.v1.ClientEpoch
-	16, // 9: sketchmix.state.v1.MixRecord.spec:type_name -> sketchmix.v1.MixSpec
-	17, // 10: sketchmix.state.v1.MixRecord.status:type_name -> sketchmix.v1.MixStatus
-	8,  // 11: sketchmix.state.v1.MixRecord.slots:type_name -> sketchmix.state.v1.Slot
-	6,  // 12: sketchmix.state.v1.MixRecord.member_records:type_name -> sketchmix.state.v1.MemberRecord
-	18, // 13: sketchmix.state.v1.MixRecord.usage:type_name -> sketchmix.v1.MixUsage
-	7,  // 14: sketchmix.state.v1.MemberRecord.head:type_name -> sketchmix.state.v1.HeadRecord
-	9,  // 15: sketchmix.state.v1.NodeAnnouncement.state_hash:type_name -> sketchmix.state.v1.StateHash
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 9: sketchmix.state.v1.StudioRecord.witness:type_name -> sketchmix.state.v1.WitnessRecord
+	17, // 10: sketchmix.state.v1.MixRecord.spec:type_name -> sketchmix.v1.MixSpec
+	18, // 11: sketchmix.state.v1.MixRecord.status:type_name -> sketchmix.v1.MixStatus
+	8,  // 12: sketchmix.state.v1.MixRecord.slots:type_name -> sketchmix.state.v1.Slot
+	6,  // 13: sketchmix.state.v1.MixRecord.member_records:type_name -> sketchmix.state.v1.MemberRecord
+	19, // 14: sketchmix.state.v1.MixRecord.usage:type_name -> sketchmix.v1.MixUsage
+	7,  // 15: sketchmix.state.v1.MemberRecord.head:type_name -> sketchmix.state.v1.HeadRecord
+	9,  // 16: sketchmix.state.v1.NodeAnnouncement.state_hash:type_name -> sketchmix.state.v1.StateHash
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_record_proto_init() }
@@ -1290,6 +1301,7 @@ func file_internal_coordinator_state_statepb_record_proto_init() {
 		return
 	}
 	file_internal_coordinator_state_statepb_command_proto_init()
+	file_internal_coordinator_state_statepb_pin_proto_init()
 	file_internal_coordinator_state_statepb_record_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_record_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}

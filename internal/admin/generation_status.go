@@ -1,0 +1,37 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// maxNamedStudioCount bounds the studios that a warning names.
+const maxNamedStudioCount = 10
+
+// GenerationReport says how many studios remember the cluster's latest recovery or growth.
+type GenerationReport struct {
+	Generation      string   `json:"generation"`
+	WitnessCount    int      `json:"witness_count"`
+	UnpinnedStudios []string `json:"unpinned_studios"`
+	// IsPinned reports that most witnesses have pinned Generation, so that retired nodes cannot serve when they start.
+	IsPinned bool `json:"is_pinned"`
+}
+
+// String returns the line of `cluster status`.
+func (r GenerationReport) String() string {
+	if r.WitnessCount == 0 {
+		return r.Generation + "; no studio is a witness yet, so start a retired node only where it reaches the others"
+	}
+	return fmt.Sprintf("%s, pinned by %d of %d studios", r.Generation, r.WitnessCount-len(r.UnpinnedStudios), r.WitnessCount)
+}
+
+func (s *ClusterStatus) describePins(pins *apiv1.PinReport) {
+	unpinned, witnessCount := append([]string{}, pins.GetUnpinnedStudios()...), int(pins.GetWitnessCount())
+	s.Generation = GenerationReport{pins.GetGeneration(), witnessCount, unpinned, 2*len(unpinned) < witnessCount}
+	if witnessCount > 0 && !s.Generation.IsPinned {
+		s.addWarning("start no retired node and no old copy of a node until most studios have pinned the generation; "+
+			"%d of %d have not, such as %s", len(unpinned), witnessCount, strings.Join(unpinned[:min(len(unpinned), maxNamedStudioCount)], ", "))
+	}
+}

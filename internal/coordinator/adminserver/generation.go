@@ -1,0 +1,81 @@
+package adminserver
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/generation"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// PresentPin implements GenerationService.
+func (s *Server) PresentPin(
+	ctx context.Context, request *connect.Request[apiv1.PresentPinRequest],
+) (*connect.Response[apiv1.PresentPinResponse], error) {
+	response, err := &apiv1.PresentPinResponse{}, s.fenceIfOutdated(ctx, request.Msg.GetPin())
+	if err == nil {
+		err = s.countWitness(ctx, request.Msg, response)
+	}
+	status := s.config.Node.GetStatus()
+	if response.WitnessNonce = status.WitnessNonce; status.Wait.Cause != "" {
+		response.WaitDescription = fmt.Sprintf("node %s %s", status.Name, status.Wait.Description)
+	}
+	if profile := s.config.Credentials.GetProfile(); time.Since(profile.RestoreTime) < pki.ReplacementPeriod {
+		response.ReplacedAddresses = profile.ReplacedAddresses
+	}
+	return buildResponse(response, err)
+}
+
+// fenceIfOutdated ignores a pin without a valid proof, so that no studio can stop a current node.
+func (s *Server) fenceIfOutdated(ctx context.Context, pin *apiv1.Pin) error {
+	pinned, signerName, err := s.config.Credentials.VerifyPin(pin.GetProof())
+	if err == nil && s.config.Node.GetStatus().Generation.IsBefore(pinned) {
+		return s.config.Node.HandlePin(ctx, pinned, signerName)
+	}
+	return nil
+}
+
+// countWitness takes the testimony of a studio, or records its pin. Only the home with the studio's key counts for either, so
+// a standby cannot testify to a generation that the studio has left.
+func (s *Server) countWitness(ctx context.Context, request *apiv1.PresentPinRequest, response *apiv1.PresentPinResponse) error {
+	pinned := generation.Generation{Epoch: request.GetPin().GetEpoch(), PromotionCount: request.GetPin().GetPromotionCount()}
+	caller, record, hasPinned := getCaller(ctx), s.encodeGeneration(pinned), false
+	err := s.config.StateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
+		response.IsIneligible = !machine.HasLevel4() || !bytes.Equal(machine.GetStudio(caller.Name).GetKeyFingerprint(), caller.KeyFingerprint)
+		hasPinned = machine.HasPinned(caller.Name, record)
+		return nil
+	})
+	switch {
+	case err != nil || response.IsIneligible:
+		return err
+	case request.GetWitnessNonce() != 0:
+		return s.config.Node.HandleTestimony(ctx, caller.Name, pinned, request.GetWitnessNonce())
+	case s.checkServing() != nil || pinned != s.config.Node.GetStatus().Generation:
+		return nil
+	case !hasPinned:
+		_, err = s.proposeCommand(ctx, &statepb.Command{Studio: caller.Name, Operation: &statepb.Command_RecordPin{RecordPin: record}})
+	}
+	response.IsRecorded = err == nil
+	return err
+}
+
+func (s *Server) encodeGeneration(pinned generation.Generation) *statepb.PinnedGeneration {
+	return &statepb.PinnedGeneration{
+		RestoreSequence: s.config.Credentials.GetRevocationList().RestoreSequence, Epoch: pinned.Epoch, PromotionCount: pinned.PromotionCount,
+	}
+}
+
+func (s *Server) reportPins(machine *state.Machine) *apiv1.PinReport {
+	current := s.config.Node.GetStatus().Generation
+	report := machine.ReportPins(s.encodeGeneration(current))
+	report.Generation = current.String()
+	return report
+}

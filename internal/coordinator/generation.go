@@ -1,0 +1,20 @@
+package coordinator
+
+import (
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+func (n *node) getAnnouncement() pki.Announcement {
+	status := n.replica.GetStatus()
+	return pki.Announcement{Generation: status.Generation, IsWaiting: status.Wait.Cause != ""}
+}
+
+func (n *node) listWitnesses() (studioIDs []string) {
+	_ = n.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error { // It fails only before the replica has loaded it.
+		studioIDs = machine.ListWitnesses()
+		return nil
+	})
+	return studioIDs
+}
