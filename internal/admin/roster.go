@@ -29,7 +29,11 @@ func (c *Client) refreshRoster(ctx context.Context) (*apiv1.Roster, error) {
 	// A read-only home must not fail the command. The nodes keep both the list and the roster too.
 	_ = c.credentials.InstallRevocationLists(roster.ListSignedForms())
 	_ = c.storeRoster(roster)
-	return roster, nil
+	isChanged, err := c.repeatLostRestrictions(ctx, roster)
+	if isChanged && err == nil {
+		return c.refreshRoster(ctx)
+	}
+	return roster, err
 }
 
 // restoreRevocationList adopts the lists in the rosters of home, because one of the home's files may be lost or damaged, and the nodes

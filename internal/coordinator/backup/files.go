@@ -2,7 +2,7 @@
 //
 //	NODE-20270108T060000Z.backup  the replicated state at that time
 //	NODE.roster                   the studios and their consent, rewritten within seconds of each change
-//	NODE-20270108T060000Z.roster  the last roster of an earlier node of that name
+//	NODE-20270108T060000Z.roster  the last roster of an earlier node of that name, or of a lost history
 //	NODE.erasures                 the revision of the erasures that all backups reflect, unless that is 0
 //
 // Backups and rosters are encrypted with pki.Credentials.EncryptStream. A node replaces or deletes only those that its own key
@@ -114,11 +114,16 @@ func (s *Scheduler) isOwnFile(name string) bool {
 	return s.readOwnFile(name, func(io.Reader) error { return nil }) == nil
 }
 
-// keepForeignRoster renames the roster of an earlier node of this name, which may hold changes that no restore has applied.
-func (s *Scheduler) keepForeignRoster() error {
-	path := filepath.Join(s.schedule.Directory, s.nodeName+rosterSuffix)
+// keepOtherRoster renames the stored roster unless next continues it. That of an earlier node of this name, or of a history that
+// a recovery has lost, may hold restrictions that no other file does.
+func (s *Scheduler) keepOtherRoster(next *apiv1.Roster) error {
+	path, stored := filepath.Join(s.schedule.Directory, s.nodeName+rosterSuffix), &apiv1.Roster{}
+	readErr := s.readOwnFile(s.nodeName+rosterSuffix, func(reader io.Reader) error {
+		encoded, err := io.ReadAll(reader)
+		return errors.Join(err, proto.Unmarshal(encoded, stored))
+	})
 	info, err := os.Stat(path)
-	if err != nil || s.isOwnFile(s.nodeName+rosterSuffix) {
+	if err != nil || readErr == nil && next.GetPosition().Includes(stored.GetPosition()) {
 		return nil
 	}
 	return atomicfile.Rename(path,

@@ -186,7 +186,7 @@ func (s *Scheduler) writeRosters(ctx context.Context) {
 
 func (s *Scheduler) writeRoster(ctx context.Context, roster *apiv1.Roster) error {
 	encoded, err := proto.Marshal(roster)
-	if err = errors.Join(err, s.keepForeignRoster()); err != nil {
+	if err = errors.Join(err, s.keepOtherRoster(roster)); err != nil {
 		return err
 	}
 	return s.writeEncrypted(ctx, s.nodeName+rosterSuffix, func(_ context.Context, writer io.Writer) error {

@@ -32,8 +32,9 @@ func (c *Core) describeWait() Wait {
 	if c.raft == nil || c.leaderID != 0 {
 		return Wait{}
 	}
-	names := c.listAwaitedPeers()
+	state, names := "is recovering", c.listAwaitedPeers()
 	if c.isVerified() && !c.membership.hasMajority(func(member Member) bool { return c.isCounted(member.ID) && c.isRunning(member.Name) }) {
+		state = "has no contact with a leader"
 		for _, member := range c.membership.Members {
 			if c.isCountedVoter(member) && !c.isRunning(member.Name) {
 				names = append(names, member.Name)
@@ -42,7 +43,7 @@ func (c *Core) describeWait() Wait {
 	}
 	if len(names) > 0 {
 		return Wait{
-			WaitForNodes, "is recovering and waits for " + strings.Join(names, ", "),
+			WaitForNodes, state + " and waits for " + strings.Join(names, ", "),
 			"start the missing nodes, or if they are lost, run `sketchmix cluster recover`",
 		}
 	}
