@@ -1,11 +1,13 @@
 package clustertest
 
 import (
+	"errors"
 	"maps"
 	"testing"
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 // A cluster grows from 1 to 3 or from 3 to 5 nodes. A minority, which was a majority before, then returns with old disks.
@@ -63,4 +65,19 @@ func (s *scenario) copyDisksAndGrow() (copied []*node) {
 		s.requireWrites(s.members...)
 	}
 	return copied
+}
+
+func TestKnownBugOldSoleVoterServesUntilAPinReachesIt(t *testing.T) {
+	s := newScenario(t, 1, 1, 0)
+	s.keepsKnownMembership, s.allowsForks = false, true
+	old := s.copyDisksAndGrow()[0]
+	s.separateNodes([]*node{old}, time.Hour, true, true)
+	s.stopNodes(old)
+	old.fs, old.hasLostData = s.oldDisks[old], true
+	s.startNodes(old)
+	var violation error
+	if s.runUntil(resumeTimeout, old.canServe) {
+		violation = errors.New("the node serves the state from before the growth")
+	}
+	knownbug.ExpectFailure(t, "replica/03", violation)
 }
