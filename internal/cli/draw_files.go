@@ -163,7 +163,7 @@ func listPhotoPaths(argument string, isNestedOutput func(string) bool, warnings 
 		return nil, "", err
 	}
 	for _, problem := range problems {
-		if path := filepath.Join(argument, problem.Path); isUnreadable(path) {
+		if path := filepath.Join(argument, problem.Path); isUnreadable(path) && !dataset.IsRetentionDirectory(filepath.Base(path)) {
 			paths = append(paths, path)
 		} else {
 			fmt.Fprintln(warnings, "ignored", replaceControlCharacters(path+": "+problem.Reason))

@@ -142,7 +142,9 @@ func (l *Listing) findStyles(directory string) (roots []styleRoot, definitions [
 			name = strings.TrimSuffix(name, path.Ext(name))
 		}
 		err := ValidateStyleName(name)
-		if err == nil && pathsByName[foldName(name)] != "" {
+		if !isDefinition && isRetentionEntry(entry) {
+			err = errRetentionDirectory
+		} else if err == nil && pathsByName[foldName(name)] != "" {
 			err = fmt.Errorf("%q has the same style name; rename one of them", pathsByName[foldName(name)])
 		}
 		pathsByName[foldName(name)] = entryPath

@@ -21,12 +21,6 @@ type Problem struct {
 	Reason string `json:"reason"`
 }
 
-// systemNames are the lower-case names, besides those that start with a dot, that operating systems and file servers create.
-var systemNames = []string{
-	"thumbs.db", "ehthumbs.db", "desktop.ini", "icon\r", "__macosx", "@eadir", "#recycle", "$recycle.bin",
-	"system volume information", "lost+found",
-}
-
 // walker collects the image files below root.
 type walker struct {
 	root     string
@@ -61,10 +55,6 @@ func (d directoryStatuses) hasChanged() bool {
 		}
 	}
 	return false
-}
-
-func isSystemEntry(entry fs.DirEntry) bool {
-	return strings.HasPrefix(entry.Name(), ".") || slices.Contains(systemNames, strings.ToLower(entry.Name()))
 }
 
 func newWalker(root string) *walker {
@@ -158,7 +148,9 @@ func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 	})
 	for index, entry := range entries {
 		file, failure := imageFile{path: path.Join(directory, entry.Name()), status: statuses[index]}, failures[index]
-		if file.status.isDirectory && !entry.IsDir() {
+		if isRetentionEntry(entry) {
+			failure = errRetentionDirectory
+		} else if file.status.isDirectory && !entry.IsDir() {
 			w.pendingLinks = append(w.pendingLinks, file.path)
 		} else if failure == nil && ctx.Err() == nil {
 			failure = w.addEntry(ctx, file)
@@ -171,16 +163,19 @@ func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 	return ctx.Err()
 }
 
+func hasImageExtension(name string) bool {
+	return slices.Contains(imageExtensions, strings.ToLower(path.Ext(name)))
+}
+
 func (w *walker) addEntry(ctx context.Context, file imageFile) error {
-	extension := path.Ext(file.path)
 	switch {
 	case file.status.isDirectory:
 		return w.walkDirectory(ctx, file.path)
 	case !file.status.isRegular:
 		return errors.New("not a regular file")
-	case !slices.Contains(imageExtensions, strings.ToLower(extension)):
+	case !hasImageExtension(file.path):
 		return fmt.Errorf("extension %q is not that of %s; export the file in one of these formats or remove it",
-			extension, formatNames)
+			path.Ext(file.path), formatNames)
 	}
 	w.files = append(w.files, file)
 	return nil
