@@ -93,7 +93,7 @@ func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 	sketch := readFile("sketches/000000.png")
 	_, err = png.Decode(strings.NewReader(sketch))
 	require.NoError(t, err)
-	require.Contains(t, sketch, "sketchmix_weights\x00studio-1=0.5,studio-2=0.3,studio-3=0.2")
+	require.Contains(t, sketch, "sketchmix_shares\x000.5,0.3,0.2")
 	for _, name := range []string{"node-1", "node-2", "node-3", "studio-1", "studio-2", "studio-3", "desk-1"} {
 		require.Contains(t, readFile(name+".log"), `msg=exiting reason="terminated signal received"`, "%s logs why it exits", name)
 	}

@@ -1,16 +1,13 @@
 package cli
 
 import (
-	"bytes"
 	"fmt"
 	"io"
-	"os"
 	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/ablation"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
@@ -73,7 +70,10 @@ func newAblateCommand() *cobra.Command {
 		if err != nil || *sheetPath == "" {
 			return err
 		}
-		return writeAblationSheet(*sheetPath, report)
+		const columnCount = 15
+		writtenPath, err := writeContactSheet(*sheetPath, report.Sheet, report.ImageSize, columnCount)
+		printSheetNotice(command, *sheetPath, writtenPath)
+		return err
 	}
 	return command
 }
@@ -99,13 +99,4 @@ func printAblationRows(output io.Writer, rows []ablation.Row) error {
 	const header = "VARIANT\tREGIONAL\t<0.5\tSPECTRAL\tSTYLE\tDETAIL\tPATCH" +
 		"\tRETRIEVAL\tSHARE ERROR\tBLENDED\tCONVERGED\tCPU S\tBYTES"
 	return writeTable(output, header, cells)
-}
-
-func writeAblationSheet(path string, report *ablation.Report) error {
-	const columnCount = 15
-	var encoded bytes.Buffer
-	if err := dataset.WriteContactSheet(&encoded, report.Sheet, report.ImageSize, columnCount); err != nil {
-		return err
-	}
-	return os.WriteFile(path, encoded.Bytes(), 0o600)
 }

@@ -3,12 +3,15 @@ package cli
 import (
 	"context"
 	"io"
+	"regexp"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 )
+
+var auditSignature = regexp.MustCompile(`^(\{"(mix|number)":|\x{feff}?(mix,id,|number,time,))`)
 
 func newAdminAuditCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -44,6 +47,9 @@ func newAdminAuditCommand() *cobra.Command {
 		}
 		if *outputPath == "" {
 			return writeRecords(command.OutOrStdout())
+		}
+		if err := checkEarlierOutput(*outputPath, "an audit export", auditSignature); err != nil {
+			return err
 		}
 		return atomicfile.WriteStream(*outputPath, writeRecords)
 	})

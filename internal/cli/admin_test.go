@@ -58,6 +58,14 @@ func TestAdministratorAndOwnerCommands(t *testing.T) {
 	require.Regexp(t, `custom +1 +1 +6 +5m`, runAsAdmin("admin", "model", "list"))
 
 	require.Contains(t, runAsAdmin("admin", "audit", "--format", "csv"), "mix,id,requester")
+	auditPath, backupPath := filepath.Join(t.TempDir(), "audit"), filepath.Join(t.TempDir(), "backup")
+	for _, format := range []string{"csv", "jsonl", "csv"} {
+		runAsAdmin("admin", "audit", "--format", format, "--output", auditPath)
+		runAsAdmin("admin", "audit", "--events", "--format", format, "--output", auditPath)
+		runAsAdmin("cluster", "backup", backupPath)
+	}
+	testHome{t, adminHome}.requireFailure("is not a cluster backup", "cluster", "backup", auditPath)
+	testHome{t, adminHome}.requireFailure("is not an audit export", "admin", "audit", "--output", backupPath)
 	require.JSONEq(t, `{"style_holders": []}`, runAsAdmin("admin", "studio", "remove", "studio-a", "--json"))
 	require.Regexp(t,
 		`(?s)Z,invite,studio-a,,admin\n.*Z,update_settings,,max_concurrent_mix_count=7 .*Z,register_model,custom,.*`+

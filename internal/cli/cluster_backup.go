@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,11 +12,13 @@ import (
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 )
 
+var backupSignature = regexp.MustCompile("^sketchmix-state\n")
+
 func newClusterBackupCommand() *cobra.Command {
 	command := addOutcomeFlag(&cobra.Command{
 		Use:   "backup FILE",
 		Short: "Write a consistent copy of the cluster's state",
-		Long: `Write a consistent, checksummed copy of the replicated state to FILE. FILE is replaced only by a complete backup.
+		Long: `Write a consistent, checksummed copy of the replicated state to FILE. It replaces only an earlier backup, once it is complete.
 Unlike the nodes' scheduled backups it is not encrypted, so keep it private. It holds no key.`,
 		Example: `  sketchmix cluster backup monday.backup --home consortium/admin
   sketchmix cluster backup survivor.backup --offline --home consortium/node-1`,
@@ -35,6 +38,9 @@ Unlike the nodes' scheduled backups it is not encrypted, so keep it private. It 
 			return printOutcome(command, outcome{"path": arguments[0]}, "Wrote "+arguments[0]+".")
 		}).RunE
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if err := checkEarlierOutput(arguments[0], "a cluster backup", backupSignature); err != nil {
+			return err
+		}
 		if atomicfile.IsStream(arguments[0]) { // The backup may go to standard output.
 			command.SetOut(command.ErrOrStderr())
 		}

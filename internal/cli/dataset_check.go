@@ -65,6 +65,7 @@ func newDatasetCheckCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			report, checkErr := checkDataset(command.Context(), arguments[0], options)
+			printSheetNotice(command, options.previewPath, report.PreviewPath)
 			if options.printsJSON {
 				return errors.Join(checkErr, writeJSON(command.OutOrStdout(), report))
 			}

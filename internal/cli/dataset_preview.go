@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"bytes"
 	"os"
 	"slices"
 
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
@@ -29,10 +27,6 @@ func buildPreviewRows(label string, pairs *dataset.Pairs, rowCount int) (rows []
 
 // writeDatasetPreview writes to path, or to a temporary file if path is empty, and returns the path.
 func writeDatasetPreview(path string, rows []dataset.SheetRow) (string, error) {
-	var sheet bytes.Buffer
-	if err := dataset.WriteContactSheet(&sheet, rows, 1, previewColumnCount); err != nil {
-		return "", err
-	}
 	if path == "" {
 		file, err := os.CreateTemp("", previewFilePattern)
 		if err != nil {
@@ -43,5 +37,5 @@ func writeDatasetPreview(path string, rows []dataset.SheetRow) (string, error) {
 			return "", err
 		}
 	}
-	return path, atomicfile.WriteFile(path, sheet.Bytes())
+	return writeContactSheet(path, rows, 1, previewColumnCount)
 }

@@ -33,7 +33,7 @@ func newDrawCommand() *cobra.Command {
 		Use:   "draw MIX|FILE.safetensors PHOTO...",
 		Short: "Draw sketches of photos with a mix's generator",
 		Long: "Each PHOTO is an image file or a directory of them. The photos stay in the studio. A file from `mix export`\n" +
-			"draws without an agent. The only existing files that are replaced are sketches that this command wrote.",
+			"draws without an agent. The only existing file that a sketch replaces is an unedited sketch of the same photo.",
 		Example: "  sketchmix draw spring-1 coat.jpg\n" +
 			"  sketchmix draw spring-1 photos/ --weights studio-07/flats=3,studio-19=1 --output bold\n" +
 			"  sketchmix draw spring.safetensors coat.jpg --format svg",

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -23,9 +24,11 @@ const (
 // drawItem is one photo and the file of its sketch.
 type drawItem struct {
 	photoPath, sketchPath string
-	sizeBytes             int64
-	failure               error
-	warning               string
+	// writtenPath differs from sketchPath if that holds the sketch of another photo.
+	writtenPath string
+	sizeBytes   int64
+	failure     error
+	warning     string
 }
 
 type drawFunc func(context.Context, *apiv1.DrawRequest) ([]*apiv1.Sketch, error)
@@ -35,6 +38,10 @@ func (o *drawOptions) drawPhotos(call agentCall, drawSketches drawFunc) error {
 	if err != nil {
 		return err
 	}
+	isReserved := map[string]bool{}
+	for _, item := range items {
+		isReserved[strings.ToLower(item.sketchPath)] = true
+	}
 	group, ctx := errgroup.WithContext(call.ctx)
 	group.SetLimit(maxBatchesInFlight)
 	for first, last := 0, 0; first < len(items) && ctx.Err() == nil; first = last {
@@ -43,7 +50,7 @@ func (o *drawOptions) drawPhotos(call agentCall, drawSketches drawFunc) error {
 			sizeBytes += items[last].sizeBytes
 		}
 		batch := items[first:last]
-		group.Go(func() error { return drawBatch(ctx, proto.CloneOf(&o.request), batch, drawSketches) })
+		group.Go(func() error { return drawBatch(ctx, proto.CloneOf(&o.request), batch, isReserved, drawSketches) })
 	}
 	if err := cmp.Or(group.Wait(), call.ctx.Err()); err != nil {
 		return err
@@ -52,7 +59,7 @@ func (o *drawOptions) drawPhotos(call agentCall, drawSketches drawFunc) error {
 }
 
 // drawBatch puts the failure of a single photo into its item, and returns a failure of the request.
-func drawBatch(ctx context.Context, request *apiv1.DrawRequest, items []drawItem, drawSketches drawFunc) error {
+func drawBatch(ctx context.Context, request *apiv1.DrawRequest, items []drawItem, isReserved map[string]bool, drawSketches drawFunc) error {
 	request.Photos = make([][]byte, len(items))
 	for i := range items {
 		request.Photos[i], items[i].failure = readBoundedFile(items[i].photoPath, drawing.MaxPhotoBytes)
@@ -67,8 +74,8 @@ func drawBatch(ctx context.Context, request *apiv1.DrawRequest, items []drawItem
 		case sketch.GetError() != "":
 			item.failure = errors.New(sketch.GetError())
 		default:
-			contents := drawing.AddDigest(append(sketch.GetPng(), sketch.GetSvg()...)) // An agent of release 178d49d adds none.
-			item.failure, item.warning = writeSketchFile(*item, contents), sketch.GetWarning()
+			item.writtenPath, item.failure = writeSketchFile(*item, append(sketch.GetPng(), sketch.GetSvg()...), isReserved)
+			item.warning = sketch.GetWarning()
 		}
 	}
 	return nil
@@ -85,7 +92,10 @@ type drawResult struct {
 func (o *drawOptions) printResults(call agentCall, items []drawItem) (err error) {
 	results, failureCount := make([]drawResult, len(items)), 0
 	for i, item := range items {
-		results[i] = drawResult{Photo: item.photoPath, Sketch: item.sketchPath}
+		results[i] = drawResult{Photo: item.photoPath, Sketch: item.writtenPath}
+		if item.failure == nil && item.writtenPath != item.sketchPath {
+			call.printNotice("The sketch of %s is %s, because %s is not recorded as its sketch.", item.photoPath, item.writtenPath, item.sketchPath)
+		}
 		if item.failure != nil {
 			failureCount++
 			results[i].Sketch, results[i].Error = "", item.failure.Error()

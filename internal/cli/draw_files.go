@@ -3,8 +3,6 @@ package cli
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -13,7 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 )
@@ -114,31 +111,9 @@ func findOrphanedSketches(items []drawItem, isSketch map[string]bool, extension 
 	return isOrphaned
 }
 
-// isAtSketchPath reports whether item.photoPath and item.sketchPath are the same file.
-func isAtSketchPath(item drawItem) bool {
-	sketchInfo, sketchErr := os.Stat(item.sketchPath)
-	photoInfo, photoErr := os.Stat(item.photoPath)
-	return cmp.Or(sketchErr, photoErr) == nil && os.SameFile(sketchInfo, photoInfo)
-}
+func isAtSketchPath(item drawItem) bool { return isSameFile(item.photoPath, item.sketchPath) }
 
-// isSketchFile returns false for a file that is unreadable or not regular. Reading a pipe would consume it.
-func isSketchFile(path string) bool {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return false
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	return hasSketchPrefix(file)
-}
-
-func hasSketchPrefix(file io.Reader) bool {
-	prefix := make([]byte, drawing.SketchPrefixBytes)
-	_, err := file.Read(prefix)
-	return err == nil && drawing.IsSketch(prefix)
-}
+func isSketchFile(path string) bool { return drawing.IsSketch(readPrefix(path)) }
 
 // buildNestedOutputCheck returns a function that reports whether a path of argument's listing is in an outputDirectory below argument.
 func buildNestedOutputCheck(argument, outputDirectory string) func(path string) bool {
@@ -224,56 +199,6 @@ func assignSketchPaths(items []drawItem, extension string) error {
 		photoBySketch[strings.ToLower(item.sketchPath)] = item.photoPath
 	}
 	return nil
-}
-
-// writeSketchFile is durable. It replaces an existing file only if it is an unedited sketch and is not the photo itself.
-func writeSketchFile(item drawItem, contents []byte) (err error) {
-	path := item.sketchPath
-	if _, err = os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		err = atomicfile.CreateDirectory(filepath.Dir(path), 0o777)
-	} else if err = checkEarlierSketch(item, contents); err == nil {
-		path, err = filepath.EvalSymlinks(path)
-	}
-	if err != nil {
-		return err
-	}
-	// Unlike atomicfile.WriteFile, this leaves the permissions of a new file to the umask, because colleagues open sketches.
-	file, err := os.OpenFile(filepath.Join(filepath.Dir(path), "."+rand.Text()+".tmp"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-	if err != nil {
-		return err
-	}
-	atomicfile.CopyAccess(path, file)
-	_, err = file.Write(contents)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = atomicfile.Rename(file.Name(), path)
-	}
-	if err != nil {
-		_ = os.Remove(file.Name())
-	}
-	return err
-}
-
-func checkEarlierSketch(item drawItem, replacement []byte) error {
-	refusal := fmt.Errorf("%s exists and is not an earlier sketch of it; choose another --output", item.sketchPath)
-	sketchInfo, sketchErr := os.Stat(item.sketchPath)
-	photoInfo, photoErr := os.Stat(item.photoPath)
-	if cmp.Or(sketchErr, photoErr) != nil || !sketchInfo.Mode().IsRegular() || os.SameFile(sketchInfo, photoInfo) {
-		return refusal
-	}
-	file, err := os.OpenFile(item.sketchPath, os.O_RDWR, 0) // A read-only sketch is not replaced.
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if !hasSketchPrefix(file) {
-		return refusal
-	}
-	existing, err := readBoundedFile(item.sketchPath, drawing.MaxPhotoBytes)
-	if err == nil && !drawing.IsReplaceable(existing, replacement) {
-		return fmt.Errorf("%s may have been edited, because its digest is missing or does not match; move it or choose another --output",
-			item.sketchPath)
-	}
-	return err
 }
 
 func removeExtension(path string) string { return strings.TrimSuffix(path, filepath.Ext(path)) }

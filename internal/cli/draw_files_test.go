@@ -81,10 +81,10 @@ func TestSketchIsNeverWrittenUnderItsFinalName(t *testing.T) {
 	item := drawItem{photoPath: filepath.Join(directory, "coat.jpg"), sketchPath: filepath.Join(directory, "out", "coat.png")}
 	require.NoError(t, os.WriteFile(item.photoPath, nil, 0o600))
 	first, link := buildSVGSketch("first"), filepath.Join(directory, "link")
-	require.NoError(t, writeSketchFile(item, first))
+	requireSketchWritten(t, item, first)
 	require.NoError(t, os.Link(item.sketchPath, link))
 	require.NoError(t, os.Chmod(item.sketchPath, 0o660))
-	require.NoError(t, writeSketchFile(item, buildSVGSketch("second")))
+	requireSketchWritten(t, item, buildSVGSketch("second"))
 	require.Equal(t, first, readTestFile(t, link))
 	require.Equal(t, buildSVGSketch("second"), readTestFile(t, item.sketchPath))
 	entries, err := os.ReadDir(filepath.Dir(item.sketchPath))
@@ -160,7 +160,8 @@ func TestEditedSketchIsNotReplaced(t *testing.T) {
 	withDigest[len(earlierSketch)]++
 	for _, edited := range [][]byte{withDigest, []byte(earlierSketch + "first<circle/></svg>\n")} {
 		require.NoError(t, os.WriteFile(item.sketchPath, edited, 0o600))
-		require.ErrorContains(t, writeSketchFile(item, buildSVGSketch("first")), "may have been edited")
+		_, err := writeSketchFile(item, buildSVGSketch("first"), nil)
+		require.ErrorContains(t, err, "may have been edited")
 		require.Equal(t, edited, readTestFile(t, item.sketchPath))
 	}
 }

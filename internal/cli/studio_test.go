@@ -60,7 +60,7 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	requester.requireFailure("only an owner", "studio", "share", "all", "--token", token)
 	require.Contains(t, requester.requireSuccess("draw", "spring coats", photos, "--output", sketches, "--token", token), ": 257")
 	blend := readTestFile(t, sketches, "000256.png")
-	require.Contains(t, string(blend), "sketchmix_weights\x00studio-a=0.75,studio-b=0.25")
+	require.Contains(t, string(blend), "sketchmix_shares\x000.75,0.25")
 	photo := filepath.Join(photos, "000256.png")
 	requester.requireSuccess("draw", "coats", photo, "--output", sketches, "--weights", "studio-b")
 	blendImage, err := png.Decode(bytes.NewReader(blend))
@@ -79,6 +79,12 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	require.NoError(t, os.WriteFile(corrupt, []byte("text"), 0o600))
 	requester.requireFailure("1 of 2 photos were not drawn", "draw", "coats", corrupt, photo, "--output", sketches)
 	require.Equal(t, blend, readTestFile(t, sketches, "000256.png"))
+
+	namesake := filepath.Join(directory, "000256.png")
+	require.NoError(t, os.WriteFile(namesake, readTestFile(t, photos, "000001.png"), 0o600))
+	require.Contains(t, requester.requireWarnings("draw", "coats", namesake, "--output", sketches), "000256-2.png")
+	require.Equal(t, blend, readTestFile(t, sketches, "000256.png"))
+	require.Equal(t, readTestFile(t, sketches, "000001.png"), readTestFile(t, sketches, "000256-2.png"))
 
 	exported := filepath.Join(directory, "coats.safetensors")
 	requester.requireSuccess("mix", "export", "coats", exported)

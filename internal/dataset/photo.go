@@ -13,6 +13,7 @@ type Photo struct {
 	Pixels []uint8
 	// Width and Height are the file's dimensions after its orientation is applied.
 	Width, Height int
+	Digest        PixelDigest
 }
 
 // DecodePhoto decodes one image file exactly as a training photo is decoded. It waits while the process's other decoders
@@ -21,7 +22,7 @@ func DecodePhoto(ctx context.Context, content []byte, size, channelCount int) (*
 	if err := validateSize(size); err != nil {
 		return nil, err
 	}
-	reduced, err := decodeImage(ctx, openBytes(content), reduction{size: size, isColor: channelCount == ColorChannelCount})
+	reduced, err := decodeImage(ctx, openBytes(content), reduction{size: size, isColor: channelCount == ColorChannelCount, computesDigest: true})
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +30,7 @@ func DecodePhoto(ctx context.Context, content []byte, size, channelCount int) (*
 	if err != nil {
 		return nil, err
 	}
-	return &Photo{Pixels: pixels, Width: reduced.width, Height: reduced.height}, nil
+	return &Photo{Pixels: pixels, Width: reduced.width, Height: reduced.height, Digest: reduced.pixelDigest}, nil
 }
 
 // ReadPhoto decodes one image file to size×size luminance values.

@@ -89,7 +89,7 @@ func (g *Generator) DrawSketches(ctx context.Context, request *apiv1.DrawRequest
 	if err := cmp.Or(err, checkRequestSize(request)); err != nil {
 		return nil, err
 	}
-	job := drawJob{g, request, source, weights, g.buildMetadata(weights, request.GetSeed())}
+	job := drawJob{g, request, source, weights, g.buildSketchMetadata(weights, request.GetSeed())}
 	var items []*drawItem
 	for _, content := range request.GetPhotos() {
 		items = append(items, &drawItem{content: content})
@@ -201,9 +201,10 @@ func (j drawJob) encodeItem(item *drawItem) (err error) {
 	if builtIn, isBuiltIn := j.drawer.(*gan.Generator); isBuiltIn {
 		item.sketch.Warning = builtIn.DescribePhotoProblem(item.photo.Pixels)
 	}
+	metadata := addPhotoDigest(j.metadata, item.photo)
 	if format.GetIsSvg() {
-		item.sketch.Svg = AddDigest(encodeSVG(item.ink, output, format.GetIsTransparent(), j.metadata))
-	} else if item.sketch.Png, err = encodePNG(output.enlargeInk(item.ink), format.GetIsTransparent(), j.metadata); err == nil {
+		item.sketch.Svg = AddDigest(encodeSVG(item.ink, output, format.GetIsTransparent(), metadata))
+	} else if item.sketch.Png, err = encodePNG(output.enlargeInk(item.ink), format.GetIsTransparent(), metadata); err == nil {
 		item.sketch.Png = AddDigest(item.sketch.GetPng())
 	}
 	if err == nil && j.request.GetReturnsReducedPhotos() {

@@ -74,7 +74,7 @@ func TestCachedPhotoIsDrawnOnlyForItsOwner(t *testing.T) {
 }
 
 func decodeSketch(t *testing.T, sketch *apiv1.Sketch) image.Image {
-	require.True(t, IsSketch(sketch.GetPng()[:SketchPrefixBytes]))
+	require.True(t, IsSketch(sketch.GetPng()))
 	decoded, err := png.Decode(bytes.NewReader(sketch.GetPng()))
 	require.NoError(t, err)
 	return decoded
@@ -150,7 +150,7 @@ func TestSVGHasThePhotosSizeAndFewVertices(t *testing.T) {
 	for _, path := range document.Paths {
 		require.Regexp(t, `^M[\d. ]+(L[\d. ]+){3,40}Z$`, path.Data)
 	}
-	require.True(t, IsSketch(file[:SketchPrefixBytes]))
+	require.True(t, IsSketch(file))
 }
 
 func TestOversizedRequestIsRefusedBeforeDecoding(t *testing.T) {

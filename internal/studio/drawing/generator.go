@@ -19,10 +19,14 @@ const (
 	mixNumberKey = "sketchmix_mix_number"
 	modelKey     = "sketchmix_model"
 	previewKey   = "sketchmix_preview"
-	revisionsKey = "sketchmix_revisions"
 	seedKey      = "sketchmix_seed"
 	versionKey   = "sketchmix_version"
+	// Only an export has the next two, which name the styles.
+	revisionsKey = "sketchmix_revisions"
 	weightsKey   = "sketchmix_weights"
+	// Only a sketch has the next two.
+	photoKey  = "sketchmix_photo"
+	sharesKey = "sketchmix_shares"
 )
 
 // sketchCacheBytes holds the pure sketches of 200 photos in 6 styles at 128 pixels.
@@ -121,7 +125,7 @@ func (g *Generator) resolveWeights(requested []*apiv1.StudioWeight) (map[string]
 	return weights, nil
 }
 
-// buildMetadata returns the provenance of a sketch or an export. Nil weights are the default blend.
+// buildMetadata returns the provenance of an export. Nil weights are the default blend.
 func (g *Generator) buildMetadata(weights map[string]float64, seed uint64) map[string]string {
 	metadata := maps.Clone(g.provenance)
 	metadata[seedKey] = strconv.FormatUint(seed, 10)

@@ -14,6 +14,8 @@ import (
 	"github.com/klauspost/compress/zlib"
 )
 
+const pngSignature = "\x89PNG\r\n\x1a\n"
+
 // compressors are reused because each allocates about 1 MB.
 var compressors = sync.Pool{New: func() any {
 	compressor, _ := zlib.NewWriterLevel(nil, zlib.BestSpeed) // The level is valid.
@@ -23,13 +25,13 @@ var compressors = sync.Pool{New: func() any {
 // encodePNG returns black ink on white paper or on transparency. image/png takes several times as long, mostly to select each
 // row's filter.
 func encodePNG(ink *image.Alpha, isTransparent bool, metadata map[string]string) ([]byte, error) {
-	const signature, bitDepth, grayColorType, rgbaColorType = "\x89PNG\r\n\x1a\n", 8, 0, 6
+	const bitDepth, grayColorType, rgbaColorType = 8, 0, 6
 	colorType := byte(grayColorType)
 	if isTransparent {
 		colorType = rgbaColorType
 	}
 	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(ink.Rect.Dx())), uint32(ink.Rect.Dy()))
-	file := appendChunk([]byte(signature), "IHDR", append(header, bitDepth, colorType, 0, 0, 0))
+	file := appendChunk([]byte(pngSignature), "IHDR", append(header, bitDepth, colorType, 0, 0, 0))
 	for _, key := range slices.Sorted(maps.Keys(metadata)) {
 		if text := metadata[key]; utf8.RuneCountInString(text) == len(text) {
 			file = appendChunk(file, "tEXt", []byte(key+"\x00"+text))

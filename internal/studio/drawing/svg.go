@@ -1,7 +1,6 @@
 package drawing
 
 import (
-	"bytes"
 	"fmt"
 	"html"
 	"image"
@@ -9,8 +8,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-
-	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
 const (
@@ -74,9 +71,9 @@ func appendTonePath(file []byte, ink *image.Alpha, tone int) []byte {
 	return append(file, "\"/>\n"...)
 }
 
-// appendTenths appends a coordinate that is not negative with one decimal.
+// appendTenths appends a coordinate with one decimal. An outline of ink at the edge can lie before 0, outside the view box.
 func appendTenths(file []byte, coordinate float64) []byte {
-	tenths := int64(math.RoundToEven(10 * coordinate))
+	tenths := int64(math.RoundToEven(10 * max(0, coordinate)))
 	return append(strconv.AppendInt(file, tenths/10, 10), '.', byte('0'+tenths%10))
 }
 
@@ -141,13 +138,4 @@ func simplifyPath(kept, path []point) []point {
 		return append(kept, first)
 	}
 	return simplifyPath(simplifyPath(kept, path[:farthestIndex+1]), path[farthestIndex:])
-}
-
-// SketchPrefixBytes is how much of a file IsSketch needs.
-const SketchPrefixBytes = 256
-
-// IsSketch reports whether a file that begins with prefix is a PNG or SVG sketch from DrawSketches.
-func IsSketch(prefix []byte) bool {
-	return dataset.IsGeneratedSketch(prefix) ||
-		(bytes.HasPrefix(prefix, []byte("<svg ")) && bytes.Contains(prefix, []byte(mixIDKey)))
 }

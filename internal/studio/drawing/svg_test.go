@@ -2,11 +2,14 @@ package drawing
 
 import (
 	"bytes"
+	"encoding/xml"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 )
 
 func TestSVGHasTheToneOfTheInk(t *testing.T) {
@@ -22,4 +25,23 @@ func TestSVGHasTheToneOfTheInk(t *testing.T) {
 		}
 		require.InDelta(t, ink, 255*(1-transmittance), 11, "ink %d", ink)
 	}
+}
+
+func TestSVGOfAnyInkParses(t *testing.T) {
+	t.Parallel()
+	// The subset of SVG's path grammar that the encoder uses: a number has a digit after its point.
+	pathPattern := regexp.MustCompile(strings.ReplaceAll(`^(M# #(L# #)*Z)+$`, "#", `-?\d+\.\d+`))
+	rapid.Check(t, func(t *rapid.T) {
+		const size = 4
+		ink := rapid.SliceOfN(rapid.Uint8(), size*size, size*size).Draw(t, "ink")
+		var document struct {
+			Paths []struct {
+				Data string `xml:"d,attr"`
+			} `xml:"g>path"`
+		}
+		require.NoError(t, xml.Unmarshal(encodeSVG(ink, frame{size, size, size, size}, false, map[string]string{mixIDKey: `<"&`}), &document))
+		for _, path := range document.Paths {
+			require.Regexp(t, pathPattern, path.Data)
+		}
+	})
 }

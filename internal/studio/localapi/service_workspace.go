@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"math"
 	"net/http"
+	"os"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -15,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 )
 
 const (
@@ -68,13 +71,17 @@ func (s *Server) uploadFile(writer http.ResponseWriter, request *http.Request) {
 
 func (s *Server) downloadFile(writer http.ResponseWriter, request *http.Request) {
 	accountID, id, isThumbnail := getCaller(request.Context()).GetID(), request.PathValue("id"), request.URL.Query().Has("thumbnail")
-	var thumbnail []byte
+	var thumbnail, header []byte
+	var replacedBytes int
 	path, err := s.workspaces.FindPath(accountID, id)
 	if err == nil && isThumbnail {
 		thumbnail, err = s.workspaces.ReadThumbnail(request.Context(), accountID, id)
 	} else if err == nil {
-		// This only verifies the checksum. A slow download must not hold the memory that drawing needs.
-		err = s.workspaces.VisitFile(request.Context(), accountID, id, func([]byte) error { return nil })
+		// This verifies the checksum and keeps no content. A slow download must not hold the memory that drawing needs.
+		err = s.workspaces.VisitFile(request.Context(), accountID, id, func(content []byte) error {
+			header, replacedBytes = drawing.RemoveStyleNames(content)
+			return nil
+		})
 	}
 	if err != nil {
 		writeError(writer, request, err)
@@ -84,7 +91,23 @@ func (s *Server) downloadFile(writer http.ResponseWriter, request *http.Request)
 	writer.Header().Set("Cache-Control", "no-store")
 	if isThumbnail {
 		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(thumbnail))
+	} else if header != nil {
+		serveWithHeader(authenticatedWriter{writer, request.Context()}, request, path, header, replacedBytes)
 	} else {
 		http.ServeFile(authenticatedWriter{writer, request.Context()}, request, path)
+	}
+}
+
+// serveWithHeader sends the file at path with header instead of its first replacedBytes.
+func serveWithHeader(writer http.ResponseWriter, request *http.Request, path string, header []byte, replacedBytes int) {
+	file, err := os.Open(path)
+	if err != nil {
+		writeError(writer, request, err)
+		return
+	}
+	defer file.Close()
+	rest := io.NewSectionReader(file, int64(replacedBytes), math.MaxInt64)
+	if _, err := io.Copy(writer, io.MultiReader(bytes.NewReader(header), rest)); err != nil {
+		panic(http.ErrAbortHandler)
 	}
 }

@@ -70,7 +70,9 @@ func (p *Policy) CheckWidening(widening *policypb.Record) (*apiv1.CommitDecision
 	next := Derive(input, p)
 	for _, style := range next.ListUnconfirmedStyles() {
 		// An assignment that changes nothing here would still follow, and so end, a hold that the home lacks.
-		isInStyle := func(assignment *membershippb.Assignment) bool { return strings.HasPrefix(assignment.GetStyleId(), style+"#") }
+		isInStyle := func(assignment *membershippb.Assignment) bool {
+			return strings.HasPrefix(assignment.GetStyleId(), style+"#")
+		}
 		if slices.ContainsFunc(widening.GetMembership().GetAssignments(), isInStyle) && !next.hasVerifiedPairs(style) {
 			return nil, next.CheckAdmission(style)
 		}

@@ -4,7 +4,11 @@ import (
 	"archive/zip"
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
+	"image"
+	"image/png"
 	"os"
 	"path/filepath"
 	"strings"
@@ -74,7 +78,7 @@ func TestPreviewDrawsTheStylesThatHaveArrived(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, encodePhoto(t, 0), 0o644))
 	page.ChooseFiles("input[type=file]", path)
 	page.Click("button", "Download all")
-	encoded := page.ReadDownload("coats.zip")
+	encoded := page.ReadDownload("sketches.zip")
 	archive, err := zip.NewReader(bytes.NewReader(encoded), int64(len(encoded)))
 	require.NoError(t, err)
 	require.Equal(t, strings.Repeat("é", 100)+"-sketch.png", archive.File[0].Name)
@@ -90,7 +94,28 @@ func TestPreviewDrawsTheStylesThatHaveArrived(t *testing.T) {
 	require.Len(t, archive.File, 1)
 	require.Equal(t, "coat-sketch.png", archive.File[0].Name)
 
+	// A sketch that release 88e3997 has kept names its styles.
+	const marker = "sketchmix_mix_id\x00coats"
+	require.Equal(t, encodeWithText(t, marker), browsertest.Evaluate[string](page, fmt.Sprintf(`import("/js/api.js").then(async (api) => {
+		await api.uploadFile(new Blob([Uint8Array.from(atob(%q), (byte) => byte.charCodeAt(0))]), { name: "kept.png", mix: 1 });
+		const { id } = (await api.callAgent("GetWorkspace")).files.find(({ name }) => name === "kept.png");
+		return btoa(String.fromCharCode(...new Uint8Array(await (await api.fetchFile(id)).arrayBuffer())));
+	})`, encodeWithText(t, marker, "sketchmix_weights\x00paris/unannounced=1"))))
+
 	page.TypeInto(".slider [name=seoul]", kb.End)
 	page.WaitForText(".pending-note", "None of this blend’s styles has arrived")
 	page.WaitForCount(".tile.stale", "", 1)
+}
+
+// encodeWithText returns a PNG file with text chunks, in Base64.
+func encodeWithText(t *testing.T, texts ...string) string {
+	const headerBytes = 33
+	var encoded bytes.Buffer
+	require.NoError(t, png.Encode(&encoded, image.NewGray(image.Rect(0, 0, 4, 4))))
+	file := bytes.Clone(encoded.Next(headerBytes))
+	for _, text := range texts {
+		file = append(binary.BigEndian.AppendUint32(file, uint32(len(text))), "tEXt"+text...)
+		file = binary.BigEndian.AppendUint32(file, crc32.ChecksumIEEE([]byte("tEXt"+text)))
+	}
+	return base64.StdEncoding.EncodeToString(append(file, encoded.Bytes()...))
 }

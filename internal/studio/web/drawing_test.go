@@ -70,8 +70,8 @@ func drawPhotos(t *testing.T, page *browsertest.Page, host *testStudio) {
 	}
 	page.TypeInto(".slider [name=lagos]", kb.Home)
 	addPhotos(t, page, photos)
-	page.Click("button", "Download all") // The last photo may still be uploading.
-	encoded := page.ReadDownload("_img src=x onerror=_throw 1___b_&amp;'.zip")
+	page.Click("button", "Download all")         // The last photo may still be uploading.
+	encoded := page.ReadDownload("sketches.zip") // The mix's name may name a private style.
 	archive, err := zip.NewReader(bytes.NewReader(encoded), int64(len(encoded)))
 	require.NoError(t, err)
 	require.Len(t, archive.File, len(photos))

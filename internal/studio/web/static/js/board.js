@@ -151,7 +151,7 @@ export function createBoard(container, signal) {
     await updateWorkspace("GetWorkspace");
     const photos = listPhotos().filter((photo) => !photo.file && !sketches.get(photo.key)?.error);
     const photoCount = listPhotos().length;
-    const savedCount = await downloadArchive(settings, format, photos, mix.name || mix.id);
+    const savedCount = await downloadArchive(settings, format, photos, "sketches");
     const omittedCount = photoCount - savedCount;
     showToast(`Sketches saved: ${savedCount}.${omittedCount ? ` Photos that cannot be drawn: ${omittedCount}.` : ""}`);
   }

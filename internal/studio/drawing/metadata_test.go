@@ -1,0 +1,46 @@
+package drawing
+
+import (
+	"image"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lru"
+)
+
+func TestSketchNamesNoStudioAndNoStyle(t *testing.T) {
+	t.Parallel()
+	generator := NewGenerator(copyingDrawer{testImageSize}, &apiv1.MixSpec{}, &apiv1.GeneratorInfo{Styles: []*apiv1.GeneratorStyle{
+		{Studio: "paris", Style: "unannounced", Weight: 0.75}, {Studio: "lagos", Weight: 0.25},
+	}})
+	photo := encodeRectanglePhoto(t, image.Rect(0, 0, 60, 80), image.Rect(10, 14, 40, 52))
+	for shares, weights := range map[string][]*apiv1.StudioWeight{"0.75,0.25": nil, "0,1": {{Studio: "lagos", Weight: 1}}} {
+		for _, isSVG := range []bool{false, true} {
+			request := &apiv1.DrawRequest{Photos: [][]byte{photo}, Weights: weights, Format: &apiv1.SketchFormat{IsSvg: isSVG}}
+			sketches, err := generator.DrawSketches(t.Context(), request, PhotoSource{Cache: lru.NewCache[PhotoKey, *dataset.Photo](1 << 20)})
+			require.NoError(t, err)
+			file := string(slices.Concat(sketches[0].GetPng(), sketches[0].GetSvg()))
+			require.Regexp(t, sharesKey+`\W+`+shares, file)
+			require.NotRegexp(t, "paris|unannounced|lagos", file)
+		}
+	}
+}
+
+func TestKeptSketchOfAnEarlierReleaseLosesItsStyleNames(t *testing.T) {
+	t.Parallel()
+	ink := image.NewAlpha(image.Rect(0, 0, 2, 2))
+	expected, err := encodePNG(ink, false, map[string]string{mixIDKey: "coats", seedKey: "1"})
+	require.NoError(t, err)
+	kept, err := encodePNG(ink, false, map[string]string{mixIDKey: "coats", seedKey: "1", revisionsKey: "paris/a=7", weightsKey: "paris/é=1"})
+	require.NoError(t, err)
+	header, replacedBytes := RemoveStyleNames(kept)
+	require.Equal(t, expected, append(header, kept[replacedBytes:]...))
+	for length := range len(expected) + 1 {
+		header, _ = RemoveStyleNames(expected[:length])
+		require.Nil(t, header)
+	}
+}
