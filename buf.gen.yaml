@@ -24,4 +24,5 @@ plugins:
       - sketchmix.state.v1.MixRecord
       - sketchmix.state.v1.StudioRecord
       - sketchmix.state.v1.Globals
+      - sketchmix.state.v1.DepositList
       - sketchmix.state.v1.NodeAnnouncement

@@ -83,7 +83,11 @@ func (c *Client) ListMixes(ctx context.Context, afterMix uint64) ([]*apiv1.Mix, 
 	}
 	mixes := response.GetMixes()
 	if err == nil && len(mixes) == 0 {
-		c.styleHolders.Store(&response.StyleHolders)
+		holders := response.GetStyleHolders()
+		for _, held := range response.GetHeldStyles() {
+			holders = append(holders, held.GetHolder())
+		}
+		c.styleHolders.Store(&holders)
 	}
 	numbers := make([]uint64, len(mixes))
 	for i, mix := range mixes {

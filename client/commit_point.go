@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
@@ -18,7 +19,12 @@ func (c *Client) CommitDecisions(
 ) (*apiv1.CommitPoint, error) {
 	request = request.CloneVT()
 	request.BaseToken = base.GetToken()
-	return callForCommitPoint(ctx, c, service.CommitDecisions, request, base)
+	requestTime := time.Now()
+	point, err := callForCommitPoint(ctx, c, service.CommitDecisions, request, base)
+	if observer, isObserver := c.config.Observer.(DepositObserver); isObserver && err == nil {
+		observer.ObserveCommit(base.GetSharing(), point.GetSharing(), request.GetWithdrawnStyles(), requestTime)
+	}
+	return point, err
 }
 
 func callForCommitPoint[Request any](

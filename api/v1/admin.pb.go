@@ -413,15 +413,17 @@ type StudioHistory struct {
 	RemovalUnixMs int64 `protobuf:"varint,1,opt,name=removal_unix_ms,json=removalUnixMs,proto3" json:"removal_unix_ms,omitempty"`
 	// When it last joined, or 0 if its key comes from a restore.
 	JoinUnixMs int64 `protobuf:"varint,2,opt,name=join_unix_ms,json=joinUnixMs,proto3" json:"join_unix_ms,omitempty"`
-	// The requesters that have received one of its heads.
+	// The requesters that have received one of its heads below feature level 4, which recorded no styles.
 	StyleHolders []string `protobuf:"bytes,3,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
 	// Every key with which it has joined, oldest first.
 	KeyFingerprints [][]byte `protobuf:"bytes,4,rep,name=key_fingerprints,json=keyFingerprints,proto3" json:"key_fingerprints,omitempty"`
 	// For a removed studio, the key that its removal has ended. It is empty if the studio had none then.
 	RemovedKeyFingerprint []byte `protobuf:"bytes,5,opt,name=removed_key_fingerprint,json=removedKeyFingerprint,proto3,oneof" json:"removed_key_fingerprint,omitempty"`
 	// Version 3. As in CommitPoint.
-	CommittedLog  *CommittedLog `protobuf:"bytes,6,opt,name=committed_log,json=committedLog,proto3" json:"committed_log,omitempty"`
-	IsReported    bool          `protobuf:"varint,7,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	CommittedLog *CommittedLog `protobuf:"bytes,6,opt,name=committed_log,json=committedLog,proto3" json:"committed_log,omitempty"`
+	IsReported   bool          `protobuf:"varint,7,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	// Version 3. The deliveries from feature level 4.
+	HeldStyles    []*HeldStyle `protobuf:"bytes,8,rep,name=held_styles,json=heldStyles,proto3" json:"held_styles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +505,13 @@ func (x *StudioHistory) GetIsReported() bool {
 		return x.IsReported
 	}
 	return false
+}
+
+func (x *StudioHistory) GetHeldStyles() []*HeldStyle {
+	if x != nil {
+		return x.HeldStyles
+	}
+	return nil
 }
 
 // NodeAddressChange gives a member of the replicated membership other addresses.
@@ -2064,7 +2073,7 @@ type StartRecoveryRequest struct {
 	EndedAccesses []*EndedAccess `protobuf:"bytes,6,rep,name=ended_accesses,json=endedAccesses,proto3" json:"ended_accesses,omitempty"`
 	// The home's rosters that a node of release 178d49d has produced. They have no histories, and so yield no ended_accesses.
 	Version1Rosters []*Roster `protobuf:"bytes,7,rep,name=version1_rosters,json=version1Rosters,proto3" json:"version1_rosters,omitempty"`
-	// By studio ID, the union of all rosters of the home. Only style_holders is set.
+	// By studio ID, the union of all rosters of the home. Only style_holders and held_styles are set.
 	StyleHolders  map[string]*StudioHistory `protobuf:"bytes,8,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2635,7 +2644,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12&\n" +
 	"\x0flast_mix_number\x18\x05 \x01(\x04R\rlastMixNumber\x124\n" +
-	"\x16has_replaced_authority\x18\x06 \x01(\bR\x14hasReplacedAuthority\"\xe4\x02\n" +
+	"\x16has_replaced_authority\x18\x06 \x01(\bR\x14hasReplacedAuthority\"\x9e\x03\n" +
 	"\rStudioHistory\x12&\n" +
 	"\x0fremoval_unix_ms\x18\x01 \x01(\x03R\rremovalUnixMs\x12 \n" +
 	"\fjoin_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -2645,7 +2654,9 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x17removed_key_fingerprint\x18\x05 \x01(\fH\x00R\x15removedKeyFingerprint\x88\x01\x01\x12?\n" +
 	"\rcommitted_log\x18\x06 \x01(\v2\x1a.sketchmix.v1.CommittedLogR\fcommittedLog\x12\x1f\n" +
 	"\vis_reported\x18\a \x01(\bR\n" +
-	"isReportedB\x1a\n" +
+	"isReported\x128\n" +
+	"\vheld_styles\x18\b \x03(\v2\x17.sketchmix.v1.HeldStyleR\n" +
+	"heldStylesB\x1a\n" +
 	"\x18_removed_key_fingerprint\"m\n" +
 	"\x11NodeAddressChange\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.sketchmix.v1.NodeAddressR\x04from\x12)\n" +
@@ -2891,17 +2902,18 @@ var file_api_v1_admin_proto_goTypes = []any{
 	nil,                                // 42: sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry
 	(*Studio)(nil),                     // 43: sketchmix.v1.Studio
 	(*CommittedLog)(nil),               // 44: sketchmix.v1.CommittedLog
-	(*Settings)(nil),                   // 45: sketchmix.v1.Settings
-	(*Mix)(nil),                        // 46: sketchmix.v1.Mix
-	(*Manifest)(nil),                   // 47: sketchmix.v1.Manifest
-	(*PinReport)(nil),                  // 48: sketchmix.v1.PinReport
-	(*Receipt)(nil),                    // 49: sketchmix.v1.Receipt
-	(*Pin)(nil),                        // 50: sketchmix.v1.Pin
-	(*Model)(nil),                      // 51: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 52: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 53: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 54: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 55: sketchmix.v1.ListMixesResponse
+	(*HeldStyle)(nil),                  // 45: sketchmix.v1.HeldStyle
+	(*Settings)(nil),                   // 46: sketchmix.v1.Settings
+	(*Mix)(nil),                        // 47: sketchmix.v1.Mix
+	(*Manifest)(nil),                   // 48: sketchmix.v1.Manifest
+	(*PinReport)(nil),                  // 49: sketchmix.v1.PinReport
+	(*Receipt)(nil),                    // 50: sketchmix.v1.Receipt
+	(*Pin)(nil),                        // 51: sketchmix.v1.Pin
+	(*Model)(nil),                      // 52: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 53: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 54: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 55: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 56: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
 	43, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
@@ -2910,75 +2922,76 @@ var file_api_v1_admin_proto_depIdxs = []int32{
 	24, // 3: sketchmix.v1.Roster.members:type_name -> sketchmix.v1.NodeAddress
 	5,  // 4: sketchmix.v1.Roster.address_changes:type_name -> sketchmix.v1.NodeAddressChange
 	44, // 5: sketchmix.v1.StudioHistory.committed_log:type_name -> sketchmix.v1.CommittedLog
-	24, // 6: sketchmix.v1.NodeAddressChange.from:type_name -> sketchmix.v1.NodeAddress
-	24, // 7: sketchmix.v1.NodeAddressChange.to:type_name -> sketchmix.v1.NodeAddress
-	45, // 8: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
-	0,  // 9: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
-	45, // 10: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
-	16, // 11: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
-	43, // 12: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
-	46, // 13: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
-	41, // 14: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
-	45, // 15: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
-	47, // 16: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
-	24, // 17: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	46, // 18: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
-	48, // 19: sketchmix.v1.Overview.pins:type_name -> sketchmix.v1.PinReport
-	47, // 20: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	49, // 21: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
-	50, // 22: sketchmix.v1.GetNodeStatusRequest.pin:type_name -> sketchmix.v1.Pin
-	24, // 23: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
-	26, // 24: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
-	27, // 25: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
-	31, // 26: sketchmix.v1.StartRecoveryRequest.ended_accesses:type_name -> sketchmix.v1.EndedAccess
-	2,  // 27: sketchmix.v1.StartRecoveryRequest.version1_rosters:type_name -> sketchmix.v1.Roster
-	42, // 28: sketchmix.v1.StartRecoveryRequest.style_holders:type_name -> sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry
-	24, // 29: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	4,  // 30: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
-	4,  // 31: sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry.value:type_name -> sketchmix.v1.StudioHistory
-	8,  // 32: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
-	11, // 33: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	13, // 34: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	13, // 35: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	10, // 36: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	51, // 37: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	19, // 38: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	52, // 39: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	53, // 40: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	17, // 41: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
-	23, // 42: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	33, // 43: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	34, // 44: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	28, // 45: sketchmix.v1.AdminService.SealRecovery:input_type -> sketchmix.v1.SealRecoveryRequest
-	30, // 46: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
-	36, // 47: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	38, // 48: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 49: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
-	6,  // 50: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
-	9,  // 51: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
-	12, // 52: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	14, // 53: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	54, // 54: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	45, // 55: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	15, // 56: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	20, // 57: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	55, // 58: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	22, // 59: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	18, // 60: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	25, // 61: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	35, // 62: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	35, // 63: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	29, // 64: sketchmix.v1.AdminService.SealRecovery:output_type -> sketchmix.v1.SealRecoveryResponse
-	32, // 65: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.StartRecoveryResponse
-	37, // 66: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	39, // 67: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	2,  // 68: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
-	7,  // 69: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
-	51, // [51:70] is the sub-list for method output_type
-	32, // [32:51] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	45, // 6: sketchmix.v1.StudioHistory.held_styles:type_name -> sketchmix.v1.HeldStyle
+	24, // 7: sketchmix.v1.NodeAddressChange.from:type_name -> sketchmix.v1.NodeAddress
+	24, // 8: sketchmix.v1.NodeAddressChange.to:type_name -> sketchmix.v1.NodeAddress
+	46, // 9: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
+	0,  // 10: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
+	46, // 11: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
+	16, // 12: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
+	43, // 13: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
+	47, // 14: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
+	41, // 15: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
+	46, // 16: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
+	48, // 17: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
+	24, // 18: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
+	47, // 19: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
+	49, // 20: sketchmix.v1.Overview.pins:type_name -> sketchmix.v1.PinReport
+	48, // 21: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	50, // 22: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	51, // 23: sketchmix.v1.GetNodeStatusRequest.pin:type_name -> sketchmix.v1.Pin
+	24, // 24: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
+	26, // 25: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
+	27, // 26: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
+	31, // 27: sketchmix.v1.StartRecoveryRequest.ended_accesses:type_name -> sketchmix.v1.EndedAccess
+	2,  // 28: sketchmix.v1.StartRecoveryRequest.version1_rosters:type_name -> sketchmix.v1.Roster
+	42, // 29: sketchmix.v1.StartRecoveryRequest.style_holders:type_name -> sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry
+	24, // 30: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	4,  // 31: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
+	4,  // 32: sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry.value:type_name -> sketchmix.v1.StudioHistory
+	8,  // 33: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
+	11, // 34: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	13, // 35: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	13, // 36: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	10, // 37: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
+	52, // 38: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	19, // 39: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	53, // 40: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	54, // 41: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	17, // 42: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	23, // 43: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	33, // 44: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	34, // 45: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	28, // 46: sketchmix.v1.AdminService.SealRecovery:input_type -> sketchmix.v1.SealRecoveryRequest
+	30, // 47: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
+	36, // 48: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	38, // 49: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 50: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
+	6,  // 51: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
+	9,  // 52: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	12, // 53: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	14, // 54: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	55, // 55: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	46, // 56: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	15, // 57: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	20, // 58: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	56, // 59: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	22, // 60: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	18, // 61: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	25, // 62: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	35, // 63: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	35, // 64: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	29, // 65: sketchmix.v1.AdminService.SealRecovery:output_type -> sketchmix.v1.SealRecoveryResponse
+	32, // 66: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.StartRecoveryResponse
+	37, // 67: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	39, // 68: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	2,  // 69: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
+	7,  // 70: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
+	52, // [52:71] is the sub-list for method output_type
+	33, // [33:52] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }

@@ -306,7 +306,9 @@ type DeltaHeader struct {
 	// From feature level 3, it becomes the member's ancestry_digest together with style_revision.
 	AncestryDigest uint32 `protobuf:"fixed32,7,opt,name=ancestry_digest,json=ancestryDigest,proto3" json:"ancestry_digest,omitempty"`
 	// The token of the commit point under which the agent has allowed the upload. 0 before the studio's first commit.
-	CommitPoint   uint64 `protobuf:"fixed64,8,opt,name=commit_point,json=commitPoint,proto3" json:"commit_point,omitempty"`
+	CommitPoint uint64 `protobuf:"fixed64,8,opt,name=commit_point,json=commitPoint,proto3" json:"commit_point,omitempty"`
+	// With a mix of 0, it makes the upload a deposit.
+	Deposit       *DepositHeader `protobuf:"bytes,9,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +397,13 @@ func (x *DeltaHeader) GetCommitPoint() uint64 {
 		return x.CommitPoint
 	}
 	return 0
+}
+
+func (x *DeltaHeader) GetDeposit() *DepositHeader {
+	if x != nil {
+		return x.Deposit
+	}
+	return nil
 }
 
 // Upload is a small delta inside a session.
@@ -709,6 +718,7 @@ type MixEvent struct {
 	// Consecutive new versions, if they are small. The client fetches any others with GetVersions.
 	Versions []*Version `protobuf:"bytes,4,rep,name=versions,proto3" json:"versions,omitempty"`
 	// The studio skips the open round. It should fetch the missing versions later, when a merged update may replace them.
+	// It is always set for a partner in a mix of deposits, which gets no version.
 	AreVersionsDeferred bool `protobuf:"varint,5,opt,name=are_versions_deferred,json=areVersionsDeferred,proto3" json:"are_versions_deferred,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1501,8 +1511,9 @@ type ListMixesResponse struct {
 	// For a studio, when the latest restore, or recovery that may have lost writes, has created this cluster, or 0.
 	// A restore by release 178d49d recorded no time, so the value then is the number of restores.
 	RestoreUnixMs int64 `protobuf:"varint,3,opt,name=restore_unix_ms,json=restoreUnixMs,proto3" json:"restore_unix_ms,omitempty"`
-	// For a studio, as in LeaveResponse. It is set only with restore_unix_ms and without mixes, and also covers the mixes that were lost.
-	StyleHolders  []string `protobuf:"bytes,4,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
+	// For a studio, as in StudioHistory. They are set only with restore_unix_ms and without mixes, and also cover the mixes that were lost.
+	StyleHolders  []string     `protobuf:"bytes,4,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
+	HeldStyles    []*HeldStyle `protobuf:"bytes,5,rep,name=held_styles,json=heldStyles,proto3" json:"held_styles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1561,6 +1572,13 @@ func (x *ListMixesResponse) GetRestoreUnixMs() int64 {
 func (x *ListMixesResponse) GetStyleHolders() []string {
 	if x != nil {
 		return x.StyleHolders
+	}
+	return nil
+}
+
+func (x *ListMixesResponse) GetHeldStyles() []*HeldStyle {
+	if x != nil {
+		return x.HeldStyles
 	}
 	return nil
 }
@@ -2118,7 +2136,9 @@ type Partner struct {
 	IsSharedWithCaller bool `protobuf:"varint,3,opt,name=is_shared_with_caller,json=isSharedWithCaller,proto3" json:"is_shared_with_caller,omitempty"`
 	RequiresApproval   bool `protobuf:"varint,4,opt,name=requires_approval,json=requiresApproval,proto3" json:"requires_approval,omitempty"`
 	// Its styles are exactly those that are shared with the caller.
-	Profile       *StudioProfile `protobuf:"bytes,5,opt,name=profile,proto3" json:"profile,omitempty"`
+	Profile *StudioProfile `protobuf:"bytes,5,opt,name=profile,proto3" json:"profile,omitempty"`
+	// Its agent makes no deposits, so it can be in no mix of deposits.
+	HasOlderAgent bool `protobuf:"varint,6,opt,name=has_older_agent,json=hasOlderAgent,proto3" json:"has_older_agent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2186,6 +2206,13 @@ func (x *Partner) GetProfile() *StudioProfile {
 		return x.Profile
 	}
 	return nil
+}
+
+func (x *Partner) GetHasOlderAgent() bool {
+	if x != nil {
+		return x.HasOlderAgent
+	}
+	return false
 }
 
 type ListPartnersResponse struct {
@@ -2344,7 +2371,7 @@ var File_api_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
+	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x14api/v1/deposit.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
 	"\x0eSessionRequest\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.sketchmix.v1.HelloR\x05hello\x12.\n" +
 	"\auploads\x18\x02 \x03(\v2\x14.sketchmix.v1.UploadR\auploads\x12(\n" +
@@ -2366,7 +2393,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x10status_checksums\x18\x03 \x03(\aR\x0fstatusChecksums\">\n" +
 	"\x10VersionReference\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\rR\aversion\"\x80\x02\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"\xb7\x02\n" +
 	"\vDeltaHeader\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12!\n" +
@@ -2376,7 +2403,8 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"compute_ms\x18\x06 \x01(\x04R\tcomputeMs\x12'\n" +
 	"\x0fancestry_digest\x18\a \x01(\aR\x0eancestryDigest\x12!\n" +
-	"\fcommit_point\x18\b \x01(\x06R\vcommitPoint\"t\n" +
+	"\fcommit_point\x18\b \x01(\x06R\vcommitPoint\x125\n" +
+	"\adeposit\x18\t \x01(\v2\x1b.sketchmix.v1.DepositHeaderR\adeposit\"t\n" +
 	"\x06Upload\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x121\n" +
@@ -2456,12 +2484,14 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\vMixResponse\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\"/\n" +
 	"\x10ListMixesRequest\x12\x1b\n" +
-	"\tafter_mix\x18\x01 \x01(\x04R\bafterMix\"\xbb\x01\n" +
+	"\tafter_mix\x18\x01 \x01(\x04R\bafterMix\"\xf5\x01\n" +
 	"\x11ListMixesResponse\x12'\n" +
 	"\x05mixes\x18\x01 \x03(\v2\x11.sketchmix.v1.MixR\x05mixes\x120\n" +
 	"\x14receipt_retention_ms\x18\x02 \x01(\x04R\x12receiptRetentionMs\x12&\n" +
 	"\x0frestore_unix_ms\x18\x03 \x01(\x03R\rrestoreUnixMs\x12#\n" +
-	"\rstyle_holders\x18\x04 \x03(\tR\fstyleHolders\"X\n" +
+	"\rstyle_holders\x18\x04 \x03(\tR\fstyleHolders\x128\n" +
+	"\vheld_styles\x18\x05 \x03(\v2\x17.sketchmix.v1.HeldStyleR\n" +
+	"heldStyles\"X\n" +
 	"\x12DropMembersRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
 	"\astudios\x18\x02 \x03(\tR\astudios\x12\x16\n" +
@@ -2491,13 +2521,14 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x05mixes\x18\x01 \x03(\x04R\x05mixes\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x14\n" +
 	"\x12PauseMixesResponse\"\x15\n" +
-	"\x13ListPartnersRequest\"\xd5\x01\n" +
+	"\x13ListPartnersRequest\"\xfd\x01\n" +
 	"\aPartner\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1b\n" +
 	"\tis_online\x18\x02 \x01(\bR\bisOnline\x121\n" +
 	"\x15is_shared_with_caller\x18\x03 \x01(\bR\x12isSharedWithCaller\x12+\n" +
 	"\x11requires_approval\x18\x04 \x01(\bR\x10requiresApproval\x125\n" +
-	"\aprofile\x18\x05 \x01(\v2\x1b.sketchmix.v1.StudioProfileR\aprofile\"\xec\x01\n" +
+	"\aprofile\x18\x05 \x01(\v2\x1b.sketchmix.v1.StudioProfileR\aprofile\x12&\n" +
+	"\x0fhas_older_agent\x18\x06 \x01(\bR\rhasOlderAgent\"\xec\x01\n" +
 	"\x14ListPartnersResponse\x121\n" +
 	"\bpartners\x18\x01 \x03(\v2\x15.sketchmix.v1.PartnerR\bpartners\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x125\n" +
@@ -2505,7 +2536,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x19instance_conflict_unix_ms\x18\x04 \x01(\x03R\x16instanceConflictUnixMs\"\x0e\n" +
 	"\fLeaveRequest\"4\n" +
 	"\rLeaveResponse\x12#\n" +
-	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\x9c\f\n" +
+	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\xa1\x0e\n" +
 	"\x12CoordinatorService\x12N\n" +
 	"\vOpenSession\x12\x1c.sketchmix.v1.SessionRequest\x1a\x1d.sketchmix.v1.SessionResponse(\x010\x01\x12V\n" +
 	"\vUploadDelta\x12 .sketchmix.v1.UploadDeltaRequest\x1a!.sketchmix.v1.UploadDeltaResponse(\x010\x01\x12T\n" +
@@ -2525,7 +2556,11 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"SetSharing\x12\x1f.sketchmix.v1.SetSharingRequest\x1a .sketchmix.v1.SetSharingResponse\x12P\n" +
 	"\x0eGetCommitPoint\x12#.sketchmix.v1.GetCommitPointRequest\x1a\x19.sketchmix.v1.CommitPoint\x12R\n" +
-	"\x0fCommitDecisions\x12$.sketchmix.v1.CommitDecisionsRequest\x1a\x19.sketchmix.v1.CommitPoint\x12O\n" +
+	"\x0fCommitDecisions\x12$.sketchmix.v1.CommitDecisionsRequest\x1a\x19.sketchmix.v1.CommitPoint\x12[\n" +
+	"\x0eAddDepositKeys\x12#.sketchmix.v1.AddDepositKeysRequest\x1a$.sketchmix.v1.AddDepositKeysResponse\x12U\n" +
+	"\fListDeposits\x12!.sketchmix.v1.ListDepositsRequest\x1a\".sketchmix.v1.ListDepositsResponse\x12O\n" +
+	"\n" +
+	"GetDeposit\x12\x1f.sketchmix.v1.GetDepositRequest\x1a .sketchmix.v1.GetDepositResponse\x12O\n" +
 	"\n" +
 	"SetProfile\x12\x1f.sketchmix.v1.SetProfileRequest\x1a .sketchmix.v1.SetProfileResponse\x12O\n" +
 	"\n" +
@@ -2586,19 +2621,27 @@ var file_api_v1_coordinator_proto_goTypes = []any{
 	(*ListPartnersResponse)(nil),   // 36: sketchmix.v1.ListPartnersResponse
 	(*LeaveRequest)(nil),           // 37: sketchmix.v1.LeaveRequest
 	(*LeaveResponse)(nil),          // 38: sketchmix.v1.LeaveResponse
-	(*Refusal)(nil),                // 39: sketchmix.v1.Refusal
-	(*MixSpec)(nil),                // 40: sketchmix.v1.MixSpec
-	(*MixStatus)(nil),              // 41: sketchmix.v1.MixStatus
-	(*Version)(nil),                // 42: sketchmix.v1.Version
-	(*Checkpoint)(nil),             // 43: sketchmix.v1.Checkpoint
-	(*Model)(nil),                  // 44: sketchmix.v1.Model
-	(*MixRequest)(nil),             // 45: sketchmix.v1.MixRequest
-	(*Mix)(nil),                    // 46: sketchmix.v1.Mix
-	(*Sharing)(nil),                // 47: sketchmix.v1.Sharing
-	(*StudioProfile)(nil),          // 48: sketchmix.v1.StudioProfile
-	(*GetCommitPointRequest)(nil),  // 49: sketchmix.v1.GetCommitPointRequest
-	(*CommitDecisionsRequest)(nil), // 50: sketchmix.v1.CommitDecisionsRequest
-	(*CommitPoint)(nil),            // 51: sketchmix.v1.CommitPoint
+	(*DepositHeader)(nil),          // 39: sketchmix.v1.DepositHeader
+	(*Refusal)(nil),                // 40: sketchmix.v1.Refusal
+	(*MixSpec)(nil),                // 41: sketchmix.v1.MixSpec
+	(*MixStatus)(nil),              // 42: sketchmix.v1.MixStatus
+	(*Version)(nil),                // 43: sketchmix.v1.Version
+	(*Checkpoint)(nil),             // 44: sketchmix.v1.Checkpoint
+	(*Model)(nil),                  // 45: sketchmix.v1.Model
+	(*MixRequest)(nil),             // 46: sketchmix.v1.MixRequest
+	(*Mix)(nil),                    // 47: sketchmix.v1.Mix
+	(*HeldStyle)(nil),              // 48: sketchmix.v1.HeldStyle
+	(*Sharing)(nil),                // 49: sketchmix.v1.Sharing
+	(*StudioProfile)(nil),          // 50: sketchmix.v1.StudioProfile
+	(*GetCommitPointRequest)(nil),  // 51: sketchmix.v1.GetCommitPointRequest
+	(*CommitDecisionsRequest)(nil), // 52: sketchmix.v1.CommitDecisionsRequest
+	(*AddDepositKeysRequest)(nil),  // 53: sketchmix.v1.AddDepositKeysRequest
+	(*ListDepositsRequest)(nil),    // 54: sketchmix.v1.ListDepositsRequest
+	(*GetDepositRequest)(nil),      // 55: sketchmix.v1.GetDepositRequest
+	(*CommitPoint)(nil),            // 56: sketchmix.v1.CommitPoint
+	(*AddDepositKeysResponse)(nil), // 57: sketchmix.v1.AddDepositKeysResponse
+	(*ListDepositsResponse)(nil),   // 58: sketchmix.v1.ListDepositsResponse
+	(*GetDepositResponse)(nil),     // 59: sketchmix.v1.GetDepositResponse
 }
 var file_api_v1_coordinator_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.SessionRequest.hello:type_name -> sketchmix.v1.Hello
@@ -2606,80 +2649,88 @@ var file_api_v1_coordinator_proto_depIdxs = []int32{
 	6,  // 2: sketchmix.v1.SessionRequest.skips:type_name -> sketchmix.v1.Skip
 	3,  // 3: sketchmix.v1.Hello.known_mixes:type_name -> sketchmix.v1.VersionReference
 	2,  // 4: sketchmix.v1.Hello.held_mixes:type_name -> sketchmix.v1.HeldMixes
-	4,  // 5: sketchmix.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
-	8,  // 6: sketchmix.v1.SessionResponse.replies:type_name -> sketchmix.v1.Reply
-	9,  // 7: sketchmix.v1.SessionResponse.events:type_name -> sketchmix.v1.MixEvent
-	39, // 8: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
-	40, // 9: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
-	41, // 10: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
-	42, // 11: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
-	11, // 12: sketchmix.v1.UploadDeltaRequest.offer:type_name -> sketchmix.v1.Offer
-	4,  // 13: sketchmix.v1.Offer.header:type_name -> sketchmix.v1.DeltaHeader
-	39, // 14: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
-	3,  // 15: sketchmix.v1.GetVersionsRequest.after:type_name -> sketchmix.v1.VersionReference
-	14, // 16: sketchmix.v1.GetVersionsRequest.resume:type_name -> sketchmix.v1.ChunkPosition
-	14, // 17: sketchmix.v1.Chunk.position:type_name -> sketchmix.v1.ChunkPosition
-	43, // 18: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
-	42, // 19: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
-	15, // 20: sketchmix.v1.GetVersionsResponse.chunk:type_name -> sketchmix.v1.Chunk
-	14, // 21: sketchmix.v1.GetModelRequest.resume:type_name -> sketchmix.v1.ChunkPosition
-	44, // 22: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
-	15, // 23: sketchmix.v1.GetModelResponse.chunk:type_name -> sketchmix.v1.Chunk
-	45, // 24: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
-	46, // 25: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
-	46, // 26: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
-	47, // 27: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
-	47, // 28: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
-	48, // 29: sketchmix.v1.SetProfileRequest.profile:type_name -> sketchmix.v1.StudioProfile
-	48, // 30: sketchmix.v1.Partner.profile:type_name -> sketchmix.v1.StudioProfile
-	35, // 31: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
-	47, // 32: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
-	48, // 33: sketchmix.v1.ListPartnersResponse.profile:type_name -> sketchmix.v1.StudioProfile
-	0,  // 34: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
-	10, // 35: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
-	13, // 36: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
-	17, // 37: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
-	19, // 38: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
-	20, // 39: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
-	22, // 40: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	20, // 41: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
-	20, // 42: sketchmix.v1.CoordinatorService.DeleteMix:input_type -> sketchmix.v1.MixReference
-	24, // 43: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
-	20, // 44: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
-	25, // 45: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
-	26, // 46: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
-	28, // 47: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	49, // 48: sketchmix.v1.CoordinatorService.GetCommitPoint:input_type -> sketchmix.v1.GetCommitPointRequest
-	50, // 49: sketchmix.v1.CoordinatorService.CommitDecisions:input_type -> sketchmix.v1.CommitDecisionsRequest
-	30, // 50: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
-	32, // 51: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
-	34, // 52: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	37, // 53: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	7,  // 54: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
-	12, // 55: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
-	16, // 56: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
-	18, // 57: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
-	21, // 58: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
-	21, // 59: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
-	23, // 60: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	21, // 61: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
-	21, // 62: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
-	21, // 63: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
-	21, // 64: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
-	21, // 65: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
-	27, // 66: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
-	29, // 67: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
-	51, // 68: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
-	51, // 69: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
-	31, // 70: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
-	33, // 71: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
-	36, // 72: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	38, // 73: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	54, // [54:74] is the sub-list for method output_type
-	34, // [34:54] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	39, // 5: sketchmix.v1.DeltaHeader.deposit:type_name -> sketchmix.v1.DepositHeader
+	4,  // 6: sketchmix.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	8,  // 7: sketchmix.v1.SessionResponse.replies:type_name -> sketchmix.v1.Reply
+	9,  // 8: sketchmix.v1.SessionResponse.events:type_name -> sketchmix.v1.MixEvent
+	40, // 9: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
+	41, // 10: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
+	42, // 11: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
+	43, // 12: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
+	11, // 13: sketchmix.v1.UploadDeltaRequest.offer:type_name -> sketchmix.v1.Offer
+	4,  // 14: sketchmix.v1.Offer.header:type_name -> sketchmix.v1.DeltaHeader
+	40, // 15: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
+	3,  // 16: sketchmix.v1.GetVersionsRequest.after:type_name -> sketchmix.v1.VersionReference
+	14, // 17: sketchmix.v1.GetVersionsRequest.resume:type_name -> sketchmix.v1.ChunkPosition
+	14, // 18: sketchmix.v1.Chunk.position:type_name -> sketchmix.v1.ChunkPosition
+	44, // 19: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
+	43, // 20: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
+	15, // 21: sketchmix.v1.GetVersionsResponse.chunk:type_name -> sketchmix.v1.Chunk
+	14, // 22: sketchmix.v1.GetModelRequest.resume:type_name -> sketchmix.v1.ChunkPosition
+	45, // 23: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
+	15, // 24: sketchmix.v1.GetModelResponse.chunk:type_name -> sketchmix.v1.Chunk
+	46, // 25: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
+	47, // 26: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
+	47, // 27: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
+	48, // 28: sketchmix.v1.ListMixesResponse.held_styles:type_name -> sketchmix.v1.HeldStyle
+	49, // 29: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
+	49, // 30: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
+	50, // 31: sketchmix.v1.SetProfileRequest.profile:type_name -> sketchmix.v1.StudioProfile
+	50, // 32: sketchmix.v1.Partner.profile:type_name -> sketchmix.v1.StudioProfile
+	35, // 33: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
+	49, // 34: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
+	50, // 35: sketchmix.v1.ListPartnersResponse.profile:type_name -> sketchmix.v1.StudioProfile
+	0,  // 36: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
+	10, // 37: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
+	13, // 38: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
+	17, // 39: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
+	19, // 40: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
+	20, // 41: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
+	22, // 42: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	20, // 43: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
+	20, // 44: sketchmix.v1.CoordinatorService.DeleteMix:input_type -> sketchmix.v1.MixReference
+	24, // 45: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
+	20, // 46: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
+	25, // 47: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
+	26, // 48: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
+	28, // 49: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
+	51, // 50: sketchmix.v1.CoordinatorService.GetCommitPoint:input_type -> sketchmix.v1.GetCommitPointRequest
+	52, // 51: sketchmix.v1.CoordinatorService.CommitDecisions:input_type -> sketchmix.v1.CommitDecisionsRequest
+	53, // 52: sketchmix.v1.CoordinatorService.AddDepositKeys:input_type -> sketchmix.v1.AddDepositKeysRequest
+	54, // 53: sketchmix.v1.CoordinatorService.ListDeposits:input_type -> sketchmix.v1.ListDepositsRequest
+	55, // 54: sketchmix.v1.CoordinatorService.GetDeposit:input_type -> sketchmix.v1.GetDepositRequest
+	30, // 55: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
+	32, // 56: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
+	34, // 57: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	37, // 58: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	7,  // 59: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
+	12, // 60: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
+	16, // 61: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
+	18, // 62: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
+	21, // 63: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
+	21, // 64: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
+	23, // 65: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	21, // 66: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
+	21, // 67: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
+	21, // 68: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
+	21, // 69: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
+	21, // 70: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
+	27, // 71: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
+	29, // 72: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
+	56, // 73: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
+	56, // 74: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
+	57, // 75: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
+	58, // 76: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
+	59, // 77: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
+	31, // 78: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
+	33, // 79: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
+	36, // 80: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	38, // 81: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	59, // [59:82] is the sub-list for method output_type
+	36, // [36:59] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_coordinator_proto_init() }
@@ -2688,6 +2739,7 @@ func file_api_v1_coordinator_proto_init() {
 		return
 	}
 	file_api_v1_commit_point_proto_init()
+	file_api_v1_deposit_proto_init()
 	file_api_v1_mix_proto_init()
 	file_api_v1_model_proto_init()
 	file_api_v1_refusal_proto_init()

@@ -185,8 +185,10 @@ type MixRequest struct {
 	// The requester's generator needs no upload of the requester, which therefore is private unless it shares its style with the whole
 	// cohort. Dropped without a head_key, and below feature level 4.
 	AllowsPrivateRequester bool `protobuf:"varint,12,opt,name=allows_private_requester,json=allowsPrivateRequester,proto3" json:"allows_private_requester,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The mix has one version, the mean of its contributing members' deposits, which only the requester receives. Feature level 4.
+	UsesDeposits  bool `protobuf:"varint,13,opt,name=uses_deposits,json=usesDeposits,proto3" json:"uses_deposits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MixRequest) Reset() {
@@ -299,6 +301,13 @@ func (x *MixRequest) GetRefreshedMix() uint64 {
 func (x *MixRequest) GetAllowsPrivateRequester() bool {
 	if x != nil {
 		return x.AllowsPrivateRequester
+	}
+	return false
+}
+
+func (x *MixRequest) GetUsesDeposits() bool {
+	if x != nil {
+		return x.UsesDeposits
 	}
 	return false
 }
@@ -473,7 +482,10 @@ type MemberStatus struct {
 	// unknown. It is from the same upload as style_revision.
 	AncestryDigest uint32 `protobuf:"fixed32,12,opt,name=ancestry_digest,json=ancestryDigest,proto3" json:"ancestry_digest,omitempty"`
 	// The member uploads nothing more, and counts for no quorum. This is permanent. See MixRequest.allows_private_requester.
-	IsPrivate     bool `protobuf:"varint,13,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
+	IsPrivate   bool        `protobuf:"varint,13,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
+	DepositNeed DepositNeed `protobuf:"varint,14,opt,name=deposit_need,json=depositNeed,proto3,enum=sketchmix.v1.DepositNeed" json:"deposit_need,omitempty"`
+	// When the deposit in the mix's version was stored.
+	DepositUnixMs int64 `protobuf:"varint,15,opt,name=deposit_unix_ms,json=depositUnixMs,proto3" json:"deposit_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +609,20 @@ func (x *MemberStatus) GetIsPrivate() bool {
 		return x.IsPrivate
 	}
 	return false
+}
+
+func (x *MemberStatus) GetDepositNeed() DepositNeed {
+	if x != nil {
+		return x.DepositNeed
+	}
+	return DepositNeed_DEPOSIT_NEED_UNSPECIFIED
+}
+
+func (x *MemberStatus) GetDepositUnixMs() int64 {
+	if x != nil {
+		return x.DepositUnixMs
+	}
+	return 0
 }
 
 // MixStatus is the mutable part of a mix.
@@ -814,9 +840,11 @@ type MixUsage struct {
 	// By member index: the largest CPU time that the member has reported for the mix.
 	ComputeMs []uint64 `protobuf:"varint,5,rep,packed,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
 	// The indexes of the members of a sealed mix whose preview or final head the coordinator has accepted.
-	HeadMembers   []uint32 `protobuf:"varint,6,rep,packed,name=head_members,json=headMembers,proto3" json:"head_members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeadMembers []uint32 `protobuf:"varint,6,rep,packed,name=head_members,json=headMembers,proto3" json:"head_members,omitempty"`
+	// By member index: the downloads of its deposit. Empty before the first.
+	DeliveryCounts []uint64 `protobuf:"varint,7,rep,packed,name=delivery_counts,json=deliveryCounts,proto3" json:"delivery_counts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MixUsage) Reset() {
@@ -887,6 +915,13 @@ func (x *MixUsage) GetComputeMs() []uint64 {
 func (x *MixUsage) GetHeadMembers() []uint32 {
 	if x != nil {
 		return x.HeadMembers
+	}
+	return nil
+}
+
+func (x *MixUsage) GetDeliveryCounts() []uint64 {
+	if x != nil {
+		return x.DeliveryCounts
 	}
 	return nil
 }
@@ -1315,7 +1350,7 @@ var File_api_v1_mix_proto protoreflect.FileDescriptor
 
 const file_api_v1_mix_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/v1/mix.proto\x12\fsketchmix.v1\"\xa5\x03\n" +
+	"\x10api/v1/mix.proto\x12\fsketchmix.v1\x1a\x14api/v1/deposit.proto\"\xca\x03\n" +
 	"\n" +
 	"MixRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -1333,7 +1368,8 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"is_refresh\x18\n" +
 	" \x01(\bR\tisRefresh\x12#\n" +
 	"\rrefreshed_mix\x18\v \x01(\x04R\frefreshedMix\x128\n" +
-	"\x18allows_private_requester\x18\f \x01(\bR\x16allowsPrivateRequester\"T\n" +
+	"\x18allows_private_requester\x18\f \x01(\bR\x16allowsPrivateRequester\x12#\n" +
+	"\ruses_deposits\x18\r \x01(\bR\fusesDeposits\"T\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1d\n" +
 	"\n" +
@@ -1344,7 +1380,7 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\x12!\n" +
 	"\fgenesis_hash\x18\x03 \x01(\fR\vgenesisHash\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12#\n" +
-	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\xe4\x03\n" +
+	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\xca\x04\n" +
 	"\fMemberStatus\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.sketchmix.v1.MemberRoleR\x04role\x12\x1f\n" +
 	"\vdrop_reason\x18\x02 \x01(\tR\n" +
@@ -1364,7 +1400,9 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\rclipped_count\x18\v \x01(\rR\fclippedCount\x12'\n" +
 	"\x0fancestry_digest\x18\f \x01(\aR\x0eancestryDigest\x12\x1d\n" +
 	"\n" +
-	"is_private\x18\r \x01(\bR\tisPrivate\"\xa8\x03\n" +
+	"is_private\x18\r \x01(\bR\tisPrivate\x12<\n" +
+	"\fdeposit_need\x18\x0e \x01(\x0e2\x19.sketchmix.v1.DepositNeedR\vdepositNeed\x12&\n" +
+	"\x0fdeposit_unix_ms\x18\x0f \x01(\x03R\rdepositUnixMs\"\xa8\x03\n" +
 	"\tMixStatus\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.sketchmix.v1.MixStateR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -1383,7 +1421,7 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\x03Mix\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12,\n" +
-	"\x05usage\x18\x03 \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usage\"\x87\x02\n" +
+	"\x05usage\x18\x03 \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usage\"\xb0\x02\n" +
 	"\bMixUsage\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x01 \x01(\x03R\rstartedUnixMs\x125\n" +
 	"\x17rounds_finished_unix_ms\x18\x02 \x01(\x03R\x14roundsFinishedUnixMs\x123\n" +
@@ -1391,7 +1429,8 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\x0eaccepted_bytes\x18\x04 \x03(\x04R\racceptedBytes\x12\x1d\n" +
 	"\n" +
 	"compute_ms\x18\x05 \x03(\x04R\tcomputeMs\x12!\n" +
-	"\fhead_members\x18\x06 \x03(\rR\vheadMembers\"I\n" +
+	"\fhead_members\x18\x06 \x03(\rR\vheadMembers\x12'\n" +
+	"\x0fdelivery_counts\x18\a \x03(\x04R\x0edeliveryCounts\"I\n" +
 	"\fContribution\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x8b\x03\n" +
@@ -1474,28 +1513,30 @@ var file_api_v1_mix_proto_goTypes = []any{
 	(*Row)(nil),          // 11: sketchmix.v1.Row
 	(*Version)(nil),      // 12: sketchmix.v1.Version
 	(*Checkpoint)(nil),   // 13: sketchmix.v1.Checkpoint
+	(DepositNeed)(0),     // 14: sketchmix.v1.DepositNeed
 }
 var file_api_v1_mix_proto_depIdxs = []int32{
 	3,  // 0: sketchmix.v1.MixRequest.cohort:type_name -> sketchmix.v1.Share
 	2,  // 1: sketchmix.v1.MixSpec.request:type_name -> sketchmix.v1.MixRequest
 	1,  // 2: sketchmix.v1.MemberStatus.role:type_name -> sketchmix.v1.MemberRole
-	0,  // 3: sketchmix.v1.MixStatus.state:type_name -> sketchmix.v1.MixState
-	5,  // 4: sketchmix.v1.MixStatus.members:type_name -> sketchmix.v1.MemberStatus
-	4,  // 5: sketchmix.v1.Mix.spec:type_name -> sketchmix.v1.MixSpec
-	6,  // 6: sketchmix.v1.Mix.status:type_name -> sketchmix.v1.MixStatus
-	8,  // 7: sketchmix.v1.Mix.usage:type_name -> sketchmix.v1.MixUsage
-	9,  // 8: sketchmix.v1.Receipt.contributions:type_name -> sketchmix.v1.Contribution
-	9,  // 9: sketchmix.v1.Receipt.previews:type_name -> sketchmix.v1.Contribution
-	10, // 10: sketchmix.v1.Version.receipt:type_name -> sketchmix.v1.Receipt
-	11, // 11: sketchmix.v1.Version.rows:type_name -> sketchmix.v1.Row
-	10, // 12: sketchmix.v1.Checkpoint.receipt:type_name -> sketchmix.v1.Receipt
-	11, // 13: sketchmix.v1.Checkpoint.rows:type_name -> sketchmix.v1.Row
-	10, // 14: sketchmix.v1.Checkpoint.skipped_receipts:type_name -> sketchmix.v1.Receipt
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 3: sketchmix.v1.MemberStatus.deposit_need:type_name -> sketchmix.v1.DepositNeed
+	0,  // 4: sketchmix.v1.MixStatus.state:type_name -> sketchmix.v1.MixState
+	5,  // 5: sketchmix.v1.MixStatus.members:type_name -> sketchmix.v1.MemberStatus
+	4,  // 6: sketchmix.v1.Mix.spec:type_name -> sketchmix.v1.MixSpec
+	6,  // 7: sketchmix.v1.Mix.status:type_name -> sketchmix.v1.MixStatus
+	8,  // 8: sketchmix.v1.Mix.usage:type_name -> sketchmix.v1.MixUsage
+	9,  // 9: sketchmix.v1.Receipt.contributions:type_name -> sketchmix.v1.Contribution
+	9,  // 10: sketchmix.v1.Receipt.previews:type_name -> sketchmix.v1.Contribution
+	10, // 11: sketchmix.v1.Version.receipt:type_name -> sketchmix.v1.Receipt
+	11, // 12: sketchmix.v1.Version.rows:type_name -> sketchmix.v1.Row
+	10, // 13: sketchmix.v1.Checkpoint.receipt:type_name -> sketchmix.v1.Receipt
+	11, // 14: sketchmix.v1.Checkpoint.rows:type_name -> sketchmix.v1.Row
+	10, // 15: sketchmix.v1.Checkpoint.skipped_receipts:type_name -> sketchmix.v1.Receipt
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_mix_proto_init() }
@@ -1503,6 +1544,7 @@ func file_api_v1_mix_proto_init() {
 	if File_api_v1_mix_proto != nil {
 		return
 	}
+	file_api_v1_deposit_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -72,6 +72,8 @@ const (
 	RefusalCode_REFUSAL_CODE_MODEL_RETIRED RefusalCode = 27
 	// The request names another commit point than the current one, or the studio must report first.
 	RefusalCode_REFUSAL_CODE_COMMIT_POINT_OUTDATED RefusalCode = 28
+	// The deposit was withdrawn or has expired.
+	RefusalCode_REFUSAL_CODE_DEPOSIT_ENDED RefusalCode = 29
 )
 
 // Enum value maps for RefusalCode.
@@ -106,6 +108,7 @@ var (
 		26: "REFUSAL_CODE_INSTANCE_FENCED",
 		27: "REFUSAL_CODE_MODEL_RETIRED",
 		28: "REFUSAL_CODE_COMMIT_POINT_OUTDATED",
+		29: "REFUSAL_CODE_DEPOSIT_ENDED",
 	}
 	RefusalCode_value = map[string]int32{
 		"REFUSAL_CODE_UNSPECIFIED":           0,
@@ -137,6 +140,7 @@ var (
 		"REFUSAL_CODE_INSTANCE_FENCED":       26,
 		"REFUSAL_CODE_MODEL_RETIRED":         27,
 		"REFUSAL_CODE_COMMIT_POINT_OUTDATED": 28,
+		"REFUSAL_CODE_DEPOSIT_ENDED":         29,
 	}
 )
 
@@ -247,7 +251,7 @@ const file_api_v1_refusal_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.sketchmix.v1.RefusalCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\"\n" +
-	"\rlast_heard_ms\x18\x04 \x01(\x04R\vlastHeardMs*\xc0\a\n" +
+	"\rlast_heard_ms\x18\x04 \x01(\x04R\vlastHeardMs*\xe0\a\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_CODE_INVALID_REQUEST\x10\x01\x12\x1c\n" +
@@ -278,7 +282,8 @@ const file_api_v1_refusal_proto_rawDesc = "" +
 	"\x1dREFUSAL_CODE_UPGRADE_REQUIRED\x10\x19\x12 \n" +
 	"\x1cREFUSAL_CODE_INSTANCE_FENCED\x10\x1a\x12\x1e\n" +
 	"\x1aREFUSAL_CODE_MODEL_RETIRED\x10\x1b\x12&\n" +
-	"\"REFUSAL_CODE_COMMIT_POINT_OUTDATED\x10\x1cB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\"REFUSAL_CODE_COMMIT_POINT_OUTDATED\x10\x1c\x12\x1e\n" +
+	"\x1aREFUSAL_CODE_DEPOSIT_ENDED\x10\x1dB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_refusal_proto_rawDescOnce sync.Once

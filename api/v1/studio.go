@@ -44,3 +44,17 @@ func (x *Sharing) FindStyle(style string) *Sharing {
 	}
 	return nil
 }
+
+// CheckUsable refuses a style of studio with which a mix could never complete.
+func (x *StyleProfile) CheckUsable(studio string) error {
+	problem := map[StyleState]string{StyleState_STYLE_STATE_ABSENT: "no", StyleState_STYLE_STATE_UNDERSIZED: "too few"}[x.GetState()]
+	if problem == "" {
+		return nil
+	}
+	name := "style " + x.GetStyle()
+	if x.GetStyle() == "" {
+		name = "default style"
+	}
+	return NewRefusal(RefusalCode_REFUSAL_CODE_NOT_SHARED, "%s does not offer that style at present, because its %s has %s pairs",
+		studio, name, problem)
+}

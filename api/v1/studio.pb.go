@@ -21,6 +21,68 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// StyleState says whether a style can be in a mix.
+type StyleState int32
+
+const (
+	// The agent has not reported it.
+	StyleState_STYLE_STATE_UNSPECIFIED StyleState = 0
+	StyleState_STYLE_STATE_READY       StyleState = 1
+	// A mix waits for the style's first import, or until its files are readable again.
+	StyleState_STYLE_STATE_IMPORTING  StyleState = 2
+	StyleState_STYLE_STATE_UNREADABLE StyleState = 3
+	// A mix is refused, because the style has too few pairs, or none.
+	StyleState_STYLE_STATE_UNDERSIZED StyleState = 4
+	StyleState_STYLE_STATE_ABSENT     StyleState = 5
+)
+
+// Enum value maps for StyleState.
+var (
+	StyleState_name = map[int32]string{
+		0: "STYLE_STATE_UNSPECIFIED",
+		1: "STYLE_STATE_READY",
+		2: "STYLE_STATE_IMPORTING",
+		3: "STYLE_STATE_UNREADABLE",
+		4: "STYLE_STATE_UNDERSIZED",
+		5: "STYLE_STATE_ABSENT",
+	}
+	StyleState_value = map[string]int32{
+		"STYLE_STATE_UNSPECIFIED": 0,
+		"STYLE_STATE_READY":       1,
+		"STYLE_STATE_IMPORTING":   2,
+		"STYLE_STATE_UNREADABLE":  3,
+		"STYLE_STATE_UNDERSIZED":  4,
+		"STYLE_STATE_ABSENT":      5,
+	}
+)
+
+func (x StyleState) Enum() *StyleState {
+	p := new(StyleState)
+	*p = x
+	return p
+}
+
+func (x StyleState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StyleState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_studio_proto_enumTypes[0].Descriptor()
+}
+
+func (StyleState) Type() protoreflect.EnumType {
+	return &file_api_v1_studio_proto_enumTypes[0]
+}
+
+func (x StyleState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StyleState.Descriptor instead.
+func (StyleState) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{0}
+}
+
 // Sharing is a studio's consent to the use of its style.
 type Sharing struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -256,8 +318,10 @@ type StyleProfile struct {
 	// Replaces revision for a style that should not be selected: one without pairs, or a default style that has too few beside
 	// named ones. The coordinator keeps it from feature level 3.
 	UndersizedRevision uint64 `protobuf:"varint,6,opt,name=undersized_revision,json=undersizedRevision,proto3" json:"undersized_revision,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The coordinator keeps it from feature level 4.
+	State         StyleState `protobuf:"varint,7,opt,name=state,proto3,enum=sketchmix.v1.StyleState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StyleProfile) Reset() {
@@ -332,6 +396,75 @@ func (x *StyleProfile) GetUndersizedRevision() uint64 {
 	return 0
 }
 
+func (x *StyleProfile) GetState() StyleState {
+	if x != nil {
+		return x.State
+	}
+	return StyleState_STYLE_STATE_UNSPECIFIED
+}
+
+// HeldStyle says that a requester has received a head of one of a studio's styles.
+type HeldStyle struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Style  string                 `protobuf:"bytes,2,opt,name=style,proto3" json:"style,omitempty"`
+	// The latest mix that has delivered it. Each restore of the cluster starts another entry.
+	Mix           uint64 `protobuf:"varint,3,opt,name=mix,proto3" json:"mix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldStyle) Reset() {
+	*x = HeldStyle{}
+	mi := &file_api_v1_studio_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldStyle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldStyle) ProtoMessage() {}
+
+func (x *HeldStyle) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_studio_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldStyle.ProtoReflect.Descriptor instead.
+func (*HeldStyle) Descriptor() ([]byte, []int) {
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HeldStyle) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *HeldStyle) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
+func (x *HeldStyle) GetMix() uint64 {
+	if x != nil {
+		return x.Mix
+	}
+	return 0
+}
+
 // Studio is a member of the consortium.
 type Studio struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -358,7 +491,7 @@ type Studio struct {
 
 func (x *Studio) Reset() {
 	*x = Studio{}
-	mi := &file_api_v1_studio_proto_msgTypes[4]
+	mi := &file_api_v1_studio_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +503,7 @@ func (x *Studio) String() string {
 func (*Studio) ProtoMessage() {}
 
 func (x *Studio) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_studio_proto_msgTypes[4]
+	mi := &file_api_v1_studio_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +516,7 @@ func (x *Studio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Studio.ProtoReflect.Descriptor instead.
 func (*Studio) Descriptor() ([]byte, []int) {
-	return file_api_v1_studio_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Studio) GetId() string {
@@ -484,7 +617,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_v1_studio_proto_msgTypes[5]
+	mi := &file_api_v1_studio_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +629,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_studio_proto_msgTypes[5]
+	mi := &file_api_v1_studio_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +642,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_v1_studio_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settings) GetOfflineTimeoutMs() uint64 {
@@ -580,7 +713,7 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x06models\x18\x02 \x03(\tR\x06models\x12\x19\n" +
 	"\bhead_key\x18\x03 \x01(\fR\aheadKey\x122\n" +
 	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\x12)\n" +
-	"\x10predates_restore\x18\x05 \x01(\bR\x0fpredatesRestore\"\xdf\x01\n" +
+	"\x10predates_restore\x18\x05 \x01(\bR\x0fpredatesRestore\"\x8f\x02\n" +
 	"\fStyleProfile\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1a\n" +
@@ -588,7 +721,12 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x11requires_approval\x18\x04 \x01(\bR\x10requiresApproval\x12\x1d\n" +
 	"\n" +
 	"image_size\x18\x05 \x01(\rR\timageSize\x12/\n" +
-	"\x13undersized_revision\x18\x06 \x01(\x04R\x12undersizedRevision\"\xaf\x03\n" +
+	"\x13undersized_revision\x18\x06 \x01(\x04R\x12undersizedRevision\x12.\n" +
+	"\x05state\x18\a \x01(\x0e2\x18.sketchmix.v1.StyleStateR\x05state\"K\n" +
+	"\tHeldStyle\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
+	"\x05style\x18\x02 \x01(\tR\x05style\x12\x10\n" +
+	"\x03mix\x18\x03 \x01(\x04R\x03mix\"\xaf\x03\n" +
 	"\x06Studio\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12'\n" +
@@ -612,7 +750,15 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x13weight_retention_ms\x18\x04 \x01(\x04R\x11weightRetentionMs\x120\n" +
 	"\x14receipt_retention_ms\x18\x05 \x01(\x04R\x12receiptRetentionMs\x127\n" +
 	"\x18max_concurrent_mix_count\x18\x06 \x01(\x04R\x15maxConcurrentMixCount\x12/\n" +
-	"\x14max_queued_mix_count\x18\a \x01(\x04R\x11maxQueuedMixCountB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\x14max_queued_mix_count\x18\a \x01(\x04R\x11maxQueuedMixCount*\xab\x01\n" +
+	"\n" +
+	"StyleState\x12\x1b\n" +
+	"\x17STYLE_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11STYLE_STATE_READY\x10\x01\x12\x19\n" +
+	"\x15STYLE_STATE_IMPORTING\x10\x02\x12\x1a\n" +
+	"\x16STYLE_STATE_UNREADABLE\x10\x03\x12\x1a\n" +
+	"\x16STYLE_STATE_UNDERSIZED\x10\x04\x12\x16\n" +
+	"\x12STYLE_STATE_ABSENT\x10\x05B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_studio_proto_rawDescOnce sync.Once
@@ -626,25 +772,29 @@ func file_api_v1_studio_proto_rawDescGZIP() []byte {
 	return file_api_v1_studio_proto_rawDescData
 }
 
-var file_api_v1_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_v1_studio_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_v1_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_v1_studio_proto_goTypes = []any{
-	(*Sharing)(nil),       // 0: sketchmix.v1.Sharing
-	(*StyleSharing)(nil),  // 1: sketchmix.v1.StyleSharing
-	(*StudioProfile)(nil), // 2: sketchmix.v1.StudioProfile
-	(*StyleProfile)(nil),  // 3: sketchmix.v1.StyleProfile
-	(*Studio)(nil),        // 4: sketchmix.v1.Studio
-	(*Settings)(nil),      // 5: sketchmix.v1.Settings
+	(StyleState)(0),       // 0: sketchmix.v1.StyleState
+	(*Sharing)(nil),       // 1: sketchmix.v1.Sharing
+	(*StyleSharing)(nil),  // 2: sketchmix.v1.StyleSharing
+	(*StudioProfile)(nil), // 3: sketchmix.v1.StudioProfile
+	(*StyleProfile)(nil),  // 4: sketchmix.v1.StyleProfile
+	(*HeldStyle)(nil),     // 5: sketchmix.v1.HeldStyle
+	(*Studio)(nil),        // 6: sketchmix.v1.Studio
+	(*Settings)(nil),      // 7: sketchmix.v1.Settings
 }
 var file_api_v1_studio_proto_depIdxs = []int32{
-	1, // 0: sketchmix.v1.Sharing.styles:type_name -> sketchmix.v1.StyleSharing
-	0, // 1: sketchmix.v1.StyleSharing.sharing:type_name -> sketchmix.v1.Sharing
-	3, // 2: sketchmix.v1.StudioProfile.styles:type_name -> sketchmix.v1.StyleProfile
-	0, // 3: sketchmix.v1.Studio.sharing:type_name -> sketchmix.v1.Sharing
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: sketchmix.v1.Sharing.styles:type_name -> sketchmix.v1.StyleSharing
+	1, // 1: sketchmix.v1.StyleSharing.sharing:type_name -> sketchmix.v1.Sharing
+	4, // 2: sketchmix.v1.StudioProfile.styles:type_name -> sketchmix.v1.StyleProfile
+	0, // 3: sketchmix.v1.StyleProfile.state:type_name -> sketchmix.v1.StyleState
+	1, // 4: sketchmix.v1.Studio.sharing:type_name -> sketchmix.v1.Sharing
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_studio_proto_init() }
@@ -657,13 +807,14 @@ func file_api_v1_studio_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_studio_proto_rawDesc), len(file_api_v1_studio_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   6,
+			NumEnums:      1,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_api_v1_studio_proto_goTypes,
 		DependencyIndexes: file_api_v1_studio_proto_depIdxs,
+		EnumInfos:         file_api_v1_studio_proto_enumTypes,
 		MessageInfos:      file_api_v1_studio_proto_msgTypes,
 	}.Build()
 	File_api_v1_studio_proto = out.File

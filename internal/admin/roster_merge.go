@@ -100,8 +100,9 @@ func uniteStyleHolders(rosters []*apiv1.Roster) map[string]*apiv1.StudioHistory 
 	united := new(apiv1.Roster)
 	for _, roster := range rosters {
 		for studioID, history := range roster.Histories {
-			holders := &united.GetOrAddHistory(studioID).StyleHolders
-			*holders = sortUnique(*holders, history.GetStyleHolders())
+			merged := united.GetOrAddHistory(studioID)
+			merged.StyleHolders = sortUnique(merged.StyleHolders, history.GetStyleHolders())
+			merged.HeldStyles = state.UniteHeldStyles(merged.HeldStyles, history.GetHeldStyles())
 		}
 	}
 	return united.Histories

@@ -26,6 +26,8 @@ const (
 	KindDelivery     Kind = "delivery"      // Version, Digest (the version's hash)
 	KindUnknownMix   Kind = "unknown_mix"   // RequestTimeNs, ReceiptRetentionMs
 	KindMixList      Kind = "mix_list"      // AfterMix, ListedMixes, RequestTimeNs, ReceiptRetentionMs
+	KindDeposit      Kind = "deposit"       // MemberIndex, Digest, RequestTimeNs
+	KindCommit       Kind = "commit"        // PreviousSharing, Sharing, WithdrawnStyles, RequestTimeNs
 	KindEnd          Kind = "end"           // RecordCount, if Merge wrote it
 )
 
@@ -69,6 +71,11 @@ type Record struct {
 	// ListedMixes are the first of the studio's mixes above AfterMix, in ascending order. It is empty if there is none.
 	ListedMixes []uint64 `json:"listed_mixes,omitempty"`
 	AfterMix    uint64   `json:"after_mix,omitempty"`
+	MemberIndex uint32   `json:"member_index,omitempty"`
+
+	PreviousSharing *apiv1.Sharing `json:"previous_sharing,omitempty"`
+	Sharing         *apiv1.Sharing `json:"sharing,omitempty"`
+	WithdrawnStyles []string       `json:"withdrawn_styles,omitempty"`
 }
 
 // Row is the payload of one member's per-member tensors.

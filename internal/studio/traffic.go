@@ -53,3 +53,15 @@ func (o trafficObserver) ObserveMixList(afterMix uint64, mixes []uint64, request
 		observer.ObserveMixList(afterMix, mixes, requestTime, receiptRetentionMs)
 	}
 }
+
+func (o trafficObserver) ObserveDeposit(request *apiv1.GetDepositRequest, digest []byte, requestTime time.Time) {
+	if observer, isObserver := o.Observer.(client.DepositObserver); isObserver {
+		observer.ObserveDeposit(request, digest, requestTime)
+	}
+}
+
+func (o trafficObserver) ObserveCommit(previous, next *apiv1.Sharing, withdrawnStyles []string, requestTime time.Time) {
+	if observer, isObserver := o.Observer.(client.DepositObserver); isObserver {
+		observer.ObserveCommit(previous, next, withdrawnStyles, requestTime)
+	}
+}

@@ -81,6 +81,15 @@ const (
 	// CoordinatorServiceCommitDecisionsProcedure is the fully-qualified name of the
 	// CoordinatorService's CommitDecisions RPC.
 	CoordinatorServiceCommitDecisionsProcedure = "/sketchmix.v1.CoordinatorService/CommitDecisions"
+	// CoordinatorServiceAddDepositKeysProcedure is the fully-qualified name of the CoordinatorService's
+	// AddDepositKeys RPC.
+	CoordinatorServiceAddDepositKeysProcedure = "/sketchmix.v1.CoordinatorService/AddDepositKeys"
+	// CoordinatorServiceListDepositsProcedure is the fully-qualified name of the CoordinatorService's
+	// ListDeposits RPC.
+	CoordinatorServiceListDepositsProcedure = "/sketchmix.v1.CoordinatorService/ListDeposits"
+	// CoordinatorServiceGetDepositProcedure is the fully-qualified name of the CoordinatorService's
+	// GetDeposit RPC.
+	CoordinatorServiceGetDepositProcedure = "/sketchmix.v1.CoordinatorService/GetDeposit"
 	// CoordinatorServiceSetProfileProcedure is the fully-qualified name of the CoordinatorService's
 	// SetProfile RPC.
 	CoordinatorServiceSetProfileProcedure = "/sketchmix.v1.CoordinatorService/SetProfile"
@@ -125,6 +134,11 @@ type CoordinatorServiceClient interface {
 	GetCommitPoint(context.Context, *connect.Request[v1.GetCommitPointRequest]) (*connect.Response[v1.CommitPoint], error)
 	// CommitDecisions changes the caller's commit point by compare-and-swap, with the effects of SetSharing. Feature level 4.
 	CommitDecisions(context.Context, *connect.Request[v1.CommitDecisionsRequest]) (*connect.Response[v1.CommitPoint], error)
+	// AddDepositKeys stores keys of a deposit, which is uploaded like a delta. The three calls need feature level 4.
+	AddDepositKeys(context.Context, *connect.Request[v1.AddDepositKeysRequest]) (*connect.Response[v1.AddDepositKeysResponse], error)
+	ListDeposits(context.Context, *connect.Request[v1.ListDepositsRequest]) (*connect.Response[v1.ListDepositsResponse], error)
+	// GetDeposit is for the requester of a mix of deposits. It records the delivery first.
+	GetDeposit(context.Context, *connect.Request[v1.GetDepositRequest]) (*connect.Response[v1.GetDepositResponse], error)
 	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
 	SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error)
 	// PauseMixes reports that the caller cannot work on some mixes at present, or that it can again. Feature level 2.
@@ -242,6 +256,24 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("CommitDecisions")),
 			connect.WithClientOptions(opts...),
 		),
+		addDepositKeys: connect.NewClient[v1.AddDepositKeysRequest, v1.AddDepositKeysResponse](
+			httpClient,
+			baseURL+CoordinatorServiceAddDepositKeysProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("AddDepositKeys")),
+			connect.WithClientOptions(opts...),
+		),
+		listDeposits: connect.NewClient[v1.ListDepositsRequest, v1.ListDepositsResponse](
+			httpClient,
+			baseURL+CoordinatorServiceListDepositsProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("ListDeposits")),
+			connect.WithClientOptions(opts...),
+		),
+		getDeposit: connect.NewClient[v1.GetDepositRequest, v1.GetDepositResponse](
+			httpClient,
+			baseURL+CoordinatorServiceGetDepositProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("GetDeposit")),
+			connect.WithClientOptions(opts...),
+		),
 		setProfile: connect.NewClient[v1.SetProfileRequest, v1.SetProfileResponse](
 			httpClient,
 			baseURL+CoordinatorServiceSetProfileProcedure,
@@ -287,6 +319,9 @@ type coordinatorServiceClient struct {
 	setSharing      *connect.Client[v1.SetSharingRequest, v1.SetSharingResponse]
 	getCommitPoint  *connect.Client[v1.GetCommitPointRequest, v1.CommitPoint]
 	commitDecisions *connect.Client[v1.CommitDecisionsRequest, v1.CommitPoint]
+	addDepositKeys  *connect.Client[v1.AddDepositKeysRequest, v1.AddDepositKeysResponse]
+	listDeposits    *connect.Client[v1.ListDepositsRequest, v1.ListDepositsResponse]
+	getDeposit      *connect.Client[v1.GetDepositRequest, v1.GetDepositResponse]
 	setProfile      *connect.Client[v1.SetProfileRequest, v1.SetProfileResponse]
 	pauseMixes      *connect.Client[v1.PauseMixesRequest, v1.PauseMixesResponse]
 	listPartners    *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
@@ -373,6 +408,21 @@ func (c *coordinatorServiceClient) CommitDecisions(ctx context.Context, req *con
 	return c.commitDecisions.CallUnary(ctx, req)
 }
 
+// AddDepositKeys calls sketchmix.v1.CoordinatorService.AddDepositKeys.
+func (c *coordinatorServiceClient) AddDepositKeys(ctx context.Context, req *connect.Request[v1.AddDepositKeysRequest]) (*connect.Response[v1.AddDepositKeysResponse], error) {
+	return c.addDepositKeys.CallUnary(ctx, req)
+}
+
+// ListDeposits calls sketchmix.v1.CoordinatorService.ListDeposits.
+func (c *coordinatorServiceClient) ListDeposits(ctx context.Context, req *connect.Request[v1.ListDepositsRequest]) (*connect.Response[v1.ListDepositsResponse], error) {
+	return c.listDeposits.CallUnary(ctx, req)
+}
+
+// GetDeposit calls sketchmix.v1.CoordinatorService.GetDeposit.
+func (c *coordinatorServiceClient) GetDeposit(ctx context.Context, req *connect.Request[v1.GetDepositRequest]) (*connect.Response[v1.GetDepositResponse], error) {
+	return c.getDeposit.CallUnary(ctx, req)
+}
+
 // SetProfile calls sketchmix.v1.CoordinatorService.SetProfile.
 func (c *coordinatorServiceClient) SetProfile(ctx context.Context, req *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error) {
 	return c.setProfile.CallUnary(ctx, req)
@@ -423,6 +473,11 @@ type CoordinatorServiceHandler interface {
 	GetCommitPoint(context.Context, *connect.Request[v1.GetCommitPointRequest]) (*connect.Response[v1.CommitPoint], error)
 	// CommitDecisions changes the caller's commit point by compare-and-swap, with the effects of SetSharing. Feature level 4.
 	CommitDecisions(context.Context, *connect.Request[v1.CommitDecisionsRequest]) (*connect.Response[v1.CommitPoint], error)
+	// AddDepositKeys stores keys of a deposit, which is uploaded like a delta. The three calls need feature level 4.
+	AddDepositKeys(context.Context, *connect.Request[v1.AddDepositKeysRequest]) (*connect.Response[v1.AddDepositKeysResponse], error)
+	ListDeposits(context.Context, *connect.Request[v1.ListDepositsRequest]) (*connect.Response[v1.ListDepositsResponse], error)
+	// GetDeposit is for the requester of a mix of deposits. It records the delivery first.
+	GetDeposit(context.Context, *connect.Request[v1.GetDepositRequest]) (*connect.Response[v1.GetDepositResponse], error)
 	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
 	SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error)
 	// PauseMixes reports that the caller cannot work on some mixes at present, or that it can again. Feature level 2.
@@ -536,6 +591,24 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("CommitDecisions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceAddDepositKeysHandler := connect.NewUnaryHandler(
+		CoordinatorServiceAddDepositKeysProcedure,
+		svc.AddDepositKeys,
+		connect.WithSchema(coordinatorServiceMethods.ByName("AddDepositKeys")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceListDepositsHandler := connect.NewUnaryHandler(
+		CoordinatorServiceListDepositsProcedure,
+		svc.ListDeposits,
+		connect.WithSchema(coordinatorServiceMethods.ByName("ListDeposits")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceGetDepositHandler := connect.NewUnaryHandler(
+		CoordinatorServiceGetDepositProcedure,
+		svc.GetDeposit,
+		connect.WithSchema(coordinatorServiceMethods.ByName("GetDeposit")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceSetProfileHandler := connect.NewUnaryHandler(
 		CoordinatorServiceSetProfileProcedure,
 		svc.SetProfile,
@@ -594,6 +667,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceGetCommitPointHandler.ServeHTTP(w, r)
 		case CoordinatorServiceCommitDecisionsProcedure:
 			coordinatorServiceCommitDecisionsHandler.ServeHTTP(w, r)
+		case CoordinatorServiceAddDepositKeysProcedure:
+			coordinatorServiceAddDepositKeysHandler.ServeHTTP(w, r)
+		case CoordinatorServiceListDepositsProcedure:
+			coordinatorServiceListDepositsHandler.ServeHTTP(w, r)
+		case CoordinatorServiceGetDepositProcedure:
+			coordinatorServiceGetDepositHandler.ServeHTTP(w, r)
 		case CoordinatorServiceSetProfileProcedure:
 			coordinatorServiceSetProfileHandler.ServeHTTP(w, r)
 		case CoordinatorServicePauseMixesProcedure:
@@ -673,6 +752,18 @@ func (UnimplementedCoordinatorServiceHandler) GetCommitPoint(context.Context, *c
 
 func (UnimplementedCoordinatorServiceHandler) CommitDecisions(context.Context, *connect.Request[v1.CommitDecisionsRequest]) (*connect.Response[v1.CommitPoint], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.CommitDecisions is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) AddDepositKeys(context.Context, *connect.Request[v1.AddDepositKeysRequest]) (*connect.Response[v1.AddDepositKeysResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.AddDepositKeys is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) ListDeposits(context.Context, *connect.Request[v1.ListDepositsRequest]) (*connect.Response[v1.ListDepositsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.ListDeposits is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) GetDeposit(context.Context, *connect.Request[v1.GetDepositRequest]) (*connect.Response[v1.GetDepositResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.GetDeposit is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error) {

@@ -66,6 +66,9 @@ func (m *liveMix) publishStatus(machine *state.Machine, store kv.Reader, mix *ap
 				change.versions = nil
 			}
 		}
+		if memberIndex > 0 && mix.GetSpec().UsesDeposits() {
+			change.versions, change.areVersionsDeferred = nil, true
+		}
 		for _, outbox := range subscribers {
 			outbox.addEvent(change)
 		}
@@ -76,6 +79,7 @@ func (m *liveMix) publishStatus(machine *state.Machine, store kv.Reader, mix *ap
 func (r *versionReader) readFirstChange(mix *apiv1.Mix, heldVersion uint32) mixChange {
 	isSealed, status := mix.GetSpec().IsSealed(), mix.GetStatus()
 	change := mixChange{mix: mix, areVersionsDeferred: isSealed && isSkipping(status, mix.GetSpec().FindMember(r.viewer))}
+	change.areVersionsDeferred = change.areVersionsDeferred || mix.GetSpec().UsesDeposits() && r.viewer != mix.GetSpec().GetRequester()
 	mayBeMerged := isSealed && status.GetVersion() >= heldVersion+state.MinMergedRoundCount
 	if !change.areVersionsDeferred && !mayBeMerged {
 		change.versions = r.readVersions(mix, heldVersion)

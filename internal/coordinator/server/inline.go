@@ -193,7 +193,7 @@ func (s *session) serveDeferredRequests() {
 
 // resolveMix must follow a linearizable read.
 func (r *inlineRequest) resolveMix() {
-	definition, err := r.session.server.readDefinition(r.session.studio, r.mix)
+	definition, err := r.session.server.readDefinition(r.session.studio, r.upload.GetHeader())
 	if refusal := apiv1.FindRefusal(err); refusal != nil {
 		r.sendReply(refusal)
 	} else if err != nil {

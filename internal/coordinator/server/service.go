@@ -81,7 +81,14 @@ func (s *service) ListMixes(
 		}
 		response.Mixes, err = machine.ListMixes(store, caller, request.Msg.GetAfterMix(), mixPageSize)
 		if err == nil && len(response.Mixes) == 0 && response.RestoreUnixMs != 0 {
-			response.StyleHolders, err = state.ReadStyleHolders(store, caller)
+			var history *apiv1.StudioHistory
+			history, err = state.ReadHolders(store, caller)
+			response.StyleHolders, response.HeldStyles = history.GetStyleHolders(), history.GetHeldStyles()
+			for _, held := range response.HeldStyles {
+				if !getCall(ctx).hasProtocol3 {
+					response.StyleHolders = append(response.StyleHolders, held.GetHolder())
+				}
+			}
 		}
 		return err
 	})

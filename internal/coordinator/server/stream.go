@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -63,9 +64,16 @@ func copyHeader(header *apiv1.DeltaHeader) *apiv1.DeltaHeader {
 	if header == nil {
 		return nil
 	}
-	return &apiv1.DeltaHeader{
+	copied := &apiv1.DeltaHeader{
 		Mix: header.GetMix(), Round: header.GetRound(), BaseVersion: header.GetBaseVersion(), Phase: header.GetPhase(),
 		StyleRevision: header.GetStyleRevision(), ComputeMs: header.GetComputeMs(), AncestryDigest: header.GetAncestryDigest(),
 		CommitPoint: header.GetCommitPoint(),
 	}
+	if deposit := header.GetDeposit(); header.IsDeposit() {
+		copied.Deposit = &apiv1.DepositHeader{
+			Model: strings.Clone(deposit.GetModel()), Style: strings.Clone(deposit.GetStyle()),
+			DeltaBytes: deposit.GetDeltaBytes(), Mix: deposit.GetMix(),
+		}
+	}
+	return copied
 }

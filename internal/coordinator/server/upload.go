@@ -132,7 +132,7 @@ func (u *largeUpload) receiveOffer(ctx context.Context) error {
 	if u.definition = u.server.directory.findLiveMix(u.studio.id, number); u.definition == nil {
 		err := u.server.waitLinearizable(ctx)
 		if err == nil {
-			u.definition, err = u.server.readDefinition(u.studio, number)
+			u.definition, err = u.server.readDefinition(u.studio, u.offer.GetHeader())
 		}
 		if err != nil {
 			return err

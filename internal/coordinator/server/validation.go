@@ -9,9 +9,16 @@ import (
 
 // readDefinition also finds an ended mix, for which a repeated upload is still acknowledged. Its refusal is valid only
 // after a linearizable read.
-func (s *Server) readDefinition(caller *studio, number uint64) (definition *mixDefinition, err error) {
+func (s *Server) readDefinition(caller *studio, header *apiv1.DeltaHeader) (definition *mixDefinition, err error) {
 	err = s.stateMachine.View(func(machine *state.Machine, store kv.Reader) error {
-		mix, err := machine.GetMix(store, caller.id, number)
+		if deposit := header.GetDeposit(); header.IsDeposit() {
+			definition = &mixDefinition{spec: &apiv1.MixSpec{Request: &apiv1.MixRequest{BudgetBytes: apiv1.MaxBudgetBytes}}}
+			if definition.layout, err = machine.GetDepositLayout(deposit.GetModel()); err == nil && deposit.GetStyle() != "" {
+				err = apiv1.CheckStyleName(deposit.GetStyle())
+			}
+			return err
+		}
+		mix, err := machine.GetMix(store, caller.id, header.GetMix())
 		if err == nil {
 			definition, err = newMixDefinition(machine, mix.GetSpec())
 		}
@@ -32,6 +39,9 @@ func (d *mixDefinition) checkBudget(sizeBytes uint64) *apiv1.Refusal {
 func (d *mixDefinition) validateDelta(sender *studio, header *apiv1.DeltaHeader, payload []byte) (uint64, *apiv1.Refusal) {
 	sender.validationSlots <- struct{}{}
 	defer func() { <-sender.validationSlots }()
+	if header.IsDeposit() {
+		return d.layout.MeasureDelta(0, payload[:min(uint32(len(payload)), header.GetDeposit().GetDeltaBytes())])
+	}
 	return d.layout.MeasureUpload(header, payload)
 }
 

@@ -152,6 +152,9 @@ func (t *transaction) applyStudioCommand(command *statepb.Command, result *Resul
 	}
 	switch operation := command.Operation.(type) {
 	case *statepb.Command_Upload:
+		if operation.Upload.Header.IsDeposit() {
+			return t.storeDeposit(caller, operation.Upload, command.DeltaNorm)
+		}
 		return t.acceptDelta(caller, operation.Upload, command.DeltaNorm)
 	case *statepb.Command_SetProfile:
 		return t.setProfile(caller, operation.SetProfile)
@@ -160,6 +163,10 @@ func (t *transaction) applyStudioCommand(command *statepb.Command, result *Resul
 	case *statepb.Command_DeleteMix:
 		return t.controlMix(caller, operation.DeleteMix.Mix, result, t.deleteMix)
 	case *statepb.Command_Claim:
+		if offer := operation.Claim; offer.Header.IsDeposit() {
+			result.IsDelivered, err = t.checkDeposit(caller, offer.Header, offer.SizeBytes, offer.Digest)
+			return err
+		}
 		return t.claimSlot(caller, operation.Claim, result)
 	case *statepb.Command_ReleaseClaim:
 		return t.releaseClaim(caller, operation.ReleaseClaim)
@@ -169,6 +176,10 @@ func (t *transaction) applyStudioCommand(command *statepb.Command, result *Resul
 		return t.replaceSharing(caller, operation.SetSharing)
 	case *statepb.Command_CommitDecisions:
 		return t.commitDecisions(caller, operation.CommitDecisions, result)
+	case *statepb.Command_AddDepositKeys:
+		return t.addDepositKeys(caller, operation.AddDepositKeys)
+	case *statepb.Command_RecordDelivery:
+		return t.recordDelivery(caller, operation.RecordDelivery)
 	case *statepb.Command_CreateMix:
 		return t.createMix(caller, operation.CreateMix, result)
 	case *statepb.Command_CancelMix:

@@ -128,14 +128,3 @@ func (x *AuditIndex) GetRoster(machine *Machine, store kv.Reader) (*apiv1.Roster
 	}
 	return roster, machine.addCommittedLogs(store, roster)
 }
-
-// AddStyleHolders reads only the store, so it need not exclude Apply. A holder stays one forever.
-func AddStyleHolders(roster *apiv1.Roster, store kv.Reader) error {
-	prefix := newKey(styleHolderPrefix)
-	return store.Scan(prefix, prefix.getUpperBound(), func(holderKey, _ []byte) bool {
-		studioID, holder, _ := strings.Cut(string(holderKey[1:len(holderKey)-1]), "\x00")
-		history := roster.GetOrAddHistory(studioID)
-		history.StyleHolders = append(history.StyleHolders, holder)
-		return true
-	})
-}

@@ -13,7 +13,8 @@ type RosterRecords kv.Memory
 // AddRecord copies the record if the roster needs it.
 func (r RosterRecords) AddRecord(recordKey, value []byte) {
 	switch recordKey[0] {
-	case globalsPrefix, studioPrefix, auditEventPrefix, revocationListPrefix, lastRestorePrefix, styleHolderPrefix, committedLogPrefix:
+	case globalsPrefix, studioPrefix, auditEventPrefix, revocationListPrefix, lastRestorePrefix, styleHolderPrefix,
+		heldStylePrefix, committedLogPrefix:
 		kv.Memory(r).Set(recordKey, value)
 	}
 }

@@ -40,6 +40,7 @@ func (t *transaction) applyTick(tick *statepb.Tick) {
 		if member.Studio.IsOnline && t.globals.NowMs-member.LastHeardMs >= t.globals.Settings.OfflineTimeoutMs {
 			t.setPresenceFlag(member, &member.Studio.IsOnline, false)
 		}
+		t.sweepDeposits(member)
 	}
 	t.failUncomputableMixes()
 	t.advanceDueMixes()

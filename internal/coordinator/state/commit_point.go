@@ -73,12 +73,16 @@ func (m *Machine) checkToken(caller *studio, token uint64) error {
 	return nil
 }
 
-// checkCommitPoint admits an upload or a widening only if its sender has seen every committed restriction, and the coordinator
+// checkCommitPoint admits an upload only if its sender has seen every committed restriction, and the coordinator
 // every restriction that a rollback may have lost.
 func (m *Machine) checkCommitPoint(caller *studio, token uint64) error {
 	if !m.HasLevel4() || !caller.HasCommitted && token == 0 {
 		return nil
 	}
+	return m.checkReportedToken(caller, token)
+}
+
+func (m *Machine) checkReportedToken(caller *studio, token uint64) error {
 	if !caller.IsReported {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_COMMIT_POINT_OUTDATED,
 			"studio %q has not reported its restrictions since its join or the cluster's last restore or recovery", caller.Studio.Id)
@@ -107,12 +111,12 @@ func (t *transaction) commitDecisions(owner *studio, request *apiv1.CommitDecisi
 	err = cmp.Or(t.checkToken(owner, request.BaseToken), checkLength("digests", request.Digests.SizeVT(), maxDigestsBytes))
 	sharing := cmp.Or(request.Sharing, owner.Studio.Sharing)
 	if request.IsWidening {
-		err = cmp.Or(err, t.checkCommitPoint(owner, request.BaseToken))
+		err = cmp.Or(err, t.checkReportedToken(owner, request.BaseToken))
 	} else {
 		sharing = apiv1.IntersectSharing(owner.Studio.Sharing, sharing)
 	}
 	if err == nil {
-		err = t.setSharing(owner, sharing)
+		err = t.setSharing(owner, sharing, request.WithdrawnStyles...)
 	}
 	if err != nil {
 		return err
@@ -132,8 +136,10 @@ func (t *transaction) beginGeneration() {
 	t.globals.Generation = computeShortDigest(binary.BigEndian.AppendUint64(t.encodeRecord(t.globals.LastTick), t.globals.LastMixNumber))
 	for _, member := range t.studios {
 		member.IsReported = false
-		t.markStudioDirty(member)
+		t.writeDeposits(member, nil)
 	}
+	t.deletePrefix(newKey(depositPrefix)) // A scan per deposit would visit all the earlier deletions.
+	resetTimers(t.liveMixes)
 }
 
 // addCommittedLogs completes a roster of this state.

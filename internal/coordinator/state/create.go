@@ -98,6 +98,7 @@ func (m *Machine) normalizeRequest(callerID string, received *apiv1.MixRequest) 
 	}
 	if m.HasLevel4() {
 		request.RefreshedMix, request.AllowsPrivateRequester = received.RefreshedMix, received.AllowsPrivateRequester && len(received.HeadKey) > 0
+		request.UsesDeposits = received.UsesDeposits
 	}
 	if m.hasLevel2() {
 		return request, copyLevel2Fields(request, received)
@@ -151,7 +152,8 @@ func (t *transaction) checkAdmission(caller *studio, request *apiv1.MixRequest, 
 	}
 	excessCount := uint64(0)
 	if t.hasLevel2() {
-		if err := cmp.Or(t.checkPlan(request, layout), t.checkPartners(request)); err != nil {
+		err := cmp.Or(t.checkPlan(request, layout), t.checkPartners(request), t.checkStyleStates(request), t.checkDepositRequest(request))
+		if err != nil {
 			return err
 		}
 		// Waiting mixes may exceed the limit of concurrent ones, and then count against the queue.

@@ -24,7 +24,7 @@ func newUndecodableRefusal() *apiv1.Refusal {
 }
 
 // EncodeCommand returns an entry that every release decodes, or a refusal. It removes from command the parts that have no
-// effect, and may be arbitrarily deep or long. An upload needs no check: its only string is an enrolled studio's ID.
+// effect, and may be arbitrarily deep or long. An upload needs no check: the node has validated its strings.
 func EncodeCommand(command *statepb.Command) ([]byte, error) {
 	if command.GetUpload() != nil {
 		return command.MarshalVT()

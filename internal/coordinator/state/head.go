@@ -61,7 +61,7 @@ func (t *transaction) chainHeads(mix *mixEntry, receipt *apiv1.Receipt) {
 // listHeadMembers returns the members of a sealed mix that have sent a head, also to a round that has not committed.
 func (mix *mixEntry) listHeadMembers(store kv.Reader) (indexes []uint32, err error) {
 	for index, record := range mix.MemberRecords {
-		if record.Head != nil || (mix.hasOpenRound() && mix.Status.IsCatchUp && mix.hasDelivered(index)) {
+		if record.Head != nil || len(record.DepositDigest) > 0 || (mix.hasOpenRound() && mix.Status.IsCatchUp && mix.hasDelivered(index)) {
 			indexes = append(indexes, uint32(index))
 		}
 	}

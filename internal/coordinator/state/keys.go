@@ -47,6 +47,9 @@ const (
 
 	// Feature level 4.
 	committedLogPrefix = 'D' // studio → CommittedLog; kept after a removal
+	heldStylePrefix    = 'Y' // studio, holder, style → mix
+	depositListPrefix  = 'L' // studio → DepositList
+	depositPrefix      = 'T' // studio, digest, part → delta or sealed head; or studio, digest, part, requester → DepositKey
 )
 
 // marker is the value of an index key.

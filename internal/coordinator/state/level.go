@@ -35,7 +35,8 @@ func isLevel2Operation(command *statepb.Command) bool {
 // NeedsLevel4 reports whether a node must not propose the command below feature level 4, because it would stop an older
 // node or because level 3 ignores a field of it.
 func NeedsLevel4(command *statepb.Command) bool {
-	return command.GetCommitDecisions() != nil || command.GetRecordPin() != nil
+	return command.GetCommitDecisions() != nil || command.GetAddDepositKeys() != nil || command.GetRecordDelivery() != nil ||
+		command.GetCreateMix().GetUsesDeposits() || command.GetRecordPin() != nil
 }
 
 // isRaisingLevel reports whether a RaiseLevel command has begun to index the mixes, and more of them must follow.

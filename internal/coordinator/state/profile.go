@@ -51,6 +51,9 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 		if t.HasLevel3() {
 			stored.UndersizedRevision = style.UndersizedRevision
 		}
+		if t.HasLevel4() {
+			stored.State = style.State
+		}
 		profile.Styles = append(profile.Styles, stored)
 	}
 	if err != nil {
@@ -61,7 +64,27 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 	} else {
 		t.writeRecord(profileKey, profile)
 	}
+	t.advanceDepositMixes(owner)
 	return nil
+}
+
+// readStyleProfile returns nil for a style that its studio has not published.
+func (t *transaction) readStyleProfile(share *apiv1.Share) *apiv1.StyleProfile {
+	profile, err := readRecord[apiv1.StudioProfile](t.batch, newKey(profilePrefix).addName(share.Studio))
+	t.recordError(err)
+	for _, style := range profile.GetStyles() {
+		if style.Style == share.Style {
+			return style
+		}
+	}
+	return nil
+}
+
+func (t *transaction) checkStyleStates(request *apiv1.MixRequest) (err error) {
+	for _, share := range request.Cohort[1:] {
+		err = cmp.Or(err, t.readStyleProfile(share).CheckUsable(share.Studio))
+	}
+	return err
 }
 
 // markProfileRestored records that the studio may have published other revisions after the backup. A studio that has never joined
@@ -92,7 +115,7 @@ func (m *Machine) ListPartners(store kv.Reader, viewer string) (*apiv1.ListPartn
 			profile = cmp.Or(profile, new(apiv1.StudioProfile))
 			profile.Styles = listSharedStyles(profile, listed.Sharing, viewer)
 			response.Partners = append(response.Partners, &apiv1.Partner{
-				Studio: listed.Id, IsOnline: listed.IsOnline, Profile: profile,
+				Studio: listed.Id, IsOnline: listed.IsOnline, Profile: profile, HasOlderAgent: m.studios[listed.Id].hasOlderAgent(),
 				IsSharedWithCaller: listed.Sharing.IsSharedWith(viewer), RequiresApproval: listed.Sharing.GetRequiresApproval(),
 			})
 		}

@@ -238,7 +238,7 @@ func TestLimitOfRunningMixesHoldsAfterEveryCommand(t *testing.T) {
 }
 
 func TestOutcomeIsIndependentOfBatchingAndReloading(t *testing.T) {
-	checkWorkloads(t, func(t *rapid.T, f *fixture) {
+	checkAllWorkloads(t, func(t *rapid.T, f *fixture) {
 		store := kv.Memory{}
 		for start := 0; start < len(f.log); {
 			end := min(start+rapid.IntRange(1, 200).Draw(t, "batch size"), len(f.log))
@@ -259,7 +259,7 @@ func TestOutcomeIsIndependentOfBatchingAndReloading(t *testing.T) {
 
 // A machine that was just loaded advances every mix on a tick.
 func TestSkippingIdleMixesChangesNothing(t *testing.T) {
-	checkWorkloads(t, func(t *rapid.T, f *fixture) {
+	checkAllWorkloads(t, func(t *rapid.T, f *fixture) {
 		expectedStore, actualStore := kv.Memory{}, kv.Memory{}
 		running, err := state.Load(actualStore)
 		require.NoError(t, err)

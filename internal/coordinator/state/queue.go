@@ -96,7 +96,8 @@ func (t *transaction) wouldRun(mix *mixEntry, waits waitCounts) bool {
 		return mix.isAvailable(0) && mix.countMembers(mix.canContribute) >= mix.computeQuorum()
 	}
 	isAvailable := func(index int) bool {
-		return mix.studios[index].Studio.IsOnline && mix.Status.Members[index].PauseReason == "" &&
+		isPresent := mix.studios[index].Studio.IsOnline && mix.Status.Members[index].PauseReason == ""
+		return (isPresent || index > 0 && mix.Spec.UsesDeposits()) &&
 			waits[mix.getWorkKind(index)] < t.globals.Settings.MaxConcurrentMixCount
 	}
 	return isAvailable(0) && (mix.Status.HasFinishedRounds || mix.computeQuorum() <= mix.countMembers(func(index int) bool {

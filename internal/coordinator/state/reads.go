@@ -92,6 +92,9 @@ func (m *Machine) findWeights(store kv.Reader, viewer string, number uint64) (*m
 		return nil, 0, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_WEIGHTS_EXPIRED,
 			"the weights of mix %d were deleted after their retention period", number)
 	}
+	if err == nil && viewerIndex > 0 && mix.Spec.UsesDeposits() {
+		err = mix.checkRequester(viewerIndex, "read the weights of")
+	}
 	if err == nil {
 		err = m.checkRemovalsApplied(mix)
 	}

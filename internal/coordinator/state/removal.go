@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
@@ -48,7 +47,7 @@ func (t *transaction) removeStudio(studioID string, removal *statepb.RemoveStudi
 		return t.eraseStudioAtLevel1(removed, result)
 	}
 	t.batch.Delete(newKey(profilePrefix).addName(studioID))
-	holders, err := ReadStyleHolders(t.batch, studioID)
+	holders, err := readHolderIDs(t.batch, studioID)
 	t.recordError(err)
 	removed.StyleHolders, result.StyleHolders = holders, holders
 	if !wasRemoved {
@@ -147,27 +146,6 @@ func (m *Machine) isBeingErased(mix *mixEntry, index int) bool {
 	return slices.ContainsFunc(m.globals.Erasures, func(erasure *statepb.Erasure) bool {
 		return erasure.Studio == mix.studios[index].Studio.Id && mix.Spec.Number <= erasure.LastMix
 	})
-}
-
-// recordStyleHolder notes that the requester can read a head of the member.
-func (t *transaction) recordStyleHolder(spec *apiv1.MixSpec, index int) {
-	if (t.hasLevel2() || t.isRaisingLevel()) && index > 0 {
-		t.batch.Set(getStyleHolderKey(spec, index), marker)
-	}
-}
-
-// ReadStyleHolders returns the requesters that have received a head of the studio, from feature level 2.
-func ReadStyleHolders(store kv.Reader, studioID string) (holders []string, err error) {
-	prefix := newKey(styleHolderPrefix).addName(studioID)
-	err = store.Scan(prefix, prefix.getUpperBound(), func(holderKey, _ []byte) bool {
-		holders = append(holders, string(holderKey[len(prefix):len(holderKey)-1]))
-		return true
-	})
-	return holders, err
-}
-
-func getStyleHolderKey(spec *apiv1.MixSpec, index int) key {
-	return newKey(styleHolderPrefix).addName(spec.Request.Cohort[index].Studio).addName(spec.GetRequester())
 }
 
 // eraseStudioAtLevel1 visits every mix of the studio in one command.

@@ -135,12 +135,7 @@ func (t *transaction) adoptMergedRoster(merged *apiv1.Roster) {
 	}
 	for _, member := range merged.Studios {
 		t.addStyleHolders(member.Id, merged.Histories[member.Id].GetStyleHolders())
-	}
-}
-
-func (t *transaction) addStyleHolders(studioID string, holders []string) {
-	for _, holder := range holders {
-		t.batch.Set(newKey(styleHolderPrefix).addName(studioID).addName(holder), marker)
+		t.addHeldStyles(member.Id, merged.Histories[member.Id].GetHeldStyles())
 	}
 }
 

@@ -69,6 +69,9 @@ func (mix *mixEntry) computeQuorum() uint32 {
 	if mix.Status.IsCatchUp {
 		return 1
 	}
+	if mix.Spec.UsesDeposits() {
+		return uint32(mix.Status.CountContributingMembers())
+	}
 	return uint32(mix.Status.CountContributingMembers())/2 + 1
 }
 

@@ -41,8 +41,9 @@ func BuildLostHistory(request *apiv1.StartRecoveryRequest, committed *apiv1.Rost
 		}
 	}
 	for _, studioID := range slices.Sorted(maps.Keys(request.GetStyleHolders())) {
-		if holders := request.StyleHolders[studioID].GetStyleHolders(); len(holders) > 0 {
-			lost.StyleHolders = append(lost.StyleHolders, &statepb.LostStyleHolders{Studio: studioID, Holders: holders})
+		if history := request.StyleHolders[studioID]; len(history.GetStyleHolders())+len(history.GetHeldStyles()) > 0 {
+			lost.StyleHolders = append(lost.StyleHolders,
+				&statepb.LostStyleHolders{Studio: studioID, Holders: history.StyleHolders, HeldStyles: history.HeldStyles})
 		}
 	}
 	return lost
@@ -102,6 +103,7 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 	t.recordError(t.skipLostAuditEvents(lost))
 	for _, member := range lost.GetStyleHolders() {
 		t.addStyleHolders(member.Studio, member.Holders)
+		t.addHeldStyles(member.Studio, member.HeldStyles)
 	}
 	t.recordError(t.repeatLostRemovals(lost.GetRemovals()))
 	for _, ended := range lost.GetEndedKeys() {

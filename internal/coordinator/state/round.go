@@ -63,6 +63,8 @@ func (t *transaction) makeTransition(mix *mixEntry) bool {
 		t.discardRound(mix)
 		t.finishRounds(mix)
 		return true
+	case mix.Spec.UsesDeposits():
+		return t.advanceDepositRound(mix)
 	}
 	if t.assignRoles(mix); mix.isQueued() {
 		return false
@@ -103,7 +105,7 @@ func (mix *mixEntry) computeDueTime(index int) uint64 {
 }
 
 func (mix *mixEntry) isDeliveryDue(index int) bool {
-	return mix.Status.Members[index].Role == roleExpected && mix.isAvailable(index)
+	return mix.Status.Members[index].Role == roleExpected && mix.isAvailable(index) && !mix.Spec.UsesDeposits()
 }
 
 func (t *transaction) computeDeadline(mix *mixEntry) uint64 {

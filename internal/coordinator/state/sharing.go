@@ -48,7 +48,7 @@ func (m *Machine) mergeEnrolledSharing(owner *studio, received *apiv1.Sharing) *
 }
 
 // setSharing also drops the studio from the live mixes that the new consent forbids. In its own mixes it becomes private.
-func (t *transaction) setSharing(owner *studio, received *apiv1.Sharing) error {
+func (t *transaction) setSharing(owner *studio, received *apiv1.Sharing, withdrawnStyles ...string) error {
 	sharing, err := copyStyleSharing(received)
 	if err == nil && t.hasLevel2() {
 		err = copyNamedStyles(sharing, received)
@@ -56,7 +56,9 @@ func (t *transaction) setSharing(owner *studio, received *apiv1.Sharing) error {
 	if err != nil {
 		return err
 	}
+	previous := owner.Studio.Sharing
 	owner.Studio.Sharing, owner.SharingChangeId = sharing, 0
+	t.deleteRestrictedDeposits(owner, previous, withdrawnStyles)
 	owner.Studio.SharingRevision++
 	t.markStudioDirty(owner)
 	for _, mix := range sortMixes(owner.liveMixes) {

@@ -41,6 +41,7 @@ func (t *transaction) inviteStudio(studioID string, invitation *statepb.Invite) 
 		}
 		if !bytes.Equal(invited.Invitation.GetInvitationFingerprint(), invitation.InvitationFingerprint) {
 			t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_INVITE, Subject: studioID})
+			t.deleteAllDeposits(invited) // Its owner may have lost the machine with which she would withdraw them.
 		}
 		invited.Invitation = invitation
 		t.markStudioDirty(invited)
@@ -104,6 +105,7 @@ func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) 
 
 func (t *transaction) registerKey(invited *studio, fingerprint []byte) {
 	studioID := invited.Studio.Id
+	t.endDepositAccess(invited)
 	invited.Studio.KeyFingerprint, invited.Studio.IsRemoved = fingerprint, false
 	invited.RemovedKeyFingerprint, invited.StyleHolders = nil, nil
 	invited.Instance, invited.Studio.ProtocolVersion, invited.IsReported = 0, 0, false
@@ -126,6 +128,7 @@ func (t *transaction) revokeStudio(studioID string) error {
 }
 
 func (t *transaction) invalidateKeys(revoked *studio) {
+	t.endDepositAccess(revoked)
 	revoked.Invitation, revoked.Studio.KeyFingerprint = nil, nil
 	t.setPresenceFlag(revoked, &revoked.Studio.IsOnline, false)
 	t.markStudioDirty(revoked)

@@ -66,7 +66,11 @@ func (t *transaction) startUpdate(mix *mixEntry, receipt *apiv1.Receipt, norms [
 		},
 	}
 	for i, contribution := range receipt.Contributions {
-		update.readDeltas[i] = t.batch.GetDeferred(mix.getDeltaKey(int(contribution.MemberIndex)))
+		deltaKey := mix.getDeltaKey(int(contribution.MemberIndex))
+		if mix.Spec.UsesDeposits() {
+			deltaKey = mix.studios[contribution.MemberIndex].getDepositKey(contribution.Digest, depositDeltaPart)
+		}
+		update.readDeltas[i] = t.batch.GetDeferred(deltaKey)
 	}
 	if update.featureLevel >= 2 && receipt.Version > 1 {
 		update.readResidual = t.batch.GetDeferred(mix.getResidualKey())

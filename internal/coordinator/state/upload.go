@@ -87,6 +87,8 @@ func (mix *mixEntry) checkOpenRound(round uint32, index int) error {
 	case !mix.hasOpenRound() || round != mix.Status.Round:
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_ROUND_CLOSED,
 			"round %d of mix %d is not open; the latest round is %d", round, mix.Spec.Number, mix.Status.Round)
+	case mix.Spec.UsesDeposits():
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE, "mix %d accepts only deposits", mix.Spec.Number)
 	case !mix.isEligible(index):
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
 			"round %d of mix %d accepts nothing from studio %q: it was dropped, has not approved the mix, or already has its row",

@@ -133,6 +133,7 @@ func (c Checker) CheckFile(ctx context.Context, path string) (*Result, error) {
 		Violations: []Violation{}, RecordCount: index.recordCount, MixCount: len(index.linesByMix),
 		AcceptedBytesByStudio: map[string]int64{},
 	}
+	total.addResult(index.checkDepositUploads())
 	var totalMutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxWorkerCount))

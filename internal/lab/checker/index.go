@@ -30,6 +30,9 @@ type historyIndex struct {
 	models map[string][]*event
 	// mixLists holds the pages of listed mixes, by studio.
 	mixLists map[string][]*event
+	// deposits holds the uploads that belong to no mix, and commits the confirmed commits by studio.
+	deposits *mixChecker
+	commits  map[string][]*event
 	// startTimesNs holds the time at which the first source of each studio began.
 	startTimesNs map[string]int64
 	// sequences holds the latest sequence number of each source.
@@ -50,8 +53,9 @@ func indexHistory(ctx context.Context, file *os.File) (*historyIndex, error) {
 		linesByMix: map[uint64][]history.Location{}, models: map[string][]*event{}, sequences: map[string]uint64{},
 		openTimesNs: map[string]int64{}, formatVersions: map[string]int{},
 		latestTimesNs: map[string]int64{}, raisedTimesNs: map[int]int64{},
-		mixLists: map[string][]*event{}, startTimesNs: map[string]int64{},
+		mixLists: map[string][]*event{}, startTimesNs: map[string]int64{}, commits: map[string][]*event{},
 	}
+	index.deposits = &mixChecker{index: index, result: Result{AcceptedBytesByStudio: map[string]int64{}}, uploadsByKey: map[uploadKey]*upload{}}
 	var last history.Envelope
 	err := history.DecodeLines(ctx, file, func(envelope *history.Envelope, location history.Location) error {
 		index.recordCount, last = int(location.Number), *envelope
@@ -113,6 +117,9 @@ func (x *historyIndex) addLine(envelope history.Envelope, location history.Locat
 			x.models[name] = append(x.models[name], model)
 		}
 	default:
+		if envelope.Mix == 0 {
+			return x.addStudioEvent(location)
+		}
 		x.linesByMix[envelope.Mix] = append(x.linesByMix[envelope.Mix], location)
 	}
 	return nil
@@ -152,7 +159,7 @@ func hasRequiredFields(record *history.Record) bool {
 		return record.Header.GetMix() == record.Mix && record.Digest != nil
 	case history.KindStatus:
 		return record.Status != nil && record.RequestTimeNs != 0
-	case history.KindUnknownMix, history.KindMixList:
+	case history.KindUnknownMix, history.KindMixList, history.KindDeposit, history.KindCommit:
 		return record.RequestTimeNs != 0
 	case history.KindVersion:
 		return record.Receipt != nil

@@ -127,6 +127,7 @@ func (c Checker) checkMixAtLevel(ctx context.Context, index *historyIndex, numbe
 		}
 		mix.checkUploads()
 		mix.checkPrivateRequester()
+		mix.checkDepositDeliveries()
 	}
 	return &mix.result, nil
 }
@@ -236,7 +237,9 @@ func (m *mixChecker) checkSpec() bool {
 		if m.spec.IsSealed() {
 			resolved := *m.model
 			resolved.Manifest = resolveSealedPlan(resolved.Manifest, m.spec.GetRequest().GetRoundCount())
-			m.model = &resolved
+			if m.model = &resolved; m.spec.UsesDeposits() {
+				resolved.Manifest.Phases = resolved.Manifest.Phases[:1]
+			}
 		}
 		return true
 	}
@@ -303,6 +306,9 @@ func (m *mixChecker) findMinQuorum(version uint32) int {
 func (m *mixChecker) computeQuorum(version uint32, activeCount int) int {
 	if m.model != nil && m.isCatchUp(version) {
 		return 1
+	}
+	if m.spec.UsesDeposits() {
+		return activeCount
 	}
 	if m.mayBePrivate(0, version) {
 		return activeCount/2 + 1

@@ -25,6 +25,11 @@ func (m *mixChecker) mayBePrivate(memberIndex int, version uint32) bool {
 // checkPrivateRequester checks that no upload of a requester follows a status which shows it as private: none is on a later
 // version, and none that starts later is accepted.
 func (m *mixChecker) checkPrivateRequester() {
+	if private := m.firstPrivateStatus; private != nil && private.Status.GetVersion() == 0 && m.spec.UsesDeposits() {
+		if version := m.findReceipt(1); version != nil && findContribution(version.Receipt, 0) != nil {
+			m.reportViolation(RuleDisclosure, []*event{private, version}, "version 1 has a deposit of the private requester")
+		}
+	}
 	for _, delta := range m.uploads {
 		if m.firstPrivateStatus == nil || delta.studio != m.spec.GetRequester() || delta.start == nil {
 			continue

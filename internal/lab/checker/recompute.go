@@ -62,6 +62,9 @@ func (m *mixChecker) decodeRecorded(holder *event, payload *history.Payload, ten
 		m.reportViolation(RuleMissingRecord, []*event{holder}, "%v", err)
 		return nil, nil
 	}
+	if holder.Header.IsDeposit() {
+		data = data[:min(uint32(len(data)), holder.Header.GetDeposit().GetDeltaBytes())]
+	}
 	decoded, err := decodePayload(data, tensors)
 	if err != nil {
 		m.reportViolation(RuleWrongWeights, []*event{holder}, "the payload with digest %x does not decode: %v", payload.Digest, err)

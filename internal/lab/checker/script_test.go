@@ -42,8 +42,8 @@ type script struct {
 	featureLevel uint32
 	// headKey seals the next mix, unless it is empty.
 	headKey []byte
-	// isRequesterPrivate applies to the next mix.
-	isRequesterPrivate bool
+	// isRequesterPrivate and usesDeposits apply to the next mix.
+	isRequesterPrivate, usesDeposits bool
 }
 
 func newTestModel(t testing.TB, trunkSize uint32) *apiv1.Model {
@@ -86,7 +86,7 @@ func newScript(t testing.TB, mixModel *apiv1.Model, budgetBytes uint32) *script 
 
 func (s *script) startMix(number uint64, budgetBytes uint32) {
 	request := &apiv1.MixRequest{Id: "mix", Model: s.layout.GetManifest().GetName(), BudgetBytes: budgetBytes, Designer: "designer"}
-	request.HeadKey = s.headKey
+	request.HeadKey, request.UsesDeposits = s.headKey, s.usesDeposits
 	s.status = &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_RUNNING}
 	for i := range cohortSize {
 		request.Cohort = append(request.Cohort, &apiv1.Share{Studio: fmt.Sprintf("studio-%d", i), WeightPpm: 250_000})

@@ -97,12 +97,15 @@ func (m *mixChecker) checkContributions(current *event) (deltas []*upload) {
 		delta := m.uploadsByKey[uploadKey{
 			studio, string(contribution.GetDigest()), receipt.GetRound(), receipt.GetVersion() - 1, receipt.GetPhase(),
 		}]
+		if m.spec.UsesDeposits() {
+			delta = m.checkContributedDeposit(current, memberIndex, contribution.GetDigest())
+		}
 		isSent := delta != nil && delta.start != nil && !m.isBefore(current, delta.start.Source, delta.start.TimeNs)
 		switch {
 		case findContribution(receipt, memberIndex) != contribution:
 			m.reportViolation(RuleDuplicateDelta, []*event{current}, "version %d has more than one contribution of studio %s",
 				receipt.GetVersion(), studio)
-		case !isSent && m.mayPrecedeRecording(studio, receipt.GetVersion()-1):
+		case !isSent && (m.mayPrecedeRecording(studio, receipt.GetVersion()-1) || m.mayPrecedeDepositRecording(memberIndex)):
 			if m.result.PartlyRecordedMixCount = 1; delta != nil { // The studio has repeated the upload.
 				delta.isCommitted = true
 			}

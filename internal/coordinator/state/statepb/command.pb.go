@@ -75,6 +75,8 @@ type Command struct {
 	//	*Command_AddRevocationForks
 	//	*Command_CommitDecisions
 	//	*Command_RecordPin
+	//	*Command_AddDepositKeys
+	//	*Command_RecordDelivery
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -443,6 +445,24 @@ func (x *Command) GetRecordPin() *PinnedGeneration {
 	return nil
 }
 
+func (x *Command) GetAddDepositKeys() *v1.AddDepositKeysRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AddDepositKeys); ok {
+			return x.AddDepositKeys
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecordDelivery() *v1.GetDepositRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordDelivery); ok {
+			return x.RecordDelivery
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -571,6 +591,14 @@ type Command_RecordPin struct {
 	RecordPin *PinnedGeneration `protobuf:"bytes,140,opt,name=record_pin,json=recordPin,proto3,oneof"`
 }
 
+type Command_AddDepositKeys struct {
+	AddDepositKeys *v1.AddDepositKeysRequest `protobuf:"bytes,61,opt,name=add_deposit_keys,json=addDepositKeys,proto3,oneof"`
+}
+
+type Command_RecordDelivery struct {
+	RecordDelivery *v1.GetDepositRequest `protobuf:"bytes,62,opt,name=record_delivery,json=recordDelivery,proto3,oneof"`
+}
+
 func (*Command_Upload) isCommand_Operation() {}
 
 func (*Command_Claim) isCommand_Operation() {}
@@ -630,6 +658,10 @@ func (*Command_AddRevocationForks) isCommand_Operation() {}
 func (*Command_CommitDecisions) isCommand_Operation() {}
 
 func (*Command_RecordPin) isCommand_Operation() {}
+
+func (*Command_AddDepositKeys) isCommand_Operation() {}
+
+func (*Command_RecordDelivery) isCommand_Operation() {}
 
 // Upload is a delta that the proposing node has validated against header.phase of the mix's model.
 type Upload struct {
@@ -895,6 +927,7 @@ type LostStyleHolders struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Studio        string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
 	Holders       []string               `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
+	HeldStyles    []*v1.HeldStyle        `protobuf:"bytes,3,rep,name=held_styles,json=heldStyles,proto3" json:"held_styles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +972,13 @@ func (x *LostStyleHolders) GetStudio() string {
 func (x *LostStyleHolders) GetHolders() []string {
 	if x != nil {
 		return x.Holders
+	}
+	return nil
+}
+
+func (x *LostStyleHolders) GetHeldStyles() []*v1.HeldStyle {
+	if x != nil {
+		return x.HeldStyles
 	}
 	return nil
 }
@@ -1814,7 +1854,7 @@ var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescr
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\x98\x12\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x14api/v1/deposit.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\xb5\x13\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
 	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x12\x1a\n" +
@@ -1867,7 +1907,9 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x14add_revocation_forks\x185 \x01(\v2#.sketchmix.state.v1.RevocationForksH\x00R\x12addRevocationForks\x12Q\n" +
 	"\x10commit_decisions\x18< \x01(\v2$.sketchmix.v1.CommitDecisionsRequestH\x00R\x0fcommitDecisions\x12F\n" +
 	"\n" +
-	"record_pin\x18\x8c\x01 \x01(\v2$.sketchmix.state.v1.PinnedGenerationH\x00R\trecordPinB\v\n" +
+	"record_pin\x18\x8c\x01 \x01(\v2$.sketchmix.state.v1.PinnedGenerationH\x00R\trecordPin\x12O\n" +
+	"\x10add_deposit_keys\x18= \x01(\v2#.sketchmix.v1.AddDepositKeysRequestH\x00R\x0eaddDepositKeys\x12J\n" +
+	"\x0frecord_delivery\x18> \x01(\v2\x1f.sketchmix.v1.GetDepositRequestH\x00R\x0erecordDeliveryB\v\n" +
 	"\toperationB\x10\n" +
 	"\x0e_base_revisionB\x16\n" +
 	"\x14_revocation_sequenceJ\x04\b\r\x10\x0e\"m\n" +
@@ -1896,10 +1938,12 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	" \x03(\v2$.sketchmix.state.v1.LostStyleHoldersR\fstyleHoldersB\x17\n" +
 	"\x15_committed_mix_numberB\x1e\n" +
 	"\x1c_committed_audit_event_countB\x19\n" +
-	"\x17_committed_change_count\"D\n" +
+	"\x17_committed_change_count\"~\n" +
 	"\x10LostStyleHolders\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x18\n" +
-	"\aholders\x18\x02 \x03(\tR\aholders\"\x97\x01\n" +
+	"\aholders\x18\x02 \x03(\tR\aholders\x128\n" +
+	"\vheld_styles\x18\x03 \x03(\v2\x17.sketchmix.v1.HeldStyleR\n" +
+	"heldStyles\"\x97\x01\n" +
 	"\vLostRemoval\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12;\n" +
@@ -2011,9 +2055,12 @@ var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*v1.PauseMixesRequest)(nil),      // 30: sketchmix.v1.PauseMixesRequest
 	(*v1.CommitDecisionsRequest)(nil), // 31: sketchmix.v1.CommitDecisionsRequest
 	(*PinnedGeneration)(nil),          // 32: sketchmix.state.v1.PinnedGeneration
-	(*v1.DeltaHeader)(nil),            // 33: sketchmix.v1.DeltaHeader
-	(*v1.Studio)(nil),                 // 34: sketchmix.v1.Studio
-	(*v1.Sharing)(nil),                // 35: sketchmix.v1.Sharing
+	(*v1.AddDepositKeysRequest)(nil),  // 33: sketchmix.v1.AddDepositKeysRequest
+	(*v1.GetDepositRequest)(nil),      // 34: sketchmix.v1.GetDepositRequest
+	(*v1.DeltaHeader)(nil),            // 35: sketchmix.v1.DeltaHeader
+	(*v1.Studio)(nil),                 // 36: sketchmix.v1.Studio
+	(*v1.HeldStyle)(nil),              // 37: sketchmix.v1.HeldStyle
+	(*v1.Sharing)(nil),                // 38: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	18, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
@@ -2047,19 +2094,22 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	17, // 28: sketchmix.state.v1.Command.add_revocation_forks:type_name -> sketchmix.state.v1.RevocationForks
 	31, // 29: sketchmix.state.v1.Command.commit_decisions:type_name -> sketchmix.v1.CommitDecisionsRequest
 	32, // 30: sketchmix.state.v1.Command.record_pin:type_name -> sketchmix.state.v1.PinnedGeneration
-	33, // 31: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
-	3,  // 32: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
-	34, // 33: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
-	5,  // 34: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
-	34, // 35: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
-	4,  // 36: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
-	7,  // 37: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	35, // 38: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	33, // 31: sketchmix.state.v1.Command.add_deposit_keys:type_name -> sketchmix.v1.AddDepositKeysRequest
+	34, // 32: sketchmix.state.v1.Command.record_delivery:type_name -> sketchmix.v1.GetDepositRequest
+	35, // 33: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	3,  // 34: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
+	36, // 35: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
+	5,  // 36: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
+	36, // 37: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
+	4,  // 38: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
+	37, // 39: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
+	7,  // 40: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	38, // 41: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
@@ -2099,6 +2149,8 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_AddRevocationForks)(nil),
 		(*Command_CommitDecisions)(nil),
 		(*Command_RecordPin)(nil),
+		(*Command_AddDepositKeys)(nil),
+		(*Command_RecordDelivery)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[5].OneofWrappers = []any{}

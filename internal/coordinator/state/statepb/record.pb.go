@@ -430,10 +430,12 @@ type StudioRecord struct {
 	// The studio has a CommittedLog. Nothing clears it. Feature level 4.
 	HasCommitted bool `protobuf:"varint,30,opt,name=has_committed,json=hasCommitted,proto3" json:"has_committed,omitempty"`
 	// See CommitPoint.is_reported.
-	IsReported    bool           `protobuf:"varint,31,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
-	Witness       *WitnessRecord `protobuf:"bytes,140,opt,name=witness,proto3" json:"witness,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReported bool           `protobuf:"varint,31,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	Witness    *WitnessRecord `protobuf:"bytes,140,opt,name=witness,proto3" json:"witness,omitempty"`
+	// When its deposits are next checked for expiry. 0 if and only if it has none.
+	NextDepositSweepMs uint64 `protobuf:"varint,32,opt,name=next_deposit_sweep_ms,json=nextDepositSweepMs,proto3" json:"next_deposit_sweep_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
@@ -569,6 +571,13 @@ func (x *StudioRecord) GetWitness() *WitnessRecord {
 		return x.Witness
 	}
 	return nil
+}
+
+func (x *StudioRecord) GetNextDepositSweepMs() uint64 {
+	if x != nil {
+		return x.NextDepositSweepMs
+	}
+	return 0
 }
 
 type MixRecord struct {
@@ -750,8 +759,10 @@ type MemberRecord struct {
 	RoundCostUs uint32 `protobuf:"varint,8,opt,name=round_cost_us,json=roundCostUs,proto3" json:"round_cost_us,omitempty"`
 	// With a standing request: the version since which the member has had the role SKIPPED.
 	SkippingSinceVersion *uint32 `protobuf:"varint,9,opt,name=skipping_since_version,json=skippingSinceVersion,proto3,oneof" json:"skipping_since_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The member's deposit in the mix's version.
+	DepositDigest []byte `protobuf:"bytes,10,opt,name=deposit_digest,json=depositDigest,proto3" json:"deposit_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberRecord) Reset() {
@@ -847,6 +858,129 @@ func (x *MemberRecord) GetSkippingSinceVersion() uint32 {
 	return 0
 }
 
+func (x *MemberRecord) GetDepositDigest() []byte {
+	if x != nil {
+		return x.DepositDigest
+	}
+	return nil
+}
+
+// DepositList holds a studio's deposits, oldest first.
+type DepositList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deposits      []*DepositRecord       `protobuf:"bytes,1,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepositList) Reset() {
+	*x = DepositList{}
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepositList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepositList) ProtoMessage() {}
+
+func (x *DepositList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepositList.ProtoReflect.Descriptor instead.
+func (*DepositList) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DepositList) GetDeposits() []*DepositRecord {
+	if x != nil {
+		return x.Deposits
+	}
+	return nil
+}
+
+type DepositRecord struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Deposit *v1.Deposit            `protobuf:"bytes,1,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	// That of its delta.
+	Norm uint64 `protobuf:"varint,2,opt,name=norm,proto3" json:"norm,omitempty"`
+	// No further mix uses it.
+	IsSuperseded bool `protobuf:"varint,3,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// The mixes that have used it ended before this time, unless they are live at the next sweep. 0 if there is none.
+	UsedUntilMs   uint64 `protobuf:"varint,4,opt,name=used_until_ms,json=usedUntilMs,proto3" json:"used_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepositRecord) Reset() {
+	*x = DepositRecord{}
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepositRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepositRecord) ProtoMessage() {}
+
+func (x *DepositRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepositRecord.ProtoReflect.Descriptor instead.
+func (*DepositRecord) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DepositRecord) GetDeposit() *v1.Deposit {
+	if x != nil {
+		return x.Deposit
+	}
+	return nil
+}
+
+func (x *DepositRecord) GetNorm() uint64 {
+	if x != nil {
+		return x.Norm
+	}
+	return 0
+}
+
+func (x *DepositRecord) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
+}
+
+func (x *DepositRecord) GetUsedUntilMs() uint64 {
+	if x != nil {
+		return x.UsedUntilMs
+	}
+	return 0
+}
+
 // HeadRecord describes the one sealed head that is stored for a member.
 type HeadRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -862,7 +996,7 @@ type HeadRecord struct {
 
 func (x *HeadRecord) Reset() {
 	*x = HeadRecord{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1008,7 @@ func (x *HeadRecord) String() string {
 func (*HeadRecord) ProtoMessage() {}
 
 func (x *HeadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1021,7 @@ func (x *HeadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRecord.ProtoReflect.Descriptor instead.
 func (*HeadRecord) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeadRecord) GetPendingDigest() []byte {
@@ -930,7 +1064,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1076,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1089,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Slot) GetDigest() []byte {
@@ -1012,7 +1146,7 @@ type StateHash struct {
 
 func (x *StateHash) Reset() {
 	*x = StateHash{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1158,7 @@ func (x *StateHash) String() string {
 func (*StateHash) ProtoMessage() {}
 
 func (x *StateHash) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1171,7 @@ func (x *StateHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHash.ProtoReflect.Descriptor instead.
 func (*StateHash) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StateHash) GetTickCount() uint64 {
@@ -1068,7 +1202,7 @@ type NodeAnnouncement struct {
 
 func (x *NodeAnnouncement) Reset() {
 	*x = NodeAnnouncement{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1214,7 @@ func (x *NodeAnnouncement) String() string {
 func (*NodeAnnouncement) ProtoMessage() {}
 
 func (x *NodeAnnouncement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1227,7 @@ func (x *NodeAnnouncement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAnnouncement.ProtoReflect.Descriptor instead.
 func (*NodeAnnouncement) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{10}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeAnnouncement) GetSupportedLevel() uint32 {
@@ -1121,7 +1255,7 @@ var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescri
 
 const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\x8c\a\n" +
+	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x14api/v1/deposit.proto\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\x8c\a\n" +
 	"\aGlobals\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\bsettings\x18\x02 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12&\n" +
@@ -1160,7 +1294,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xbc\x05\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xef\x05\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1179,7 +1313,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\rhas_committed\x18\x1e \x01(\bR\fhasCommitted\x12\x1f\n" +
 	"\vis_reported\x18\x1f \x01(\bR\n" +
 	"isReported\x12<\n" +
-	"\awitness\x18\x8c\x01 \x01(\v2!.sketchmix.state.v1.WitnessRecordR\awitness\"\xdd\x04\n" +
+	"\awitness\x18\x8c\x01 \x01(\v2!.sketchmix.state.v1.WitnessRecordR\awitness\x121\n" +
+	"\x15next_deposit_sweep_ms\x18  \x01(\x04R\x12nextDepositSweepMs\"\xdd\x04\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
@@ -1197,7 +1332,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x05usage\x18\r \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usage\x12\x18\n" +
 	"\afailure\x18\x0e \x01(\tR\afailureB\f\n" +
 	"\n" +
-	"_quorum_ms\"\xb9\x03\n" +
+	"_quorum_ms\"\xe0\x03\n" +
 	"\fMemberRecord\x12\x1b\n" +
 	"\tabsent_ms\x18\x01 \x01(\x04R\babsentMs\x12-\n" +
 	"\x10awaited_since_ms\x18\x02 \x01(\x04H\x00R\x0eawaitedSinceMs\x88\x01\x01\x12\x1d\n" +
@@ -1209,9 +1344,18 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x04head\x18\x06 \x01(\v2\x1e.sketchmix.state.v1.HeadRecordR\x04head\x12*\n" +
 	"\x11skips_until_round\x18\a \x01(\x04R\x0fskipsUntilRound\x12\"\n" +
 	"\rround_cost_us\x18\b \x01(\rR\vroundCostUs\x129\n" +
-	"\x16skipping_since_version\x18\t \x01(\rH\x01R\x14skippingSinceVersion\x88\x01\x01B\x13\n" +
+	"\x16skipping_since_version\x18\t \x01(\rH\x01R\x14skippingSinceVersion\x88\x01\x01\x12%\n" +
+	"\x0edeposit_digest\x18\n" +
+	" \x01(\fR\rdepositDigestB\x13\n" +
 	"\x11_awaited_since_msB\x19\n" +
-	"\x17_skipping_since_version\"p\n" +
+	"\x17_skipping_since_version\"L\n" +
+	"\vDepositList\x12=\n" +
+	"\bdeposits\x18\x01 \x03(\v2!.sketchmix.state.v1.DepositRecordR\bdeposits\"\x9d\x01\n" +
+	"\rDepositRecord\x12/\n" +
+	"\adeposit\x18\x01 \x01(\v2\x15.sketchmix.v1.DepositR\adeposit\x12\x12\n" +
+	"\x04norm\x18\x02 \x01(\x04R\x04norm\x12#\n" +
+	"\ris_superseded\x18\x03 \x01(\bR\fisSuperseded\x12\"\n" +
+	"\rused_until_ms\x18\x04 \x01(\x04R\vusedUntilMs\"p\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0epending_digest\x18\x01 \x01(\fR\rpendingDigest\x12\x18\n" +
@@ -1247,7 +1391,7 @@ func file_internal_coordinator_state_statepb_record_proto_rawDescGZIP() []byte {
 	return file_internal_coordinator_state_statepb_record_proto_rawDescData
 }
 
-var file_internal_coordinator_state_statepb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_coordinator_state_statepb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_coordinator_state_statepb_record_proto_goTypes = []any{
 	(*Globals)(nil),          // 0: sketchmix.state.v1.Globals
 	(*Erasure)(nil),          // 1: sketchmix.state.v1.Erasure
@@ -1256,43 +1400,48 @@ var file_internal_coordinator_state_statepb_record_proto_goTypes = []any{
 	(*StudioRecord)(nil),     // 4: sketchmix.state.v1.StudioRecord
 	(*MixRecord)(nil),        // 5: sketchmix.state.v1.MixRecord
 	(*MemberRecord)(nil),     // 6: sketchmix.state.v1.MemberRecord
-	(*HeadRecord)(nil),       // 7: sketchmix.state.v1.HeadRecord
-	(*Slot)(nil),             // 8: sketchmix.state.v1.Slot
-	(*StateHash)(nil),        // 9: sketchmix.state.v1.StateHash
-	(*NodeAnnouncement)(nil), // 10: sketchmix.state.v1.NodeAnnouncement
-	(*v1.Settings)(nil),      // 11: sketchmix.v1.Settings
-	(*Tick)(nil),             // 12: sketchmix.state.v1.Tick
-	(*v1.Studio)(nil),        // 13: sketchmix.v1.Studio
-	(*Invite)(nil),           // 14: sketchmix.state.v1.Invite
-	(*ClientEpoch)(nil),      // 15: sketchmix.state.v1.ClientEpoch
-	(*WitnessRecord)(nil),    // 16: sketchmix.state.v1.WitnessRecord
-	(*v1.MixSpec)(nil),       // 17: sketchmix.v1.MixSpec
-	(*v1.MixStatus)(nil),     // 18: sketchmix.v1.MixStatus
-	(*v1.MixUsage)(nil),      // 19: sketchmix.v1.MixUsage
+	(*DepositList)(nil),      // 7: sketchmix.state.v1.DepositList
+	(*DepositRecord)(nil),    // 8: sketchmix.state.v1.DepositRecord
+	(*HeadRecord)(nil),       // 9: sketchmix.state.v1.HeadRecord
+	(*Slot)(nil),             // 10: sketchmix.state.v1.Slot
+	(*StateHash)(nil),        // 11: sketchmix.state.v1.StateHash
+	(*NodeAnnouncement)(nil), // 12: sketchmix.state.v1.NodeAnnouncement
+	(*v1.Settings)(nil),      // 13: sketchmix.v1.Settings
+	(*Tick)(nil),             // 14: sketchmix.state.v1.Tick
+	(*v1.Studio)(nil),        // 15: sketchmix.v1.Studio
+	(*Invite)(nil),           // 16: sketchmix.state.v1.Invite
+	(*ClientEpoch)(nil),      // 17: sketchmix.state.v1.ClientEpoch
+	(*WitnessRecord)(nil),    // 18: sketchmix.state.v1.WitnessRecord
+	(*v1.MixSpec)(nil),       // 19: sketchmix.v1.MixSpec
+	(*v1.MixStatus)(nil),     // 20: sketchmix.v1.MixStatus
+	(*v1.MixUsage)(nil),      // 21: sketchmix.v1.MixUsage
+	(*v1.Deposit)(nil),       // 22: sketchmix.v1.Deposit
 }
 var file_internal_coordinator_state_statepb_record_proto_depIdxs = []int32{
-	11, // 0: sketchmix.state.v1.Globals.settings:type_name -> sketchmix.v1.Settings
-	12, // 1: sketchmix.state.v1.Globals.last_tick:type_name -> sketchmix.state.v1.Tick
+	13, // 0: sketchmix.state.v1.Globals.settings:type_name -> sketchmix.v1.Settings
+	14, // 1: sketchmix.state.v1.Globals.last_tick:type_name -> sketchmix.state.v1.Tick
 	3,  // 2: sketchmix.state.v1.Globals.nodes:type_name -> sketchmix.state.v1.NodeRecord
-	9,  // 3: sketchmix.state.v1.Globals.state_hash:type_name -> sketchmix.state.v1.StateHash
+	11, // 3: sketchmix.state.v1.Globals.state_hash:type_name -> sketchmix.state.v1.StateHash
 	1,  // 4: sketchmix.state.v1.Globals.erasures:type_name -> sketchmix.state.v1.Erasure
 	2,  // 5: sketchmix.state.v1.Globals.partial_models:type_name -> sketchmix.state.v1.PartialModel
-	13, // 6: sketchmix.state.v1.StudioRecord.studio:type_name -> sketchmix.v1.Studio
-	14, // 7: sketchmix.state.v1.StudioRecord.invitation:type_name -> sketchmix.state.v1.Invite
-	15, // 8: sketchmix.state.v1.StudioRecord.epochs:type_name -> sketchmix.state.v1.ClientEpoch
-	16, // 9: sketchmix.state.v1.StudioRecord.witness:type_name -> sketchmix.state.v1.WitnessRecord
-	17, // 10: sketchmix.state.v1.MixRecord.spec:type_name -> sketchmix.v1.MixSpec
-	18, // 11: sketchmix.state.v1.MixRecord.status:type_name -> sketchmix.v1.MixStatus
-	8,  // 12: sketchmix.state.v1.MixRecord.slots:type_name -> sketchmix.state.v1.Slot
+	15, // 6: sketchmix.state.v1.StudioRecord.studio:type_name -> sketchmix.v1.Studio
+	16, // 7: sketchmix.state.v1.StudioRecord.invitation:type_name -> sketchmix.state.v1.Invite
+	17, // 8: sketchmix.state.v1.StudioRecord.epochs:type_name -> sketchmix.state.v1.ClientEpoch
+	18, // 9: sketchmix.state.v1.StudioRecord.witness:type_name -> sketchmix.state.v1.WitnessRecord
+	19, // 10: sketchmix.state.v1.MixRecord.spec:type_name -> sketchmix.v1.MixSpec
+	20, // 11: sketchmix.state.v1.MixRecord.status:type_name -> sketchmix.v1.MixStatus
+	10, // 12: sketchmix.state.v1.MixRecord.slots:type_name -> sketchmix.state.v1.Slot
 	6,  // 13: sketchmix.state.v1.MixRecord.member_records:type_name -> sketchmix.state.v1.MemberRecord
-	19, // 14: sketchmix.state.v1.MixRecord.usage:type_name -> sketchmix.v1.MixUsage
-	7,  // 15: sketchmix.state.v1.MemberRecord.head:type_name -> sketchmix.state.v1.HeadRecord
-	9,  // 16: sketchmix.state.v1.NodeAnnouncement.state_hash:type_name -> sketchmix.state.v1.StateHash
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	21, // 14: sketchmix.state.v1.MixRecord.usage:type_name -> sketchmix.v1.MixUsage
+	9,  // 15: sketchmix.state.v1.MemberRecord.head:type_name -> sketchmix.state.v1.HeadRecord
+	8,  // 16: sketchmix.state.v1.DepositList.deposits:type_name -> sketchmix.state.v1.DepositRecord
+	22, // 17: sketchmix.state.v1.DepositRecord.deposit:type_name -> sketchmix.v1.Deposit
+	11, // 18: sketchmix.state.v1.NodeAnnouncement.state_hash:type_name -> sketchmix.state.v1.StateHash
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_record_proto_init() }
@@ -1310,7 +1459,7 @@ func file_internal_coordinator_state_statepb_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_state_statepb_record_proto_rawDesc), len(file_internal_coordinator_state_statepb_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/model"
+)
+
+// maxKeyBatchBytes leaves a margin below apiv1.MaxRequestBytes.
+const maxKeyBatchBytes = 128 << 10
+
+// DepositObserver is an optional extension of an Observer.
+type DepositObserver interface {
+	// ObserveDeposit reports a download as received. digest is that of its delta and its head.
+	ObserveDeposit(request *apiv1.GetDepositRequest, digest []byte, requestTime time.Time)
+	// ObserveCommit reports a confirmed commit with the consents before and after it.
+	ObserveCommit(previous, next *apiv1.Sharing, withdrawnStyles []string, requestTime time.Time)
+}
+
+// AddDepositKeys sends, in batches, the keys of a deposit that UploadDelta has stored. The deposit then supersedes the earlier ones, so
+// the first call must have the keys of all permitted requesters.
+func (c *Client) AddDepositKeys(ctx context.Context, commitPoint uint64, digest []byte, keys []*apiv1.DepositKey) error {
+	for {
+		request := &apiv1.AddDepositKeysRequest{CommitPoint: commitPoint, Digest: digest}
+		for sizeBytes := 0; len(keys) > 0 && sizeBytes < maxKeyBatchBytes; keys = keys[1:] {
+			request.Keys, sizeBytes = append(request.Keys, keys[0]), sizeBytes+keys[0].SizeVT()
+		}
+		request.IsLast = len(keys) == 0
+		if _, err := callUnary(ctx, c, service.AddDepositKeys, request); err != nil || request.IsLast {
+			return err
+		}
+	}
+}
+
+// ListDeposits returns the studio's deposits that a mix can still start to use, with the requesters that have a key.
+func (c *Client) ListDeposits(ctx context.Context) ([]*apiv1.Deposit, error) {
+	response, err := callUnary(ctx, c, service.ListDeposits, &apiv1.ListDepositsRequest{})
+	return response.GetDeposits(), err
+}
+
+// GetDeposit downloads a member's deposit in the version of a mix that the studio has requested. The caller compares its digest with
+// the receipt.
+func (c *Client) GetDeposit(ctx context.Context, mix uint64, memberIndex int) (*apiv1.GetDepositResponse, error) {
+	request, requestTime := &apiv1.GetDepositRequest{Mix: mix, MemberIndex: uint32(memberIndex)}, time.Now()
+	response, err := callUnary(ctx, c, service.GetDeposit, request)
+	if err != nil {
+		return nil, err
+	}
+	digest := model.Digest(slices.Concat(response.GetDelta(), response.GetSealedHead()))
+	if observer, isObserver := c.config.Observer.(DepositObserver); isObserver {
+		observer.ObserveDeposit(request, digest, requestTime)
+	}
+	if expected := response.GetDeposit().GetDigest(); !bytes.Equal(digest, expected) {
+		return nil, fmt.Errorf("the deposit of member %d of mix %d has digest %x, expected %x", memberIndex, mix, digest, expected)
+	}
+	return response, nil
+}

@@ -1,0 +1,48 @@
+package server
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+func (s *service) AddDepositKeys(
+	ctx context.Context, request *connect.Request[apiv1.AddDepositKeysRequest],
+) (*connect.Response[apiv1.AddDepositKeysResponse], error) {
+	operation := &statepb.Command_AddDepositKeys{AddDepositKeys: request.Msg}
+	return serveCommand[apiv1.AddDepositKeysResponse](ctx, s, &statepb.Command{Operation: operation})
+}
+
+func (s *service) ListDeposits(
+	ctx context.Context, _ *connect.Request[apiv1.ListDepositsRequest],
+) (*connect.Response[apiv1.ListDepositsResponse], error) {
+	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListDepositsResponse) (err error) {
+		response.Deposits, err = machine.ListDeposits(store, caller)
+		return err
+	})
+}
+
+// GetDeposit needs no linearizable read, because this node has applied the delivery's command.
+func (s *service) GetDeposit(
+	ctx context.Context, request *connect.Request[apiv1.GetDepositRequest],
+) (*connect.Response[apiv1.GetDepositResponse], error) {
+	response := new(apiv1.GetDepositResponse)
+	_, err := s.proposeAdmitted(ctx, &statepb.Command{Operation: &statepb.Command_RecordDelivery{RecordDelivery: request.Msg}})
+	if err == nil {
+		getCall(ctx).onFinish, err = s.readDownload(ctx, response, func(machine *state.Machine, store kv.Reader) error {
+			stored, err := machine.GetDeposit(store, getCall(ctx).studio.id, request.Msg)
+			proto.Merge(response, stored)
+			return err
+		})
+	}
+	if err != nil {
+		return nil, s.encodeError(ctx, err)
+	}
+	return connect.NewResponse(response), nil
+}

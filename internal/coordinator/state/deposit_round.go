@@ -1,0 +1,194 @@
+package state
+
+// A mix of deposits has one round, which holds nothing until one command commits a deposit of every contributing member.
+
+import (
+	"cmp"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+)
+
+func (mix *mixEntry) awaitsDeposits() bool {
+	return mix.Spec.UsesDeposits() && mix.Status.Version == 0 && !mix.Status.State.IsFinal()
+}
+
+func (mix *mixEntry) acceptsDeposit(index int, header *apiv1.DepositHeader) bool {
+	request := mix.Spec.Request
+	return mix.awaitsDeposits() && mix.isEligible(index) && header.Model == request.Model && header.Style == request.Cohort[index].Style &&
+		(header.Mix == 0 || header.Mix == mix.Spec.Number)
+}
+
+// hasOlderAgent reports whether the studio's agent is known to make no deposits.
+func (s *studio) hasOlderAgent() bool {
+	return !s.HasCommitted && s.Studio.ProtocolVersion > 0 && s.Studio.ProtocolVersion < 3
+}
+
+func (m *Machine) checkDepositRequest(request *apiv1.MixRequest) error {
+	if !request.UsesDeposits {
+		return nil
+	}
+	if !request.AllowsPrivateRequester {
+		return apiv1.NewInvalidRequest("a request with uses_deposits needs a head_key and allows_private_requester")
+	}
+	for _, share := range request.Cohort[1:] {
+		if partner := m.studios[share.Studio]; partner != nil && partner.hasOlderAgent() {
+			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED,
+				"the agent of studio %q makes no deposits; ask its owner to upgrade it, or choose another model", share.Studio)
+		}
+	}
+	_, err := m.GetDepositLayout(request.Model)
+	return err
+}
+
+func (t *transaction) advanceDepositMixes(member *studio) {
+	for _, mix := range sortMixes(member.liveMixes) {
+		if mix.awaitsDeposits() {
+			t.advanceMix(mix)
+		}
+	}
+}
+
+// selectDeposit returns the member's newest deposit that the mix can use, or what the nearest one lacks.
+func (t *transaction) selectDeposit(mix *mixEntry, index int) (*depositRecord, apiv1.DepositNeed) {
+	owner, request, need := mix.studios[index], mix.Spec.Request, apiv1.DepositNeed_DEPOSIT_NEED_DEPOSIT
+	var requiredRevision uint64
+	if request.IsRefresh {
+		requiredRevision = t.readStyleProfile(request.Cohort[index]).GetRevision()
+	}
+	for _, stored := range slices.Backward(t.listDeposits(owner)) {
+		switch deposit := stored.Deposit; {
+		case stored.IsSuperseded || !mix.acceptsDeposit(index, deposit.Header) || deposit.SizeBytes >= request.BudgetBytes:
+		case deposit.Header.Mix == 0 && requiredRevision != 0 && deposit.StyleRevision != requiredRevision:
+			need = max(need, apiv1.DepositNeed_DEPOSIT_NEED_REVISION)
+		default:
+			wrapped, err := mix.readDepositKey(t.batch, index, deposit.Digest)
+			if t.recordError(err); index == 0 || wrapped != nil {
+				return stored, apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED
+			}
+			need = apiv1.DepositNeed_DEPOSIT_NEED_KEY
+		}
+	}
+	return nil, need
+}
+
+// readDepositKey returns nil unless the member has wrapped the key of its deposit for the mix's head_key.
+func (mix *mixEntry) readDepositKey(store kv.Reader, index int, digest []byte) (*apiv1.DepositKey, error) {
+	wrapped, err := readRecord[apiv1.DepositKey](store,
+		mix.studios[index].getDepositKey(digest, depositKeyPart).addName(mix.Spec.GetRequester()))
+	if wrapped.GetHeadKeyId() != apiv1.ComputeHeadKeyID(mix.Spec.Request.HeadKey) {
+		return nil, err
+	}
+	return wrapped, nil
+}
+
+// advanceDepositRound is makeTransition for the open round. It commits only while the requester is online, so that a withdrawal
+// rarely falls between the commit and the downloads.
+func (t *transaction) advanceDepositRound(mix *mixEntry) bool {
+	setField(t, mix, &mix.Status.Quorum, mix.computeQuorum())
+	selected := make([]*depositRecord, len(mix.studios))
+	for index, member := range mix.Status.Members {
+		var need apiv1.DepositNeed
+		if mix.isEligible(index) {
+			selected[index], need = t.selectDeposit(mix, index)
+		}
+		setField(t, mix, &member.DepositNeed, need)
+	}
+	isMissing := func(index int) bool { return mix.isParticipant(index) && selected[index] == nil }
+	isComplete, isRequesterOnline := mix.countMembers(isMissing) == 0, mix.studios[0].Studio.IsOnline
+	for index := range mix.studios {
+		role := roleNone
+		if isMissing(index) && mix.isEligible(index) {
+			role = roleExpected
+		}
+		t.setMemberStatus(mix, index, role, isMissing(index) || index == 0 && isComplete && !isRequesterOnline)
+	}
+	if t.setWaiting(mix, !isComplete || !isRequesterOnline); mix.Status.State != apiv1.MixState_MIX_STATE_RUNNING {
+		return t.dropAbsentMembers(mix)
+	}
+	if !t.admitCommit(mix) {
+		return false
+	}
+	for index, stored := range selected {
+		if stored != nil {
+			t.assignDeposit(mix, index, stored)
+		}
+	}
+	t.commitRound(mix)
+	t.finishRounds(mix)
+	return true
+}
+
+// assignDeposit counts the requester as a holder at once, because it may have downloaded the deposit for an earlier mix.
+func (t *transaction) assignDeposit(mix *mixEntry, index int, selected *depositRecord) {
+	member, deposit := mix.Status.Members[index], selected.Deposit
+	mix.Slots[index].Digest, mix.Slots[index].Norm, mix.MemberRecords[index].DepositDigest = deposit.Digest, selected.Norm, deposit.Digest
+	member.StyleRevision, member.AncestryDigest, member.DepositUnixMs = deposit.StyleRevision, deposit.AncestryDigest, deposit.UnixMs
+	member.RowCount, mix.Usage.AcceptedBytes[index] = 1, uint64(deposit.SizeBytes)
+	t.resetAbsence(mix, index)
+	t.recordStyleHolder(mix.Spec, index)
+	deposits := t.listDeposits(mix.studios[index])
+	if used := findDeposit(deposits, deposit.Digest); used != nil {
+		used.UsedUntilMs, used.IsSuperseded = t.globals.NowMs+hourMs, deposit.Header.Mix != 0
+	}
+	t.writeDeposits(mix.studios[index], deposits)
+}
+
+// findDeliverableDeposit returns a deposit of the mix's version with its key, if the viewer may download it.
+func (m *Machine) findDeliverableDeposit(
+	store kv.Reader, viewer string, request *apiv1.GetDepositRequest,
+) (*mixEntry, *apiv1.GetDepositResponse, error) {
+	mix, viewerIndex, err := m.findWeights(store, viewer, request.Mix)
+	if err != nil {
+		return nil, nil, err
+	}
+	index, state := int(request.MemberIndex), mix.Status.State
+	switch {
+	case viewerIndex != 0 || request.MemberIndex >= uint32(len(mix.MemberRecords)) || len(mix.MemberRecords[index].DepositDigest) == 0:
+		return nil, nil, apiv1.NewInvalidRequest("mix %d has no deposit of member %d for studio %q", request.Mix, index, viewer)
+	case state == apiv1.MixState_MIX_STATE_FAILED || state == apiv1.MixState_MIX_STATE_CANCELLED || mix.Status.IsDeleted:
+		return nil, nil, mix.newEndedRefusal()
+	}
+	owner, digest := mix.studios[index], mix.MemberRecords[index].DepositDigest
+	deposits, err := owner.readDeposits(store)
+	wrapped, keyErr := mix.readDepositKey(store, index, digest)
+	if err = cmp.Or(err, keyErr); err != nil {
+		return nil, nil, err
+	}
+	stored := findDeposit(deposits, digest)
+	if stored == nil || !mix.Status.Members[index].IsActive() || index > 0 && wrapped == nil {
+		return nil, nil, newEndedDepositRefusal(owner)
+	}
+	return mix, &apiv1.GetDepositResponse{Deposit: stored.Deposit, WrappedKey: wrapped.GetWrappedKey()}, nil
+}
+
+// recordDelivery precedes each GetDeposit.
+func (t *transaction) recordDelivery(caller *studio, request *apiv1.GetDepositRequest) error {
+	mix, _, err := t.findDeliverableDeposit(t.batch, caller.Studio.Id, request)
+	if err != nil {
+		return err
+	}
+	if mix.Usage.DeliveryCounts == nil {
+		mix.Usage.DeliveryCounts = make([]uint64, len(mix.studios))
+	}
+	if mix.Usage.DeliveryCounts[request.MemberIndex]++; mix.Status.State.IsFinal() {
+		t.writeRecord(newKey(endedPrefix, request.Mix), mix.MixRecord)
+	} else {
+		t.markDirty(mix)
+	}
+	return nil
+}
+
+// GetDeposit returns a deposit of a mix's version to its requester.
+func (m *Machine) GetDeposit(store kv.Reader, viewer string, request *apiv1.GetDepositRequest) (*apiv1.GetDepositResponse, error) {
+	mix, response, err := m.findDeliverableDeposit(store, viewer, request)
+	if err != nil {
+		return nil, err
+	}
+	owner, digest := mix.studios[request.MemberIndex], response.Deposit.Digest
+	if response.Delta, err = store.Get(owner.getDepositKey(digest, depositDeltaPart)); err == nil {
+		response.SealedHead, err = store.Get(owner.getDepositKey(digest, depositHeadPart))
+	}
+	return response, err
+}

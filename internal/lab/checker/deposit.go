@@ -1,0 +1,129 @@
+package checker
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/history"
+)
+
+// addStudioEvent indexes a record that belongs to no mix.
+func (x *historyIndex) addStudioEvent(location history.Location) error {
+	current, err := x.readEvent(location)
+	switch {
+	case err != nil:
+		return err
+	case current.Kind == history.KindCommit:
+		x.commits[current.Studio] = append(x.commits[current.Studio], current)
+		return nil
+	case current.Header.IsDeposit():
+		x.deposits.addUploadEvent(current)
+		return nil
+	}
+	x.linesByMix[0] = append(x.linesByMix[0], location)
+	return nil
+}
+
+// checkDepositUploads checks and counts the acknowledged deposits.
+func (x *historyIndex) checkDepositUploads() *Result {
+	m := x.deposits
+	for _, deposit := range m.uploads {
+		if deposit.ack == nil || deposit.start == nil {
+			continue
+		}
+		if m.countAcceptedUpload(deposit); deposit.start.Payload.SizeBytes >= apiv1.MaxBudgetBytes {
+			m.reportViolation(RuleOverBudget, deposit.events, "a deposit of %d bytes of studio %s was accepted",
+				deposit.start.Payload.SizeBytes, deposit.studio)
+		}
+	}
+	return &m.result
+}
+
+// findDeposit returns a recorded upload of the member, or nil.
+func (m *mixChecker) findDeposit(memberIndex int, digest []byte) *upload {
+	deposit := m.index.deposits.uploadsByKey[uploadKey{studio: m.getCohort()[memberIndex].GetStudio(), digest: string(digest)}]
+	if deposit == nil || deposit.start == nil {
+		return nil
+	}
+	return deposit
+}
+
+// checkContributedDeposit returns a copy of the deposit that the version of current names, or nil.
+func (m *mixChecker) checkContributedDeposit(current *event, memberIndex int, digest []byte) *upload {
+	deposit, share := m.findDeposit(memberIndex, digest), m.getCohort()[memberIndex]
+	if deposit == nil {
+		return nil
+	}
+	header, events := deposit.start.Header.GetDeposit(), []*event{deposit.start, current}
+	if header.GetModel() != m.spec.GetRequest().GetModel() || header.GetStyle() != share.GetStyle() ||
+		header.GetMix() != 0 && header.GetMix() != m.number {
+		m.reportViolation(RuleForeignDelta, events, "the deposit of studio %s is for another model, style or mix", deposit.studio)
+	}
+	if sizeBytes := deposit.start.Payload.SizeBytes; sizeBytes >= m.getBudgetBytes() {
+		m.reportViolation(RuleOverBudget, events, "a deposit has %d bytes, and the budget is %d", sizeBytes, m.getBudgetBytes())
+	}
+	// The round has committed after the mix's creation, and after the start of each read that lacks its version.
+	afterNs := time.UnixMilli(m.spec.GetCreatedUnixMs()).UnixNano()
+	for _, read := range m.statuses {
+		if read.Status.GetVersion() == 0 {
+			afterNs = max(afterNs, read.RequestTimeNs)
+		}
+	}
+	m.checkWithdrawals(deposit, current, afterNs)
+	return new(*deposit)
+}
+
+// mayPrecedeDepositRecording reports whether the coordinator dates the member's deposit before the start of that studio's history.
+func (m *mixChecker) mayPrecedeDepositRecording(memberIndex int) bool {
+	startTimeNs, isRecorded := m.index.startTimesNs[m.getCohort()[memberIndex].GetStudio()]
+	return slices.ContainsFunc(m.statuses, func(read *event) bool {
+		members := read.Status.GetMembers()
+		return memberIndex < len(members) && members[memberIndex].GetDepositUnixMs() != 0 &&
+			(!isRecorded || time.UnixMilli(members[memberIndex].GetDepositUnixMs()).UnixNano() < startTimeNs+m.toleranceNs)
+	})
+}
+
+// checkDepositDeliveries checks that only the requester downloads deposits, and only those of the mix's version.
+func (m *mixChecker) checkDepositDeliveries() {
+	for _, delivery := range m.events {
+		index, events := int(delivery.MemberIndex), []*event{delivery}
+		if m.spec.UsesDeposits() && delivery.Receipt != nil && delivery.Studio != m.spec.GetRequester() {
+			m.reportViolation(RuleDisclosure, events, "studio %s is not the requester and received the mean of deposits", delivery.Studio)
+		}
+		if delivery.Kind != history.KindDeposit {
+			continue
+		}
+		version := m.findReceipt(1)
+		if !m.spec.UsesDeposits() || delivery.Studio != m.spec.GetRequester() || delivery.MemberIndex >= uint32(len(m.getCohort())) ||
+			version != nil && !bytes.Equal(findContribution(version.Receipt, index).GetDigest(), delivery.Digest) {
+			m.reportViolation(RuleDisclosure, events, "studio %s received a deposit that is in no version of its own mix", delivery.Studio)
+		} else if deposit := m.findDeposit(index, delivery.Digest); deposit != nil {
+			m.checkWithdrawals(deposit, delivery, delivery.RequestTimeNs)
+		}
+	}
+}
+
+// checkWithdrawals reports a use after afterNs of a deposit whose style was withdrawn between its last upload and that time.
+func (m *mixChecker) checkWithdrawals(deposit *upload, use *event, afterNs int64) {
+	for _, commit := range m.index.commits[deposit.studio] {
+		if withdrawsStyle(commit, deposit.start.Header.GetDeposit().GetStyle()) && m.isBefore(commit, "", afterNs) &&
+			!slices.ContainsFunc(deposit.events, func(sent *event) bool {
+				return sent.Kind == history.KindUploadStart && !m.isBefore(sent, commit.Source, commit.RequestTimeNs)
+			}) {
+			m.reportViolation(RuleDisclosure, []*event{deposit.start, commit, use},
+				"a deposit of studio %s was used after the confirmed withdrawal of its style", deposit.studio)
+			return
+		}
+	}
+}
+
+func withdrawsStyle(commit *event, style string) bool {
+	before, after := commit.PreviousSharing.FindStyle(style), commit.Sharing.FindStyle(style)
+	// No list holds the empty ID, which stands for every other studio.
+	return slices.Contains(commit.WithdrawnStyles, style) || after.GetRequiresApproval() && !before.GetRequiresApproval() ||
+		slices.ContainsFunc(append([]string{""}, before.GetStudios()...), func(partner string) bool {
+			return before.IsSharedWith(partner) && !after.IsSharedWith(partner)
+		})
+}

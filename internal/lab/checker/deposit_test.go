@@ -1,0 +1,65 @@
+package checker
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/model"
+)
+
+// depositFaults are those of a coordinator in a mix of deposits.
+type depositFaults struct {
+	omitsDeposit, usesOtherStyle, usesWithdrawn, deliversWithdrawn, averagesFewer bool
+	recipientIndex                                                                int
+}
+
+func (s *script) runDepositMix(faults depositFaults) {
+	var deltas [][]byte
+	receipt := &apiv1.Receipt{Round: 1, Version: 1}
+	for index := range cohortSize {
+		delta := s.generateDelta()
+		header, payload := &apiv1.DepositHeader{Model: "test", DeltaBytes: uint32(len(delta))}, slices.Concat(delta, []byte("head"))
+		if faults.usesOtherStyle {
+			header.Style = "other"
+		}
+		if s.sendDelta(index, &apiv1.DeltaHeader{Deposit: header}, payload, 0); !faults.omitsDeposit || index < cohortSize-1 {
+			receipt.Contributions = append(receipt.Contributions, &apiv1.Contribution{MemberIndex: uint32(index), Digest: model.Digest(payload)})
+			deltas = append(deltas, delta)
+		}
+	}
+	commitSharing := func(isWithdrawal bool) {
+		advanceClock()
+		s.recorders[1].ObserveCommit(&apiv1.Sharing{IsSharedWithAll: true}, &apiv1.Sharing{IsSharedWithAll: !isWithdrawal}, nil, time.Now())
+		advanceClock()
+	}
+	commitSharing(faults.usesWithdrawn)
+	s.usesDeposits, s.headKey = true, []byte("key")
+	s.startMix(10, apiv1.MaxBudgetBytes)
+	if faults.averagesFewer {
+		deltas = deltas[1:]
+	}
+	update, err := s.layout.AverageDeltas(0, deltas, apiv1.MaxBudgetBytes)
+	require.NoError(s.t, err)
+	s.recorders[0].ObserveVersion(10, s.hashVersion(&apiv1.Version{Receipt: receipt, Update: update}))
+	commitSharing(faults.deliversWithdrawn)
+	s.recorders[faults.recipientIndex].ObserveDeposit(
+		&apiv1.GetDepositRequest{Mix: 10, MemberIndex: 1}, receipt.GetContributions()[1].GetDigest(), time.Now())
+}
+
+func TestFaultsInAMixOfDepositsAreFound(t *testing.T) {
+	for faults, expectedRule := range map[depositFaults]Rule{
+		{}: "", {omitsDeposit: true}: RuleBelowQuorum, {usesOtherStyle: true}: RuleForeignDelta, {averagesFewer: true}: RuleWrongWeights,
+		{usesWithdrawn: true}: RuleDisclosure, {deliversWithdrawn: true}: RuleDisclosure, {recipientIndex: 2}: RuleDisclosure,
+	} {
+		path := recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, func(s *script) { s.runDepositMix(faults) })
+		if expectedRule == "" {
+			require.Empty(t, checkHistory(t, path).Violations)
+		} else {
+			requireViolation(t, path, expectedRule)
+		}
+	}
+}
