@@ -62,6 +62,8 @@ type Event struct {
 	Checkpoint *apiv1.Checkpoint
 	// Versions continue from the last version delivered (or known, or version 0) without a gap or a repetition.
 	Versions []*apiv1.Version
+	// IsVersionLost reports that the coordinator lacks the last version delivered or known. No further version is delivered.
+	IsVersionLost bool
 }
 
 // SessionHandler receives a studio's events. Its methods are called one at a time. They must return promptly and must

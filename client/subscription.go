@@ -38,12 +38,14 @@ type trackedMix struct {
 	areVersionsDeferred bool
 	// isHeld is true from a Hello that has the mix in held_mixes until the mix's next event.
 	isHeld bool
+	// isVersionLost is the field of Event.
+	isVersionLost bool
 	// earlyVersions arrived in events while an earlier version was missing. They are in ascending order.
 	earlyVersions []*apiv1.Version
 }
 
 func (m *trackedMix) needsDownload() bool {
-	return m.status.GetVersion() > m.position.Version && !m.status.GetState().IsFinal() && !m.areVersionsDeferred
+	return m.status.GetVersion() > m.position.Version && !m.status.GetState().IsFinal() && !m.areVersionsDeferred && !m.isVersionLost
 }
 
 // findLastMissingVersion returns the end of the gap that follows the position.
@@ -157,6 +159,7 @@ func (s *subscription) addKnownMixes(hello *apiv1.Hello) {
 		var previousNumber uint64
 		for _, number := range numbers[:min(len(numbers), apiv1.MaxKnownMixCount)] {
 			mix := s.mixes[number]
+			hello.HashPrefixes = append(hello.HashPrefixes, apiv1.GetHashPrefix(mix.position.Hash))
 			if mix.isHeld = mix.spec != nil; !mix.isHeld {
 				hello.KnownMixes = append(hello.KnownMixes, &apiv1.VersionReference{Mix: number, Version: mix.position.Version})
 				continue
@@ -227,6 +230,11 @@ func (s *subscription) handleResponse(response *apiv1.SessionResponse, requestTi
 				}
 				s.forgetMix(number)
 			}
+			for _, number := range response.GetLostMixes() {
+				if mix := s.mixes[number]; mix != nil && mix.spec != nil && mix.position.Version > 0 {
+					mix.isVersionLost, mix.isHeld = true, true
+				}
+			}
 			s.repeatUnchangedEvents()
 			s.handler.HandleSynchronized(response.GetUnknownMixes())
 		}
@@ -235,12 +243,12 @@ func (s *subscription) handleResponse(response *apiv1.SessionResponse, requestTi
 	return err
 }
 
-// repeatUnchangedEvents delivers the first events that the session has omitted.
+// repeatUnchangedEvents delivers the first events that the session has omitted, and those of lost versions.
 func (s *subscription) repeatUnchangedEvents() {
 	for _, number := range slices.Sorted(maps.Keys(s.mixes)) {
 		if mix := s.mixes[number]; mix.isHeld {
 			mix.isHeld = false
-			s.handler.HandleEvent(Event{Spec: mix.spec, Status: mix.status})
+			s.handler.HandleEvent(Event{Spec: mix.spec, Status: mix.status, IsVersionLost: mix.isVersionLost})
 		}
 	}
 }
@@ -269,7 +277,7 @@ func (s *subscription) handleEvent(event *apiv1.MixEvent, requestTime time.Time)
 			mix.earlyVersions = slices.Insert(mix.earlyVersions, index, version)
 		}
 	}
-	s.handler.HandleEvent(Event{Spec: mix.spec, Status: mix.status, Versions: s.takeEarlyVersions(mix)})
+	s.handler.HandleEvent(Event{Spec: mix.spec, Status: mix.status, Versions: s.takeEarlyVersions(mix), IsVersionLost: mix.isVersionLost})
 	if event.GetStatus().GetState().IsFinal() {
 		s.forgetMix(event.GetMix())
 	} else {
@@ -295,7 +303,7 @@ func (s *subscription) takeEarlyVersions(mix *trackedMix) (accepted []*apiv1.Ver
 // has already verified it.
 func (s *subscription) acceptResponse(mix *trackedMix, response *apiv1.GetVersionsResponse, verifiedAfter []byte) bool {
 	switch receipt := getReceipt(response); {
-	case !mix.position.isContinuedBy(response):
+	case mix.isVersionLost || !mix.position.isContinuedBy(response):
 		return false
 	case len(verifiedAfter) > 0 && bytes.Equal(verifiedAfter, mix.position.Hash):
 		mix.position.Version, mix.position.Hash = receipt.GetVersion(), receipt.GetHash()

@@ -104,7 +104,9 @@ type Hello struct {
 	// The mixes that the client believes to be live, with the version that it holds.
 	KnownMixes []*VersionReference `protobuf:"bytes,3,rep,name=known_mixes,json=knownMixes,proto3" json:"known_mixes,omitempty"`
 	// Further known mixes.
-	HeldMixes     *HeldMixes `protobuf:"bytes,5,opt,name=held_mixes,json=heldMixes,proto3" json:"held_mixes,omitempty"`
+	HeldMixes *HeldMixes `protobuf:"bytes,5,opt,name=held_mixes,json=heldMixes,proto3" json:"held_mixes,omitempty"`
+	// For all those mixes in ascending order, the first 4 bytes of the held version's hash, little-endian, or 0 if it is unknown.
+	HashPrefixes  []uint32 `protobuf:"fixed32,140,rep,packed,name=hash_prefixes,json=hashPrefixes,proto3" json:"hash_prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *Hello) GetKnownMixes() []*VersionReference {
 func (x *Hello) GetHeldMixes() *HeldMixes {
 	if x != nil {
 		return x.HeldMixes
+	}
+	return nil
+}
+
+func (x *Hello) GetHashPrefixes() []uint32 {
+	if x != nil {
+		return x.HashPrefixes
 	}
 	return nil
 }
@@ -564,7 +573,9 @@ type SessionResponse struct {
 	// 0 if the node does not report it.
 	ReceiptRetentionMs uint64 `protobuf:"varint,7,opt,name=receipt_retention_ms,json=receiptRetentionMs,proto3" json:"receipt_retention_ms,omitempty"`
 	// The cluster's generation; present from feature level 4 when it has changed. See GenerationService.
-	Generation    string `protobuf:"bytes,140,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation string `protobuf:"bytes,140,opt,name=generation,proto3" json:"generation,omitempty"`
+	// With is_synchronized: the live mixes of the Hello whose held version the coordinator has lost.
+	LostMixes     []uint64 `protobuf:"varint,141,rep,packed,name=lost_mixes,json=lostMixes,proto3" json:"lost_mixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +664,13 @@ func (x *SessionResponse) GetGeneration() string {
 		return x.Generation
 	}
 	return ""
+}
+
+func (x *SessionResponse) GetLostMixes() []uint64 {
+	if x != nil {
+		return x.LostMixes
+	}
+	return nil
 }
 
 // Reply answers an Upload or a Skip. Without a refusal, the delta is durable on a majority or the skip is granted.
@@ -2378,7 +2396,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x05skips\x18\x03 \x03(\v2\x12.sketchmix.v1.SkipR\x05skips\x12\"\n" +
 	"\n" +
 	"backlog_ms\x18\x04 \x01(\rH\x00R\tbacklogMs\x88\x01\x01B\r\n" +
-	"\v_backlog_ms\"\x82\x02\n" +
+	"\v_backlog_ms\"\xa8\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\x14max_protocol_version\x18\x04 \x01(\rR\x12maxProtocolVersion\x12#\n" +
@@ -2386,7 +2404,8 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\vknown_mixes\x18\x03 \x03(\v2\x1e.sketchmix.v1.VersionReferenceR\n" +
 	"knownMixes\x126\n" +
 	"\n" +
-	"held_mixes\x18\x05 \x01(\v2\x17.sketchmix.v1.HeldMixesR\theldMixes\"\x7f\n" +
+	"held_mixes\x18\x05 \x01(\v2\x17.sketchmix.v1.HeldMixesR\theldMixes\x12$\n" +
+	"\rhash_prefixes\x18\x8c\x01 \x03(\aR\fhashPrefixes\"\x7f\n" +
 	"\tHeldMixes\x12+\n" +
 	"\x11number_increments\x18\x01 \x03(\x04R\x10numberIncrements\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\rR\bversions\x12)\n" +
@@ -2417,7 +2436,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\rR\x05round\x12\x1f\n" +
 	"\vround_count\x18\x04 \x01(\rR\n" +
 	"roundCount\x12\"\n" +
-	"\rround_cost_us\x18\x05 \x01(\rR\vroundCostUs\"\xdd\x02\n" +
+	"\rround_cost_us\x18\x05 \x01(\rR\vroundCostUs\"\xfd\x02\n" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.sketchmix.v1.ReplyR\areplies\x12.\n" +
 	"\x06events\x18\x02 \x03(\v2\x16.sketchmix.v1.MixEventR\x06events\x12'\n" +
@@ -2428,7 +2447,9 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x14receipt_retention_ms\x18\a \x01(\x04R\x12receiptRetentionMs\x12\x1f\n" +
 	"\n" +
 	"generation\x18\x8c\x01 \x01(\tR\n" +
-	"generation\"W\n" +
+	"generation\x12\x1e\n" +
+	"\n" +
+	"lost_mixes\x18\x8d\x01 \x03(\x04R\tlostMixes\"W\n" +
 	"\x05Reply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +

@@ -1001,8 +1001,10 @@ type Receipt struct {
 	NormLimit uint64 `protobuf:"varint,10,opt,name=norm_limit,json=normLimit,proto3" json:"norm_limit,omitempty"`
 	// SHA-256 of the version's merged update, or empty. With one, the version's weights are the initial ones plus that update.
 	MergedUpdateDigest []byte `protobuf:"bytes,11,opt,name=merged_update_digest,json=mergedUpdateDigest,proto3" json:"merged_update_digest,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A recovery could not tell whether the round was committed, so studios may hold another version. hash is then empty.
+	IsUnconfirmed bool `protobuf:"varint,140,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -1110,6 +1112,13 @@ func (x *Receipt) GetMergedUpdateDigest() []byte {
 		return x.MergedUpdateDigest
 	}
 	return nil
+}
+
+func (x *Receipt) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 // Row is encoded data of one member's per-member tensors. In a sealed mix it is a sealed head, preview or final.
@@ -1433,7 +1442,7 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\x0fdelivery_counts\x18\a \x03(\x04R\x0edeliveryCounts\"I\n" +
 	"\fContribution\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x8b\x03\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xb3\x03\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -1447,7 +1456,8 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\n" +
 	"norm_limit\x18\n" +
 	" \x01(\x04R\tnormLimit\x120\n" +
-	"\x14merged_update_digest\x18\v \x01(\fR\x12mergedUpdateDigest\"B\n" +
+	"\x14merged_update_digest\x18\v \x01(\fR\x12mergedUpdateDigest\x12&\n" +
+	"\x0eis_unconfirmed\x18\x8c\x01 \x01(\bR\risUnconfirmed\"B\n" +
 	"\x03Row\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"\xc5\x01\n" +

@@ -245,6 +245,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.Quorum = m.Quorum
 	r.IsCatchUp = m.IsCatchUp
 	r.NormLimit = m.NormLimit
+	r.IsUnconfirmed = m.IsUnconfirmed
 	if rhs := m.Contributions; rhs != nil {
 		tmpContainer := make([]*Contribution, len(rhs))
 		for k, v := range rhs {
@@ -1104,6 +1105,18 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnconfirmed {
+		i--
+		if m.IsUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.MergedUpdateDigest) > 0 {
 		i -= len(m.MergedUpdateDigest)
 		copy(dAtA[i:], m.MergedUpdateDigest)
@@ -1753,6 +1766,9 @@ func (m *Receipt) SizeVT() (n int) {
 	l = len(m.MergedUpdateDigest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsUnconfirmed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4063,6 +4079,26 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				m.MergedUpdateDigest = []byte{}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7010,6 +7046,26 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MergedUpdateDigest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

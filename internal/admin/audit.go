@@ -39,7 +39,8 @@ type AuditMember struct {
 // AuditRound is one closed round.
 type AuditRound struct {
 	Round uint32 `json:"round"`
-	// Outcome is "committed" or "refused". A refused round created no version.
+	// Outcome is "committed", "refused" or "unconfirmed". A refused round created no version. Studios may hold another version than
+	// that of an unconfirmed round, which a recovery has failed.
 	Outcome string       `json:"outcome"`
 	Version uint32       `json:"version,omitempty"`
 	Hash    string       `json:"version_hash,omitempty"`
@@ -130,7 +131,9 @@ func newAuditRecord(mix *apiv1.Mix, receipts []*apiv1.Receipt) AuditRecord {
 	}
 	for _, receipt := range receipts {
 		round := AuditRound{Round: receipt.GetRound(), Outcome: "refused", Deltas: []AuditDelta{}}
-		if receipt.GetVersion() > 0 {
+		if receipt.GetIsUnconfirmed() {
+			round.Outcome = "unconfirmed"
+		} else if receipt.GetVersion() > 0 {
 			round.Outcome, round.Version, round.Hash = "committed", receipt.GetVersion(), formatDigest(receipt.GetHash())
 		}
 		for _, contribution := range receipt.GetContributions() {

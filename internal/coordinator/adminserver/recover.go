@@ -54,6 +54,7 @@ func (s *Server) encodeRollbackTick(plan replica.RecoveryPlan, request *apiv1.St
 		committed, err := s.auditIndex.GetRoster(machine, store)
 		if err == nil {
 			tick.LostHistory = state.BuildLostHistory(request, committed)
+			tick.LostHistory.CommittedVersions = machine.ListCommittedVersions()
 		}
 		return err
 	})

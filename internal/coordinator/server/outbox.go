@@ -56,7 +56,7 @@ type outbox struct {
 	// initialMixes are those whose first event must precede is_synchronized.
 	initialMixes                   map[uint64]bool
 	isSnapshotDone, isSynchronized bool
-	unknownMixes                   []uint64
+	unknownMixes, lostMixes        []uint64
 	receiptRetentionMs             uint64
 }
 
@@ -123,13 +123,13 @@ func (o *outbox) promoteEvent(index int) {
 }
 
 // finishSnapshot sends is_synchronized after the events that are queued now.
-func (o *outbox) finishSnapshot(unknownMixes []uint64, receiptRetentionMs uint64) {
+func (o *outbox) finishSnapshot(unknownMixes, lostMixes []uint64, receiptRetentionMs uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, number := range o.dirtyOrder {
 		o.initialMixes[number] = true
 	}
-	o.isSnapshotDone, o.unknownMixes, o.receiptRetentionMs = true, unknownMixes, receiptRetentionMs
+	o.isSnapshotDone, o.unknownMixes, o.lostMixes, o.receiptRetentionMs = true, unknownMixes, lostMixes, receiptRetentionMs
 	sendSignal(o.hasContent)
 }
 
@@ -187,7 +187,7 @@ func (o *outbox) takeResponse() (*apiv1.SessionResponse, bool) {
 		sendSignal(o.hasContent)
 	}
 	if o.isSnapshotDone && len(o.initialMixes) == 0 {
-		response.IsSynchronized, response.UnknownMixes = true, o.unknownMixes
+		response.IsSynchronized, response.UnknownMixes, response.LostMixes = true, o.unknownMixes, o.lostMixes
 		if len(o.unknownMixes) > 0 {
 			response.ReceiptRetentionMs = o.receiptRetentionMs
 		}

@@ -200,22 +200,22 @@ func (s *session) synchronizeState(hello *apiv1.Hello) error {
 		_, err = s.server.Propose(s.ctx,
 			newPresenceCommand(s.server.node.GetStatus().Name, []*statepb.Heartbeat{s.studio.takeHeartbeat()}))
 	}
-	var unknownMixes []uint64
+	var unknownMixes, lostMixes []uint64
 	if err == nil && hello.GetIsSubscribed() {
-		unknownMixes, err = s.subscribeToMixes(hello)
+		unknownMixes, lostMixes, err = s.subscribeToMixes(hello)
 	}
 	var receiptRetentionMs uint64
 	if err == nil && len(unknownMixes) > 0 {
 		receiptRetentionMs, err = s.server.findMinReceiptRetention()
 	}
 	if err == nil {
-		s.outbox.finishSnapshot(unknownMixes, receiptRetentionMs)
+		s.outbox.finishSnapshot(unknownMixes, lostMixes, receiptRetentionMs)
 	}
 	return err
 }
 
 // subscribeToMixes takes the snapshot and subscribes in one view, so that no change falls between the two.
-func (s *session) subscribeToMixes(hello *apiv1.Hello) (unknownMixes []uint64, err error) {
+func (s *session) subscribeToMixes(hello *apiv1.Hello) (unknownMixes, lostMixes []uint64, err error) {
 	knownVersions, checksums := map[uint64]uint32{}, map[uint64]uint32{}
 	held, number := hello.GetHeldMixes(), uint64(0)
 	for i, increment := range held.GetNumberIncrements() {
@@ -226,6 +226,9 @@ func (s *session) subscribeToMixes(hello *apiv1.Hello) (unknownMixes []uint64, e
 		knownVersions[known.GetMix()] = known.GetVersion()
 	}
 	err = s.server.stateMachine.View(func(machine *state.Machine, store kv.Reader) error {
+		if lostMixes, err = listLostMixes(machine, store, knownVersions, hello.GetHashPrefixes()); err != nil {
+			return err
+		}
 		s.studio.addSubscriber(s.ctx, s.outbox)
 		reader := versionReader{machine: machine, store: store, viewer: s.studio.id, remainingBytes: maxInlineVersionBytes}
 		for _, mix := range machine.ListLiveMixes(s.studio.id) {
@@ -256,5 +259,5 @@ func (s *session) subscribeToMixes(hello *apiv1.Hello) (unknownMixes []uint64, e
 			unknownMixes, err = append(unknownMixes, number), nil
 		}
 	}
-	return unknownMixes, err
+	return unknownMixes, lostMixes, err
 }

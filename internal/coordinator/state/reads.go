@@ -88,6 +88,10 @@ func (m *Machine) ListMixes(store kv.Reader, viewer string, afterMix uint64, lim
 // findWeights is findMix for a reader of versions, which a dropped member or one that has not approved the mix still is.
 func (m *Machine) findWeights(store kv.Reader, viewer string, number uint64) (*mixEntry, int, error) {
 	mix, viewerIndex, err := m.findMix(store, viewer, number)
+	if err == nil && mix.IsVersionUnconfirmed {
+		return nil, 0, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_WEIGHTS_EXPIRED,
+			"mix %d has failed in a recovery that could not confirm its last version", number)
+	}
 	if err == nil && mix.AreWeightsExpired {
 		return nil, 0, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_WEIGHTS_EXPIRED,
 			"the weights of mix %d were deleted after their retention period", number)

@@ -95,6 +95,7 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 		// A delta proves that a node has applied the creation, so the number is the same in both histories.
 		isUnconfirmed := lost != nil && lost.CommittedMixNumber != nil && live.Spec.Number > *lost.CommittedMixNumber &&
 			live.Status.Version == 0 && live.Status.Round <= 1 && live.countMembers(live.hasDelivered) == 0
+		t.recordError(t.markUnconfirmedVersion(live, lost.GetCommittedVersions()))
 		t.endMix(live, apiv1.MixState_MIX_STATE_FAILED, "the coordinator was recovered and may have lost rounds; request the mix again")
 		if isUnconfirmed {
 			t.forgetMix(live)

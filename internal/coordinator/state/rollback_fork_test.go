@@ -1,40 +1,53 @@
 package state_test
 
 import (
-	"bytes"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 )
 
-// Each history closes round 1 with its own deltas. The survivor's were never committed.
-func TestKnownBugUncommittedDeltasOfASurvivorForkTheLastVersion(t *testing.T) {
-	var hashes [][]byte
-	for _, isSurvivor := range []bool{false, true} {
+// The lost history may have closed the round with other deltas than those beyond the survivor's commit index.
+func TestRecoveryServesNoVersionBeyondTheCommitIndex(t *testing.T) {
+	for _, isCommitted := range []bool{false, true} {
 		f := newFixture(t, 2, 1)
 		f.requireApplied(newRaiseLevel(3))
 		mix := f.createMix("a", "b")
-		committed := f.readRoster()
-		f.uploadDeltas(mix, "a")
-		f.requireApplied(f.newUpload("b", mix, map[bool]float32{false: 1, true: 0.5}[isSurvivor]))
-		require.EqualValues(t, 1, f.getStatus(mix).Version)
-		if isSurvivor {
-			f.applyRollback(committed, committed.AuditEventCount)
-			require.Equal(t, apiv1.MixState_MIX_STATE_FAILED, f.getStatus(mix).State)
+		lost := state.BuildLostHistory(&apiv1.StartRecoveryRequest{}, f.readRoster())
+		lost.CommittedVersions = f.machine.ListCommittedVersions()
+		if f.uploadDeltas(mix, "a", "b"); isCommitted {
+			lost.CommittedVersions = f.machine.ListCommittedVersions()
 		}
-		for _, receipt := range f.getReceipts(mix) {
-			if len(receipt.Hash) > 0 { // The recovery refuses the open round.
-				hashes = append(hashes, receipt.Hash)
-			}
-		}
+		f.requireApplied(newRollbackTick(lost))
+		f.reloadMachine()
+		require.Equal(t, apiv1.MixState_MIX_STATE_FAILED, f.getStatus(mix).State)
+		receipt := f.getReceipts(mix)[0]
+		require.Len(t, receipt.Contributions, 2)
+		require.Equal(t, !isCommitted, receipt.IsUnconfirmed)
+		require.Equal(t, isCommitted, len(receipt.Hash) > 0)
+		_, err := f.machine.GetVersion(f.store, "a", mix, 1)
+		require.Equal(t, isCommitted, err == nil, "error: %v", err)
 	}
-	var violation error
-	if len(hashes) == 2 && !bytes.Equal(hashes[0], hashes[1]) {
-		violation = fmt.Errorf("version 1 has hash %x in the lost history and %x after the recovery", hashes[0], hashes[1])
+}
+
+func TestHeldVersionIsLostIfItIsAbsentOrHasAnotherHash(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	mix := f.createMix("a", "b")
+	for range 2 {
+		f.uploadDeltas(mix, "a", "b")
 	}
-	knownbug.ExpectFailure(t, "load2/02", violation)
+	hasLostVersion := func(version, hashPrefix uint32) bool {
+		isLost, err := f.machine.HasLostVersion(f.store, mix, version, hashPrefix)
+		require.NoError(t, err)
+		return isLost
+	}
+	require.Len(t, f.getReceipts(mix), 2)
+	for _, receipt := range f.getReceipts(mix) {
+		require.False(t, hasLostVersion(receipt.Version, 0))
+		require.False(t, hasLostVersion(receipt.Version, apiv1.GetHashPrefix(receipt.Hash)))
+		require.True(t, hasLostVersion(receipt.Version, apiv1.GetHashPrefix(receipt.Hash)+1))
+	}
+	require.True(t, hasLostVersion(3, 0))
 }

@@ -50,6 +50,10 @@ func (m *liveMix) getKnownMix() client.KnownMix {
 }
 
 func (m *liveMix) applyEvent(event client.Event) error {
+	if event.IsVersionLost {
+		m.abandonLostVersion()
+		return nil
+	}
 	var err error
 	if m.weights != nil && event.Checkpoint.GetReceipt().GetVersion() > m.weights.GetVersion() {
 		err = m.applyUpdate(&apiv1.GetVersionsResponse{Checkpoint: event.Checkpoint})

@@ -94,7 +94,7 @@ func (s *scenario) waitUntilPinned(survivors []*node) {
 			return !survivors[index].hasApplied(other.enrollmentID)
 		})
 		return !slices.ContainsFunc(witnesses[:len(witnesses)/2+1], func(witness *studio) bool {
-			witness.isAsleep = false
+			witness.isAsleep, witness.isCutOff = false, false
 			return witness.pin.IsBefore(generation)
 		})
 	})

@@ -816,10 +816,12 @@ type LostHistory struct {
 	// Each is repeated, unless the log holds it or a later one.
 	Removals []*LostRemoval `protobuf:"bytes,8,rep,name=removals,proto3" json:"removals,omitempty"`
 	// Only id and key_fingerprint, which may be empty, are set. A studio that has any other key is revoked.
-	LatestKeys    []*v1.Studio        `protobuf:"bytes,9,rep,name=latest_keys,json=latestKeys,proto3" json:"latest_keys,omitempty"`
-	StyleHolders  []*LostStyleHolders `protobuf:"bytes,10,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LatestKeys   []*v1.Studio        `protobuf:"bytes,9,rep,name=latest_keys,json=latestKeys,proto3" json:"latest_keys,omitempty"`
+	StyleHolders []*LostStyleHolders `protobuf:"bytes,10,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
+	// Absent in a recovery by 88e3997.
+	CommittedVersions *CommittedVersions `protobuf:"bytes,140,opt,name=committed_versions,json=committedVersions,proto3" json:"committed_versions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LostHistory) Reset() {
@@ -922,6 +924,58 @@ func (x *LostHistory) GetStyleHolders() []*LostStyleHolders {
 	return nil
 }
 
+func (x *LostHistory) GetCommittedVersions() *CommittedVersions {
+	if x != nil {
+		return x.CommittedVersions
+	}
+	return nil
+}
+
+// CommittedVersions holds, by live mix, the version that the source of a recovery knew to be committed.
+type CommittedVersions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Versions      map[uint64]uint32      `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommittedVersions) Reset() {
+	*x = CommittedVersions{}
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommittedVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommittedVersions) ProtoMessage() {}
+
+func (x *CommittedVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommittedVersions.ProtoReflect.Descriptor instead.
+func (*CommittedVersions) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CommittedVersions) GetVersions() map[uint64]uint32 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 // LostStyleHolders are the requesters that have received a head of studio, as far as the administrator's home has seen.
 type LostStyleHolders struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -934,7 +988,7 @@ type LostStyleHolders struct {
 
 func (x *LostStyleHolders) Reset() {
 	*x = LostStyleHolders{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1000,7 @@ func (x *LostStyleHolders) String() string {
 func (*LostStyleHolders) ProtoMessage() {}
 
 func (x *LostStyleHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1013,7 @@ func (x *LostStyleHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostStyleHolders.ProtoReflect.Descriptor instead.
 func (*LostStyleHolders) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LostStyleHolders) GetStudio() string {
@@ -996,7 +1050,7 @@ type LostRemoval struct {
 
 func (x *LostRemoval) Reset() {
 	*x = LostRemoval{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1062,7 @@ func (x *LostRemoval) String() string {
 func (*LostRemoval) ProtoMessage() {}
 
 func (x *LostRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1075,7 @@ func (x *LostRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRemoval.ProtoReflect.Descriptor instead.
 func (*LostRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LostRemoval) GetStudio() string {
@@ -1057,7 +1111,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1123,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1136,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Presence) GetNode() string {
@@ -1114,7 +1168,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1180,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1193,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Heartbeat) GetStudio() string {
@@ -1183,7 +1237,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1249,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1262,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Invite) GetInvitationFingerprint() []byte {
@@ -1246,7 +1300,7 @@ type Enroll struct {
 
 func (x *Enroll) Reset() {
 	*x = Enroll{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1312,7 @@ func (x *Enroll) String() string {
 func (*Enroll) ProtoMessage() {}
 
 func (x *Enroll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1325,7 @@ func (x *Enroll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enroll.ProtoReflect.Descriptor instead.
 func (*Enroll) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Enroll) GetInvitationFingerprint() []byte {
@@ -1311,7 +1365,7 @@ type RevokeStudio struct {
 
 func (x *RevokeStudio) Reset() {
 	*x = RevokeStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1377,7 @@ func (x *RevokeStudio) String() string {
 func (*RevokeStudio) ProtoMessage() {}
 
 func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1390,7 @@ func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStudio.ProtoReflect.Descriptor instead.
 func (*RevokeStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{11}
 }
 
 // RemoveStudio revokes the studio, drops it from every live mix, and deletes its rows.
@@ -1349,7 +1403,7 @@ type RemoveStudio struct {
 
 func (x *RemoveStudio) Reset() {
 	*x = RemoveStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1415,7 @@ func (x *RemoveStudio) String() string {
 func (*RemoveStudio) ProtoMessage() {}
 
 func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1428,7 @@ func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStudio.ProtoReflect.Descriptor instead.
 func (*RemoveStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveStudio) GetIsRequestedByStudio() bool {
@@ -1401,7 +1455,7 @@ type StartEpoch struct {
 
 func (x *StartEpoch) Reset() {
 	*x = StartEpoch{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1467,7 @@ func (x *StartEpoch) String() string {
 func (*StartEpoch) ProtoMessage() {}
 
 func (x *StartEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1480,7 @@ func (x *StartEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEpoch.ProtoReflect.Descriptor instead.
 func (*StartEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StartEpoch) GetUnixMs() int64 {
@@ -1467,7 +1521,7 @@ type RaiseLevel struct {
 
 func (x *RaiseLevel) Reset() {
 	*x = RaiseLevel{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1533,7 @@ func (x *RaiseLevel) String() string {
 func (*RaiseLevel) ProtoMessage() {}
 
 func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1546,7 @@ func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
 func (*RaiseLevel) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaiseLevel) GetLevel() uint32 {
@@ -1512,7 +1566,7 @@ type RetireModel struct {
 
 func (x *RetireModel) Reset() {
 	*x = RetireModel{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1578,7 @@ func (x *RetireModel) String() string {
 func (*RetireModel) ProtoMessage() {}
 
 func (x *RetireModel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1591,7 @@ func (x *RetireModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireModel.ProtoReflect.Descriptor instead.
 func (*RetireModel) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RetireModel) GetName() string {
@@ -1560,7 +1614,7 @@ type ClaimInstance struct {
 
 func (x *ClaimInstance) Reset() {
 	*x = ClaimInstance{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1626,7 @@ func (x *ClaimInstance) String() string {
 func (*ClaimInstance) ProtoMessage() {}
 
 func (x *ClaimInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1639,7 @@ func (x *ClaimInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimInstance.ProtoReflect.Descriptor instead.
 func (*ClaimInstance) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClaimInstance) GetPredecessors() []uint64 {
@@ -1617,7 +1671,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1683,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1696,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevocationList) GetSequence() uint64 {
@@ -1685,7 +1739,7 @@ type RevocationForks struct {
 
 func (x *RevocationForks) Reset() {
 	*x = RevocationForks{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1751,7 @@ func (x *RevocationForks) String() string {
 func (*RevocationForks) ProtoMessage() {}
 
 func (x *RevocationForks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1764,7 @@ func (x *RevocationForks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationForks.ProtoReflect.Descriptor instead.
 func (*RevocationForks) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevocationForks) GetSignedLists() [][]byte {
@@ -1738,7 +1792,7 @@ type ClientEpoch struct {
 
 func (x *ClientEpoch) Reset() {
 	*x = ClientEpoch{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1804,7 @@ func (x *ClientEpoch) String() string {
 func (*ClientEpoch) ProtoMessage() {}
 
 func (x *ClientEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1817,7 @@ func (x *ClientEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEpoch.ProtoReflect.Descriptor instead.
 func (*ClientEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClientEpoch) GetToken() uint64 {
@@ -1794,7 +1848,7 @@ type ModelPiece struct {
 
 func (x *ModelPiece) Reset() {
 	*x = ModelPiece{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1860,7 @@ func (x *ModelPiece) String() string {
 func (*ModelPiece) ProtoMessage() {}
 
 func (x *ModelPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1873,7 @@ func (x *ModelPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelPiece.ProtoReflect.Descriptor instead.
 func (*ModelPiece) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ModelPiece) GetDigest() []byte {
@@ -1921,7 +1975,7 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fmonotonic_ms\x18\x02 \x01(\x04R\vmonotonicMs\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12B\n" +
-	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\x86\x05\n" +
+	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\xdd\x05\n" +
 	"\vLostHistory\x12&\n" +
 	"\x0flast_mix_number\x18\x01 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x02 \x01(\x04R\x0fauditEventCount\x12%\n" +
@@ -1935,10 +1989,16 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\vlatest_keys\x18\t \x03(\v2\x14.sketchmix.v1.StudioR\n" +
 	"latestKeys\x12I\n" +
 	"\rstyle_holders\x18\n" +
-	" \x03(\v2$.sketchmix.state.v1.LostStyleHoldersR\fstyleHoldersB\x17\n" +
+	" \x03(\v2$.sketchmix.state.v1.LostStyleHoldersR\fstyleHolders\x12U\n" +
+	"\x12committed_versions\x18\x8c\x01 \x01(\v2%.sketchmix.state.v1.CommittedVersionsR\x11committedVersionsB\x17\n" +
 	"\x15_committed_mix_numberB\x1e\n" +
 	"\x1c_committed_audit_event_countB\x19\n" +
-	"\x17_committed_change_count\"~\n" +
+	"\x17_committed_change_count\"\xa1\x01\n" +
+	"\x11CommittedVersions\x12O\n" +
+	"\bversions\x18\x01 \x03(\v23.sketchmix.state.v1.CommittedVersions.VersionsEntryR\bversions\x1a;\n" +
+	"\rVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"~\n" +
 	"\x10LostStyleHolders\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\tR\aholders\x128\n" +
@@ -2020,96 +2080,100 @@ func file_internal_coordinator_state_statepb_command_proto_rawDescGZIP() []byte 
 	return file_internal_coordinator_state_statepb_command_proto_rawDescData
 }
 
-var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*Command)(nil),                   // 0: sketchmix.state.v1.Command
 	(*Upload)(nil),                    // 1: sketchmix.state.v1.Upload
 	(*Tick)(nil),                      // 2: sketchmix.state.v1.Tick
 	(*LostHistory)(nil),               // 3: sketchmix.state.v1.LostHistory
-	(*LostStyleHolders)(nil),          // 4: sketchmix.state.v1.LostStyleHolders
-	(*LostRemoval)(nil),               // 5: sketchmix.state.v1.LostRemoval
-	(*Presence)(nil),                  // 6: sketchmix.state.v1.Presence
-	(*Heartbeat)(nil),                 // 7: sketchmix.state.v1.Heartbeat
-	(*Invite)(nil),                    // 8: sketchmix.state.v1.Invite
-	(*Enroll)(nil),                    // 9: sketchmix.state.v1.Enroll
-	(*RevokeStudio)(nil),              // 10: sketchmix.state.v1.RevokeStudio
-	(*RemoveStudio)(nil),              // 11: sketchmix.state.v1.RemoveStudio
-	(*StartEpoch)(nil),                // 12: sketchmix.state.v1.StartEpoch
-	(*RaiseLevel)(nil),                // 13: sketchmix.state.v1.RaiseLevel
-	(*RetireModel)(nil),               // 14: sketchmix.state.v1.RetireModel
-	(*ClaimInstance)(nil),             // 15: sketchmix.state.v1.ClaimInstance
-	(*RevocationList)(nil),            // 16: sketchmix.state.v1.RevocationList
-	(*RevocationForks)(nil),           // 17: sketchmix.state.v1.RevocationForks
-	(*ClientEpoch)(nil),               // 18: sketchmix.state.v1.ClientEpoch
-	(*ModelPiece)(nil),                // 19: sketchmix.state.v1.ModelPiece
-	(*v1.Offer)(nil),                  // 20: sketchmix.v1.Offer
-	(*v1.Skip)(nil),                   // 21: sketchmix.v1.Skip
-	(*v1.MixRequest)(nil),             // 22: sketchmix.v1.MixRequest
-	(*v1.MixReference)(nil),           // 23: sketchmix.v1.MixReference
-	(*v1.DropMembersRequest)(nil),     // 24: sketchmix.v1.DropMembersRequest
-	(*v1.CompleteMixRequest)(nil),     // 25: sketchmix.v1.CompleteMixRequest
-	(*v1.SetSharingRequest)(nil),      // 26: sketchmix.v1.SetSharingRequest
-	(*v1.Model)(nil),                  // 27: sketchmix.v1.Model
-	(*v1.Settings)(nil),               // 28: sketchmix.v1.Settings
-	(*v1.StudioProfile)(nil),          // 29: sketchmix.v1.StudioProfile
-	(*v1.PauseMixesRequest)(nil),      // 30: sketchmix.v1.PauseMixesRequest
-	(*v1.CommitDecisionsRequest)(nil), // 31: sketchmix.v1.CommitDecisionsRequest
-	(*PinnedGeneration)(nil),          // 32: sketchmix.state.v1.PinnedGeneration
-	(*v1.AddDepositKeysRequest)(nil),  // 33: sketchmix.v1.AddDepositKeysRequest
-	(*v1.GetDepositRequest)(nil),      // 34: sketchmix.v1.GetDepositRequest
-	(*v1.DeltaHeader)(nil),            // 35: sketchmix.v1.DeltaHeader
-	(*v1.Studio)(nil),                 // 36: sketchmix.v1.Studio
-	(*v1.HeldStyle)(nil),              // 37: sketchmix.v1.HeldStyle
-	(*v1.Sharing)(nil),                // 38: sketchmix.v1.Sharing
+	(*CommittedVersions)(nil),         // 4: sketchmix.state.v1.CommittedVersions
+	(*LostStyleHolders)(nil),          // 5: sketchmix.state.v1.LostStyleHolders
+	(*LostRemoval)(nil),               // 6: sketchmix.state.v1.LostRemoval
+	(*Presence)(nil),                  // 7: sketchmix.state.v1.Presence
+	(*Heartbeat)(nil),                 // 8: sketchmix.state.v1.Heartbeat
+	(*Invite)(nil),                    // 9: sketchmix.state.v1.Invite
+	(*Enroll)(nil),                    // 10: sketchmix.state.v1.Enroll
+	(*RevokeStudio)(nil),              // 11: sketchmix.state.v1.RevokeStudio
+	(*RemoveStudio)(nil),              // 12: sketchmix.state.v1.RemoveStudio
+	(*StartEpoch)(nil),                // 13: sketchmix.state.v1.StartEpoch
+	(*RaiseLevel)(nil),                // 14: sketchmix.state.v1.RaiseLevel
+	(*RetireModel)(nil),               // 15: sketchmix.state.v1.RetireModel
+	(*ClaimInstance)(nil),             // 16: sketchmix.state.v1.ClaimInstance
+	(*RevocationList)(nil),            // 17: sketchmix.state.v1.RevocationList
+	(*RevocationForks)(nil),           // 18: sketchmix.state.v1.RevocationForks
+	(*ClientEpoch)(nil),               // 19: sketchmix.state.v1.ClientEpoch
+	(*ModelPiece)(nil),                // 20: sketchmix.state.v1.ModelPiece
+	nil,                               // 21: sketchmix.state.v1.CommittedVersions.VersionsEntry
+	(*v1.Offer)(nil),                  // 22: sketchmix.v1.Offer
+	(*v1.Skip)(nil),                   // 23: sketchmix.v1.Skip
+	(*v1.MixRequest)(nil),             // 24: sketchmix.v1.MixRequest
+	(*v1.MixReference)(nil),           // 25: sketchmix.v1.MixReference
+	(*v1.DropMembersRequest)(nil),     // 26: sketchmix.v1.DropMembersRequest
+	(*v1.CompleteMixRequest)(nil),     // 27: sketchmix.v1.CompleteMixRequest
+	(*v1.SetSharingRequest)(nil),      // 28: sketchmix.v1.SetSharingRequest
+	(*v1.Model)(nil),                  // 29: sketchmix.v1.Model
+	(*v1.Settings)(nil),               // 30: sketchmix.v1.Settings
+	(*v1.StudioProfile)(nil),          // 31: sketchmix.v1.StudioProfile
+	(*v1.PauseMixesRequest)(nil),      // 32: sketchmix.v1.PauseMixesRequest
+	(*v1.CommitDecisionsRequest)(nil), // 33: sketchmix.v1.CommitDecisionsRequest
+	(*PinnedGeneration)(nil),          // 34: sketchmix.state.v1.PinnedGeneration
+	(*v1.AddDepositKeysRequest)(nil),  // 35: sketchmix.v1.AddDepositKeysRequest
+	(*v1.GetDepositRequest)(nil),      // 36: sketchmix.v1.GetDepositRequest
+	(*v1.DeltaHeader)(nil),            // 37: sketchmix.v1.DeltaHeader
+	(*v1.Studio)(nil),                 // 38: sketchmix.v1.Studio
+	(*v1.HeldStyle)(nil),              // 39: sketchmix.v1.HeldStyle
+	(*v1.Sharing)(nil),                // 40: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
-	18, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
+	19, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
 	1,  // 1: sketchmix.state.v1.Command.upload:type_name -> sketchmix.state.v1.Upload
-	20, // 2: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
-	20, // 3: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
-	21, // 4: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
+	22, // 2: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
+	22, // 3: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
+	23, // 4: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
 	2,  // 5: sketchmix.state.v1.Command.tick:type_name -> sketchmix.state.v1.Tick
-	6,  // 6: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
-	22, // 7: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
-	23, // 8: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
-	24, // 9: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
-	23, // 10: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
-	25, // 11: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
-	26, // 12: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
-	8,  // 13: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
-	9,  // 14: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
-	10, // 15: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
-	11, // 16: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
-	27, // 17: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
-	28, // 18: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
-	12, // 19: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
-	13, // 20: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
-	14, // 21: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
-	15, // 22: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
-	29, // 23: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
-	30, // 24: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
-	23, // 25: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
-	16, // 26: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
-	19, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
-	17, // 28: sketchmix.state.v1.Command.add_revocation_forks:type_name -> sketchmix.state.v1.RevocationForks
-	31, // 29: sketchmix.state.v1.Command.commit_decisions:type_name -> sketchmix.v1.CommitDecisionsRequest
-	32, // 30: sketchmix.state.v1.Command.record_pin:type_name -> sketchmix.state.v1.PinnedGeneration
-	33, // 31: sketchmix.state.v1.Command.add_deposit_keys:type_name -> sketchmix.v1.AddDepositKeysRequest
-	34, // 32: sketchmix.state.v1.Command.record_delivery:type_name -> sketchmix.v1.GetDepositRequest
-	35, // 33: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	7,  // 6: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
+	24, // 7: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
+	25, // 8: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
+	26, // 9: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
+	25, // 10: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
+	27, // 11: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
+	28, // 12: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
+	9,  // 13: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
+	10, // 14: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
+	11, // 15: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
+	12, // 16: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
+	29, // 17: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
+	30, // 18: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
+	13, // 19: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
+	14, // 20: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
+	15, // 21: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
+	16, // 22: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
+	31, // 23: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
+	32, // 24: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
+	25, // 25: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
+	17, // 26: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
+	20, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
+	18, // 28: sketchmix.state.v1.Command.add_revocation_forks:type_name -> sketchmix.state.v1.RevocationForks
+	33, // 29: sketchmix.state.v1.Command.commit_decisions:type_name -> sketchmix.v1.CommitDecisionsRequest
+	34, // 30: sketchmix.state.v1.Command.record_pin:type_name -> sketchmix.state.v1.PinnedGeneration
+	35, // 31: sketchmix.state.v1.Command.add_deposit_keys:type_name -> sketchmix.v1.AddDepositKeysRequest
+	36, // 32: sketchmix.state.v1.Command.record_delivery:type_name -> sketchmix.v1.GetDepositRequest
+	37, // 33: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
 	3,  // 34: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
-	36, // 35: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
-	5,  // 36: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
-	36, // 37: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
-	4,  // 38: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
-	37, // 39: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
-	7,  // 40: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	38, // 41: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	38, // 35: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
+	6,  // 36: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
+	38, // 37: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
+	5,  // 38: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
+	4,  // 39: sketchmix.state.v1.LostHistory.committed_versions:type_name -> sketchmix.state.v1.CommittedVersions
+	21, // 40: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersions.VersionsEntry
+	39, // 41: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
+	8,  // 42: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	40, // 43: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
@@ -2153,17 +2217,17 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_RecordDelivery)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[5].OneofWrappers = []any{}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[6].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_state_statepb_command_proto_rawDesc), len(file_internal_coordinator_state_statepb_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -597,6 +597,8 @@ type MixRecord struct {
 	// When the mix started or last committed a round.
 	LastCommitMs      uint64 `protobuf:"varint,8,opt,name=last_commit_ms,json=lastCommitMs,proto3" json:"last_commit_ms,omitempty"`
 	AreWeightsExpired bool   `protobuf:"varint,9,opt,name=are_weights_expired,json=areWeightsExpired,proto3" json:"are_weights_expired,omitempty"`
+	// The last version has Receipt.is_unconfirmed, so no version is served.
+	IsVersionUnconfirmed bool `protobuf:"varint,140,opt,name=is_version_unconfirmed,json=isVersionUnconfirmed,proto3" json:"is_version_unconfirmed,omitempty"`
 	// By member index. Empty below feature level 2.
 	MemberRecords []*MemberRecord `protobuf:"bytes,10,rep,name=member_records,json=memberRecords,proto3" json:"member_records,omitempty"`
 	// When the open round reached its quorum.
@@ -700,6 +702,13 @@ func (x *MixRecord) GetLastCommitMs() uint64 {
 func (x *MixRecord) GetAreWeightsExpired() bool {
 	if x != nil {
 		return x.AreWeightsExpired
+	}
+	return false
+}
+
+func (x *MixRecord) GetIsVersionUnconfirmed() bool {
+	if x != nil {
+		return x.IsVersionUnconfirmed
 	}
 	return false
 }
@@ -1314,7 +1323,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\vis_reported\x18\x1f \x01(\bR\n" +
 	"isReported\x12<\n" +
 	"\awitness\x18\x8c\x01 \x01(\v2!.sketchmix.state.v1.WitnessRecordR\awitness\x121\n" +
-	"\x15next_deposit_sweep_ms\x18  \x01(\x04R\x12nextDepositSweepMs\"\xdd\x04\n" +
+	"\x15next_deposit_sweep_ms\x18  \x01(\x04R\x12nextDepositSweepMs\"\x94\x05\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
@@ -1324,7 +1333,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\fhas_deadline\x18\x06 \x01(\bR\vhasDeadline\x12$\n" +
 	"\x0eround_start_ms\x18\a \x01(\x04R\froundStartMs\x12$\n" +
 	"\x0elast_commit_ms\x18\b \x01(\x04R\flastCommitMs\x12.\n" +
-	"\x13are_weights_expired\x18\t \x01(\bR\x11areWeightsExpired\x12G\n" +
+	"\x13are_weights_expired\x18\t \x01(\bR\x11areWeightsExpired\x125\n" +
+	"\x16is_version_unconfirmed\x18\x8c\x01 \x01(\bR\x14isVersionUnconfirmed\x12G\n" +
 	"\x0emember_records\x18\n" +
 	" \x03(\v2 .sketchmix.state.v1.MemberRecordR\rmemberRecords\x12 \n" +
 	"\tquorum_ms\x18\v \x01(\x04H\x00R\bquorumMs\x88\x01\x01\x12!\n" +
