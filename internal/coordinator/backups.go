@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"path/filepath"
-	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
@@ -46,7 +45,7 @@ func (n *node) newBackupScheduler() *backup.Scheduler {
 // addTaskStatus fills the fields of status that describe the node's background tasks.
 func (n *node) addTaskStatus(status *apiv1.NodeStatus) {
 	lastBackupTime, warnings := n.backups.GetStatus()
-	status.Warnings = slices.Concat(warnings, n.listReplacedNodeWarnings())
+	status.Warnings = warnings
 	if divergence := n.server.GetDivergence(); divergence != "" {
 		status.Warnings = append(status.Warnings, "has stopped serving: "+divergence)
 	}

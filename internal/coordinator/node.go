@@ -66,8 +66,6 @@ type node struct {
 	knownMembership replica.KnownMembership
 	// addressChanges are those with which replica resolves the members' addresses in this run.
 	addressChanges []pki.AddressChange
-	// replacedNodes has as keys the addresses at which a node of a replaced cluster answers.
-	replacedNodes sync.Map
 	// statusChanged holds a value while a change of the replica's status has not been handled.
 	statusChanged chan struct{}
 }

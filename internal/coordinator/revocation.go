@@ -3,7 +3,6 @@ package coordinator
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -69,28 +68,10 @@ func (n *node) announceRestore(ctx context.Context) error {
 	for _, address := range profile.ReplacedAddresses {
 		group.Go(func() {
 			for ; ctx.Err() == nil; _ = clock.Sleep(ctx, announcementInterval) {
-				n.recordReplacedNode(address, errors.Is(n.credentials.ExchangeRevocationList(ctx, n.config.dialAddress, address), pki.ErrRevoked))
+				_ = n.credentials.ExchangeRevocationList(ctx, n.config.dialAddress, address) // Usually no node runs there.
 			}
-			n.recordReplacedNode(address, false)
 		})
 	}
 	group.Wait()
 	return nil
-}
-
-func (n *node) recordReplacedNode(address string, isRunning bool) {
-	if !isRunning {
-		n.replacedNodes.Delete(address)
-	} else if _, isKnown := n.replacedNodes.LoadOrStore(address, true); !isKnown {
-		n.config.Logger.Warn("a node of the replaced cluster is running, and was sent its revocation", "address", address)
-	}
-}
-
-// listReplacedNodeWarnings matters for nodes of a release that ignores revocation lists.
-func (n *node) listReplacedNodeWarnings() (warnings []string) {
-	for address := range n.replacedNodes.Range {
-		warnings = append(warnings, fmt.Sprintf("reaches a node of the replaced cluster at %s: stop that node", address))
-	}
-	slices.Sort(warnings)
-	return warnings
 }
