@@ -33,12 +33,8 @@ func getAnalysisSize(size, sidePixels int) int {
 // convertToSketch returns size×size values of ink: the fraction of the paper's luminance that is absorbed. Transparency,
 // padding and whatever surrounds the sheet are paper. reduced.size must be a multiple of size.
 func convertToSketch(reduced *reducedImage, size int) ([]uint8, error) {
-	// Uneven light must not be taken for the edge of a sheet, and a strip of scanner lid can hide it until the sheet is found.
-	reduced.equalizeIllumination(reduced.findBounds())
 	sheet := reduced.findSheet()
-	if sheet != reduced.findBounds() {
-		reduced.equalizeIllumination(sheet)
-	}
+	reduced.equalizeIllumination(sheet)
 	paper, err := reduced.measurePaper(sheet)
 	if err != nil {
 		return nil, err
