@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"image"
-	"image/jpeg"
 	"image/png"
 	"io"
 	"slices"
@@ -59,7 +58,7 @@ const signatureBytes = 48
 
 var formats = []format{
 	{"PNG", matchPrefix("\x89PNG"), wrapStream(png.DecodeConfig), wrapDecoder(png.Decode), wrapExif(findPNGExif)},
-	{"JPEG", matchPrefix("\xff\xd8"), wrapStream(jpeg.DecodeConfig), decodeJPEG, wrapExif(findJPEGExif)},
+	{"JPEG", matchPrefix("\xff\xd8"), decodeJPEGConfig, decodeJPEG, wrapExif(findJPEGExif)},
 	{"WebP", matchPrefix("RIFF"), wrapStream(webp.DecodeConfig), wrapDecoder(decodeWebP), wrapExif(findWebPExif)},
 	{"BMP", matchPrefix("BM"), decodeBMPConfig, decodeBMP, getUprightOrientation},
 	{"TIFF", matchPrefix("II*\x00", "MM\x00*", "II+\x00", "MM\x00+"), decodeTIFFConfig, decodeTIFF, readOrientation},

@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"bytes"
+	"image"
 	"image/jpeg"
 	"io"
 	"strings"
@@ -17,6 +18,22 @@ const (
 	startOfScanMarker, restartIntervalMarker = 0xda, 0xdd
 )
 
+func decodeJPEGConfig(file *io.SectionReader) (image.Config, error) {
+	config, err := wrapStream(jpeg.DecodeConfig)(file)
+	if err == nil {
+		return config, nil
+	}
+	for segment := range iterateJPEGSegments(file) {
+		if frame := (jpegFrame{}); isFrameMarker(segment.marker) {
+			if frame.readFrameHeader(segment.marker, readBytes(file, segment.offset, int(segment.length))) != nil {
+				break
+			}
+			return image.Config{Width: frame.width, Height: frame.height}, nil
+		}
+	}
+	return config, err
+}
+
 func decodeJPEG(file *io.SectionReader) (rowSource, error) {
 	if err := checkZeroRuns(file, decodeUncheckedJPEG); err != nil {
 		return nil, err
@@ -25,7 +42,7 @@ func decodeJPEG(file *io.SectionReader) (rowSource, error) {
 }
 
 // decodeUncheckedJPEG also reads a file whose only scan is complete but is not followed by the end marker, as in Samsung's panoramas,
-// and the files that need decodeSplitJPEG.
+// and the files that need decodeJPEGFrame.
 func decodeUncheckedJPEG(file *io.SectionReader) (rowSource, error) {
 	decoded, err := wrapDecoder(jpeg.Decode)(file)
 	if err == nil {
@@ -38,14 +55,8 @@ func decodeUncheckedJPEG(file *io.SectionReader) (rowSource, error) {
 			return standardImage{completed}, nil
 		}
 	}
-	for segment := range iterateJPEGSegments(file) {
-		if segment.marker < baselineFrameMarker || segment.marker > progressiveFrameMarker {
-			continue
-		}
-		if joined := decodeSplitJPEG(readBytes(file, 0, int(file.Size()))); joined != nil {
-			return standardImage{joined}, nil
-		}
-		break
+	if frame, retryErr := decodeJPEGFrame(readBytes(file, 0, int(file.Size()))); retryErr == nil {
+		return frame, nil
 	}
 	return nil, err
 }

@@ -3,21 +3,11 @@ package dataset
 import (
 	"fmt"
 	"image"
-	"os"
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
-
-func TestJPEGVariantsThatImageJPEGLacksAreRead(t *testing.T) {
-	content, err := os.ReadFile("testdata/unsupported/subsampled_ycck.jpg")
-	require.NoError(t, err)
-	_, err = readColorPhoto(content)
-	knownbug.ExpectFailure(t, "field/01", err)
-}
 
 func TestOneAVIFPhotoFitsTheMemoryBudget(t *testing.T) {
 	avif := formats[slices.IndexFunc(formats, func(candidate format) bool { return candidate.name == "AVIF" })]

@@ -126,12 +126,21 @@ def write_color_files() -> None:
     (OUTPUT_DIRECTORY / "stored.png").unlink()
 
 
-def write_unsupported_files() -> None:
-    """Writes a valid JPEG file that Go's image/jpeg refuses to unsupported/."""
-    source, directory = OUTPUT_DIRECTORY / "color.png", OUTPUT_DIRECTORY.with_name("unsupported")
-    directory.mkdir(exist_ok=True)
-    options = ["-colorspace", "CMYK", "-sampling-factor", "2x2", "-strip"]
-    subprocess.run(["convert", source, *options, directory / "subsampled_ycck.jpg"], check=True)
+def write_sampling_variants() -> None:
+    """Writes valid JPEG files whose sampling factors Go's image/jpeg refuses."""
+    with Image.open(OUTPUT_DIRECTORY / "color.png") as original:
+        picture = original.convert("RGB")
+    source = io.BytesIO()
+    picture.save(source, "PPM")
+    for name, command in {
+        "subsampled_ycck": "convert ppm:- -colorspace CMYK -sampling-factor 2x2 -strip jpg:-",
+        "factor_3": "cjpeg -quality 95 -sample 3x2 -progressive",
+        "tall_luma": "cjpeg -quality 95 -sample 1x4,1x2,1x2",
+        "subsampled_luma": "cjpeg -quality 95 -sample 1x1,2x2,2x1",
+        "subsampled_rgb": "cjpeg -quality 95 -rgb -sample 2x2 -progressive -restart 1",
+    }.items():
+        result = subprocess.run(command.split(), input=source.getvalue(), stdout=subprocess.PIPE, check=True)
+        (OUTPUT_DIRECTORY / f"color_lossy_{name}.jpg").write_bytes(result.stdout)
 
 
 def write_progressive_files() -> None:
@@ -218,7 +227,7 @@ def write_files() -> None:
     save_image(bilevel, "bilevel_1bit.bmp")
     write_tiff_layouts(bilevel)
     write_color_files()
-    write_unsupported_files()
+    write_sampling_variants()
     write_progressive_files()
     write_flat_file()
 
