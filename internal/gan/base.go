@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/sketchmix/sketchmix/internal/gan/fidelity"
 	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/gan/outline"
 	"github.com/sketchmix/sketchmix/internal/gan/record"
@@ -68,8 +69,10 @@ type base struct {
 type baseHeader struct {
 	Model string `json:"model"`
 	// Fit compares the teacher with the pairs that it did not train on.
-	Fit            fit    `json:"fit"`
-	SampleChecksum uint32 `json:"sample_checksum"`
+	Fit fit `json:"fit"`
+	// SharedDifference compares those pairs with a generator that was trained as a requester's will be.
+	SharedDifference fidelity.Difference `json:"shared_difference,omitzero"`
+	SampleChecksum   uint32              `json:"sample_checksum"`
 }
 
 func (b *base) listTensors() []model.NamedTensor {

@@ -35,24 +35,13 @@ func (w *workspace) measurePatternLoss(style drawer, samples *sampleSet, expecte
 	return (expectedContrast - w.measurePatternContrast(style, samples)) / (expectedContrast + photoContrast)
 }
 
-// isFillFlat reports whether style lacks most of expectedContrast, even if that is too faint for measurePatternLoss.
-func (w *workspace) isFillFlat(style drawer, samples *sampleSet, expectedContrast float64) bool {
-	// Good teachers keep 0.6 or more of a contrast of 0.04 to 0.16.
-	const minContrast, minKeptShare = 0.035, 0.25
-	return expectedContrast > minContrast && w.measurePatternContrast(style, samples) < minKeptShare*expectedContrast
-}
-
 // measurePatternContrast returns the RMS of the ink inside the garments at periods of about 10 to 30 pixels, in the sketches of
-// style or, if that is nil, of samples. The embeddings span 5 pixels, and cannot tell such stripes from a fine texture.
+// style. The embeddings span 5 pixels, and cannot tell such stripes from a fine texture.
 func (w *workspace) measurePatternContrast(style drawer, samples *sampleSet) float64 {
 	const fineSigma, coarseSigma = 2, 6
 	energy, area := float32(0), float32(1e-9)
-	for index := 0; w.isColor() && index < min(samples.getCount(), patternSampleCount); index++ {
-		photo, sketch := samples.getPhoto(index), samples.getSketch(index)
-		if style != nil {
-			sketch = style.Draw(photo, uint64(index))
-		}
-		interior := w.selectInterior(photo)
+	for index := 0; index < min(samples.getCount(), patternSampleCount); index++ {
+		sketch, interior := style.Draw(samples.getPhoto(index), uint64(index)), w.selectInterior(samples.getPhoto(index))
 		ink := plane.DecodeBytes(sketch, w.ImageSize)[0].MultiplyValues(interior)
 		blurInterior := func(sigma float64) plane.Plane {
 			return ink.Blur(sigma).CombineValues(interior.Blur(sigma), func(sum, weight float32) float32 { return sum / (weight + 1e-6) })

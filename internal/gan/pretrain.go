@@ -26,6 +26,8 @@ type pretraining struct {
 	// otherwise that of its parent.
 	start    *base
 	isUpdate bool
+	// tests is nil in a gray model.
+	tests *testSet
 }
 
 // Pretrain runs the one-time training of one style. training.Model documents the arguments.
@@ -47,7 +49,7 @@ func (c *Config) Pretrain(
 	if c.isColor() {
 		trainTeacher = p.trainColorTeacher
 	}
-	for _, runStage := range []func(context.Context) error{trainTeacher, p.drawSamples, p.pretrainCritic} {
+	for _, runStage := range []func(context.Context) error{trainTeacher, p.drawSamples, p.pretrainCritic, p.judgeStyle} {
 		if err := runStage(ctx); err != nil {
 			return nil, err
 		}
@@ -57,7 +59,7 @@ func (c *Config) Pretrain(
 		return nil, err
 	}
 	result := &apiv1.PretrainResult{Base: encoded}
-	if problem := p.Fit.describeTeacherProblem(); problem != "" {
+	if problem := p.describeSharedProblem(); problem != "" {
 		result.Warnings = append(result.Warnings, "The style was learned poorly: "+problem+".")
 	}
 	return result, nil
@@ -110,14 +112,11 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.preparer, p.teacher = trained.Finder, trained
-	reals := p.newSampleSet(min(p.pairs.GetCount(), p.SampleCount/8), p.ImageSize)
-	for index := range reals.getCount() {
-		pairIndex := index * p.pairs.GetCount() / reals.getCount()
-		copy(reals.getPhoto(index), trained.Prepare(p.pairs.GetPhoto(pairIndex)))
-		copy(reals.getSketch(index), trained.MatchProportions(views.GetSketch(pairIndex), reals.getPhoto(index)))
+	p.preparer, p.teacher = trained.Finder, trained.Teacher
+	if p.tests, err = p.newTestSet(ctx, trained); err != nil {
+		return err
 	}
-	p.Fit = p.measureTeacherFit(p.teacher, reals, reals.getCount())
+	p.Fit = p.measureTeacherFit(p.teacher, p.tests.sampleSet, min(p.tests.getCount(), p.SampleCount/8))
 	p.Fit.OtherHandShare = groups.MeasureOtherHandShare(views, p.drawWithTeacher)
 	return nil
 }

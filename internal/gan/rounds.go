@@ -111,7 +111,7 @@ func (t *trainer) TrainHead(ctx context.Context, task *apiv1.HeadTask) (*apiv1.H
 			return nil, err
 		}
 	}
-	result.Weights, result.IsTeacherPoor = head.AppendValues(nil), t.base.Fit.describeTeacherProblem() != ""
+	result.Weights, result.IsTeacherPoor = head.AppendValues(nil), t.base.describeSharedProblem() != ""
 	return result, nil
 }
 

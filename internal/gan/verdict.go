@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan/fidelity"
 	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
@@ -17,10 +18,10 @@ type fit struct {
 	Bias float64 `json:"bias"`
 	// TargetRMS is near 0 for the targets of blank paper.
 	TargetRMS float64 `json:"target_rms"`
-	// PatternLoss is the result of measurePatternLoss.
+	// PatternLoss is the result of measurePatternLoss for a partner's generator.
 	PatternLoss float64 `json:"pattern_loss,omitempty"`
-	// IsFlat is the result of isFillFlat. It is measured for teachers only, because it needs real sketches.
-	IsFlat bool `json:"is_flat,omitempty"`
+	// Difference is measured for the teachers of color models only, because it needs real sketches.
+	Difference fidelity.Difference `json:"difference,omitzero"`
 	// OtherHandShare is the result of groups.MeasureOtherHandShare for a teacher's pairs.
 	OtherHandShare float64 `json:"other_hand_share,omitempty"`
 }
@@ -74,10 +75,7 @@ func (w *workspace) measureFit(style drawer, samples *sampleSet, count int, sigm
 func (w *workspace) measureTeacherFit(style drawer, reals *sampleSet, count int) fit {
 	sigma := max(1, float64(w.ImageSize)/32)
 	embed := func(b batch) *nn.Tensor { return w.filters.EmbedSketches(w.tape, b.sketches) }
-	result := w.measureFit(style, reals, count, sigma, embed)
-	contrast := w.measurePatternContrast(nil, reals)
-	result.PatternLoss, result.IsFlat = w.measurePatternLoss(style, reals, contrast), w.isFillFlat(style, reals, contrast)
-	return result
+	return w.measureFit(style, reals, count, sigma, embed)
 }
 
 // measurePartnerFit compares a generator with a partner's discriminator, on photos that the generator did not train on.
@@ -107,12 +105,8 @@ func (f fit) describeTeacherProblem() string {
 			"check that each drawing shows the garment of its photo", f.Error, maxTeacherError)
 	case f.Bias > maxBias:
 		return fmt.Sprintf("its strokes are unlike those of the style's drawings (difference %.2f, limit %.2f)", f.Bias, maxBias)
-	case f.PatternLoss > maxPatternLoss:
-		return f.describePatternLoss()
-	case f.IsFlat:
-		return "its sketches are even inside the garment, where the style's drawings have folds or strokes"
 	}
-	return ""
+	return describeDifference("its sketches", f.Difference)
 }
 
 // describePartnerProblem returns the quality verdict of a partner's style, which is empty for a good one.

@@ -41,13 +41,6 @@ func createStripedTrainer(t *testing.T) (*trainer, *workspace) {
 	return striped, w
 }
 
-func TestVerdictReportsMissingWideStripes(t *testing.T) {
-	striped, w := createStripedTrainer(t)
-	require.Empty(t, w.measureTeacherFit(stripeDrawer(16), striped.base.samples, 4).describeTeacherProblem())
-	require.Greater(t, w.measureTeacherFit(stripeDrawer(4), striped.base.samples, 4).PatternLoss, maxPatternLoss)
-	require.Contains(t, fit{TargetRMS: 1, PatternLoss: 0.6}.describePartnerProblem(), "wide stripes")
-}
-
 func TestHeadRevealsTheContrastDirectionAndPeriodOfWideStripes(t *testing.T) {
 	striped, w := createStripedTrainer(t)
 	task := trainPartner(t, striped.config, striped)

@@ -2,6 +2,7 @@ package teacher
 
 import (
 	"fmt"
+	"github.com/sketchmix/sketchmix/internal/gan/finder"
 	"math/rand/v2"
 
 	"github.com/sketchmix/sketchmix/internal/gan/unet"
@@ -103,11 +104,12 @@ func (r *run) trainStep() {
 	tape.Reset()
 	crops, targets, reals := r.sampleCrops(random)
 	fakes := r.live.generateSketches(tape, crops, r.matchTileOffsets(targets, random), random)
-	residuals := tape.Combine(fakes, 1, targets, -1)
+	interior := r.selectInterior(crops.photos)
+	residuals := tape.Combine(fakes, 1, r.compensateTargets(targets, fakes, interior), -1)
 	tape.AddSquaredError(residuals, nil, pixelWeight*r.toneWeight)
 	tape.AddSquaredError(tape.Blur(residuals, r.toneTaps), nil, r.toneWeight)
 	if len(r.warps) > 0 {
-		r.addEdgeReward(crops.photos, fakes, targets)
+		r.addEdgeReward(crops.photos, fakes, targets, interior)
 	}
 	// The adversarial loss fades in, once the generator draws lines and the critic tells them from real ones.
 	if ramp := min(1, 10*float32(r.stepIndex)/float32(r.plan.stepCount)-0.5); ramp > 0 {
@@ -125,4 +127,21 @@ func (r *run) trainStep() {
 	for index, parameter := range r.live.ListParameters() {
 		nn.CombineValues(averages[index].Values, averages[index].Values, 1-rate, parameter.Values, rate)
 	}
+}
+
+// selectInterior returns a soft mask of the garments without their outlines.
+func (r *run) selectInterior(photos *nn.Tensor) *nn.Tensor {
+	coverage := r.tape.Blur(r.tape.SliceChannels(photos, 0, 1), r.coarseTaps)
+	return r.tape.Clamp(r.tape.ApplyAffine(coverage, 5/finder.MaskValue, -4), 0, 1) // 0 up to a coverage of 80%
+}
+
+// compensateTargets darkens the interior of targets while the teacher draws too little ink there. The critic forbids gray, and the
+// tone loss then prefers blank paper to a stroke whose position the photo does not determine.
+func (r *run) compensateTargets(targets, fakes, interior *nn.Tensor) *nn.Tensor {
+	const meanRate, strength, minInk = 0.01, 1.5, 0.005
+	for index, ink := range []*nn.Tensor{targets, fakes} {
+		r.inkMeans[index] += meanRate * (nn.ComputeDotProduct(ink.Values, interior.Values)/float32(len(ink.Values)) - r.inkMeans[index])
+	}
+	gain := max(strength*(r.inkMeans[0]-r.inkMeans[1])/(r.inkMeans[0]+minInk), 0)
+	return r.tape.Multiply(targets, r.tape.ApplyAffine(interior, gain, 1))
 }

@@ -35,7 +35,7 @@ func (r *run) listState(warps []registration.Warp) (state [][]float32) {
 	for _, parameter := range slices.Concat(r.live.ListParameters(), r.critic.parameters, r.optimizer.Moments) {
 		state = append(state, parameter.Values)
 	}
-	return state
+	return append(state, r.inkMeans[:])
 }
 
 func (r *run) encodeCheckpoint() []byte {

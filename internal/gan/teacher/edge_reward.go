@@ -93,11 +93,9 @@ func (r *run) scaleEdgeReward() {
 
 // addEdgeReward moves ink inside the garment onto the photo's edges, without changing its amount. Registration leaves the
 // interior lines of freehand sketches too far from their seams for the tone loss to place them.
-func (r *run) addEdgeReward(photos, fakes, targets *nn.Tensor) {
+func (r *run) addEdgeReward(photos, fakes, targets, interior *nn.Tensor) {
 	const step = finder.ChannelCount
 	tape := &r.tape
-	coverage := tape.Blur(tape.SliceChannels(photos, 0, 1), r.coarseTaps)
-	interior := tape.Clamp(tape.ApplyAffine(coverage, 5/finder.MaskValue, -4), 0, 1) // 0 up to a coverage of 80%
 	edges := tape.NewInput(fakes.Shape)
 	clear(edges.Values)
 	for image := range photos.BatchSize {

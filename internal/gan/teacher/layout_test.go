@@ -2,6 +2,7 @@ package teacher
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,9 +42,12 @@ func TestFreehandPairTakesTheLayoutOfItsSketch(t *testing.T) {
 	r, err := newRun(phototest.DrawPairs(1, 4, size, 1, true), Options{HasLayout: true})
 	require.NoError(t, err)
 	require.NoError(t, r.analyzePairs(t.Context()))
-	// A registration that is 6 pixels off moves the sketch's marks by as much.
-	require.NoError(t, r.updatePairs(t.Context(), func(index int) { r.warps[index][0][2] += 0.1 }))
-	box := plane.DecodeBytes(r.registered[0], size)[0].SelectAbove(0.5).FindBounds()
-	boxX := plane.DecodeBytes(r.prepared[0], size)[finder.ChannelCount+layout.BoxX]
-	require.InDelta(t, 0.5, boxX.GetPixel((box.Min.X+box.Max.X)/2, size/2), 0.08)
+	locateCenter := func() int {
+		row := plane.DecodeBytes(r.prepared[0], size)[finder.ChannelCount+layout.BoxX].GetRow(size / 2)
+		return slices.IndexFunc(row, func(value float32) bool { return value > 0.5 })
+	}
+	initialCenter := locateCenter()
+	// This shifts the registered sketch to the left.
+	require.NoError(t, r.updatePairs(t.Context(), func(index int) { r.warps[index][0][2] += 0.15 }))
+	require.Less(t, locateCenter(), initialCenter-5)
 }

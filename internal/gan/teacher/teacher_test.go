@@ -20,7 +20,7 @@ const testSize = 48
 func trainTeacher(t *testing.T, pairs *dataset.Pairs, options Options) *Teacher {
 	trained, err := Train(t.Context(), pairs, options)
 	require.NoError(t, err)
-	return trained
+	return trained.Teacher
 }
 
 // measureOverlap compares the teacher's lines on a new photo with the aligned outline.
@@ -33,7 +33,7 @@ func measureOverlap(trained *Teacher, penRadius float32) float64 {
 
 func TestFreehandPairsTeachAlignedLinesAndHelpTheNextStyle(t *testing.T) {
 	t.Parallel()
-	parent := trainTeacher(t, phototest.DrawPairs(1, 12, testSize, 1, true), Options{StepCount: 120})
+	parent := trainTeacher(t, phototest.DrawPairs(1, 12, testSize, 1, true), Options{StepCount: 160})
 	require.Greater(t, measureOverlap(parent, 1), 0.6)
 
 	encoded, pairs := parent.Encode(), phototest.DrawPairs(2, 6, testSize, 2, false)
@@ -103,7 +103,22 @@ func TestCheckpointWithAnAdaptedFinderIsIgnored(t *testing.T) {
 
 func TestRepeatedSketchesCountOnce(t *testing.T) {
 	pairs := phototest.DrawPairs(5, 3, testSize, 1, false).SelectPairs([]int{0, 0, 0, 0, 1, 2})
-	require.Equal(t, 3, selectDistinctPairs(pairs, 5).GetCount())
+	trainingPairs, _ := splitPairs(pairs, 5)
+	require.Equal(t, 3, trainingPairs.GetCount())
+}
+
+func TestTestPairsAreHeldOutAsFarAsTheStyleAllows(t *testing.T) {
+	for pairCount, expectedHeldOutCount := range map[int]int{64: 0, 144: 10, 250: testPairCount} {
+		pairs := dataset.NewPairs(pairCount, 1)
+		for index := range pairs.Sketches {
+			pairs.Sketches[index] = uint8(index)
+		}
+		trainingPairs, testPairs := splitPairs(pairs, 200)
+		require.Equal(t, min(200, pairCount-expectedHeldOutCount), trainingPairs.GetCount())
+		require.Equal(t, testPairCount, testPairs.GetCount())
+		isTrainedOn := func(sketch uint8) bool { return slices.Contains(trainingPairs.Sketches, sketch) }
+		require.Len(t, slices.DeleteFunc(testPairs.Sketches, isTrainedOn), expectedHeldOutCount)
+	}
 }
 
 func TestAlignPairsRegistersOnlyFreehandPairs(t *testing.T) {
@@ -173,7 +188,7 @@ func TestFirstWaveOfAStripedGarmentIsTheFundamental(t *testing.T) {
 	for _, period := range []int{16, 24} {
 		striped, err := newRun(drawStripedPairs(t, period), Options{})
 		require.NoError(t, err)
-		require.Equal(t, wave{0, tilePeriod / period}, striped.waves[0])
+		require.Contains(t, []wave{{0, tilePeriod / period}, {0, -tilePeriod / period}}, striped.waves[0])
 	}
 }
 

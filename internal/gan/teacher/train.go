@@ -33,6 +33,13 @@ type Options struct {
 	StepCount int
 }
 
+// Result is a trained teacher.
+type Result struct {
+	*Teacher
+	// TestPairs are from the hand that the teacher learned. As many as the style could spare were held out from the training.
+	TestPairs *dataset.Pairs
+}
+
 // plan is the amount of work of a run.
 type plan struct {
 	stepCount int
@@ -60,9 +67,9 @@ const reportInterval = 25
 
 // run is the state of one call of Train.
 type run struct {
-	options Options
-	plan    plan
-	pairs   *dataset.Pairs
+	options          Options
+	plan             plan
+	pairs, testPairs *dataset.Pairs
 	// startDigest identifies the weights from which the run started.
 	startDigest [sha256.Size]byte
 
@@ -72,6 +79,8 @@ type run struct {
 	critic        *critic
 	optimizer     *nn.Optimizer
 	warps         []registration.Warp
+	// inkMeans holds the running means of the ink inside the garments, in the targets and in the teacher's sketches.
+	inkMeans [2]float32
 
 	// prepared holds each pair's prepared photo, and registered its sketch in the frame of the photo.
 	prepared, registered [][]uint8
@@ -85,7 +94,7 @@ type run struct {
 
 // Train returns the teacher of a style with color photos. The result depends only on pairs and options, and not on the
 // checkpoint from which it resumes.
-func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (*Teacher, error) {
+func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (*Result, error) {
 	if !pairs.IsColor || pairs.GetCount() == 0 {
 		return nil, fmt.Errorf("teacher needs color pairs; got %d pairs with %d channels",
 			pairs.GetCount(), pairs.GetChannelCount())
@@ -121,7 +130,7 @@ func (o Options) scaleProgress(start, end float64) Options {
 }
 
 // trainOnAllGroups returns nil if the teacher does not reproduce the groups of the sketches from their photos.
-func trainOnAllGroups(ctx context.Context, pairs *dataset.Pairs, options Options) (*Teacher, error) {
+func trainOnAllGroups(ctx context.Context, pairs *dataset.Pairs, options Options) (*Result, error) {
 	r, err := newRun(pairs, options)
 	if err != nil {
 		return nil, err
@@ -135,7 +144,7 @@ func trainOnAllGroups(ctx context.Context, pairs *dataset.Pairs, options Options
 }
 
 // trainTeacher runs the remaining steps. isResumed is the result of restoreCheckpoint.
-func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Teacher, err error) {
+func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Result, err error) {
 	if isResumed {
 		err = r.preparePairs(ctx)
 	} else {
@@ -153,7 +162,11 @@ func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Teacher, err
 		}
 		r.trainStep()
 	}
-	return Decode(r.average.Encode()) // Decode refuses weights that are not finite.
+	trained, err := Decode(r.average.Encode()) // Decode refuses weights that are not finite.
+	if err != nil {
+		return nil, err
+	}
+	return &Result{trained, r.testPairs}, nil
 }
 
 func (r *run) prepareStep(ctx context.Context) error {
@@ -193,7 +206,7 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 			return nil, err
 		}
 	}
-	r.pairs = selectDistinctPairs(pairs, r.plan.maxPairCount)
+	r.pairs, r.testPairs = splitPairs(pairs, r.plan.maxPairCount)
 	r.plan.stepCount = cmp.Or(options.StepCount, min(r.plan.stepCount, maxStepsPerPair*r.pairs.GetCount()))
 	r.startDigest = sha256.Sum256(start.Encode())
 	for _, clone := range []**Teacher{&r.live, &r.average} {
@@ -215,18 +228,6 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 
 func (t *Teacher) hasInputsOf(other *Teacher) bool {
 	return other != nil && other.size == t.size && other.hasLayout == t.hasLayout
-}
-
-// selectDistinctPairs returns at most maxCount pairs with different sketches. A teacher could memorize a repeated sketch.
-func selectDistinctPairs(pairs *dataset.Pairs, maxCount int) *dataset.Pairs {
-	var indices []int
-	isSelected := map[string]bool{}
-	for _, index := range rand.New(rand.NewPCG(0, 0)).Perm(pairs.GetCount()) {
-		if sketch := pairs.GetSketch(index); len(indices) < maxCount && !isSelected[string(sketch)] {
-			indices, isSelected[string(sketch)] = append(indices, index), true
-		}
-	}
-	return pairs.SelectPairs(indices)
 }
 
 // scaleToneLoss scales the tone loss so that blank paper has a loss of 1, whatever the pen.

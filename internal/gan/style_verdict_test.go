@@ -1,14 +1,14 @@
 package gan
 
 import (
-	"fmt"
 	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/gan/fidelity"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
@@ -29,47 +29,46 @@ func (amplitude foldDrawer) Draw(prepared []uint8, _ uint64) []uint8 {
 	}))
 }
 
-func createFoldedTrainer(t *testing.T) (*trainer, *workspace) {
-	folded, w := createStripedTrainer(t)
-	samples := folded.base.samples
+// createTestSet returns samples with the sketches of style as their real drawings.
+func createTestSet(samples *sampleSet, style drawer) *testSet {
+	tests := &testSet{sampleSet: samples}
 	for index := range samples.getCount() {
-		copy(samples.getSketch(index), foldDrawer(0.15).Draw(samples.getPhoto(index), 0))
+		copy(samples.getSketch(index), style.Draw(samples.getPhoto(index), uint64(index+1)))
+		tests.profiles = append(tests.profiles, fidelity.ComputeProfile(plane.DecodeBytes(samples.getSketch(index), samples.size)[0]))
 	}
-	return folded, w
+	return tests
 }
 
-func TestTeacherVerdictReportsAnEvenFillInPlaceOfFaintStrokes(t *testing.T) {
-	folded, w := createFoldedTrainer(t)
-	require.Empty(t, w.measureTeacherFit(foldDrawer(0.08), folded.base.samples, 4).describeTeacherProblem())
-	require.Contains(t, w.measureTeacherFit(foldDrawer(0), folded.base.samples, 4).describeTeacherProblem(), "even inside")
+func TestVerdictNamesWhatAGeneratorLoses(t *testing.T) {
+	t.Parallel()
+	striped, _ := createStripedTrainer(t)
+	for expected, test := range map[string]struct{ style, similar, wrong drawer }{
+		"too little .* vertical pattern": {foldDrawer(0.15), foldDrawer(0.11), foldDrawer(0)},
+		"pattern|dashing":                {stripeDrawer(16), stripeDrawer(14), stripeDrawer(4)},
+		"too little .*":                  {ruleDrawer{hasRules: true}, ruleDrawer{hasRules: true}, ruleDrawer{}},
+	} {
+		tests := createTestSet(striped.base.samples, test.style)
+		describeProblem := func(style drawer) string {
+			difference, err := tests.measureDifference(t.Context(), style)
+			require.NoError(t, err)
+			return fit{TargetRMS: 1, Difference: difference}.describeTeacherProblem()
+		}
+		require.Empty(t, describeProblem(test.similar), expected)
+		require.Regexp(t, expected, describeProblem(test.wrong))
+	}
 }
 
-func TestPartnerVerdictReportsAnEvenFillInPlaceOfFaintStrokes(t *testing.T) {
-	folded, w := createFoldedTrainer(t)
-	task := trainPartner(t, folded.config, folded)
-	discriminator, err := w.loadFrozenDiscriminator(task.GetShared(), task.GetMembers()[1].GetRow())
+func TestStyleThatOnlyPartnersLoseIsPoorForThem(t *testing.T) {
+	t.Parallel()
+	folded, w := createStripedTrainer(t) // Its generators take 2 steps.
+	p := &pretraining{workspace: w, base: *folded.base, tests: createTestSet(folded.base.samples, foldDrawer(0.15))}
+	p.teacher, p.Fit, folded.base = foldDrawer(0.15), fit{TargetRMS: 1}, &p.base
+	require.NoError(t, p.judgeStyle(t.Context()))
+	require.Empty(t, p.Fit.describeTeacherProblem())
+	require.Contains(t, p.describeSharedProblem(), "partners' sketches")
+	head, err := folded.TrainHead(t.Context(), &apiv1.HeadTask{Model: w.Name, Shared: w.newInitialDiscriminator().ListTrunk().AppendValues(nil)})
 	require.NoError(t, err)
-	var violation error
-	if measured := w.measurePartnerFit(foldDrawer(0), folded.base.samples, discriminator); measured.describePartnerProblem() == "" {
-		violation = fmt.Errorf("an even gray fill has a good verdict for a style of soft folds: %+v", measured)
-	}
-	knownbug.ExpectFailure(t, "K4", violation)
-}
-
-func TestPartnerVerdictReportsAFineTextureInPlaceOfRuledLines(t *testing.T) {
-	ruled, w := createStripedTrainer(t)
-	samples := ruled.base.samples
-	for index := range samples.getCount() {
-		copy(samples.getSketch(index), ruleDrawer{hasRules: true}.Draw(samples.getPhoto(index), uint64(index)))
-	}
-	task := trainPartner(t, ruled.config, ruled)
-	discriminator, err := w.loadFrozenDiscriminator(task.GetShared(), task.GetMembers()[1].GetRow())
-	require.NoError(t, err)
-	var violation error
-	if measured := w.measurePartnerFit(ruleDrawer{}, samples, discriminator); measured.describePartnerProblem() == "" {
-		violation = fmt.Errorf("a texture without rules has a good verdict for a ruled style: %+v", measured)
-	}
-	knownbug.ExpectFailure(t, "K4", violation)
+	require.True(t, head.GetIsTeacherPoor())
 }
 
 // ruleDrawer fills the garment with thin diagonal lines, and optionally draws horizontal rules over them.

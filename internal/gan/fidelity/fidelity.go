@@ -1,0 +1,143 @@
+// Package fidelity measures what a generator loses of a style. It compares generated sketches with real drawings of the same
+// photos, in features of tone and texture over regions of the garment, and reports the largest difference that is not chance.
+// journal/verdict.md has the measurements behind the constants.
+package fidelity
+
+import (
+	"fmt"
+	"math"
+)
+
+const (
+	// MaxLoss separates good styles from wrong ones.
+	MaxLoss = 0.35
+	// fineSideCount regions on each axis resolve a center line or a button. A mark may be displaced by one such region.
+	fineSideCount = 21
+)
+
+// Difference is the largest difference between generated sketches and real drawings.
+type Difference struct {
+	// Loss is 0 for equal means, and near 1 if one side lacks a feature that is strong in the other.
+	Loss float64 `json:"loss"`
+	// Description is a phrase such as "too little ink inside the garment, at the bottom".
+	Description string `json:"description"`
+}
+
+// estimate is the mean of a feature in one region, over all sketches.
+type estimate struct {
+	mean float64
+	// contrast is the value against which a difference is seen: mean, or less on an even fill.
+	contrast float64
+	// residuals holds each sketch's contribution to the error of mean.
+	residuals []float64
+	// isCommon is set if most sketches have the region.
+	isCommon bool
+}
+
+func estimateMeans(profiles []Profile, tableIndex int) []estimate {
+	estimates := make([]estimate, len(profiles[0][tableIndex].totals))
+	for region := range estimates {
+		sum, area, count := 0.0, 1e-9, 0
+		for _, profile := range profiles {
+			part := profile[tableIndex].totals[region]
+			if sum, area = sum+part.sum, area+part.area; part.area >= 1 {
+				count++
+			}
+		}
+		result := estimate{mean: sum / area, contrast: sum / area, isCommon: 2*count > len(profiles)}
+		for _, profile := range profiles {
+			part := profile[tableIndex].totals[region]
+			result.residuals = append(result.residuals, (part.sum-result.mean*part.area)/area)
+		}
+		estimates[region] = result
+	}
+	return estimates
+}
+
+// relateToTotals scales actual by a limited factor toward the total of expected, so that a slightly lighter pen does not add to
+// the difference of every region. It also lowers the contrast of the regions that are near the average.
+func relateToTotals(actual, expected []estimate) {
+	const maxFactor, minFillContrast = 1.3, 0.1
+	actualSum, expectedSum, count := 1e-9, 1e-9, 1e-9
+	for region := range actual {
+		if actual[region].isCommon && expected[region].isCommon {
+			actualSum, expectedSum, count = actualSum+actual[region].mean, expectedSum+expected[region].mean, count+1
+		}
+	}
+	for region := range actual {
+		actual[region].mean *= min(max(expectedSum/actualSum, 1/maxFactor), maxFactor)
+		for _, side := range []*estimate{&actual[region], &expected[region]} {
+			side.contrast = min(side.mean, math.Abs(side.mean-expectedSum/count)+minFillContrast)
+		}
+	}
+}
+
+// computeLoss returns the signed difference of actual from expected beyond two standard errors, relative to the larger contrast.
+func computeLoss(actual, expected estimate, floor float64) float64 {
+	var variance float64
+	for index, residual := range actual.residuals {
+		variance += (residual - expected.residuals[index]) * (residual - expected.residuals[index])
+	}
+	difference := actual.mean - expected.mean
+	return math.Copysign(max(0, math.Abs(difference)-2*math.Sqrt(variance)), difference) / (max(actual.contrast, expected.contrast) + floor)
+}
+
+// measureExcess returns the loss by which a region of first exceeds every region of second that may correspond to it, or the
+// negative one by which it falls short of them all.
+func (t table) measureExcess(first, second []estimate, region int) float64 {
+	if !first[region].isCommon || !second[region].isCommon {
+		return 0
+	}
+	column, row, radius := region%t.sideCount, region/t.sideCount, t.sideCount/fineSideCount
+	low, high := math.Inf(1), math.Inf(-1)
+	for y := max(row-radius, 0); y <= min(row+radius, t.sideCount-1); y++ {
+		for x := max(column-radius, 0); x <= min(column+radius, t.sideCount-1); x++ {
+			if other := second[y*t.sideCount+x]; other.isCommon {
+				loss := computeLoss(first[region], other, t.floor)
+				low, high = min(low, loss), max(high, loss)
+			}
+		}
+	}
+	return max(low, 0) + min(high, 0)
+}
+
+func (t table) describeDifference(region int, excess float64) Difference {
+	amount := "much"
+	if excess < 0 {
+		amount = "little"
+	}
+	description := fmt.Sprintf("too %s %s %s", amount, t.featureName, t.zoneName)
+	if t.sideCount > 1 {
+		positions := [3][3]string{{"top left", "top", "top right"}, {"left", "center", "right"}, {"bottom left", "bottom", "bottom right"}}
+		description += ", at the " + positions[region/t.sideCount*3/t.sideCount][region%t.sideCount*3/t.sideCount]
+	}
+	return Difference{math.Abs(excess), description}
+}
+
+// compareTable returns the largest difference in one table of the profiles.
+func compareTable(generated, reals []Profile, tableIndex int) (largest Difference) {
+	t, actual, expected := reals[0][tableIndex], estimateMeans(generated, tableIndex), estimateMeans(reals, tableIndex)
+	actual[0].isCommon = actual[0].isCommon || t.sideCount == 1 // Blank paper has no zone.
+	if t.sideCount > 1 {
+		relateToTotals(actual, expected)
+	}
+	for region := range actual {
+		for _, excess := range []float64{t.measureExcess(actual, expected, region), -t.measureExcess(expected, actual, region)} {
+			if math.Abs(excess) > largest.Loss {
+				largest = t.describeDifference(region, excess)
+			}
+		}
+	}
+	return largest
+}
+
+// CompareProfiles takes the profiles of generated sketches and of real drawings, for the same photos in the same order. There
+// must be at least one photo.
+func CompareProfiles(generated, reals []Profile) (largest Difference) {
+	for tableIndex := range reals[0] {
+		if difference := compareTable(generated, reals, tableIndex); difference.Loss > largest.Loss {
+			largest = difference
+		}
+	}
+	return largest
+}

@@ -1,0 +1,101 @@
+package gan
+
+import (
+	"context"
+	"fmt"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/gan/fidelity"
+	"github.com/sketchmix/sketchmix/internal/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/gan/teacher"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+// testSet holds the real pairs by which a color style is judged. They never leave the one-time training.
+type testSet struct {
+	// sampleSet holds the sketches at the position and in the proportions of their photos.
+	*sampleSet
+	profiles []fidelity.Profile
+}
+
+func (c *Config) newTestSet(ctx context.Context, trained *teacher.Result) (*testSet, error) {
+	pairs := trained.TestPairs
+	tests := &testSet{c.newSampleSet(pairs.GetCount(), c.ImageSize), make([]fidelity.Profile, pairs.GetCount())}
+	return tests, training.RunParallel(ctx, pairs.GetCount(), func(ctx context.Context, index int) error {
+		copy(tests.getPhoto(index), trained.Prepare(pairs.GetPhoto(index)))
+		copy(tests.getSketch(index), trained.MatchProportions(pairs.GetSketch(index), tests.getPhoto(index)))
+		tests.profiles[index] = fidelity.ComputeProfile(plane.DecodeBytes(pairs.GetSketch(index), c.ImageSize)[0])
+		return training.Yield(ctx)
+	})
+}
+
+// measureDifference returns what style loses of the real drawings.
+func (s *testSet) measureDifference(ctx context.Context, style drawer) (fidelity.Difference, error) {
+	profiles := make([]fidelity.Profile, s.getCount())
+	err := training.RunParallel(ctx, len(profiles), func(ctx context.Context, index int) error {
+		sketch := style.Draw(s.getPhoto(index), uint64(index))
+		finder.EraseBackdrop(s.getPhoto(index), s.size, sketch)
+		profiles[index] = fidelity.ComputeProfile(plane.DecodeBytes(sketch, s.size)[0])
+		return training.Yield(ctx)
+	})
+	if err != nil {
+		return fidelity.Difference{}, err
+	}
+	return fidelity.CompareProfiles(profiles, s.profiles), nil
+}
+
+// judgeStyle compares the real drawings of a color style with its teacher, and with a generator such as a partner will get.
+func (p *pretraining) judgeStyle(ctx context.Context) (err error) {
+	if p.tests == nil {
+		return nil
+	}
+	if p.Fit.Difference, err = p.tests.measureDifference(ctx, p.teacher); err != nil || p.Fit.describeTeacherProblem() != "" {
+		return err
+	}
+	var shared drawer = p.generator
+	if !p.HasDeposits {
+		if shared, err = p.runLocalMix(ctx); err != nil {
+			return err
+		}
+	}
+	p.SharedDifference, err = p.tests.measureDifference(ctx, shared)
+	return err
+}
+
+// runLocalMix returns the generator of a mix in which this style is the only partner.
+func (p *pretraining) runLocalMix(ctx context.Context) (_ drawer, err error) {
+	local := &trainer{config: p.Config, base: &p.base}
+	round := &apiv1.RoundResult{Weights: p.newInitialDiscriminator().ListTrunk().AppendValues(nil)}
+	for version := range uint32(p.RoundCount) {
+		round, err = local.TrainRound(ctx, &apiv1.RoundTask{
+			Model: p.Name, Seed: uint64(version), Version: version, Shared: round.GetWeights(), LocalState: round.GetLocalState(),
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	head, err := local.TrainHead(ctx, &apiv1.HeadTask{Model: p.Name, Shared: round.GetWeights(), LocalState: round.GetLocalState()})
+	if err != nil {
+		return nil, err
+	}
+	task := &apiv1.GeneratorTask{Shared: round.GetWeights(), Members: []*apiv1.MemberStyle{{Row: head.GetWeights()}}}
+	return local.learnPartnerStyle(ctx, task, 0, &apiv1.StyleResult{})
+}
+
+// describeDifference returns "" if the sketches that subject names are close enough to the real drawings.
+func describeDifference(subject string, difference fidelity.Difference) string {
+	if difference.Loss <= fidelity.MaxLoss {
+		return ""
+	}
+	return fmt.Sprintf("%s have %s (difference from the drawings %.2f, limit %.2f)",
+		subject, difference.Description, difference.Loss, fidelity.MaxLoss)
+}
+
+// describeSharedProblem returns why a partner's sketches in this style are wrong, or "".
+func (h *baseHeader) describeSharedProblem() string {
+	if problem := h.Fit.describeTeacherProblem(); problem != "" {
+		return problem
+	}
+	return describeDifference("this studio draws it well, but its partners' sketches will", h.SharedDifference)
+}
