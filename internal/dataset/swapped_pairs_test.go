@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 type pixelFunction func(x, y int) color.Color
@@ -136,4 +138,15 @@ func TestAddedPairsChangeNoOtherVerdict(t *testing.T) {
 	expected := listProblemsAfterAdding("dark", 20)
 	require.True(t, len(expected) > 0 && len(expected) < 9, expected)
 	require.Equal(t, expected, listProblemsAfterAdding("pale", 230))
+}
+
+func TestKnownBugSwappedPipedGarmentIsUsed(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeCopies(t, directory, "sketches/", "photos/", 1, drawGarment(250, color.Gray{25}, createFill(238)), drawGarment(255, color.Black, createFill(255)))
+	var violation error
+	if entries := importStyle(t, scanListing(t, directory).Styles[0], 64).Entries; len(entries) > 0 {
+		violation = fmt.Errorf("the sketch %q is used as a photo", entries[0].Path)
+	}
+	knownbug.ExpectFailure(t, "minority/01", violation)
 }
