@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 const (
@@ -319,7 +320,7 @@ func (s *supervisor) findPermanentFailure() error {
 func (s *supervisor) describeFailures() error {
 	description := "no coordinator node is available"
 	for _, address := range slices.Sorted(maps.Keys(s.failures)) {
-		description += fmt.Sprintf("; %s: %v", address, s.failures[address])
+		description += fmt.Sprintf("; %s: %s", address, rpc.DescribeError(s.failures[address]))
 	}
 	return errors.New(description)
 }

@@ -486,6 +486,8 @@ type MemberStatus struct {
 	DepositNeed DepositNeed `protobuf:"varint,14,opt,name=deposit_need,json=depositNeed,proto3,enum=sketchmix.v1.DepositNeed" json:"deposit_need,omitempty"`
 	// When the deposit in the mix's version was stored.
 	DepositUnixMs int64 `protobuf:"varint,15,opt,name=deposit_unix_ms,json=depositUnixMs,proto3" json:"deposit_unix_ms,omitempty"`
+	// While is_awaited is set, about when the member is dropped. An outage of the cluster postpones that. From feature level 4.
+	DropUnixMs    int64 `protobuf:"varint,30,opt,name=drop_unix_ms,json=dropUnixMs,proto3" json:"drop_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +623,13 @@ func (x *MemberStatus) GetDepositNeed() DepositNeed {
 func (x *MemberStatus) GetDepositUnixMs() int64 {
 	if x != nil {
 		return x.DepositUnixMs
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetDropUnixMs() int64 {
+	if x != nil {
+		return x.DropUnixMs
 	}
 	return 0
 }
@@ -1389,7 +1398,7 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\x12!\n" +
 	"\fgenesis_hash\x18\x03 \x01(\fR\vgenesisHash\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12#\n" +
-	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\xca\x04\n" +
+	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\xec\x04\n" +
 	"\fMemberStatus\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.sketchmix.v1.MemberRoleR\x04role\x12\x1f\n" +
 	"\vdrop_reason\x18\x02 \x01(\tR\n" +
@@ -1411,7 +1420,9 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\n" +
 	"is_private\x18\r \x01(\bR\tisPrivate\x12<\n" +
 	"\fdeposit_need\x18\x0e \x01(\x0e2\x19.sketchmix.v1.DepositNeedR\vdepositNeed\x12&\n" +
-	"\x0fdeposit_unix_ms\x18\x0f \x01(\x03R\rdepositUnixMs\"\xa8\x03\n" +
+	"\x0fdeposit_unix_ms\x18\x0f \x01(\x03R\rdepositUnixMs\x12 \n" +
+	"\fdrop_unix_ms\x18\x1e \x01(\x03R\n" +
+	"dropUnixMs\"\xa8\x03\n" +
 	"\tMixStatus\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.sketchmix.v1.MixStateR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +

@@ -128,6 +128,7 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.IsPrivate = m.IsPrivate
 	r.DepositNeed = m.DepositNeed
 	r.DepositUnixMs = m.DepositUnixMs
+	r.DropUnixMs = m.DropUnixMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -676,6 +677,13 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DropUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DropUnixMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.DepositUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DepositUnixMs))
@@ -1600,6 +1608,9 @@ func (m *MemberStatus) SizeVT() (n int) {
 	}
 	if m.DepositUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DepositUnixMs))
+	}
+	if m.DropUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DropUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2913,6 +2924,25 @@ func (m *MemberStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DepositUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropUnixMs", wireType)
+			}
+			m.DropUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DropUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5888,6 +5918,25 @@ func (m *MemberStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DepositUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropUnixMs", wireType)
+			}
+			m.DropUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DropUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 const (
@@ -217,7 +218,7 @@ func (c *Client) inspectNode(ctx context.Context, node pki.Node) NodeReport {
 	defer cancel()
 	status, err := c.GetNodeStatus(ctx, node.Name)
 	if err != nil {
-		return NodeReport{Node: node, Health: "unreachable", Detail: err.Error()}
+		return NodeReport{Node: node, Health: "unreachable", Detail: rpc.DescribeError(err)}
 	}
 	report := NodeReport{
 		Node: node, Health: "healthy", Role: status.GetRole(), Release: status.GetRelease(),

@@ -24,7 +24,8 @@ func TestDashboardNamesWhoBlocksAMix(t *testing.T) {
 	cluster.EnrollStudio("lagos")
 	_, err = cluster.Admin.Invite(t.Context(), "seoul", time.Hour)
 	require.NoError(t, err)
-	_, err = cluster.EnrollStudio("paris").NewClient(t).CreateMix(coordinatortest.NewContext(t), &apiv1.MixRequest{
+	requester := cluster.EnrollStudio("paris").NewClient(t)
+	_, err = requester.CreateMix(coordinatortest.NewContext(t), &apiv1.MixRequest{
 		Id: "coats", Model: definition.GetManifest().GetName(), Designer: browsertest.Markup,
 		Cohort: []*apiv1.Share{{Studio: "paris", WeightPpm: 500_000}, {Studio: "lagos", WeightPpm: 500_000}},
 	})
@@ -61,10 +62,18 @@ func TestDashboardNamesWhoBlocksAMix(t *testing.T) {
 	page.WaitForText("#studio-count", "of 2 online")
 	page.WaitForCount("img", "", 0)
 	page.WaitForText("main > :first-child li", "lagos (offline)")
+	page.WaitForText("#blocked li", "requested by paris")
 	page.CheckLayout("dashboard")
 	page.SetWidth(browsertest.PhoneWidth)
 	page.WaitUntil(`innerWidth < 500 &&
 		[...document.querySelectorAll(".table")].every((box) => box.scrollWidth <= box.clientWidth)`)
+
+	_, err = cluster.Admin.RemoveStudio(coordinatortest.NewContext(t), "lagos")
+	require.NoError(t, err)
+	failed, err := requester.GetMix(coordinatortest.NewContext(t), 1)
+	require.NoError(t, err)
+	require.Contains(t, failed.GetStatus().GetReason(), "lagos")
+	page.WaitForText("#ended-mixes tr", "failed"+failed.GetStatus().GetReason())
 
 	isPaused.Store(true)
 	cluster.StopNode("node-3")

@@ -63,7 +63,7 @@ func (m *Machine) normalizeRequest(callerID string, received *apiv1.MixRequest) 
 	}
 	switch cohortSize := len(received.Cohort); {
 	case cohortSize < apiv1.MinCohortSize || cohortSize > apiv1.MaxCohortSize:
-		return nil, apiv1.NewInvalidRequest("the cohort has %d studios and must have %d to %d, the requester included",
+		return nil, apiv1.NewInvalidRequest("the mix has %d studios and must have %d to %d, the requester included",
 			cohortSize, apiv1.MinCohortSize, apiv1.MaxCohortSize)
 	case received.Cohort[0].Studio != callerID:
 		return nil, apiv1.NewInvalidRequest("the cohort must begin with the requester %q, not %.80q",
@@ -80,7 +80,7 @@ func (m *Machine) normalizeRequest(callerID string, received *apiv1.MixRequest) 
 	isListed := map[string]bool{}
 	for _, share := range received.Cohort {
 		if isListed[share.Studio] {
-			return nil, apiv1.NewInvalidRequest("studio %.80q is in the cohort twice", share.Studio)
+			return nil, apiv1.NewInvalidRequest("studio %.80q is in the mix twice", share.Studio)
 		}
 		if share.WeightPpm == 0 || share.WeightPpm > maxWeightPpm {
 			return nil, apiv1.NewInvalidRequest("weight_ppm of studio %.80q is %d and must be from 1 to %d",
@@ -198,7 +198,7 @@ func (m *Machine) checkPartners(request *apiv1.MixRequest) error {
 		sharing := partner.Studio.Sharing.FindStyle(share.Style)
 		if !sharing.IsSharedWith(requester) {
 			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
-				"studio %q does not share %s with studio %q; ask its owner, or change the cohort",
+				"studio %q does not share %s with studio %q; ask its owner, or choose other partners",
 				share.Studio, strings.TrimSpace("its style "+share.Style), requester)
 		}
 		if len(request.HeadKey) > 0 && partner.Studio.ProtocolVersion == 1 {
@@ -209,7 +209,7 @@ func (m *Machine) checkPartners(request *apiv1.MixRequest) error {
 	}
 	if !isSharedWithCohort {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
-			"a partner does not share its style with this whole cohort; ask the owners, or change the cohort")
+			"a partner does not share its style with this whole cohort; ask the owners, or choose other partners")
 	}
 	return nil
 }

@@ -82,7 +82,7 @@ func (t *transaction) dropNamedMembers(mix *mixEntry, callerIndex int, request *
 	for _, studioID := range request.Studios {
 		index := mix.Spec.FindMember(studioID)
 		if index < 0 {
-			return apiv1.NewInvalidRequest("studio %.80q is not in the cohort of mix %d", studioID, mix.Spec.Number)
+			return apiv1.NewInvalidRequest("studio %.80q is not in mix %d", studioID, mix.Spec.Number)
 		}
 		if err := mix.checkRequester(callerIndex, "drop another member from"); err != nil && index != callerIndex {
 			return err

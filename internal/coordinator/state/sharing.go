@@ -65,7 +65,7 @@ func (t *transaction) setSharing(owner *studio, received *apiv1.Sharing, withdra
 		switch index := mix.Spec.FindMember(owner.Studio.Id); {
 		case mix.isSharedWithCohort(index) || mix.Status.State.IsFinal():
 		case index > 0:
-			t.dropMember(mix, index, "stopped sharing its style with this cohort")
+			t.dropMember(mix, index, t.getWithdrawalReason())
 			t.advanceMix(mix)
 		case mix.Spec.Request.AllowsPrivateRequester:
 			setField(t, mix, &mix.Status.Members[0].IsPrivate, true)
@@ -111,4 +111,12 @@ func copyNamedStyles(sharing, received *apiv1.Sharing) error {
 		sharing.Styles = append(sharing.Styles, &apiv1.StyleSharing{Style: named.Style, Sharing: copied})
 	}
 	return checkLength("the consent of all styles", sharing.SizeVT(), maxSharingBytes)
+}
+
+// getWithdrawalReason depends on the feature level, because the state stores the text.
+func (t *transaction) getWithdrawalReason() string {
+	if t.HasLevel4() {
+		return "stopped sharing its style with the studios of this mix"
+	}
+	return "stopped sharing its style with this cohort"
 }

@@ -112,6 +112,10 @@ func (t *transaction) updateAbsence(mix *mixEntry, index int) {
 	} else {
 		record.AbsentMs, record.AwaitedSinceMs = record.AbsentMs+t.globals.NowMs-*record.AwaitedSinceMs, nil
 	}
+	member := mix.Status.Members[index]
+	if member.DropUnixMs = 0; isAwaited && t.HasLevel4() {
+		member.DropUnixMs = t.globals.LastTick.GetUnixMs() + int64(t.computeAbsenceExpiry(mix, index)-t.globals.NowMs)
+	}
 	t.markDirty(mix)
 }
 

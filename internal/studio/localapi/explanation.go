@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
@@ -67,7 +70,8 @@ func explainState(mix *apiv1.Mix) string {
 	case apiv1.MixState_MIX_STATE_QUEUED:
 		return "Queued until one of the requester's other mixes ends."
 	case apiv1.MixState_MIX_STATE_WAITING:
-		return fmt.Sprintf("Waiting for %s. %s", describeMembers(mix, (*apiv1.MemberStatus).GetIsAwaited), explainResumption(status))
+		return fmt.Sprintf("Waiting for %s. %s", describeMembers(mix, (*apiv1.MemberStatus).GetIsAwaited), explainResumption(status)) +
+			explainDeadlines(mix)
 	case apiv1.MixState_MIX_STATE_COMPLETE:
 		return "Complete."
 	case apiv1.MixState_MIX_STATE_PARTIAL:
@@ -96,6 +100,21 @@ func explainState(mix *apiv1.Mix) string {
 		return fmt.Sprintf("The shared rounds are done. It waits for the finished style of %s.", expected)
 	}
 	return fmt.Sprintf("Round %d waits for the training at %s.", status.GetVersion()+1, expected)
+}
+
+// explainDeadlines returns a sentence, after a space, for each member that is dropped unless it resumes.
+func explainDeadlines(mix *apiv1.Mix) (sentences string) {
+	for index, member := range mix.GetStatus().GetMembers() {
+		if member.GetIsAwaited() && member.GetDropUnixMs() > 0 {
+			remaining := max(time.Until(time.UnixMilli(member.GetDropUnixMs())), time.Minute)
+			duration := english.Plural(int(remaining.Round(time.Minute).Minutes()), "minute", "")
+			if remaining > 2*time.Hour {
+				duration = fmt.Sprintf("%.0f hours", remaining.Hours())
+			}
+			sentences += fmt.Sprintf(" Otherwise %s is left out in about %s.", mix.GetSpec().GetRequest().GetCohort()[index].GetStudio(), duration)
+		}
+	}
+	return sentences
 }
 
 // explainResumption promises nothing for a member that may need its owner.

@@ -34,7 +34,7 @@ func TestShownSharesSumTo100BesideALock(t *testing.T) {
 	page := openNewMix(t)
 	page.Click(".slider .lock", "")
 	page.TypeInto("[aria-label='Percentage of seoul']", "40"+kb.Enter)
-	require.Equal(t, []string{"33.3", "26.7", "40"},
+	require.Equal(t, []string{"34", "26", "40"},
 		browsertest.Evaluate[[]string](page, `[...document.querySelectorAll(".share input")].map((input) => input.value)`))
 }
 

@@ -75,7 +75,8 @@ function renderBlockedMixes(liveMixes) {
   const groups = [...byCause].sort(([, left], [, right]) => right.length - left.length);
   document.getElementById("blocked").hidden = groups.length === 0;
   setChildren("blocked-causes", groups.map(([cause, mixes]) =>
-    createElement("li", "", createElement("strong", "", cause), formatMixNumbers(mixes.map((mix) => mix.number)))));
+    createElement("li", "", createElement("strong", "", cause), formatMixNumbers(mixes.map((mix) => mix.number)),
+      `, requested by ${[...new Set(mixes.map((mix) => mix.cohort[0]))].join(", ")}`)));
 }
 
 function renderStaleness() {
@@ -109,10 +110,16 @@ function createMixRow(mix) {
     createCell(mix.cohort.join(", ")));
 }
 
+function describeOutcome(mix) {
+  const drops = mix.cohort.filter((member) => member.drop_reason).map((member) => `${member.studio}: ${member.drop_reason}`);
+  return mix.reason || drops.join("; ") || "–";
+}
+
 function createEndedMixRow(mix) {
   return createElement("tr", "",
     createNumberCell(`#${mix.mix}`),
     createCell(createState(mix.state)),
+    createCell(describeOutcome(mix)),
     createNumberCell(formatDuration(Date.parse(mix.ended_at) - Date.parse(mix.created_at))),
     createCell(`${mix.id} of ${mix.requester}`),
     createCell((mix.stages ?? []).map((stage) => `${stage.stage} ${formatDuration(stage.duration_ms)}`).join(", ")));

@@ -10,10 +10,11 @@ const ENVELOPE_BYTES = 5;
 const END_OF_STREAM_FLAG = 2;
 const UNREACHABLE_MESSAGE = "Your studio’s sketchmix agent is not answering. Check your network, or ask your studio’s owner " +
   `whether it is running.${location.protocol === "https:" ? "" : " After a restart, sign in with a new link."}`;
-/** The page's own words for an AgentErrorCode. */
+/** The page's own words for an AgentErrorCode or a Connect status code. */
 const MESSAGES_BY_CODE = {
   COORDINATOR_UNAVAILABLE: "The consortium did not answer. Try again in a moment.",
   OUTCOME_UNKNOWN: "The consortium did not answer, so this may or may not have taken effect. Try again in a moment.",
+  deadline_exceeded: "This took too long, and may or may not have taken effect. Try again in a moment.",
   MIX_UNKNOWN: "This mix does not exist, or it has been deleted.",
 };
 
@@ -39,7 +40,7 @@ function decodeError({ code, message = code, details = [] }, token = getToken())
   const agentCode =
     details.find((detail) => detail.type === "sketchmix.v1.AgentError")?.debug.code.replace("AGENT_ERROR_CODE_", "");
   const sentence = message.charAt(0).toUpperCase() + message.slice(1) + (message.endsWith(".") ? "" : ".");
-  return createError(agentCode ?? code, MESSAGES_BY_CODE[agentCode] ?? sentence);
+  return createError(agentCode ?? code, MESSAGES_BY_CODE[agentCode ?? code] ?? sentence);
 }
 
 const throwUnreachable = () => Promise.reject(createUnreachableError());

@@ -1,6 +1,7 @@
 // The blend and the pen variation with which a designer draws. The agent keeps the current ones and her named ones for each mix.
 
-import { cloneTemplate, createRowUpdater } from "../modules/dom.js";
+import { cloneTemplate, createRowUpdater, setMessage } from "../modules/dom.js";
+import { formatList } from "../modules/format.js";
 import { callAgent } from "./api.js";
 import { listWeights, renderBlendControl } from "./blend.js";
 import { openDialog } from "./feedback.js";
@@ -40,10 +41,19 @@ function applyWeights(mix, blend) {
   return mix.activeStyles.map((style) => ({ ...style, weight: getWeight(style) / total }));
 }
 
+function describeDroppedStyles(mix, blend) {
+  const labels = (blend?.weights ?? []).filter((entry) => entry.weight > 0).map(formatLabel)
+    .filter((label) => !mix.activeStyles.some((style) => style.label === label));
+  return labels.length ? `This blend was saved with ${formatList(labels)}, which the mix no longer has, so its shares have changed.` : "";
+}
+
 /** Drives the parts of the template "board" that set the blend. Call showMix first, and again when the mix's styles change. */
 export function createBlendPanel(board, signal, onChange) {
   let mix, styles, seed;
+  // The stored blend that this page has last seen. A different one is from another browser.
+  let storedKey;
   const listBlends = () => getWorkspace().blends.filter((blend) => blend.mix === mix?.number);
+  const getStoredBlend = () => listBlends().find((blend) => !blend.name);
   const buildBlend = (name) => ({ mix: mix.number, name, weights: listWeights(styles), seed });
 
   function recordChange() {
@@ -56,6 +66,15 @@ export function createBlendPanel(board, signal, onChange) {
     styles = applyWeights(mix, blend);
     seed = Number(blend?.seed ?? 0);
     renderBlendControl(board.blend, styles, { onChange: recordChange });
+    setMessage(board.blendNote, describeDroppedStyles(mix, blend));
+  }
+
+  function followStoredBlend() {
+    const previousKey = storedKey;
+    storedKey = JSON.stringify(getStoredBlend());
+    if (!mix || storedKey === previousKey || unsavedBlends.has(mix.number)) return;
+    showBlend(getStoredBlend());
+    onChange();
   }
 
   function selectBlend(blend) {
@@ -73,8 +92,10 @@ export function createBlendPanel(board, signal, onChange) {
   const renderNamedBlends = () => updateNamedBlends(listBlends().filter((blend) => blend.name));
 
   workspaceEvents.addEventListener("change", renderNamedBlends, { signal });
+  workspaceEvents.addEventListener("change", followStoredBlend, { signal });
   board.reset.addEventListener("click", () => selectBlend(undefined));
-  board.vary.addEventListener("click", () => {
+  board.vary.addEventListener("click", async () => {
+    await updateWorkspace("GetWorkspace").catch(() => {}); // The banner reports outages.
     seed++;
     recordChange();
   });
@@ -91,7 +112,8 @@ export function createBlendPanel(board, signal, onChange) {
     getSettings: () => ({ mix: mix.selector, weights: listWeights(styles), seed }),
     showMix(latestMix) {
       mix = latestMix;
-      showBlend(unsavedBlends.get(mix.number) ?? listBlends().find((blend) => !blend.name));
+      storedKey = JSON.stringify(getStoredBlend());
+      showBlend(unsavedBlends.get(mix.number) ?? getStoredBlend());
       renderNamedBlends();
     },
   };

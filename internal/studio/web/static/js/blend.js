@@ -1,8 +1,8 @@
 // The blend: a bar of shares, and one slider per style.
 
 import { cloneTemplate, createElement } from "../modules/dom.js";
-import { computePercentages } from "../modules/format.js";
 import { showToast } from "./feedback.js";
+import { computeShares } from "./mix.js";
 
 /** The number of .member-N classes. */
 const COLOR_COUNT = 6;
@@ -49,19 +49,6 @@ function computeWeights(styles, fixedStyles, target, share, minShare, proportion
   const copies = styles.map((style) => ({ ...style, isLocked: style.isLocked || fixedStyles.has(style) }));
   setShare(copies, copies[styles.indexOf(target)], share, minShare, (copy) => proportions[copies.indexOf(copy)]);
   return copies.map((copy) => copy.weight);
-}
-
-/** Returns each style's percentage. They sum to 100. A locked or typed one has a decimal, and the others only if the rest has one. */
-function computeShownShares(styles, typedStyles) {
-  const isExact = (style) => style.isLocked || typedStyles.has(style);
-  const groups = [styles.filter(isExact), styles.filter((style) => !isExact(style))];
-  const weights = groups.map((group) => group.map((style) => style.weight));
-  const tenthCounts = computePercentages(weights.map(sumValues), 1000);
-  return new Map(groups.flatMap((group, index) => {
-    const tenthsPerUnit = index === 0 || tenthCounts[index] % 10 ? 1 : 10;
-    return computePercentages(weights[index], tenthCounts[index] / tenthsPerUnit)
-      .map((unitCount, position) => [group[position], (unitCount * tenthsPerUnit) / 10]);
-  }));
 }
 
 /** Returns the number in text, which may have a decimal comma and a percent sign, or NaN. */
@@ -122,13 +109,13 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
   }
 
   function renderShares() {
-    const shares = computeShownShares(styles, typedStyles);
+    const shares = computeShares(styles);
     styles.forEach((style, position) => {
       const slider = sliders[position];
-      slider.input.value = shares.get(style);
-      slider.share.value = refusedTexts.get(style) ?? shares.get(style);
+      slider.input.value = shares[position];
+      slider.share.value = refusedTexts.get(style) ?? shares[position];
       if (!refusedTexts.has(style)) slider.share.setCustomValidity("");
-      slider.input.ariaValueText = `${shares.get(style)}%`;
+      slider.input.ariaValueText = `${shares[position]}%`;
       slider.lock.ariaPressed = String(Boolean(style.isLocked));
     });
     renderBlendBar(bar, styles);
@@ -164,7 +151,10 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
       style.isLocked = !style.isLocked;
       clearTypedShares();
       reference = {};
+      // A share stays as it is shown only if that is its exact value.
+      computeShares(styles).forEach((percentage, position) => (styles[position].weight = percentage / 100));
       renderShares();
+      onChange();
     });
     return slider;
   }

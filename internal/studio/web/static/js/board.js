@@ -14,6 +14,8 @@ import { createTileUpdater } from "./tiles.js";
 import { getWorkspace, updateWorkspace, workspaceEvents } from "./workspace.js";
 
 const MAX_PREVIEW_COUNT = 8;
+const MAX_LISTED_NAME_COUNT = 5;
+const DOWNLOAD_SETTINGS_KEY = "sketchmix-download-settings";
 /** About one screen of tiles. A moved slider waits for at most one batch. */
 const BATCH_SIZE = 6;
 /** Fills a tile on a screen with two pixels per CSS pixel. */
@@ -46,6 +48,20 @@ function appendPreview(board, png) {
   board.previews.append(createPngImage(png, "An earlier sketch"));
   if (board.previews.children.length > MAX_PREVIEW_COUNT) board.previews.children[1].remove();
   board.history.hidden = false;
+}
+
+function describeRefusedFiles(names) {
+  const listed = names.slice(0, MAX_LISTED_NAME_COUNT);
+  if (listed.length < names.length) listed.push(`${names.length - listed.length} more`);
+  return names.length ? `No sketch for ${formatList(listed)}. Each tile says why.` : "";
+}
+
+/** Keeps the download settings in the browser. */
+function bindDownloadSettings({ format, isTransparent }) {
+  const stored = JSON.parse(localStorage.getItem(DOWNLOAD_SETTINGS_KEY));
+  if (stored) [format.value, isTransparent.checked] = stored;
+  const storeSettings = () => localStorage.setItem(DOWNLOAD_SETTINGS_KEY, JSON.stringify([format.value, isTransparent.checked]));
+  for (const control of [format, isTransparent]) control.addEventListener("change", storeSettings);
 }
 
 async function waitForUploads() {
@@ -95,8 +111,11 @@ export function createBoard(container, signal) {
   function renderTiles() {
     const ownCount = listOwnPhotos().length;
     const { usedBytes, quotaBytes } = getWorkspace();
+    const refusedNames = listTiles().filter(({ photo, sketch }) => photo.error || sketch?.error).map(({ photo }) => photo.name);
+    const sketchCount = ownCount && ownCount - refusedNames.length;
     updateTiles(listTiles());
-    setText(board.heading, `${mix.hasGenerator ? "Sketches" : "Preview"}${ownCount ? ` (${ownCount})` : ""}`);
+    setMessage(board.refusedNote, describeRefusedFiles(refusedNames));
+    setText(board.heading, `${mix.hasGenerator ? "Sketches" : "Preview"}${sketchCount ? ` (${sketchCount})` : ""}`);
     setText(board.hint,
       `${!ownCount && samplePhotos.length ? "These are samples of your studio’s photos. " : ""}Drop or paste photos ` +
       `anywhere on this page. Your studio keeps them for you: ${formatBytes(usedBytes)} of ${formatBytes(quotaBytes)} used.`);
@@ -156,6 +175,7 @@ export function createBoard(container, signal) {
     showToast(`Sketches saved: ${savedCount}.${omittedCount ? ` Photos that cannot be drawn: ${omittedCount}.` : ""}`);
   }
 
+  bindDownloadSettings(board);
   handleDrops(board.element, signal, addFiles);
   workspaceEvents.addEventListener("change", refreshBoard, { signal });
   board.add.addEventListener("click", () => board.files.click());

@@ -1,16 +1,25 @@
 // Dialogs, toasts, and the busy and error states of a control.
 
-import { cloneTemplate, setMessage } from "../modules/dom.js";
+import { cloneTemplate, createElement, setMessage } from "../modules/dom.js";
 import { requestRefresh } from "./tasks.js";
 
 const TOAST_DURATION_MS = 7000;
+const UNDO_DURATION_MS = 30000;
 let toastTimer;
 
-export function showToast(text) {
+/** With undo, the toast offers to run it, and stays longer. */
+export function showToast(text, undo) {
   const toast = document.getElementById("toast");
   toast.textContent = text;
+  if (undo) {
+    const button = toast.appendChild(createElement("button", "", "Undo"));
+    button.addEventListener("click", () => {
+      showToast("");
+      runAction(button, undo);
+    });
+  }
   clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => toast.replaceChildren(), TOAST_DURATION_MS);
+  toastTimer = setTimeout(() => toast.replaceChildren(), undo ? UNDO_DURATION_MS : TOAST_DURATION_MS);
 }
 
 /** Runs action unless button is busy. An error goes to errorElement, or to a toast without one. The button keeps the focus. */

@@ -8,6 +8,8 @@ const STATE_LABELS = {
   failed: "Failed", cancelled: "Cancelled", poor: "Poor result", outdated: "Outdated",
 };
 const MAX_NAME_BYTES = 128;
+/** Exceeds the rounding of a weight to parts per million, in tenths of a percent. */
+const SHARE_TOLERANCE = 0.002;
 
 /** A style is named STUDIO, or STUDIO/NAME if it is not its studio's default style. */
 export const formatLabel = ({ studio, style }) => (style ? `${studio}/${style}` : studio);
@@ -48,10 +50,19 @@ export function renderState(element, mix) {
   setText(element, STATE_LABELS[state] + (mix.isBlendUnverified ? ", unverified" : ""));
 }
 
+/** Returns each style's percentage. They sum to 100, and have a decimal only if some share needs exactly one. */
+export function computeShares(styles) {
+  const weights = styles.map((style) => style.weight);
+  const total = weights.reduce((sum, weight) => sum + weight, 0);
+  const isInteger = (value) => Math.abs(value - Math.round(value)) < SHARE_TOLERANCE;
+  const scale = weights.some((weight) => isInteger((1000 * weight) / total) && !isInteger((100 * weight) / total)) ? 10 : 1;
+  return computePercentages(weights, 100 * scale).map((unitCount) => unitCount / scale);
+}
+
 /** Lists the actual shares, which grow when a member is dropped. A failed mix keeps the requested ones. */
 export function formatShares(mix) {
   const styles = mix.state === "failed" ? mix.styles : mix.activeStyles;
-  const percentages = computePercentages(styles.map((style) => style.weight));
+  const percentages = computeShares(styles);
   return styles.map((style, position) => `${style.label}\u00a0${percentages[position]}%`).join(" · ");
 }
 

@@ -1,7 +1,8 @@
 // The designer's photos.
 // A photo is { key, name } with the `id` of a stored file, the `png` of a sample, or the `file` of an upload.
 
-import { callAgent, getToken, uploadFile } from "./api.js";
+import { callAgent, fetchFile, getToken, uploadFile } from "./api.js";
+import { showToast } from "./feedback.js";
 import { formatBytes } from "./files.js";
 import { announceChange, getWorkspace, removeFiles, updateWorkspace } from "./workspace.js";
 
@@ -92,6 +93,13 @@ export async function removePhotos(photos) {
   announceChange();
   await Promise.all([removeFiles(photos.map((photo) => photo.id).filter(Boolean)), transfer]);
   if (removedUpload?.error?.code === "unreachable") throw removedUpload.error;
+}
+
+/** Removes one photo. The page keeps a stored one in memory while the removal can be undone. */
+export async function removePhoto(photo) {
+  const contents = photo.id && (await fetchFile(photo.id).catch(() => {})); // A damaged photo must be removable too.
+  await removePhotos([photo]);
+  if (contents) showToast(`Removed ${photo.name}.`, () => addPhotos([new File([contents], photo.name)]));
 }
 
 // Without a token, no upload can finish.

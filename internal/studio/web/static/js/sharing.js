@@ -57,6 +57,11 @@ function askToEndMixes(endedMixes, action) {
   openDialog({ title: "End your part in unfinished mixes?", text, confirmLabel: "Save and leave" }, action);
 }
 
+async function listUnfinishedRequests() {
+  const { mixes = [] } = await callAgent("ListMixes", { states: ["MIX_STATE_QUEUED", "MIX_STATE_RUNNING", "MIX_STATE_WAITING"] });
+  return mixes.map(parseMix).filter((mix) => mix.members.length > 1);
+}
+
 export function createSharingView(session, signal) {
   const view = cloneTemplate("sharing");
   const showStyleData = createStyleData(view.data);
@@ -73,6 +78,8 @@ export function createSharingView(session, signal) {
   let requestedStatusCount = 0;
   let shownStatusNumber = 0;
   const reportLoadError = (error) => setMessage(view.loadError, `${error.message} This page keeps trying.`);
+  const describeUnsavedChange = () =>
+    (isEdited ? `Your change to “${formatStyleName(base.name)}” has not been saved, and is not in force.` : "");
 
   function selectStyle(name) {
     base = { name };
@@ -87,8 +94,7 @@ export function createSharingView(session, signal) {
     button.addEventListener("click", () => {
       if (name === base.name) return;
       if (!isEdited) return selectStyle(name);
-      const text = `Your change to “${formatStyleName(base.name)}” has not been saved, and is not in force.`;
-      openDialog({ title: "Discard the change?", text, confirmLabel: "Discard" }, () => selectStyle(name));
+      openDialog({ title: "Discard the change?", text: describeUnsavedChange(), confirmLabel: "Discard" }, () => selectStyle(name));
     });
     return { element: button, update: () => (button.ariaPressed = String(name === base.name)) };
   });
@@ -104,7 +110,8 @@ export function createSharingView(session, signal) {
 
   function renderStyles() {
     if (base?.name) base = { ...base, name: matchStyleName(styles, base.name) };
-    const style = base ? styles.find((candidate) => candidate.name === base.name) ?? describeAbsentStyle() : styles[0];
+    const style = base ? styles.find((candidate) => candidate.name === base.name) ?? describeAbsentStyle()
+      : styles.find((candidate) => !candidate.problem) ?? styles[0];
     if (!style) return;
     const shownStyles = styles.includes(style) ? styles : [...styles, style];
     if (sentSharing && style.name === base.name && encodeSharing(style.sharing) === encodeSharing(sentSharing)) {
@@ -186,6 +193,13 @@ export function createSharingView(session, signal) {
     });
   }
 
+  async function savePolicy(forbidsUnsharedRequests) {
+    await callAgent("UpdatePolicy", { forbidsUnsharedRequests });
+    await loadStatus().catch(reportLoadError);
+    if (view.forbidsUnshared.checked === forbidsUnsharedRequests) showToast("Saved. It applies from now on.");
+  }
+
+  session.describeUnsavedChange = describeUnsavedChange;
   view.form.inert = view.policy.inert = true;
   view.form.addEventListener("input", ({ target }) => {
     isEdited = true;
@@ -193,11 +207,12 @@ export function createSharingView(session, signal) {
     showToast(""); // An earlier "Saved" does not cover this edit.
   });
   handleSubmit(view.form, view.save, view.error, saveForm);
-  handleChange(view.forbidsUnshared, "checked", async (forbidsUnsharedRequests) => {
+  handleChange(view.forbidsUnshared, "checked", async (isForbidden) => {
     showToast("");
-    await callAgent("UpdatePolicy", { forbidsUnsharedRequests });
-    await loadStatus().catch(reportLoadError);
-    if (view.forbidsUnshared.checked === forbidsUnsharedRequests) showToast("Saved. It applies from now on.");
+    const titles = isForbidden ? (await listUnfinishedRequests()).map((mix) => `“${mix.title}”`) : [];
+    if (!titles.length) return savePolicy(isForbidden);
+    const text = `This ends each unfinished mix whose own style is not shared with all its partners. Unfinished: ${formatList(titles)}.`;
+    openDialog({ title: "Forbid such mixes?", text, confirmLabel: "Forbid and end them" }, () => savePolicy(true));
   });
   view.uses.append(createStyleUseList(session, signal));
   startPolling(signal, () => STATUS_INTERVAL_MS, loadStatus, reportLoadError);

@@ -1,7 +1,8 @@
 // The frame of a signed-in page: the header, the agent's condition, and routing by the URL's fragment.
 
 import { cloneTemplate, setMessage } from "../modules/dom.js";
-import { callAgent, isOwner } from "./api.js";
+import { callAgent, getToken, isOwner } from "./api.js";
+import { openDialog } from "./feedback.js";
 import { createKeptView } from "./kept.js";
 import { createMixSidebar } from "./mix-list.js";
 import { createMixView } from "./mix-view.js";
@@ -41,7 +42,10 @@ async function countApprovals() {
   return mixes.length;
 }
 
-/** Each view gets `session`, whose `status` is the latest AgentStatus, and a signal that aborts when the view is left. */
+/**
+ * Each view gets `session`, whose `status` is the latest AgentStatus, and a signal that aborts when the view is left.
+ * A view sets `session.describeUnsavedChange` to ask before it is left.
+ */
 export function showShell(root, initialStatus, signOut, signInNotice) {
   const shell = cloneTemplate("shell");
   const session = { status: initialStatus };
@@ -54,6 +58,7 @@ export function showShell(root, initialStatus, signOut, signInNotice) {
   function showRoute() {
     viewController?.abort();
     viewController = new AbortController();
+    session.describeUnsavedChange = () => "";
     const [, name, number] = location.hash.match(/^#\/(\w+)(?:\/(\d+))?$/) ?? [];
     const createSection = sections.get(name);
     const createView = createSection || (name === "new" && createNewMixView) || (number && createMixView);
@@ -64,6 +69,15 @@ export function showShell(root, initialStatus, signOut, signInNotice) {
       link.ariaCurrent = link.dataset.section === (createSection ? name : "mixes") ? "page" : null;
     }
     sidebar.selectMix(number);
+  }
+
+  function confirmDiscard(leaveView) {
+    const text = session.describeUnsavedChange();
+    if (!text) return leaveView();
+    openDialog({ title: "Discard the change?", text, confirmLabel: "Discard" }, () => {
+      session.describeUnsavedChange = () => "";
+      return leaveView();
+    });
   }
 
   async function refreshStatus() {
@@ -81,9 +95,14 @@ export function showShell(root, initialStatus, signOut, signInNotice) {
   }
   setMessage(shell.signInNotice, signInNotice);
   shell.sidebar.append(sidebar.element);
-  shell.signOut.addEventListener("click", signOut);
+  shell.signOut.addEventListener("click", () => confirmDiscard(signOut));
   shell.skip.addEventListener("click", () => shell.content.focus());
-  addEventListener("hashchange", () => {
+  addEventListener("beforeunload", (event) => getToken() && session.describeUnsavedChange() && event.preventDefault());
+  addEventListener("hashchange", ({ oldURL, newURL }) => {
+    if (session.describeUnsavedChange()) {
+      history.replaceState(null, "", oldURL);
+      return confirmDiscard(() => location.replace(newURL));
+    }
     setMessage(shell.signInNotice, "");
     showRoute();
     scrollTo(0, 0);

@@ -3,7 +3,7 @@
 import { cloneTemplate, createRowUpdater, setMessage } from "../modules/dom.js";
 import { runAction } from "./feedback.js";
 import { formatPngUrl } from "./files.js";
-import { removePhotos, retryUpload } from "./photos.js";
+import { removePhoto, retryUpload } from "./photos.js";
 import { showThumbnail } from "./workspace.js";
 
 function describeTile(photo, sketch) {
@@ -33,7 +33,7 @@ export function createTileUpdater(container, { downloadSketch, keepSketch }) {
     if (photo.png) row.photo.src = formatPngUrl(photo.png);
     bindIconButton(row.download, `Download the sketch of ${photo.name}`, () => downloadSketch(photo));
     bindIconButton(row.keep, `Keep this sketch of ${photo.name} in the studio`, () => keepSketch(photo));
-    bindIconButton(row.remove, `Remove ${photo.name}`, () => removePhotos([photo]));
+    bindIconButton(row.remove, `Remove ${photo.name}`, () => removePhoto(photo));
     row.retry.addEventListener("click", () => retryUpload(photo));
     function update({ sketch, isStale }) {
       if (photo.id && !row.photo.src) showThumbnail(row.photo, photo.id);
@@ -44,6 +44,7 @@ export function createTileUpdater(container, { downloadSketch, keepSketch }) {
       row.retry.hidden = photo.error?.code !== "unreachable";
       row.element.classList.toggle("unreadable", Boolean(photo.error || sketch?.error));
       row.element.classList.toggle("stale", isStale);
+      setMessage(row.warning, sketch?.warning ? `This sketch may be wrong: ${sketch.warning}.` : "");
       setMessage(row.message, describeTile(photo, sketch));
     }
     return { element: row.element, update };
