@@ -26,6 +26,8 @@ most 4 of 255. The decoder alone refused 1,200 of 1,215 files with 512 zeroed by
 **Scanner lids.** The sheet was found by its dominant tone, which needed the illumination fitted first, and that fit followed a strip of lid. Of 240
 rendered scans with strips of several widths, tones and positions, 150 were wrong or refused. Finding straight edges first gives none. It needed two
 more rules: the gap between two trouser legs is no sheet's border, and a lid within the paper's grain gives no evidence of skew.
+The first version passed all of those scans and cut a straight hem off 1,154 of 6,693 sketches on white paper, because it judged the sheet's border as a
+whole. Each edge is now judged alone, and none of them is cut.
 
 **Output names.** A sketch records its photo's pixel digest. A path would name the designer's directories to a client, and a hash of the file would
 change with its metadata. A collision gets a numbered name and not a refusal, because cameras repeat names in every directory.

@@ -42,8 +42,16 @@ func (r *reducedImage) findSheet() image.Rectangle {
 		}
 		*edge.coordinate = start + edge.step*measureStripWidth(lines)
 	}
-	if sheet == bounds || float64(sheet.Dx()*sheet.Dy()) < minSheetFraction*float64(bounds.Dx()*bounds.Dy()) {
+	if sheet == bounds || !r.isSheet(sheet, bounds) {
 		return bounds
+	}
+	return sheet
+}
+
+// isSheet reports whether the straight edges around sheet are those of paper and not of a drawing.
+func (r *reducedImage) isSheet(sheet, bounds image.Rectangle) bool {
+	if float64(sheet.Dx()*sheet.Dy()) < minSheetFraction*float64(bounds.Dx()*bounds.Dy()) {
+		return false
 	}
 	equalized := *r
 	equalized.cells = slices.Clone(r.cells)
@@ -53,9 +61,27 @@ func (r *reducedImage) findSheet() image.Rectangle {
 	paper := computeMedian(border)
 	hasGap := border[len(border)*49/50] > paper+paperTolerance // such as that between two trouser legs
 	if hasGap || computeToneFraction(border, paper) < minSheetBorderFraction {
-		return bounds
+		return false
 	}
-	return sheet
+	outerLines := listOutermostLines(bounds)
+	for index, line := range listOutermostLines(sheet) {
+		if line.In(outerLines[index]) {
+			continue
+		}
+		// Beside a straight hem, either the line is not bare or the strip is more of the same paper.
+		isBare := computeToneFraction(equalized.listValues(line, luminancePlane, white), paper) >= minSheetBorderFraction
+		strip := computeMedian(r.listValues(outerLines[index], luminancePlane, white))
+		if !isBare || math.Abs(strip-computeMedian(r.listValues(line, luminancePlane, white))) <= toneTolerance {
+			return false
+		}
+	}
+	return true
+}
+
+func listOutermostLines(area image.Rectangle) [4]image.Rectangle {
+	lines := [...]image.Rectangle{area, area, area, area}
+	lines[0].Max.X, lines[1].Min.X, lines[2].Max.Y, lines[3].Min.Y = area.Min.X+1, area.Max.X-1, area.Min.Y+1, area.Max.Y-1
+	return lines
 }
 
 // measureStripWidth returns the number of lines, which run from the outside inward, that hold part of a strip beside the sheet.

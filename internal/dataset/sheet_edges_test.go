@@ -61,6 +61,7 @@ func TestTonedGarmentWithStraightEdgesIsNoSheet(t *testing.T) {
 	for name, isGarment := range map[string]func(x, y float64) bool{
 		"shirt":    func(x, y float64) bool { return x < 0.3 || (x < 0.45 && y < 0.3) },
 		"skirt":    func(x, y float64) bool { return x < 0.28+0.18*y },
+		"flared":   func(x, y float64) bool { return x < 0.1+0.3*y },
 		"trousers": func(x, y float64) bool { return x < 0.4 && x > 0.15*(y-0.3) },
 	} {
 		sketch := convertScan(t, func(x, y float64) float64 {
@@ -69,6 +70,6 @@ func TestTonedGarmentWithStraightEdgesIsNoSheet(t *testing.T) {
 			}
 			return white
 		})
-		require.EqualValues(t, 55, sketch[7*32+16], name)
+		require.Equal(t, []uint8{55, 55}, []uint8{sketch[4*32+16], sketch[27*32+20]}, "the top and the hem of %s", name)
 	}
 }
