@@ -1371,7 +1371,7 @@ var File_api_v1_agent_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x16api/v1/agent_mix.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x15api/v1/executor.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
+	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x1capi/v1/agent_decisions.proto\x1a\x16api/v1/agent_mix.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x15api/v1/executor.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
 	"\rEmptyResponse\"\x17\n" +
 	"\x15GetAgentStatusRequest\"\x9c\x06\n" +
 	"\vAgentStatus\x12\x16\n" +
@@ -1473,7 +1473,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +
-	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xba\x1d\n" +
+	"\x12ACCOUNT_ROLE_OWNER\x10\x022\x94\x1e\n" +
 	"\fAgentService\x12K\n" +
 	"\tGetStatus\x12#.sketchmix.v1.GetAgentStatusRequest\x1a\x19.sketchmix.v1.AgentStatus\x12H\n" +
 	"\tCreateMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12E\n" +
@@ -1518,7 +1518,8 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\bListUses\x12\x1d.sketchmix.v1.ListUsesRequest\x1a\x1e.sketchmix.v1.ListUsesResponse\x12?\n" +
 	"\n" +
 	"ApproveMix\x12\x19.sketchmix.v1.MixSelector\x1a\x16.sketchmix.v1.LocalMix\x12<\n" +
-	"\aVetoMix\x12\x19.sketchmix.v1.MixSelector\x1a\x16.sketchmix.v1.LocalMix\x12@\n" +
+	"\aVetoMix\x12\x19.sketchmix.v1.MixSelector\x1a\x16.sketchmix.v1.LocalMix\x12X\n" +
+	"\rListDecisions\x12\".sketchmix.v1.ListDecisionsRequest\x1a#.sketchmix.v1.ListDecisionsResponse\x12@\n" +
 	"\x05Leave\x12\x1a.sketchmix.v1.LeaveRequest\x1a\x1b.sketchmix.v1.LeaveResponse\x12E\n" +
 	"\n" +
 	"AddAccount\x12\x15.sketchmix.v1.Account\x1a .sketchmix.v1.AddAccountResponse\x12U\n" +
@@ -1533,7 +1534,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\fRevokeWorker\x12\x1c.sketchmix.v1.WorkerSelector\x1a\x1b.sketchmix.v1.EmptyResponse\x12Q\n" +
 	"\n" +
 	"ReadLedger\x12\x1f.sketchmix.v1.ReadLedgerRequest\x1a .sketchmix.v1.ReadLedgerResponse0\x01\x12N\n" +
-	"\fCreateBackup\x12!.sketchmix.v1.CreateBackupRequest\x1a\x19.sketchmix.v1.BackupChunk0\x01B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1P\x00b\x06proto3"
+	"\fCreateBackup\x12!.sketchmix.v1.CreateBackupRequest\x1a\x19.sketchmix.v1.BackupChunk0\x01B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1P\x01b\x06proto3"
 
 var (
 	file_api_v1_agent_proto_rawDescOnce sync.Once
@@ -1600,25 +1601,27 @@ var file_api_v1_agent_proto_goTypes = []any{
 	(*RemoveStyleRequest)(nil),       // 47: sketchmix.v1.RemoveStyleRequest
 	(*UpdateSidesRequest)(nil),       // 48: sketchmix.v1.UpdateSidesRequest
 	(*ReleasePairsRequest)(nil),      // 49: sketchmix.v1.ReleasePairsRequest
-	(*LeaveRequest)(nil),             // 50: sketchmix.v1.LeaveRequest
-	(*ModelSelector)(nil),            // 51: sketchmix.v1.ModelSelector
-	(*WorkerSelector)(nil),           // 52: sketchmix.v1.WorkerSelector
-	(*ListWorkersRequest)(nil),       // 53: sketchmix.v1.ListWorkersRequest
-	(*MixPlan)(nil),                  // 54: sketchmix.v1.MixPlan
-	(*ListLocalMixesResponse)(nil),   // 55: sketchmix.v1.ListLocalMixesResponse
-	(*ExportGeneratorResponse)(nil),  // 56: sketchmix.v1.ExportGeneratorResponse
-	(*DrawResponse)(nil),             // 57: sketchmix.v1.DrawResponse
-	(*ListPartnersResponse)(nil),     // 58: sketchmix.v1.ListPartnersResponse
-	(*ListSamplePhotosResponse)(nil), // 59: sketchmix.v1.ListSamplePhotosResponse
-	(*ListLocalModelsResponse)(nil),  // 60: sketchmix.v1.ListLocalModelsResponse
-	(*ListStylesResponse)(nil),       // 61: sketchmix.v1.ListStylesResponse
-	(*ListEventsResponse)(nil),       // 62: sketchmix.v1.ListEventsResponse
-	(*Workspace)(nil),                // 63: sketchmix.v1.Workspace
-	(*DeclaredSides)(nil),            // 64: sketchmix.v1.DeclaredSides
-	(*LeaveResponse)(nil),            // 65: sketchmix.v1.LeaveResponse
-	(*LocalModel)(nil),               // 66: sketchmix.v1.LocalModel
-	(*AddWorkerResponse)(nil),        // 67: sketchmix.v1.AddWorkerResponse
-	(*ListWorkersResponse)(nil),      // 68: sketchmix.v1.ListWorkersResponse
+	(*ListDecisionsRequest)(nil),     // 50: sketchmix.v1.ListDecisionsRequest
+	(*LeaveRequest)(nil),             // 51: sketchmix.v1.LeaveRequest
+	(*ModelSelector)(nil),            // 52: sketchmix.v1.ModelSelector
+	(*WorkerSelector)(nil),           // 53: sketchmix.v1.WorkerSelector
+	(*ListWorkersRequest)(nil),       // 54: sketchmix.v1.ListWorkersRequest
+	(*MixPlan)(nil),                  // 55: sketchmix.v1.MixPlan
+	(*ListLocalMixesResponse)(nil),   // 56: sketchmix.v1.ListLocalMixesResponse
+	(*ExportGeneratorResponse)(nil),  // 57: sketchmix.v1.ExportGeneratorResponse
+	(*DrawResponse)(nil),             // 58: sketchmix.v1.DrawResponse
+	(*ListPartnersResponse)(nil),     // 59: sketchmix.v1.ListPartnersResponse
+	(*ListSamplePhotosResponse)(nil), // 60: sketchmix.v1.ListSamplePhotosResponse
+	(*ListLocalModelsResponse)(nil),  // 61: sketchmix.v1.ListLocalModelsResponse
+	(*ListStylesResponse)(nil),       // 62: sketchmix.v1.ListStylesResponse
+	(*ListEventsResponse)(nil),       // 63: sketchmix.v1.ListEventsResponse
+	(*Workspace)(nil),                // 64: sketchmix.v1.Workspace
+	(*DeclaredSides)(nil),            // 65: sketchmix.v1.DeclaredSides
+	(*ListDecisionsResponse)(nil),    // 66: sketchmix.v1.ListDecisionsResponse
+	(*LeaveResponse)(nil),            // 67: sketchmix.v1.LeaveResponse
+	(*LocalModel)(nil),               // 68: sketchmix.v1.LocalModel
+	(*AddWorkerResponse)(nil),        // 69: sketchmix.v1.AddWorkerResponse
+	(*ListWorkersResponse)(nil),      // 70: sketchmix.v1.ListWorkersResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
 	4,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
@@ -1672,69 +1675,71 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	7,  // 48: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
 	30, // 49: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
 	30, // 50: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	50, // 51: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	10, // 52: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	15, // 53: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	10, // 54: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
-	10, // 55: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	51, // 56: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
-	51, // 57: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
-	52, // 58: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
-	53, // 59: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	52, // 60: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
-	17, // 61: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	20, // 62: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	3,  // 63: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	26, // 64: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	54, // 65: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
-	26, // 66: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
-	54, // 67: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
-	26, // 68: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	55, // 69: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	26, // 70: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	26, // 71: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	26, // 72: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	26, // 73: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 74: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	56, // 75: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	56, // 76: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	57, // 77: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	58, // 78: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	59, // 79: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	60, // 80: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	61, // 81: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
-	62, // 82: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
-	63, // 83: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
-	63, // 84: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
-	63, // 85: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
-	10, // 86: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
-	13, // 87: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	1,  // 88: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
-	6,  // 89: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	24, // 90: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
-	25, // 91: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
-	61, // 92: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
-	61, // 93: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
-	61, // 94: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
-	64, // 95: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
-	61, // 96: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
-	8,  // 97: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
-	26, // 98: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	26, // 99: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	65, // 100: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	11, // 101: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	16, // 102: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	11, // 103: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
-	1,  // 104: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	66, // 105: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	1,  // 106: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	67, // 107: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	68, // 108: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	1,  // 109: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	18, // 110: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	21, // 111: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	63, // [63:112] is the sub-list for method output_type
-	14, // [14:63] is the sub-list for method input_type
+	50, // 51: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
+	51, // 52: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	10, // 53: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	15, // 54: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	10, // 55: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
+	10, // 56: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	52, // 57: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	52, // 58: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	53, // 59: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	54, // 60: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	53, // 61: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	17, // 62: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	20, // 63: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	3,  // 64: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	26, // 65: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	55, // 66: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
+	26, // 67: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
+	55, // 68: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
+	26, // 69: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	56, // 70: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	26, // 71: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	26, // 72: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	26, // 73: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	26, // 74: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 75: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	57, // 76: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	57, // 77: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	58, // 78: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	59, // 79: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	60, // 80: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	61, // 81: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	62, // 82: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
+	63, // 83: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
+	64, // 84: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
+	64, // 85: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
+	64, // 86: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
+	10, // 87: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
+	13, // 88: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	1,  // 89: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
+	6,  // 90: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	24, // 91: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
+	25, // 92: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
+	62, // 93: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
+	62, // 94: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
+	62, // 95: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
+	65, // 96: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
+	62, // 97: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
+	8,  // 98: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
+	26, // 99: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	26, // 100: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	66, // 101: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
+	67, // 102: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 103: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 104: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	11, // 105: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
+	1,  // 106: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	68, // 107: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 108: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	69, // 109: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	70, // 110: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 111: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 112: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 113: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	64, // [64:114] is the sub-list for method output_type
+	14, // [14:64] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1745,6 +1750,7 @@ func file_api_v1_agent_proto_init() {
 	if File_api_v1_agent_proto != nil {
 		return
 	}
+	file_api_v1_agent_decisions_proto_init()
 	file_api_v1_agent_mix_proto_init()
 	file_api_v1_agent_sides_proto_init()
 	file_api_v1_agent_studio_proto_init()

@@ -20,7 +20,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
 func requireRefusal(t *testing.T, expected apiv1.RefusalCode, err error) {
@@ -154,7 +153,7 @@ func TestRevocationEndsSessionsAndRenewalUntilTheStudioJoinsWithANewKey(t *testi
 	require.Equal(t, "revoked", cluster.Admin.GetClusterStatus(ctx).Studios[0].State)
 
 	request := newJoinRequest(t, cluster, "studio-a", time.Hour)
-	request.Home, request.MergeSharing = studio.Home, consent.MergeEnrolledSharing
+	request.Home = studio.Home
 	_, err = enrollment.Join(ctx, request)
 	require.NoError(t, err)
 	require.NoError(t, callAsStudio(t, studio.Credentials), "open credentials use the new key without a restart")

@@ -16,9 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
 // startIdleCluster returns a cluster whose studio b is offline, and the command for a mix that waits for b.
@@ -143,11 +141,7 @@ func TestRejoiningKeepsApprovalAndDeletionsAndSetsTheSharing(t *testing.T) {
 	require.Contains(t, joinAgain(), "all (after approval)")
 	home.startAgent("--synthetic")
 	require.Contains(t, home.requireSuccess("studio", "status"), "all (after approval)")
-	coordinatortest.WaitUntil(t, "the coordinator has confirmed the consent", func() bool {
-		_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(home.path), consent.PendingSharingFile))
-		return err != nil
-	})
-	require.Regexp(t, `\na .*all \(after approval\)`, administrator.requireSuccess("admin", "studio", "list"))
+	administrator.waitForOutput("all (after approval)", "admin", "studio", "list")
 }
 
 func TestDeviceAndOversizedFileAreRefusedBeforeReading(t *testing.T) {

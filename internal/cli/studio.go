@@ -11,6 +11,7 @@ func newStudioCommand() *cobra.Command {
 		newStudioBackupCommand(),
 		newStudioDescribeCommand(),
 		newStudioEventsCommand(),
+		newStudioHistoryCommand(),
 		newStudioJoinCommand(),
 		newStudioLeaveCommand(),
 		newStudioLedgerCommand(),

@@ -9,14 +9,13 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/sketchmix/sketchmix/client"
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -68,7 +67,7 @@ func checkJoinRequest(request enrollment.JoinRequest, argumentCount int) error {
 			return fmt.Errorf("stop the agent before you pass --new-authority: it trusts the old authority until it restarts: %w", err)
 		}
 	}
-	if err := errors.Join(backup.CheckTokensCanEnd(request.Home), consent.CheckEnrollmentFiles(request.Home)); err != nil {
+	if err := backup.CheckTokensCanEnd(request.Home); err != nil {
 		return err
 	}
 	if err := styles.CheckRevisionFormats(request.Home); err != nil {
@@ -85,7 +84,6 @@ func checkJoinRequest(request enrollment.JoinRequest, argumentCount int) error {
 func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string) (err error) {
 	request := o.request
 	request.Token, request.Home = strings.Join(arguments, ""), getHome(command)
-	request.MergeSharing = consent.MergeEnrolledSharing
 	request.ReportUnknownStudio = func(studio string) {
 		command.PrintErrf("Warning: --share-with names %s, which is neither a member nor invited. %s\n", studio, unknownStudioAdvice)
 	}
@@ -107,16 +105,11 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	}
 	isApprovalStated := command.Flag("require-approval").Changed
 	request.Sharing.RequiresApproval = o.requiresApproval
-	if previous, err := pki.OpenCredentials(request.Home); err == nil && !isApprovalStated {
-		request.Sharing.RequiresApproval = previous.GetProfile().Sharing.GetRequiresApproval()
-	}
 	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
 	defer cancel()
-	request.PrepareHome = func(credentials *pki.Credentials, addresses []string) error {
-		config := client.Config{Addresses: addresses, TLS: credentials.GetClientTLS(), Dial: request.Dial}
-		return prepareHomeForKey(ctx, command, credentials, config)
+	request.PrepareHome = func(credentials *pki.Credentials, _ []string) error {
+		return prepareHomeForKey(command, credentials)
 	}
-	isChangeLost := pki.ReadSharing(request.Home) == nil && consent.HasPendingSharing(request.Home)
 	credentials, err := enrollment.Join(ctx, request)
 	if err == nil && request.AcceptsNewAuthority {
 		err = backup.AdoptStoredConsortiumID(request.Home, credentials)
@@ -124,22 +117,16 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	if err != nil {
 		return err
 	}
-	if isChangeLost {
-		command.PrintErrln("Warning: a change of the consent was lost before the coordinator confirmed it. The named styles are now " +
-			"private, and requests with unshared styles are forbidden. At the agent's start, the studio permanently leaves the " +
-			"unfinished mixes that this forbids. See `studio share` and `studio policy`.")
+	sharing, err := studio.RecordJoin(ctx, request, credentials, isApprovalStated && !o.requiresApproval)
+	if err != nil {
+		return err
 	}
-	if isApprovalStated && credentials.GetProfile().Sharing.GetRequiresApproval() != o.requiresApproval {
-		if err := storeApprovalSetting(ctx, request, credentials); err != nil {
-			return err
-		}
-	}
-	return printJoinResult(command, credentials)
+	return printJoinResult(command, credentials, sharing)
 }
 
 // prepareHomeForKey precedes the storing of credentials. A home cannot know that it is not a copy of a lost one, so it is always
 // treated as such a copy: a join succeeds only if no earlier token is valid afterwards.
-func prepareHomeForKey(ctx context.Context, command *cobra.Command, credentials *pki.Credentials, config client.Config) error {
+func prepareHomeForKey(command *cobra.Command, credentials *pki.Credentials) error {
 	home := getHome(command)
 	if held, err := pki.OpenCredentials(home); err == nil && bytes.Equal(held.GetIdentity().PublicKey, credentials.GetIdentity().PublicKey) {
 		if backup.HasTokens(home) {
@@ -148,69 +135,20 @@ func prepareHomeForKey(ctx context.Context, command *cobra.Command, credentials 
 		}
 		return nil // The repeated join has completed the following steps.
 	}
-	if err := storePublishedRevisions(ctx, command, home, config); err != nil {
-		return err
-	}
-	if err := consent.AdoptEnrollment(ctx, home, credentials, config); err != nil {
-		return err
-	}
 	return endRestoredTokens(command, home)
 }
 
-// storePublishedRevisions keeps a home that replaces a lost one from sharing the pairs that were held back there.
-func storePublishedRevisions(ctx context.Context, command *cobra.Command, home string, config client.Config) error {
-	coordinator, err := client.New(config)
-	if err != nil {
-		return err
-	}
-	defer coordinator.Close()
-	catalog, err := coordinator.ListPartners(ctx)
-	if err != nil {
-		return fmt.Errorf("cannot read the studio's catalogue entry; run the command again with the same token: %w", err)
-	}
-	if catalog.GetProfile() == nil {
-		return nil
-	}
-	command.PrintErrln("This home may not know all pairs that the studio's earlier home held back. A shared style whose pairs have " +
-		"changed waits\nuntil you repeat `sketchmix studio share`. Before you share any style, check its files.")
-	return styles.StoreExpectedRevisions(home, catalog.GetSharing(), catalog.GetProfile())
-}
-
-// adoptCoordinatorRevision makes the home's following changes of the consent later than the coordinator's present one.
-func adoptCoordinatorRevision(ctx context.Context, request enrollment.JoinRequest, credentials *pki.Credentials) error {
-	coordinator, err := client.New(client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS(), Dial: request.Dial})
-	if err != nil {
-		return err
-	}
-	defer coordinator.Close()
-	remote, err := coordinator.GetSharing(ctx)
-	if err != nil {
-		return err
-	}
-	return consent.AdoptRevision(request.Home, credentials.GetProfile().Sharing, remote)
-}
-
-// storeApprovalSetting leaves the setting of request for the agent to send, because an enrollment keeps the need for approval.
-func storeApprovalSetting(ctx context.Context, request enrollment.JoinRequest, credentials *pki.Credentials) error {
-	if err := adoptCoordinatorRevision(ctx, request, credentials); err != nil {
-		return err
-	}
-	sharing := proto.CloneOf(credentials.GetProfile().Sharing)
-	sharing.RequiresApproval = request.Sharing.GetRequiresApproval()
-	return consent.StoreSharing(request.Home, credentials, sharing)
-}
-
-func printJoinResult(command *cobra.Command, credentials *pki.Credentials) error {
+func printJoinResult(command *cobra.Command, credentials *pki.Credentials, sharing *apiv1.Sharing) error {
 	studio, profile := credentials.GetIdentity().Name, credentials.GetProfile()
 	if command.Flag("json").Value.String() == "true" {
-		return writeJSON(command.OutOrStdout(), map[string]any{"studio": studio, "home": getHome(command), "sharing": profile.Sharing})
+		return writeJSON(command.OutOrStdout(), map[string]any{"studio": studio, "home": getHome(command), "sharing": sharing})
 	}
 	runArguments := "--home " + getHome(command)
 	if profile.DataDirectory == "" {
 		runArguments += " --data DIR"
 	}
-	printSharedStyles(command.OutOrStdout(), profile.Sharing)
+	printSharedStyles(command.OutOrStdout(), sharing)
 	_, err := fmt.Fprintf(command.OutOrStdout(), "Joined as %s, sharing with %s. Start the agent with:\n  sketchmix studio run %s\n",
-		studio, enrollment.DescribeSharing(profile.Sharing), runArguments)
+		studio, enrollment.DescribeSharing(sharing), runArguments)
 	return err
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -21,7 +22,10 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/migrate"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
@@ -84,12 +88,9 @@ func TestJoinInANewHomeEndsTheNeedForApprovalAtTheCoordinator(t *testing.T) {
 		owner.path = t.TempDir()
 		owner.requireSuccess("studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "all", flag)
 	}
+	require.NotContains(t, administrator.requireSuccess("admin", "studio", "list"), "after approval")
 	owner.startAgent("--data", t.TempDir())
-	coordinatortest.WaitUntil(t, "the coordinator has confirmed the consent", func() bool {
-		_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(owner.path), consent.PendingSharingFile))
-		return os.IsNotExist(err)
-	})
-	require.False(t, pki.ReadSharing(owner.path).GetRequiresApproval())
+	require.NotContains(t, owner.requireSuccess("studio", "status"), "after approval")
 }
 
 func TestNewAuthorityInvalidatesEveryKeyAndKeepsTheStudiosMixes(t *testing.T) {
@@ -155,23 +156,6 @@ func requestHealth(t *testing.T, address string, config *tls.Config) (statusCode
 	return response.StatusCode, response.Body.Close()
 }
 
-func TestJoinInANewHomeKeepsAWiderConsentFromBeforeTheFirstConnection(t *testing.T) {
-	administrator, owner := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}, testHome{t: t}
-	for range 2 {
-		owner.path = t.TempDir()
-		owner.requireSuccess("studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "none")
-	}
-	credentials, err := pki.OpenCredentials(owner.path)
-	require.NoError(t, err)
-	require.NoError(t, consent.StoreSharing(owner.path, credentials, &apiv1.Sharing{IsSharedWithAll: true}))
-	owner.startAgent("--data", t.TempDir())
-	coordinatortest.WaitUntil(t, "the coordinator has confirmed the consent", func() bool {
-		_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(owner.path), consent.PendingSharingFile))
-		return os.IsNotExist(err)
-	})
-	require.True(t, pki.ReadSharing(owner.path).GetIsSharedWithAll())
-}
-
 func TestHomeThatReplacesALostOneSharesOtherPairsOnlyAfterANewDecision(t *testing.T) {
 	cluster, data := coordinatortest.StartCluster(t, 1), t.TempDir()
 	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(2, 16)))
@@ -190,59 +174,33 @@ func TestHomeThatReplacesALostOneSharesOtherPairsOnlyAfterANewDecision(t *testin
 	waitForStyleState("has 2 distinct sketches")
 }
 
-func TestJoinInAnOutdatedHomeDiscardsEarlierChoicesAndKeepsLaterOnes(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1)
-	studio, administrator := cluster.EnrollStudio("studio-a"), testHome{t, cluster.GetHome(admin.AdminHomeName)}
-	owner := testHome{t, studio.Home}
-	joinStudio := func() string {
-		return owner.requireSuccess("studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "all")
-	}
-	shareStyle := func(style string) {
-		sharing := pki.ReadSharing(owner.path)
-		consent.ReplaceStyle(sharing, style, &apiv1.Sharing{IsSharedWithAll: true})
-		require.NoError(t, consent.StoreSharing(owner.path, studio.Credentials, sharing))
-	}
-	shareStyle("coats")
-	require.Contains(t, joinStudio(), "Style coats is still shared")
-	require.NoError(t, cluster.EnrollStudio("studio-a").NewClient(t).SetSharing(t.Context(), &apiv1.Sharing{}))
-	require.NotContains(t, joinStudio(), "still shared")
-	shareStyle("flats")
-	owner.startAgent("--data", t.TempDir())
-	coordinatortest.WaitUntil(t, "the coordinator has confirmed the consent", func() bool {
-		_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(owner.path), consent.PendingSharingFile))
-		return os.IsNotExist(err)
-	})
-	require.Equal(t, []string{"", "flats"}, consent.ListStyleNames(pki.ReadSharing(owner.path)))
-}
-
-func TestJoinWithoutAProfileWithdrawsNamedStylesOnlyAfterAnUnconfirmedChange(t *testing.T) {
+func TestJoinKeepsTheRestrictionsOfHomeAndCoordinator(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	administrator := testHome{t, cluster.GetHome(admin.AdminHomeName)}
-	for name, isPending := range map[string]bool{"confirmed": false, "pending": true} {
-		studio, shared := cluster.EnrollStudio(name), &apiv1.Sharing{}
-		owner, directory := testHome{t, studio.Home}, pki.GetIdentityDirectory(studio.Home)
-		consent.ReplaceStyle(shared, "flats", &apiv1.Sharing{IsSharedWithAll: true})
-		require.NoError(t, studio.NewClient(t).SetSharing(t.Context(), shared))
-		if isPending {
-			require.NoError(t, consent.StoreSharing(owner.path, studio.Credentials, &apiv1.Sharing{}))
+	for name, isProfileLost := range map[string]bool{"intact": false, "damaged": true} {
+		studio, all := cluster.EnrollStudio(name), &apiv1.Sharing{IsSharedWithAll: true}
+		owner, directory, coordinator := testHome{t, studio.Home}, pki.GetIdentityDirectory(studio.Home), studio.NewClient(t)
+		homeRecords, err := migrate.OpenHome(studio.Home, slog.Default())
+		require.NoError(t, err)
+		log, err := decisions.OpenEnrolled(decisions.Config{Store: homeRecords}, studio.Credentials, coordinator, nil)
+		require.NoError(t, err)
+		log.BeginSession()
+		require.NoError(t, log.Synchronize(t.Context()))
+		for _, style := range []string{"kept", "withdrawn-here", "withdrawn-elsewhere"} {
+			require.NoError(t, log.SetSharing(t.Context(), decisions.SharingCommand{Style: style, Sharing: all}))
 		}
-		require.NoError(t, os.WriteFile(filepath.Join(directory, "profile.json"), nil, 0o600))
-		join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", name, "--replace"), "--share-with", "all"}
-		_, refusal := owner.executeCommand(t.Context(), join...)
-		require.NoError(t, os.Remove(filepath.Join(directory, "credentials.pem")))
-		owner.requireSuccess(join...)
-		owner.requireSuccess(join...)
-		owner.startAgent("--data", t.TempDir())
-		coordinatortest.WaitUntil(t, "the coordinator has confirmed the consent", func() bool {
-			_, err := os.Stat(filepath.Join(directory, consent.PendingSharingFile))
-			return os.IsNotExist(err)
-		})
-		sharing := pki.ReadSharing(owner.path)
-		require.True(t, sharing.GetIsSharedWithAll())
-		require.Equal(t, isPending, consent.IsPrivate(sharing, "flats"))
-		require.Equal(t, isPending, sharing.GetRequiresApproval())
-		require.Equal(t, isPending, sharing.GetForbidsPrivateRequests())
-		require.ErrorContains(t, refusal, "credentials.pem away")
-		require.ErrorContains(t, refusal, "--new-authority")
+		remote := policy.ApplySharing(log.GetPolicy().Sharing, &policypb.Record{Sharing: policy.ListStyleSharing(nil, "withdrawn-elsewhere")})
+		_, err = coordinator.CommitDecisions(t.Context(), log.GetPolicy().Point, &apiv1.CommitDecisionsRequest{Ids: []uint64{7}, Sharing: remote})
+		require.NoError(t, errors.Join(err, log.WithdrawStyle("owner", "withdrawn-here"), homeRecords.Close()))
+
+		join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", name, "--replace"), "--share-with", "b"}
+		if isProfileLost {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "profile.json"), nil, 0o600))
+			owner.requireFailure("credentials.pem away", join...)
+			require.NoError(t, os.Remove(filepath.Join(directory, "credentials.pem")))
+		}
+		for range 2 {
+			require.Regexp(t, `^Style kept is still shared with all.\nJoined as \w+, sharing with b\.`, owner.requireSuccess(join...))
+		}
 	}
 }

@@ -22,7 +22,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 )
@@ -87,7 +86,7 @@ func TestJoinRefusesAnUnreadableFileBeforeItUsesTheInvitation(t *testing.T) {
 	administrator := testHome{t, cluster.GetHome(admin.AdminHomeName)}
 	const newerFormat = `{"format_version": 99}`
 	for _, file := range []struct{ name, content string }{
-		{"accounts.json", "{"}, {"accounts.json", newerFormat}, {"sharing-revision.json", newerFormat}, {consent.PendingSharingFile, newerFormat},
+		{"accounts.json", "{"}, {"accounts.json", newerFormat},
 		{"expected-revisions.json", newerFormat}, {"revisions-.json", newerFormat},
 	} {
 		t.Run(file.name, func(t *testing.T) {

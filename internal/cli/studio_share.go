@@ -11,7 +11,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
 func newStudioShareCommand() *cobra.Command {
@@ -33,7 +33,7 @@ func newStudioShareCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		names := consent.ListStyleNames(status.GetSharing())
+		names := policy.ListStyleNames(status.GetSharing())
 		for _, listed := range status.GetStyles() {
 			names = append(names, listed.GetName())
 		}
@@ -41,7 +41,7 @@ func newStudioShareCommand() *cobra.Command {
 		request := &apiv1.SetLocalSharingRequest{Sharing: sharing, Style: style, IsDryRun: isDryRun}
 		if sharing.RequiresApproval = requiresApproval; !call.command.Flag("require-approval").Changed {
 			sharing.RequiresApproval = status.GetSharing().FindStyle(style).GetRequiresApproval()
-			request.BaseTag = consent.ComputeTag(status.GetSharing(), style)
+			request.BaseTag = policy.ComputeTag(status.GetSharing(), style)
 		}
 		response, err := call.agent.SetSharing(call.ctx, connect.NewRequest(request))
 		err = printResponse(call, response, err, func(output io.Writer, response *apiv1.SetLocalSharingResponse) error {
@@ -50,7 +50,7 @@ func newStudioShareCommand() *cobra.Command {
 		if err != nil || isDryRun {
 			return err
 		}
-		if style == "" && consent.IsPrivate(sharing, "") {
+		if style == "" && policy.IsPrivate(sharing, "") {
 			printSharedStyles(call.command.ErrOrStderr(), status.GetSharing())
 		}
 		partners := slices.DeleteFunc(sharing.GetStudios(), func(studio string) bool { return studio == status.GetStudio() })
@@ -79,7 +79,7 @@ func printSharingChange(output io.Writer, request *apiv1.SetLocalSharingRequest,
 	} else if !response.GetIsConfirmed() {
 		lines = append(lines,
 			"The coordinator has not answered. The agent already enforces the change, and sends it when it reconnects.",
-			"A wider consent is then discarded if this home has missed a change of the consent, as a copy or a restored one may have.")
+			"Until then, the coordinator and any other copy of this home follow the previous consent.")
 	}
 	for _, mix := range response.GetEndedMixes() {
 		lines = append(lines, fmt.Sprintf("%s mix %d (%s).", verb, mix.GetMix().GetSpec().GetNumber(), formatRequestedBlend(mix)))
@@ -91,7 +91,7 @@ func printSharingChange(output io.Writer, request *apiv1.SetLocalSharingRequest,
 // printSharedStyles reminds the owner of the named styles, which a change to the default style leaves as they are.
 func printSharedStyles(output io.Writer, sharing *apiv1.Sharing) {
 	for _, named := range sharing.GetStyles() {
-		if style := named.GetStyle(); !consent.IsPrivate(sharing, style) {
+		if style := named.GetStyle(); !policy.IsPrivate(sharing, style) {
 			fmt.Fprintf(output, "Style %s is still shared with %s.\n", style, enrollment.DescribeSharing(named.GetSharing()))
 		}
 	}

@@ -26,7 +26,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/retired"
 	"github.com/sketchmix/sketchmix/internal/studio"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
 // The stored data holds the node's addresses, so they are fixed. They never resolve: every connection is redirected.
@@ -114,7 +113,6 @@ func (n *runningNode) enrollStudio(id, home string) *pki.Credentials {
 	require.NoError(n.t, err)
 	credentials, err := enrollment.Join(ctx, enrollment.JoinRequest{
 		Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{Studios: studioIDs}, Dial: n.dialNode,
-		MergeSharing: consent.MergeEnrolledSharing,
 	})
 	require.NoError(n.t, err)
 	return credentials

@@ -26,9 +26,6 @@ type JoinRequest struct {
 	Token, Home string
 	// Sharing is the owner's consent. It has no default.
 	Sharing *apiv1.Sharing
-	// MergeSharing is consent.MergeEnrolledSharing, which code outside a studio must not import. Only a home that has joined
-	// before needs it.
-	MergeSharing func(home string, held, enrolled *apiv1.Sharing) (*apiv1.Sharing, error)
 	// DataDirectory holds the studio's photos and sketches. If it is empty, the home's earlier value is kept.
 	DataDirectory string
 	// AcceptsNewAuthority lets the token have another authority than the home, whose state it keeps.
@@ -67,16 +64,9 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	// After a repeated enrollment, the home's consent may be newer than the coordinator's.
-	if profile.Sharing == nil && request.MergeSharing == nil {
+	// After a repeated enrollment, the home's decision log may be newer than the coordinator's consent.
+	if profile.Sharing == nil || !bytes.Equal(previousKey, credentials.GetIdentity().PublicKey) {
 		profile.Sharing = response.GetSharing()
-	} else if profile.Sharing == nil || !bytes.Equal(previousKey, credentials.GetIdentity().PublicKey) {
-		if request.MergeSharing == nil {
-			return nil, fmt.Errorf("home %q already has a consent, and JoinRequest.MergeSharing is nil", request.Home)
-		}
-		if profile.Sharing, err = request.MergeSharing(request.Home, profile.Sharing, response.GetSharing()); err != nil {
-			return nil, err
-		}
 	}
 	profile.Addresses, profile.ProxyURL = response.GetNodeAddresses(), request.ProxyURL
 	if err := credentials.Save(request.Home, profile); err != nil {
@@ -117,8 +107,6 @@ func prepareProfile(request JoinRequest, token *pki.Token) (profile pki.Profile,
 		}
 	} else if !errors.Is(err, pki.ErrNoIdentity) {
 		return profile, nil, addProfileAdvice(err, request.Home, token.Studio)
-	} else if request.MergeSharing != nil {
-		profile.Sharing = pki.ReadSharing(request.Home) // A home that has lost its key may have an unsent withdrawal.
 	}
 	if request.DataDirectory != "" {
 		if info, err := os.Stat(request.DataDirectory); err != nil || !info.IsDir() {

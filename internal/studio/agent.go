@@ -2,7 +2,8 @@
 //
 //	mixes     a mix's life: rounds, uploads, the generator and its recovery
 //	compute   the data set, the models, scheduling and executors
-//	consent   what the owner shares
+//	decisions what the owner shares
+//	catalog   the studio's entry in the coordinator's catalogue
 //	localapi  the designers' and owners' API and page
 //
 // Each component owns its state and its lock. A component calls only those that it imports, and reaches the others through
@@ -21,8 +22,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/retired"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
+	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/events"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
@@ -51,7 +53,8 @@ type Agent struct {
 	instance    *mixes.Instance
 	client      *client.Client
 	witness     *witness.Witness
-	consent     *consent.Registry
+	decisions   *decisions.Log
+	catalog     *catalog.Publisher
 	compute     *compute.Engine
 	mixes       *mixes.Runner
 	events      *events.Log
@@ -100,7 +103,7 @@ func (a *Agent) openComponents() error {
 	if err := backup.RemoveStagingDirectories(a.config.Home); err != nil {
 		return err
 	}
-	for _, open := range []func() error{a.openRecords, a.openKeyring, a.openClient, a.openConsent, a.openCompute, a.openMixes, a.openLocalAPI} {
+	for _, open := range []func() error{a.openRecords, a.openKeyring, a.openClient, a.openDecisions, a.openCompute, a.openMixes, a.openLocalAPI} {
 		if err := open(); err != nil {
 			return err
 		}
@@ -145,18 +148,6 @@ func (a *Agent) openClient() (err error) {
 	return err
 }
 
-func (a *Agent) openConsent() (err error) {
-	a.consent, err = consent.Open(consent.Config{
-		Home: a.config.Home, Credentials: a.credentials, Client: a.client, Logger: a.logger, BuildProfile: a.buildProfile,
-		PrepareChange: func(previous, next consent.State) error { return a.mixes.PrepareConsentChange(previous, next) },
-		OnChange: func() {
-			a.compute.Styles.HandleSharingChange()
-			a.mixes.EnforceOwnerDecisions()
-		},
-	})
-	return err
-}
-
 func (a *Agent) openMixes() (err error) {
 	if a.events, err = events.Open(a.store, pki.GetStateDirectory(a.config.Home), a.logger); err != nil {
 		return err
@@ -168,7 +159,7 @@ func (a *Agent) openMixes() (err error) {
 		Home: a.config.Home, Studio: a.studio, NewCodec: a.config.NewCodec, Keyring: a.keyring, Credentials: a.credentials,
 		DescribeOutage: a.witness.DescribeWait,
 		RetiredModels:  retired.ListModelNames(), ConflictCheckInterval: a.config.conflictCheckInterval,
-		Group: a.group, Store: a.store, Ledger: a.ledger, Client: a.client, Compute: a.compute, Consent: a.consent,
+		Group: a.group, Store: a.store, Ledger: a.ledger, Client: a.client, Compute: a.compute, Decisions: a.decisions,
 		Observer: a.config.Observer, Logger: a.logger, OnChange: a.detector.RecordMixChange, Instance: a.instance,
 	})
 	return err
@@ -185,7 +176,8 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, a.group.Stop)()
 	a.group.StartLoop(a.runLedgerLoop)
 	a.group.StartGoroutine(func() { enrollment.RunRenewalLoop(a.group.GetContext(), a.credentials, a.dial, a.logger) })
-	a.group.StartLoop(a.consent.RunSynchronizationLoop)
+	a.group.StartLoop(a.decisions.RunSynchronizationLoop)
+	a.group.StartLoop(a.catalog.Run)
 	a.group.StartGoroutine(func() { a.witness.Run(a.group.GetContext()) })
 	a.group.StartLoop(a.compute.Run)
 	a.group.StartLoop(a.mixes.Run)

@@ -11,6 +11,7 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 	"github.com/sketchmix/sketchmix/internal/training"
@@ -59,6 +60,8 @@ type Config struct {
 	fileSystem vfs.FS
 	// conflictCheckInterval is that of mixes.Config. Tests shorten it.
 	conflictCheckInterval time.Duration
+	// newCoordinator is decisions.NewCoordinator, except in a test.
+	newCoordinator func(*client.Client) decisions.Coordinator
 	// coordinatorTimeout is that of localapi.Config. Tests shorten it.
 	coordinatorTimeout time.Duration
 }
@@ -70,6 +73,9 @@ func (c *Config) applyDefaults(joinedDataDirectory string) error {
 	c.DataDirectory = cmp.Or(c.DataDirectory, joinedDataDirectory)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.fileSystem = cmp.Or(c.fileSystem, vfs.Default)
+	if c.newCoordinator == nil {
+		c.newCoordinator = decisions.NewCoordinator
+	}
 	c.conflictCheckInterval = cmp.Or(c.conflictCheckInterval, mixes.DefaultConflictCheckInterval)
 	if c.Observer == nil {
 		c.Observer = client.NopObserver{}

@@ -15,7 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
@@ -52,7 +52,7 @@ func (s *testStudio) makeDecisions() map[string]error {
 	})
 	group.Go(func() { pauseErr = s.pauseTraining() })
 	group.Wait()
-	require.False(s.t, s.agent.consent.GetState().Sharing.GetIsSharedWithAll())
+	require.False(s.t, s.agent.decisions.GetPolicy().Sharing.GetIsSharedWithAll())
 	require.True(s.t, s.agent.compute.GetLimits().GetIsPaused())
 	return map[string]error{"share": shareErr, "policy": policyErr, "describe": describeErr, "pause": pauseErr}
 }
@@ -129,7 +129,7 @@ func TestStoredRefusalEndsWithANewKeyOrASession(t *testing.T) {
 	invitation, err := cluster.Admin.InviteAgain(rejoined.ctx, "a", time.Hour)
 	require.NoError(t, err)
 	_, err = enrollment.Join(rejoined.ctx, enrollment.JoinRequest{
-		Token: invitation.Token, Home: rejoined.config.Home, Sharing: &apiv1.Sharing{}, MergeSharing: consent.MergeEnrolledSharing,
+		Token: invitation.Token, Home: rejoined.config.Home, Sharing: &apiv1.Sharing{},
 	})
 	require.NoError(t, err)
 
@@ -200,10 +200,10 @@ func TestDecisionOnAStartingCloneFailsUntilThatAgentActs(t *testing.T) {
 	if err := clone.pauseTraining(); err != nil {
 		require.ErrorContains(t, err, notInForceMessage)
 	} else { // On a stalled host, the coordinator's answer can arrive after the timeout.
-		require.GreaterOrEqual(t, time.Since(startTime), consent.ConfirmationTimeout)
+		require.GreaterOrEqual(t, time.Since(startTime), decisions.ConfirmationTimeout)
 	}
 	original.stopAgent()
-	coordinatortest.WaitUntil(t, "the clone acts", clone.agent.consent.IsCompared)
+	coordinatortest.WaitUntil(t, "the clone acts", clone.isSynchronized)
 	clone.requireDecisionsInForce()
 }
 

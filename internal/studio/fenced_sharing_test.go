@@ -19,7 +19,7 @@ func TestWithdrawalOnAFencedAgentFails(t *testing.T) {
 	coordinatortest.WaitUntil(t, "the clone is fenced", clone.agent.mixes.IsFenced)
 	_, err := clone.api.SetSharing(clone.ctx, connect.NewRequest(&apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}}))
 	require.ErrorContains(t, err, "is not in force for the studio")
-	require.False(t, clone.agent.consent.GetState().Sharing.GetIsSharedWithAll())
+	require.False(t, clone.agent.decisions.GetPolicy().Sharing.GetIsSharedWithAll())
 }
 
 func TestChoiceOnAFencedAgentDoesNotUndoALaterWithdrawal(t *testing.T) {
@@ -29,17 +29,14 @@ func TestChoiceOnAFencedAgentDoesNotUndoALaterWithdrawal(t *testing.T) {
 	clone := newTestStudio(t, copyDirectory(t, original.config.Home), 7, original.config.Models[0].Definition)
 	clone.startAgent()
 	coordinatortest.WaitUntil(t, "the clone is fenced", clone.agent.mixes.IsFenced)
-	require.NoError(t, clone.agent.consent.UpdateSharing(func(sharing *apiv1.Sharing) error {
-		sharing.IsSharedWithAll = false
-		return nil
-	}))
+	clone.restrictSharing(&apiv1.Sharing{})
 	widening := &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
 	_, err := clone.api.SetSharing(clone.ctx, connect.NewRequest(widening))
 	require.ErrorContains(t, err, "is not in force for the studio")
 	callAgent(original, original.api.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}})
-	require.True(t, original.agent.consent.WaitForConfirmation(original.ctx))
+	require.True(t, original.agent.decisions.WaitForConfirmation(original.ctx))
 	original.stopAgent()
-	require.True(t, clone.agent.consent.WaitForConfirmation(clone.ctx))
+	require.True(t, clone.agent.decisions.WaitForConfirmation(clone.ctx))
 	remote, err := clone.agent.client.GetSharing(clone.ctx)
 	require.NoError(t, err)
 	require.False(t, remote.GetSharing().GetIsSharedWithAll())
@@ -55,7 +52,7 @@ func TestVetoPolicyAndDescriptionOnAFencedAgentFail(t *testing.T) {
 	original.stopAgent()
 	clone := newTestStudio(t, copyDirectory(t, original.config.Home), 7, original.config.Models[0].Definition)
 	startAgents(original)
-	coordinatortest.WaitUntil(t, "the original acts", original.agent.consent.IsComparedInSession)
+	coordinatortest.WaitUntil(t, "the original acts", original.isSynchronized)
 	clone.startAgent()
 	coordinatortest.WaitUntil(t, "the clone is fenced", clone.agent.mixes.IsFenced)
 	vetoResult := make(chan error, 1)

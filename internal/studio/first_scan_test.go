@@ -12,7 +12,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
@@ -26,7 +26,7 @@ func TestRefusedDefinitionKeepsTheSharingOfItsName(t *testing.T) {
 		request := &apiv1.DefineStyleRequest{Name: "anna", Subdirectories: []string{path}}
 		_, err := studio.api.DefineStyle(studio.ctx, connect.NewRequest(request))
 		require.ErrorContains(t, err, expected)
-		require.False(t, consent.IsPrivate(studio.getStatus().GetSharing(), "anna"))
+		require.False(t, policy.IsPrivate(studio.getStatus().GetSharing(), "anna"))
 	}
 	studio.stopAgent()
 	require.NoError(t, os.Rename(directory, unmountedPath))

@@ -74,7 +74,7 @@ func TestChangedKeyOfARequesterNeedsTheOwnersApproval(t *testing.T) {
 	require.True(t, callAgent(member, member.api.GetMix, selector).GetHasKeyChanged())
 	_, err := member.api.ApproveMix(member.ctx, connect.NewRequest(selector))
 	require.ErrorContains(t, err, "--accept-new-key")
-	require.True(t, member.agent.keyring.HasKeyChanged(mix.GetMix().GetSpec()))
+	require.True(t, member.hasKeyChanged(mix.GetMix().GetSpec()))
 	selector.AcceptsNewKey = true
 	require.NotContains(t, callAgent(member, member.api.ApproveMix, selector).GetExplanation(), "must approve")
 	requester.requireFinalState("second", stateComplete)

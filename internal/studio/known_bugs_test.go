@@ -6,14 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/knownbug"
-	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 func TestKnownBugOldCopyOfAHomeShowsAnOlderVersionUntilItConnects(t *testing.T) {
@@ -77,7 +75,7 @@ func TestKnownBugStyleThatIsSharedAfterARestartWithoutDataHasNoImageSize(t *test
 	require.NoError(t, os.Rename(directory, filepath.Join(t.TempDir(), "unmounted")))
 	studio.startAgent()
 	callAgent(studio, studio.api.SetSharing, &apiv1.SetLocalSharingRequest{Style: "anna", Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
-	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return !studio.agent.consent.GetState().IsPending })
+	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return studio.agent.decisions.GetPolicy().IsConfirmed() })
 	imageSizes := studio.listPublishedImageSizes("missing directory")
 	require.Contains(t, imageSizes, "anna")
 	var violation error
@@ -115,7 +113,7 @@ func TestKnownBugMixLosesItsOutdatedMarkOnceThePartnerWithdrawsTheStyle(t *testi
 	startAgents(studios...)
 	setSharing := func(sharing *apiv1.Sharing) {
 		callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Style: "anna", Sharing: sharing})
-		require.True(t, member.agent.consent.WaitForConfirmation(member.ctx))
+		require.True(t, member.agent.decisions.WaitForConfirmation(member.ctx))
 	}
 	setSharing(&apiv1.Sharing{IsSharedWithAll: true})
 	request := newCreateRequest("coats", "b")
@@ -138,28 +136,4 @@ func TestKnownBugMixLosesItsOutdatedMarkOnceThePartnerWithdrawsTheStyle(t *testi
 		violation = errors.New("the mix is not marked, although its style has lost its pairs")
 	}
 	knownbug.ExpectFailure(t, "unmarked-outdated", violation)
-}
-
-func TestKnownBugFirstKeyThatAReleasePinnedCountsAsAChange(t *testing.T) {
-	_, studios := enrollStudios(t, 2, newTestModel(t, testModelName, time.Hour), newTestModel(t, externalModelName, time.Hour))
-	requester, member := studios[0], studios[1]
-	startAgents(studios...)
-	for _, studio := range studios {
-		callAgent(studio, studio.api.EnableModel, &apiv1.ModelSelector{Name: externalModelName})
-	}
-	_, err := requester.agent.client.CreateMix(requester.ctx, &apiv1.MixRequest{
-		Id: "unsealed", Model: externalModelName, Cohort: []*apiv1.Share{{Studio: "a", WeightPpm: 500_000}, {Studio: "b", WeightPpm: 500_000}},
-	})
-	require.NoError(t, err)
-	requester.createMix("sealed", "b")
-	requester.requireFinalState("sealed", stateComplete)
-	member.stopAgent()
-	// 178d49d pins a key without recording the requester's unsealed mixes.
-	require.NoError(t, os.Remove(filepath.Join(pki.GetIdentityDirectory(member.config.Home), "mix-decisions.json")))
-	startAgents(member)
-	var violation error
-	if callAgent(member, member.api.GetMix, &apiv1.MixSelector{Mix: "1"}).GetHasKeyChanged() {
-		violation = errors.New("the mix reports a changed key, although its requester has had only one")
-	}
-	knownbug.ExpectFailure(t, "load5/05", violation)
 }

@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"errors"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -14,15 +15,17 @@ func (a *Agent) openCompute() (err error) {
 	config := compute.Config{
 		Home: a.config.Home, Studio: a.studio, Models: a.config.Models, PreparedModels: a.config.PreparedModels,
 		Data: a.config.Data, MaxScanInterval: dataScanInterval, Limits: &apiv1.ComputeLimits{},
-		WorkerListenAddress: a.config.WorkerListenAddress, Records: a.records,
+		WorkerListenAddress: a.config.WorkerListenAddress, KeyFingerprint: a.credentials.GetIdentity().KeyFingerprint, Records: a.records,
 		Group: a.group, Observer: a.config.Observer, Logger: a.logger,
-		GetSharing:    func() *apiv1.Sharing { return a.consent.GetState().Sharing },
-		WithdrawStyle: func(name string) error { return a.consent.MakeStylePrivate(name) },
+		GetSharing: func() *apiv1.Sharing { return a.decisions.GetPolicy().Sharing },
+		WithdrawStyle: func(name string) error {
+			return errors.Join(a.decisions.WithdrawStyle("", name), a.catalog.DeleteDescription(name))
+		},
 		IsConnected:   func() bool { return a.mixes.GetSessionStatus().IsConnected },
 		ReportBacklog: a.client.SetBacklog, SetUplinkLimit: a.client.SetUplinkLimit,
 		OnChange: func() {
 			a.mixes.ReconcileMixes()
-			a.consent.RequestPublication()
+			a.catalog.RequestPublication()
 		},
 		OnModelDisabled: func(name string) error { return a.mixes.LeaveModelMixes(name) },
 		OnModelReplaced: func(name string) error { return a.mixes.LeaveReplacedModelMixes(name) },

@@ -6,9 +6,30 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/catalog"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
+
+func (a *Agent) openDecisions() (err error) {
+	a.decisions, err = decisions.OpenEnrolled(decisions.Config{
+		Store: a.records, Coordinator: a.config.newCoordinator(a.client), Logger: a.logger,
+		ListLiveMixes: func() []policy.LiveMix { return a.mixes.ListActiveMixes() },
+		EndAccess:     func(kind policypb.AccessKind) error { return a.localAPI.EndAccess(kind) },
+		OnChange: func() {
+			a.compute.Styles.HandleSharingChange()
+			a.mixes.EnforceOwnerDecisions()
+		},
+	}, a.credentials, a.client, func(style string, revision uint64) bool {
+		return styles.IsEmptyRevision(revision) || a.compute.Styles.HasRevision(style, revision)
+	})
+	a.catalog = catalog.NewPublisher(catalog.Config{
+		Records: a.records, Decisions: a.decisions, Client: a.client, Logger: a.logger, BuildProfile: a.buildProfile,
+	})
+	return err
+}
 
 func (a *Agent) buildProfile() *apiv1.StudioProfile {
 	if a.compute.Styles.IsRestarting() {
@@ -34,7 +55,7 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 		}
 		profile.Styles = append(profile.Styles, published)
 	}
-	for _, name := range consent.ListStyleNames(a.consent.GetState().Sharing) {
+	for _, name := range policy.ListStyleNames(a.decisions.GetPolicy().Sharing) {
 		isListed := slices.ContainsFunc(statuses, func(style styles.Status) bool { return style.Name == name })
 		if revision := a.compute.Styles.GetLastKnownRevision(name); !isListed && revision != 0 {
 			profile.Styles = append(profile.Styles, &apiv1.StyleProfile{Style: name, UndersizedRevision: revision})

@@ -92,7 +92,7 @@ func TestMixIsOutdatedOnceItsStyleHasNoPairs(t *testing.T) {
 			directory := member.useDefaultAndNamedStyle()
 			startAgents(studios...)
 			callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Style: "anna", Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
-			require.True(t, member.agent.consent.WaitForConfirmation(member.ctx))
+			require.True(t, member.agent.decisions.WaitForConfirmation(member.ctx))
 			request := newCreateRequest("coats", "b")
 			request.Weights[0].Style = "anna"
 			selector := getNumberSelector(callAgent(requester, requester.api.CreateMix, request)).GetMix()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -20,8 +19,9 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
 func newApprovalSharing() *apiv1.Sharing {
@@ -49,11 +49,13 @@ func (s *testStudio) removeState() {
 func TestAgentRequiresTheApprovalThatTheCoordinatorLacks(t *testing.T) {
 	for _, outcome := range []string{"approved", "cancelled"} {
 		t.Run(outcome, func(t *testing.T) {
-			_, studios := enrollStudios(t, 2)
+			cluster, studios := enrollStudios(t, 2)
 			requester, member := studios[0], studios[1]
-			credentials, err := pki.OpenCredentials(member.config.Home)
-			require.NoError(t, err)
-			require.NoError(t, consent.StoreSharing(member.config.Home, credentials, newApprovalSharing()))
+			cluster.StopNode("node-1")
+			member.startAgent()
+			member.restrictSharing(newApprovalSharing())
+			member.stopAgent()
+			cluster.StartNode("node-1")
 			startAgents(requester)
 			selector := getNumberSelector(requester.createMix("coats", "b"))
 			startAgents(member)
@@ -98,79 +100,64 @@ func TestRequiringApprovalHoldsOnlyAMixWithoutADelta(t *testing.T) {
 	require.Len(t, deltas, testRoundCount)
 }
 
-func TestApprovalOutlastsLostStateAndAnUpgrade(t *testing.T) {
-	for _, fault := range []string{"lost state", "upgrade"} {
-		t.Run(fault, func(t *testing.T) {
-			_, studios := enrollStudios(t, 2)
-			requester, member := studios[0], studios[1]
-			blocker := member.blockRounds(0)
-			startAgents(studios...)
-			member.setSharing(newApprovalSharing())
-			selector := getNumberSelector(requester.createMix("coats", "b"))
-			member.waitForMix(selector.GetMix(), "needs approval", (*apiv1.LocalMix).GetNeedsApproval)
-			callAgent(member, member.api.ApproveMix, selector)
-			blocker.waitUntilReached(t)
-			require.NoError(t, member.agent.store.PutApprovalsImported(fault != "upgrade"))
-			if member.stopAgent(); fault == "upgrade" {
-				member.removeOwnerDecisions()
-			} else {
-				member.removeState()
-			}
-			close(blocker.opened)
-			startAgents(member)
-			requester.requireFinalState("coats", stateComplete)
-		})
-	}
+func TestApprovalOutlastsLostState(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	blocker := member.blockRounds(0)
+	startAgents(studios...)
+	callAgent(member, member.api.ApproveMix, requestApproval(requester, member))
+	blocker.waitUntilReached(t)
+	member.removeState()
+	close(blocker.opened)
+	startAgents(member)
+	requester.requireFinalState("coats", stateComplete)
 }
 
-func (s *testStudio) removeOwnerDecisions() {
-	require.NoError(s.t, os.Remove(filepath.Join(pki.GetIdentityDirectory(s.config.Home), "mix-decisions.json")))
+func TestEndingTheNeedForApprovalReleasesWaitingMixes(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	startAgents(studios...)
+	requestApproval(requester, member)
+	member.setSharing(&apiv1.Sharing{IsSharedWithAll: true})
+	requester.requireFinalState("coats", stateComplete)
 }
 
-func TestMissingDecisionsApproveNoMix(t *testing.T) {
-	for _, fault := range []string{"lost identity", "upgrade"} {
-		t.Run(fault, func(t *testing.T) {
-			_, studios := enrollStudios(t, 2)
-			requester, member := studios[0], studios[1]
-			blocker := member.blockRounds(0)
-			startAgents(studios...)
-			if fault == "lost identity" {
-				member.setSharing(newApprovalSharing())
-			}
-			selector := getNumberSelector(requester.createMix("coats", "b"))
-			if fault == "lost identity" {
-				member.waitForMix(selector.GetMix(), "needs approval", (*apiv1.LocalMix).GetNeedsApproval)
-				callAgent(member, member.api.ApproveMix, selector)
-			}
-			blocker.waitUntilReached(t)
-			require.NoError(t, member.agent.store.PutApprovalsImported(fault != "upgrade"))
-			member.stopAgent()
-			// Like 178d49d, this requires approval without pausing the earlier mix.
-			credentials, err := pki.OpenCredentials(member.config.Home)
-			require.NoError(t, err)
-			require.NoError(t, consent.RestrictSharing(member.config.Home, credentials, newApprovalSharing()))
-			member.removeOwnerDecisions()
-			close(blocker.opened)
-			startAgents(member)
-			requester.waitForPause("coats", 1, mixes.ReasonNotApproved)
-			member.requireNoUpload()
-		})
-	}
+// requestApproval returns the mix "coats" once it waits for the owner of member.
+func requestApproval(requester, member *testStudio) *apiv1.MixSelector {
+	member.setSharing(newApprovalSharing())
+	selector := getNumberSelector(requester.createMix("coats", "b"))
+	member.waitForMix(selector.GetMix(), "needs approval", (*apiv1.LocalMix).GetNeedsApproval)
+	return selector
+}
+
+// restrictSharing does not wait for the coordinator.
+func (s *testStudio) restrictSharing(sharing *apiv1.Sharing) {
+	require.NoError(s.t, s.agent.decisions.SetSharing(s.ctx, decisions.SharingCommand{Sharing: sharing}))
+}
+
+func TestHomeWithoutAnApprovalAsksAgain(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	blocker, earlierHome := member.blockRounds(0), copyDirectory(t, member.config.Home)
+	startAgents(studios...)
+	callAgent(member, member.api.ApproveMix, requestApproval(requester, member))
+	blocker.waitUntilReached(t)
+	member.stopAgent()
+	member.config.Home = earlierHome
+	close(blocker.opened)
+	startAgents(member)
+	requester.waitForPause("coats", 1, mixes.ReasonNotApproved)
+	member.requireNoUpload()
 }
 
 func TestOfflineDepartureOutlastsLostState(t *testing.T) {
 	for reason, leaveMix := range map[string]func(*testing.T, *testStudio){
 		"vetoed": func(t *testing.T, member *testStudio) {
-			_, err := member.agent.mixes.VetoMix(1)
+			_, err := member.agent.mixes.VetoMix("owner", member.agent.mixes.ListActiveMixes()[0].Spec)
 			require.NoError(t, err)
 		},
-		"does not share": func(t *testing.T, member *testStudio) {
-			for _, isShared := range []bool{false, true} {
-				require.NoError(t, member.agent.consent.UpdateSharing(func(sharing *apiv1.Sharing) error {
-					sharing.IsSharedWithAll = isShared
-					return nil
-				}))
-			}
+		"does not share": func(_ *testing.T, member *testStudio) {
+			member.restrictSharing(&apiv1.Sharing{})
 		},
 		"disabled the model": func(t *testing.T, member *testStudio) {
 			require.NoError(t, member.agent.mixes.LeaveModelMixes(testModelName))
@@ -223,7 +210,7 @@ func TestVetoDiscardsAnUploadThatTheConnectionHolds(t *testing.T) {
 	startAgents(studios...)
 	requester.createMix("coats", "b")
 	observer.blocker.waitUntilReached(t)
-	_, err := member.agent.mixes.VetoMix(1)
+	_, err := member.agent.mixes.VetoMix("owner", member.agent.mixes.ListActiveMixes()[0].Spec)
 	require.NoError(t, err)
 	close(observer.blocker.opened)
 	requester.requireFinalState("coats", stateFailed)
@@ -245,33 +232,34 @@ func startOutdatedHome(t *testing.T) (*coordinatortest.Cluster, *testStudio) {
 	return cluster, studio
 }
 
-func shareFlats(sharing *apiv1.Sharing) error {
-	consent.ReplaceStyle(sharing, "flats", &apiv1.Sharing{IsSharedWithAll: true})
-	return nil
+func (s *testStudio) shareFlats() error {
+	return s.agent.decisions.SetSharing(s.ctx, decisions.SharingCommand{Style: "flats", Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
 }
+
+func (s *testStudio) isSynchronized() bool { return s.agent.decisions.GetPolicy().IsSynchronized }
 
 func TestRestoredAgentWidensOnlyWhatItsOwnerSets(t *testing.T) {
 	cluster, studio := startOutdatedHome(t)
 	cluster.StartNode("node-1")
-	coordinatortest.WaitUntil(t, "the consents are compared", studio.agent.consent.IsCompared)
-	require.NoError(t, studio.agent.consent.UpdateSharing(shareFlats))
-	require.True(t, studio.agent.consent.WaitForConfirmation(studio.ctx))
+	coordinatortest.WaitUntil(t, "the consents are compared", studio.isSynchronized)
+	require.NoError(t, studio.shareFlats())
+	require.True(t, studio.agent.decisions.WaitForConfirmation(studio.ctx))
 	sharing := callAgent(studio, studio.api.ListPartners, &apiv1.ListPartnersRequest{}).GetSharing()
-	require.True(t, consent.IsPrivate(sharing, ""))
+	require.True(t, policy.IsPrivate(sharing, ""))
 	require.True(t, sharing.GetRequiresApproval())
-	require.False(t, consent.IsPrivate(sharing, "flats"))
+	require.False(t, policy.IsPrivate(sharing, "flats"))
 }
 
 // The copy cannot tell whether the other home's change precedes or follows its own.
 func TestOfflineChoiceOfACopyDoesNotUndoAnotherHomesWithdrawal(t *testing.T) {
 	cluster, studio := startOutdatedHome(t)
-	require.NoError(t, studio.agent.consent.UpdateSharing(shareFlats, ""))
+	require.ErrorIs(t, studio.shareFlats(), policy.ErrOffline)
 	cluster.StartNode("node-1")
-	require.True(t, studio.agent.consent.WaitForConfirmation(studio.ctx))
+	require.True(t, studio.agent.decisions.WaitForConfirmation(studio.ctx))
 	sharing := callAgent(studio, studio.api.ListPartners, &apiv1.ListPartnersRequest{}).GetSharing()
-	require.True(t, consent.IsPrivate(sharing, ""))
+	require.True(t, policy.IsPrivate(sharing, ""))
 	require.True(t, sharing.GetRequiresApproval())
-	require.True(t, consent.IsPrivate(sharing, "flats"))
+	require.True(t, policy.IsPrivate(sharing, "flats"))
 }
 
 func TestCoordinatorKnowsOfADeletionWhenTheCallReturns(t *testing.T) {
@@ -335,7 +323,7 @@ func TestApprovingAnUnsealedMixKeepsThePinnedKey(t *testing.T) {
 	selector.AcceptsNewKey = true
 	callAgent(member, member.api.ApproveMix, selector)
 	runExternalTrainers(studios...)
-	require.True(t, member.agent.keyring.HasKeyChanged(unsealed.GetSpec()), "a key is still pinned")
+	require.True(t, member.agent.decisions.GetPolicy().HasKeyChanged("a", unsealed.GetSpec().GetRequest().GetHeadKey()), "a key is still pinned")
 }
 
 func TestDropInTheResultOfACallIsPermanent(t *testing.T) {
@@ -350,4 +338,8 @@ func TestDropInTheResultOfACallIsPermanent(t *testing.T) {
 	record, err := requester.agent.store.GetMix(1)
 	require.NoError(t, err)
 	require.False(t, record.GetMix().GetStatus().GetMembers()[2].IsActive())
+}
+
+func (s *testStudio) hasKeyChanged(spec *apiv1.MixSpec) bool {
+	return s.agent.decisions.GetPolicy().HasKeyChanged(spec.GetRequester(), spec.GetRequest().GetHeadKey())
 }

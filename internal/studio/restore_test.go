@@ -1,21 +1,23 @@
 package studio
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 )
 
 // backUpCluster returns a function that replaces the cluster's only node by one with the current state.
@@ -38,7 +40,7 @@ func (s *testStudio) setSharing(sharing *apiv1.Sharing) {
 	coordinatortest.WaitUntil(
 		s.t,
 		"the coordinator has the consent",
-		func() bool { return !s.agent.consent.GetState().IsPending },
+		func() bool { return s.agent.decisions.GetPolicy().IsConfirmed() },
 	)
 }
 
@@ -85,7 +87,7 @@ func TestRestoredAgentTakesTheNarrowerConsentAndNeverWidensIt(t *testing.T) {
 	studio.config.Home = oldHome
 	startAgents(studio)
 	coordinatortest.WaitUntil(t, "both sides have one consent", func() bool {
-		return studio.getStatus().GetSharing().GetRequiresApproval() && !studio.agent.consent.GetState().IsPending
+		return studio.getStatus().GetSharing().GetRequiresApproval() && studio.agent.decisions.GetPolicy().IsConfirmed()
 	})
 	require.Equal(t, []string{"c"}, studio.getStatus().GetSharing().GetStudios())
 	require.Equal(
@@ -130,16 +132,14 @@ func TestAgentUploadsNothingBeforeItHasComparedItsConsent(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	requester, member := studios[0], studios[1]
 	member.useDefaultAndNamedStyle()
-	startAgents(requester)
+	startAgents(studios...)
+	member.stopAgent()
 	requester.createMix("coats", "b")
 	cluster.StopNode("node-1")
+	comparison := newBarrier()
+	member.interceptComparisons(comparison.waitUntilOpen)
 	member.startAgent()
 	coordinatortest.WaitUntil(t, "both styles are ready", member.agent.compute.IsReady)
-	comparison := newBarrier()
-	go member.agent.consent.UpdateSharing(func(*apiv1.Sharing) error { //nolint:errcheck // It only holds the consent's lock.
-		return cmp.Or(comparison.waitUntilOpen(t.Context()), context.Canceled)
-	})
-	comparison.waitUntilReached(t)
 	cluster.StartNode("node-1")
 	coordinatortest.WaitUntil(t, "the session has begun", func() bool { return member.agent.mixes.GetSessionStatus().IsConnected })
 	// The only slot trains this mix after any round that was scheduled before it.
@@ -155,16 +155,20 @@ func TestReconnectedAgentUploadsNothingBeforeItHasComparedItsConsent(t *testing.
 	cluster, studios := enrollStudios(t, 2)
 	requester, member := studios[0], studios[1]
 	member.useDefaultAndNamedStyle()
-	training := member.blockRounds(0)
+	training, isFailing := member.blockRounds(0), &atomic.Bool{}
+	member.interceptComparisons(func(context.Context) error {
+		if isFailing.Load() {
+			return errors.New("injected failure")
+		}
+		return nil
+	})
 	startAgents(studios...)
 	requester.createMix("coats", "b")
 	training.waitUntilReached(t)
-	require.True(t, member.agent.consent.WaitForConfirmation(t.Context()))
+	require.True(t, member.agent.decisions.WaitForConfirmation(t.Context()))
 	cluster.StopNode("node-1")
 	coordinatortest.WaitUntil(t, "the session has ended", func() bool { return !member.agent.mixes.GetSessionStatus().IsConnected })
-	// The comparison fails while it cannot read this file.
-	choicesPath := filepath.Join(pki.GetIdentityDirectory(member.agent.config.Home), consent.PendingSharingFile)
-	require.NoError(t, os.WriteFile(choicesPath, []byte(`{"format_version": 99}`), 0o600))
+	isFailing.Store(true)
 	close(training.opened)
 	cluster.StartNode("node-1")
 	coordinatortest.WaitUntil(t, "the status has the comparison's error", func() bool {
@@ -175,7 +179,26 @@ func TestReconnectedAgentUploadsNothingBeforeItHasComparedItsConsent(t *testing.
 	member.requireFinalState("local", stateComplete)
 	deltas, _ := member.readLedger()
 	require.Empty(t, deltas)
-	require.NoError(t, os.Remove(choicesPath))
+	isFailing.Store(false)
 	requester.requireFinalState("coats", stateComplete)
 	require.Empty(t, member.agent.mixes.GetSessionStatus().Problem)
+}
+
+type interceptedCoordinator struct {
+	decisions.Coordinator
+	beforeRead func(context.Context) error
+}
+
+func (c interceptedCoordinator) GetCommitPoint(ctx context.Context, known *apiv1.CommitPoint) (*apiv1.CommitPoint, error) {
+	if err := c.beforeRead(ctx); err != nil {
+		return nil, err
+	}
+	return c.Coordinator.GetCommitPoint(ctx, known)
+}
+
+// interceptComparisons makes the next agent call beforeRead before each read of the commit point.
+func (s *testStudio) interceptComparisons(beforeRead func(context.Context) error) {
+	s.config.newCoordinator = func(cluster *client.Client) decisions.Coordinator {
+		return interceptedCoordinator{decisions.NewCoordinator(cluster), beforeRead}
+	}
 }

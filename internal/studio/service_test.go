@@ -29,10 +29,7 @@ func TestWithdrawnConsentStopsUploadsWithoutTheCoordinator(t *testing.T) {
 	requester.createMix("coats", "b", "c")
 	blocker.waitUntilReached(t)
 	cluster.StopNode("node-1")
-	require.NoError(t, member.agent.consent.UpdateSharing(func(sharing *apiv1.Sharing) error {
-		sharing.IsSharedWithAll, sharing.Studios = false, []string{"a"}
-		return nil
-	}))
+	member.restrictSharing(&apiv1.Sharing{Studios: []string{"a"}})
 	close(blocker.opened)
 	member.stopAgent()
 	member.startAgent()
@@ -42,7 +39,7 @@ func TestWithdrawnConsentStopsUploadsWithoutTheCoordinator(t *testing.T) {
 	deltas, _ := member.readLedger()
 	require.Empty(t, deltas)
 	coordinatortest.WaitUntil(t, "the coordinator has the consent",
-		func() bool { return !member.agent.consent.GetState().IsPending })
+		func() bool { return member.agent.decisions.GetPolicy().IsConfirmed() })
 	_, err := requester.api.CreateMix(requester.ctx, connect.NewRequest(newCreateRequest("refused", "b", "c")))
 	require.ErrorContains(t, err, "does not share its style with this whole cohort")
 	member.createMix("own", "b")
@@ -56,7 +53,7 @@ func TestOwnerApprovesAndVetoesMixes(t *testing.T) {
 	sharing := &apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true}
 	callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: sharing})
 	coordinatortest.WaitUntil(t, "the coordinator has the consent",
-		func() bool { return !member.agent.consent.GetState().IsPending })
+		func() bool { return member.agent.decisions.GetPolicy().IsConfirmed() })
 	vetoed, approved := requester.createMix("vetoed", "b"), requester.createMix("approved", "b")
 	require.Contains(t, approved.GetExplanation(), "Waiting for b (its owner has not approved this mix yet)")
 	coordinatortest.WaitUntil(t, "the owner sees both mixes", func() bool {

@@ -14,7 +14,6 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 )
 
@@ -54,7 +53,7 @@ func TestRemovedStudioReportsItsDropAndLearnsTheOutcomeAfterItRejoins(t *testing
 	invitation, err := cluster.Admin.InviteAgain(removed.ctx, "b", time.Hour)
 	require.NoError(t, err)
 	_, err = enrollment.Join(removed.ctx, enrollment.JoinRequest{
-		Token: invitation.Token, Home: removed.config.Home, Sharing: &apiv1.Sharing{}, MergeSharing: consent.MergeEnrolledSharing,
+		Token: invitation.Token, Home: removed.config.Home, Sharing: &apiv1.Sharing{},
 	})
 	require.NoError(t, err)
 	startAgents(removed)

@@ -9,30 +9,34 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
-func TestCopyOfAHomeWithAPendingChoiceDoesNotUndoALaterWithdrawal(t *testing.T) {
-	_, studios := enrollStudios(t, 1)
-	member := studios[0]
-	credentials, err := pki.OpenCredentials(member.config.Home)
-	require.NoError(t, err)
-	for _, sharing := range []*apiv1.Sharing{{}, {IsSharedWithAll: true}} {
-		require.NoError(t, consent.StoreSharing(member.config.Home, credentials, sharing))
+// The untouched first home stands for a snapshot, which keeps inodes and their times.
+func TestEarlierHomeDoesNotUndoALaterWithdrawal(t *testing.T) {
+	for _, kind := range []string{"copy", "snapshot"} {
+		t.Run(kind, func(t *testing.T) {
+			_, studios := enrollStudios(t, 1)
+			member := studios[0]
+			startAgents(member)
+			member.setSharing(&apiv1.Sharing{})
+			member.setSharing(&apiv1.Sharing{IsSharedWithAll: true})
+			member.stopAgent()
+			earlierHome := copyDirectory(t, member.config.Home)
+			if kind == "snapshot" {
+				earlierHome, member.config.Home = member.config.Home, earlierHome
+			}
+			startAgents(member)
+			member.setSharing(&apiv1.Sharing{})
+			member.stopAgent()
+			member.config.Home = earlierHome
+			startAgents(member)
+			remote, err := member.agent.client.GetSharing(member.ctx)
+			require.NoError(t, err)
+			require.False(t, remote.GetSharing().GetIsSharedWithAll())
+			require.False(t, member.getStatus().GetSharing().GetIsSharedWithAll())
+		})
 	}
-	copiedHome := copyDirectory(t, member.config.Home)
-	startAgents(member)
-	callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}})
-	require.True(t, member.agent.consent.WaitForConfirmation(member.ctx))
-	member.stopAgent()
-	member.config.Home = copiedHome
-	member.startAgent()
-	require.True(t, member.agent.consent.WaitForConfirmation(member.ctx))
-	remote, err := member.agent.client.GetSharing(member.ctx)
-	require.NoError(t, err)
-	require.False(t, remote.GetSharing().GetIsSharedWithAll())
 }
 
 func TestReusedStyleNameHasNoDescription(t *testing.T) {
@@ -46,7 +50,7 @@ func TestReusedStyleNameHasNoDescription(t *testing.T) {
 	callAgent(member, member.api.UpdatePolicy, &apiv1.StudioPolicy{StyleDescriptions: map[string]string{"client": "For one client"}})
 	callAgent(member, member.api.RemoveStyle, &apiv1.RemoveStyleRequest{Name: "client", AllowsWiderSharing: true})
 	callAgent(member, member.api.DefineStyle, definition)
-	require.Empty(t, member.agent.consent.GetPolicy().GetStyleDescriptions())
+	require.Empty(t, member.agent.catalog.GetDescriptions().Styles)
 }
 
 func TestPrivateStyleWhoseDirectoryIsReplacedHasNoDescription(t *testing.T) {
@@ -67,5 +71,5 @@ func TestPrivateStyleWhoseDirectoryIsReplacedHasNoDescription(t *testing.T) {
 	}
 	member.startAgent()
 	require.NoError(t, member.agent.compute.Styles.WaitUntilUsable(member.ctx, "client"))
-	require.Empty(t, member.agent.consent.GetPolicy().GetStyleDescriptions())
+	require.Empty(t, member.agent.catalog.GetDescriptions().Styles)
 }

@@ -127,7 +127,7 @@ func TestWarmStartEndsWithThePairsOfAPartnersParentStyle(t *testing.T) {
 	startAgents(studios...)
 	base := member.waitForBase("flats", dataset.MinPairCount, hasSourceCount(2))
 	callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Style: "flats", Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
-	require.True(t, member.agent.consent.WaitForConfirmation(member.ctx))
+	require.True(t, member.agent.decisions.WaitForConfirmation(member.ctx))
 	getWarmStart := func(id string) []byte {
 		request := newCreateRequest(id, "b")
 		request.Weights[0].Style = "flats"

@@ -122,6 +122,9 @@ const (
 	AgentServiceApproveMixProcedure = "/sketchmix.v1.AgentService/ApproveMix"
 	// AgentServiceVetoMixProcedure is the fully-qualified name of the AgentService's VetoMix RPC.
 	AgentServiceVetoMixProcedure = "/sketchmix.v1.AgentService/VetoMix"
+	// AgentServiceListDecisionsProcedure is the fully-qualified name of the AgentService's
+	// ListDecisions RPC.
+	AgentServiceListDecisionsProcedure = "/sketchmix.v1.AgentService/ListDecisions"
 	// AgentServiceLeaveProcedure is the fully-qualified name of the AgentService's Leave RPC.
 	AgentServiceLeaveProcedure = "/sketchmix.v1.AgentService/Leave"
 	// AgentServiceAddAccountProcedure is the fully-qualified name of the AgentService's AddAccount RPC.
@@ -218,6 +221,8 @@ type AgentServiceClient interface {
 	ApproveMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
 	// VetoMix takes effect in the agent at once, even if the coordinator is unreachable.
 	VetoMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
+	// ListDecisions returns who changed which consent, and when.
+	ListDecisions(context.Context, *connect.Request[v1.ListDecisionsRequest]) (*connect.Response[v1.ListDecisionsResponse], error)
 	Leave(context.Context, *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error)
 	AddAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error)
 	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
@@ -472,6 +477,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("VetoMix")),
 			connect.WithClientOptions(opts...),
 		),
+		listDecisions: connect.NewClient[v1.ListDecisionsRequest, v1.ListDecisionsResponse](
+			httpClient,
+			baseURL+AgentServiceListDecisionsProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ListDecisions")),
+			connect.WithClientOptions(opts...),
+		),
 		leave: connect.NewClient[v1.LeaveRequest, v1.LeaveResponse](
 			httpClient,
 			baseURL+AgentServiceLeaveProcedure,
@@ -586,6 +597,7 @@ type agentServiceClient struct {
 	listUses          *connect.Client[v1.ListUsesRequest, v1.ListUsesResponse]
 	approveMix        *connect.Client[v1.MixSelector, v1.LocalMix]
 	vetoMix           *connect.Client[v1.MixSelector, v1.LocalMix]
+	listDecisions     *connect.Client[v1.ListDecisionsRequest, v1.ListDecisionsResponse]
 	leave             *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
 	addAccount        *connect.Client[v1.Account, v1.AddAccountResponse]
 	listAccounts      *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
@@ -785,6 +797,11 @@ func (c *agentServiceClient) VetoMix(ctx context.Context, req *connect.Request[v
 	return c.vetoMix.CallUnary(ctx, req)
 }
 
+// ListDecisions calls sketchmix.v1.AgentService.ListDecisions.
+func (c *agentServiceClient) ListDecisions(ctx context.Context, req *connect.Request[v1.ListDecisionsRequest]) (*connect.Response[v1.ListDecisionsResponse], error) {
+	return c.listDecisions.CallUnary(ctx, req)
+}
+
 // Leave calls sketchmix.v1.AgentService.Leave.
 func (c *agentServiceClient) Leave(ctx context.Context, req *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error) {
 	return c.leave.CallUnary(ctx, req)
@@ -908,6 +925,8 @@ type AgentServiceHandler interface {
 	ApproveMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
 	// VetoMix takes effect in the agent at once, even if the coordinator is unreachable.
 	VetoMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
+	// ListDecisions returns who changed which consent, and when.
+	ListDecisions(context.Context, *connect.Request[v1.ListDecisionsRequest]) (*connect.Response[v1.ListDecisionsResponse], error)
 	Leave(context.Context, *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error)
 	AddAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error)
 	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
@@ -1158,6 +1177,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("VetoMix")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceListDecisionsHandler := connect.NewUnaryHandler(
+		AgentServiceListDecisionsProcedure,
+		svc.ListDecisions,
+		connect.WithSchema(agentServiceMethods.ByName("ListDecisions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceLeaveHandler := connect.NewUnaryHandler(
 		AgentServiceLeaveProcedure,
 		svc.Leave,
@@ -1306,6 +1331,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceApproveMixHandler.ServeHTTP(w, r)
 		case AgentServiceVetoMixProcedure:
 			agentServiceVetoMixHandler.ServeHTTP(w, r)
+		case AgentServiceListDecisionsProcedure:
+			agentServiceListDecisionsHandler.ServeHTTP(w, r)
 		case AgentServiceLeaveProcedure:
 			agentServiceLeaveHandler.ServeHTTP(w, r)
 		case AgentServiceAddAccountProcedure:
@@ -1485,6 +1512,10 @@ func (UnimplementedAgentServiceHandler) ApproveMix(context.Context, *connect.Req
 
 func (UnimplementedAgentServiceHandler) VetoMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.VetoMix is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ListDecisions(context.Context, *connect.Request[v1.ListDecisionsRequest]) (*connect.Response[v1.ListDecisionsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListDecisions is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Leave(context.Context, *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error) {

@@ -22,7 +22,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
 // TestWriteNewIdentityFixture stores the files that only an outage, a recovery, a backup, a restore or a held pair creates. The
@@ -58,7 +57,7 @@ func TestWriteNewIdentityFixture(t *testing.T) {
 	require.NoError(t, os.CopyFS(filepath.Join(outputDirectory, "pairs"), os.DirFS(c.getPath("pairs"))))
 	for name, home := range map[string]string{
 		"profile.json": admin.AdminHomeName, "recoveries.json": admin.AdminHomeName,
-		consent.PendingSharingFile: "paris", "style-membership.json": "paris", "style-definitions.json": "paris",
+		"sharing-pending": "paris", "style-membership.json": "paris", "style-definitions.json": "paris",
 		"sharing-revision.json": "paris", "backup-history.json": "paris", "revisions-.json": "paris",
 	} {
 		copyFile(t, pki.GetIdentityDirectory(c.getPath(home)), pki.GetIdentityDirectory(outputDirectory), name)

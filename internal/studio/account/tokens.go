@@ -62,3 +62,15 @@ func EndTokens(home string, store *records.Store) error {
 	})
 	return errors.Join(err, atomicfile.RemoveAll(agentclient.GetOwnerTokenPath(home)))
 }
+
+// EndAllTokens ends the token and the sessions of every account but the built-in owner.
+func (r *Registry) EndAllTokens() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.updateLocked(func(batch *records.Batch) {
+		for _, listed := range r.accounts[1:] {
+			TokenTable.Delete(batch, listed.ID)
+		}
+		batch.UseReserve()
+	})
+}

@@ -9,14 +9,14 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 )
 
 func setFlatsShared(t *testing.T, credentials *pki.Credentials, isShared bool) {
 	require.NoError(t, credentials.UpdateProfile(func(profile *pki.Profile) {
 		profile.Sharing = &apiv1.Sharing{}
-		consent.ReplaceStyle(profile.Sharing, "flats", &apiv1.Sharing{IsSharedWithAll: isShared})
+		policy.ReplaceStyle(profile.Sharing, "flats", &apiv1.Sharing{IsSharedWithAll: isShared})
 	}))
 }
 
@@ -30,7 +30,7 @@ func TestOnlyABackupOutsideTheHistoryRestrictsSharing(t *testing.T) {
 	isRestrictedBy := func(archive []byte, home string, credentials *pki.Credentials) bool {
 		setFlatsShared(t, credentials, true)
 		restoreHome(t, archive, home)
-		return consent.IsPrivate(credentials.GetProfile().Sharing, "flats")
+		return policy.IsPrivate(credentials.GetProfile().Sharing, "flats")
 	}
 	require.True(t, isRestrictedBy(second, rejoined.Home, rejoined.Credentials))
 	require.False(t, isRestrictedBy(second, rejoined.Home, rejoined.Credentials))

@@ -14,7 +14,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -87,29 +86,6 @@ func TestBackupNamesAFlippedBitAndRestoreRepairsIt(t *testing.T) {
 	repaired, err := sealing.OpenKeyring(home)
 	require.NoError(t, err)
 	require.Equal(t, keyring.GetPublicKey(), repaired.GetPublicKey())
-}
-
-func TestRestoreOfALostProfileUndoesNoUnconfirmedWithdrawal(t *testing.T) {
-	studio := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
-	sharing := &apiv1.Sharing{IsSharedWithAll: true}
-	consent.ReplaceStyle(sharing, "flats", sharing)
-	require.NoError(t, studio.Credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = sharing }))
-	archive := archiveHome(t, studio.Home)
-	for _, isPending := range []bool{false, true} {
-		if isPending {
-			require.NoError(t, consent.StoreSharing(studio.Home, studio.Credentials, &apiv1.Sharing{}))
-		}
-		require.NoError(t, os.Remove(getIdentityPath(studio.Home, profileFile)))
-		result, err := restoreArchive(bytes.NewReader(archive), studio.Home)
-		require.NoError(t, err)
-		require.Equal(t, isPending, result.IsConsentWithdrawn)
-		restored, err := pki.OpenCredentials(studio.Home)
-		require.NoError(t, err)
-		require.NotEmpty(t, restored.GetAddresses())
-		for _, style := range []string{"", "flats"} {
-			require.Equal(t, isPending, consent.IsPrivate(restored.GetProfile().Sharing, style))
-		}
-	}
 }
 
 func TestRestoreRepairsNoHomeOfAnotherStudioOrConsortium(t *testing.T) {

@@ -11,11 +11,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
-	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
 
 // installIdentity takes the owner of the archived store, which identifies the studio if the archived credentials are damaged.
@@ -212,24 +210,12 @@ func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo,
 	if hasKeptKey {
 		err = errors.Join(err, moveMissingFiles(source, destination, "authority.pem"))
 	}
-	// A join may have taken the coordinator's consent, whatever the store has. Its list for the default style is the owner's latest.
-	if profile, readErr := readArchivedProfile(staging); readErr == nil && !hasKeptKey && !isInHistory {
-		err = errors.Join(err, consent.RestrictSharing(home, existing, profile.Sharing))
-	} else if readErr == nil && !isInHistory {
-		err = errors.Join(err, consent.RestrictAllSharing(home, existing, profile.Sharing))
-	}
-	if r.IsOrderUnknown {
-		err = errors.Join(err, workerport.RevokeWorkersAbsentFrom(staging, home))
-	}
 	if err == nil && !isInHistory && history.SettingsSource != archive.digest {
 		err = mergeSettings(staging, home, archive.digest, history, isRelated)
 	}
 	// The agent never deletes these, so a missing one is lost.
 	for _, pattern := range []string{"local-mix-*.json", "limits.json"} {
 		err = errors.Join(err, moveMissingFiles(source, destination, pattern))
-	}
-	if !isInHistory || !sealing.HasCommonKey(staging, home) {
-		err = errors.Join(err, sealing.InvalidateConflictingPins(staging, home))
 	}
 	if err != nil {
 		return err

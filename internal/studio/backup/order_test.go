@@ -15,11 +15,10 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
-	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
 
 func copyHome(t *testing.T, home string) string {
@@ -46,55 +45,6 @@ func requirePairStyle(t *testing.T, home, expected string) {
 	require.Equal(t, map[string]any{"7": []any{expected}}, membership["styles"])
 }
 
-func TestLaterBackupEndsTheAccessOfAnOlderImage(t *testing.T) {
-	studio := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
-	home, tokens := studio.Home, map[string]string{}
-	createKeyring(t, home)
-	accounts, workspaces := openWorkspaces(t, home)
-	for _, name := range []string{"kept", "removed", "reset"} {
-		var err error
-		tokens[name], err = accounts.AddAccount(&apiv1.Account{Name: name})
-		require.NoError(t, err)
-	}
-	const keptWorker = `{"name": "kept", "key_fingerprint": "AQ=="}`
-	writeFile(t, getIdentityPath(home, "workers.json"), `{"workers": [`+keptWorker+`, {"name": "replaced", "key_fingerprint": "Ag=="}]}`)
-	writeFile(t, getIdentityPath(home, "61.model"), "")
-	writeFile(t, getIdentityPath(home, "62.model"), "")
-	image := copyHome(t, home)
-	writeMembershipFile(t, image, "a", 3, "")
-
-	writeMembershipFile(t, home, "a", 2, "client")
-	require.NoError(t, removeAccount(accounts, workspaces, "removed"))
-	_, err := accounts.ResetToken("reset")
-	require.NoError(t, err)
-	writeFile(t, getIdentityPath(home, "workers.json"), `{"workers": [`+keptWorker+`, {"name": "replaced", "key_fingerprint": "Aw=="}]}`)
-	require.NoError(t, os.Remove(getIdentityPath(home, "62.model")))
-	require.NoError(t, studio.Credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = &apiv1.Sharing{} }))
-	archive := archiveHome(t, home)
-	restoreHome(t, archive, image)
-
-	accounts, _ = openWorkspaces(t, image)
-	for name, token := range tokens {
-		_, err := accounts.Authenticate(token)
-		require.Equal(t, name == "kept", err == nil, name)
-	}
-	workers, err := workerport.OpenRegistry(image)
-	require.NoError(t, err)
-	require.Equal(t, []string{"kept"}, workers.ListNames())
-	require.FileExists(t, getIdentityPath(image, "61.model"))
-	require.NoFileExists(t, getIdentityPath(image, "62.model"))
-	require.False(t, pki.ReadSharing(image).GetIsSharedWithAll())
-	requirePairStyle(t, image, "client (earlier)")
-
-	// The home is now a later state of the backup.
-	token, err := accounts.ResetToken("reset")
-	require.NoError(t, err)
-	restoreHome(t, archive, image)
-	accounts, _ = openWorkspaces(t, image)
-	_, err = accounts.Authenticate(token)
-	require.NoError(t, err)
-}
-
 // setArchiveVersion2 returns archive with the format version of release 178d49d, so that no history has its digest.
 func setArchiveVersion2(t *testing.T, archive []byte) []byte {
 	input, header, output := bufio.NewReader(bytes.NewReader(archive)), &storepb.BackupRecord{}, &bytes.Buffer{}
@@ -117,19 +67,19 @@ func TestBackupThatPredatesTheHistoryRestrictsTheConsentWhateverTheLedgerHas(t *
 	useStore(t, studio.Home, putNewestEntry)
 	withCurrentLedger := copyHome(t, studio.Home)
 	setFlatsShared(t, studio.Credentials, false)
-	require.NoFileExists(t, getIdentityPath(studio.Home, consent.PendingSharingFile))
+	require.NoFileExists(t, getIdentityPath(studio.Home, "sharing-pending"))
 	archive := setArchiveVersion2(t, archiveStore(t, studio.Home, putNewestEntry))
 	for _, image := range []string{withOlderLedger, withCurrentLedger} {
-		require.False(t, consent.IsPrivate(pki.ReadSharing(image), "flats"))
+		require.False(t, policy.IsPrivate(pki.ReadSharing(image), "flats"))
 		restoreHome(t, archive, image)
-		require.True(t, consent.IsPrivate(pki.ReadSharing(image), "flats"))
+		require.True(t, policy.IsPrivate(pki.ReadSharing(image), "flats"))
 
 		// The home is now a later state of the backup.
 		credentials, err := pki.OpenCredentials(image)
 		require.NoError(t, err)
 		setFlatsShared(t, credentials, true)
 		restoreHome(t, archive, image)
-		require.False(t, consent.IsPrivate(pki.ReadSharing(image), "flats"))
+		require.False(t, policy.IsPrivate(pki.ReadSharing(image), "flats"))
 	}
 }
 

@@ -12,9 +12,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
@@ -97,10 +97,12 @@ func adaptArchivedProfile(home string, archived *pki.Credentials, isStoreKept bo
 // withdrawUnknownConsent makes archived share nothing if the lost profile of home had a change that the coordinator has not
 // confirmed, which may have been any restriction. Otherwise the agent intersects the consent with the coordinator's, which is the latest.
 func withdrawUnknownConsent(home string, archived *pki.Credentials) (isWithdrawn bool, err error) {
-	if !consent.HasPendingSharing(home) {
+	if _, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(home), "sharing-pending")); errors.Is(err, os.ErrNotExist) {
 		return false, nil
 	}
-	return true, archived.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = consent.BuildWithdrawnSharing(profile.Sharing) })
+	return true, archived.UpdateProfile(func(profile *pki.Profile) {
+		profile.Sharing = &apiv1.Sharing{RequiresApproval: true, ForbidsPrivateRequests: true}
+	})
 }
 
 // repairFiles prepares the damaged identity files of home for mergeIdentity.

@@ -27,7 +27,9 @@ const builtInPool = ""
 
 // Config holds the settings and dependencies of an Engine.
 type Config struct {
-	Home, Studio string
+	// KeyFingerprint identifies the studio's present key.
+	KeyFingerprint []byte
+	Home, Studio   string
 	// Models are the built-in models.
 	Models []training.Model
 	// PreparedModels is as in styles.Config.
@@ -138,6 +140,9 @@ func (e *Engine) openStyles() (err error) {
 func (e *Engine) openExternalModels() error {
 	definitions, err := external.ReadModels(e.config.Home)
 	for _, definition := range definitions {
+		if enabledModelTable.IsDeleted(e.config.Records, definition.GetManifest().GetName()) {
+			continue
+		}
 		if _, err := e.addExternalModel(definition, e.broker); err != nil {
 			return err
 		}

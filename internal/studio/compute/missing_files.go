@@ -5,8 +5,7 @@ import (
 )
 
 // ListMissingFiles returns the paths of the lost identity files whose workers or models e still has in memory.
-func (e *Engine) ListMissingFiles() []string {
-	paths := e.workers.ListMissingFiles()
+func (e *Engine) ListMissingFiles() (paths []string) {
 	for _, trainer := range e.listExternalTrainers() {
 		name := trainer.DescribeModel().GetManifest().GetName()
 		if len(external.ListMissingModelFiles(e.config.Home, name)) == 0 {

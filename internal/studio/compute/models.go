@@ -2,13 +2,18 @@ package compute
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
+
+// enabledModelTable has a tombstone for each disabled model, so that a restore of its file does not enable it.
+var enabledModelTable = records.NewTable[bool]("enabled_models")
 
 // GetPool returns the scheduler pool whose slots can run a model's tasks.
 func (e *Engine) GetPool(modelName string) string {
@@ -88,6 +93,13 @@ func (e *Engine) EnableModel(name string, downloadModel func() (*apiv1.Model, er
 	if err := external.WriteModel(e.config.Home, definition); err != nil {
 		return nil, err
 	}
+	err = e.config.Records.Update(func(batch *records.Batch) error {
+		enabledModelTable.Put(batch, name, true)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	trainer, err := e.addExternalModel(definition, e.broker)
 	if err != nil {
 		return nil, err
@@ -106,9 +118,22 @@ func (e *Engine) DisableModel(name string) error {
 	if _, err := e.findExternalTrainer(name); err != nil {
 		return err
 	}
-	if err := external.RemoveModel(e.config.Home, name); err != nil {
+	err := e.config.Records.Update(func(batch *records.Batch) error {
+		enabledModelTable.Delete(batch, name)
+		batch.UseReserve()
+		return nil
+	})
+	if err := errors.Join(err, external.RemoveModel(e.config.Home, name)); err != nil {
 		return err
 	}
 	e.removeExternalModel(name)
 	return e.config.OnModelDisabled(name)
+}
+
+// DisableAllModels is DisableModel for every external model.
+func (e *Engine) DisableAllModels() (err error) {
+	for _, trainer := range e.listExternalTrainers() {
+		err = errors.Join(err, e.DisableModel(trainer.DescribeModel().GetManifest().GetName()))
+	}
+	return err
 }

@@ -2,13 +2,16 @@ package compute
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
 
 func (e *Engine) openWorkerPort() (err error) {
-	if e.workers, err = workerport.OpenRegistry(e.config.Home); err == nil && e.config.WorkerListenAddress != "" {
+	e.workers, err = workerport.OpenRegistry(e.config.Records, e.config.KeyFingerprint)
+	if err == nil && e.config.WorkerListenAddress != "" {
 		e.workerListener, err = workerport.Listen(e.config.Home, e.config.WorkerListenAddress)
 	}
 	return err
@@ -44,3 +47,11 @@ func (e *Engine) ListWorkers() (workers []*apiv1.Worker) {
 
 // RevokeWorker invalidates a worker's token.
 func (e *Engine) RevokeWorker(name string) error { return e.workers.RevokeWorker(name) }
+
+// RevokeAllWorkers invalidates the token of every worker.
+func (e *Engine) RevokeAllWorkers() (err error) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(e.workers.ListNames()))) {
+		err = errors.Join(err, e.RevokeWorker(name))
+	}
+	return err
+}

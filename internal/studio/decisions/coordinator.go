@@ -16,8 +16,8 @@ type Coordinator interface {
 	CommitDecisions(ctx context.Context, base *apiv1.CommitPoint, request *apiv1.CommitDecisionsRequest) (*apiv1.CommitPoint, error)
 }
 
-// NewCoordinator returns the Coordinator of one Log. Below feature level 4, the cluster stores only the consent, so the home
-// orders its own records, and cannot tell that it is stale.
+// NewCoordinator returns the Coordinator of one Log. Below feature level 4, the cluster stores only the consent, so the home orders its
+// own records, and cannot tell that it is stale.
 func NewCoordinator(cluster *client.Client) Coordinator { return &levelAdapter{cluster: cluster} }
 
 type levelAdapter struct {

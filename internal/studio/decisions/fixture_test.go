@@ -148,5 +148,5 @@ func (l *Log) holdPair(pair byte) *policypb.Record {
 }
 
 func (l *Log) shareWith(studios ...string) error {
-	return l.SetSharing(context.Background(), "owner", "", &apiv1.Sharing{Studios: studios}, true)
+	return l.SetSharing(context.Background(), SharingCommand{Author: "owner", Sharing: &apiv1.Sharing{Studios: studios}, MayConfirm: true})
 }

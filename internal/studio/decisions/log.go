@@ -48,12 +48,11 @@ type Config struct {
 	OnChange func()
 	// ListLiveMixes returns the mixes that a restriction of the consent can affect.
 	ListLiveMixes func() []policy.LiveMix
-	// EndAccess ends all tokens, workers or models, in a home that has missed a revocation of that kind. It runs with the log's
-	// writes blocked.
-	EndAccess func(policypb.AccessKind, *records.Batch) error
-	// ListForeignRevisions returns whether the studio has published a catalogue entry, and the styles whose revision in it this
+	// EndAccess ends all tokens, workers or models, in a home that has missed a revocation of that kind.
+	EndAccess func(policypb.AccessKind) error
+	// listForeignRevisions returns whether the studio has published a catalogue entry, and the styles whose revision in it this
 	// home has never had.
-	ListForeignRevisions func(context.Context) (styles []string, isPublished bool, err error)
+	listForeignRevisions func(context.Context) (styles []string, isPublished bool, err error)
 }
 
 // Log is safe for concurrent use. Its methods that change the policy call Config.OnChange, so their callers must hold no lock that
@@ -73,10 +72,8 @@ type Log struct {
 	lastOrder  uint64
 
 	// mutex orders the changes of policy and guards the fields below. It is never held during I/O.
-	mutex sync.Mutex
-	// sessionCount increases when a session begins or ends.
-	sessionCount uint64
-	hasSession   bool
+	mutex      sync.Mutex
+	hasSession bool
 	// changed is closed and replaced with each policy.
 	changed chan struct{}
 }
@@ -159,17 +156,18 @@ func (l *Log) appendRecord(kind policypb.Kind, record *policypb.Record, fill fun
 	record.Kind = kind
 	isRestriction := kind == policypb.Kind_KIND_RESTRICTION
 	l.stampLocked(record)
-	err := l.config.Store.Update(func(batch *records.Batch) (err error) {
+	var fillErr error
+	err := l.config.Store.Update(func(batch *records.Batch) error {
 		if isRestriction {
 			batch.UseReserve()
 		}
 		if fill != nil {
-			err = fill(batch)
+			fillErr = fill(batch)
 		}
 		PutRecord(batch, record)
-		return err
+		return fillErr
 	})
-	if err == nil || (isRestriction && fill == nil) {
+	if err == nil || (isRestriction && fillErr == nil) {
 		l.publishPolicy(func(input *policy.Input) { *input = input.WithRecords(record) })
 	}
 	return err

@@ -27,7 +27,7 @@ func (l *Log) ImportEnrollment(keyFingerprint []byte, enrolled *apiv1.Sharing, j
 	if _, isImported, err := enrollmentTable.Get(l.config.Store, fmt.Sprintf("%x", keyFingerprint)); isImported || err != nil {
 		return err
 	}
-	join := l.GetPolicy().BuildJoin(enrolled)
+	join := policy.BuildJoin(enrolled)
 	join.Id, join.UnixMs = max(1, binary.BigEndian.Uint64(keyFingerprint)), joinTime.UnixMilli()
 	join.Author, join.Summary = "owner", "joined, and "+describeSharing("", join.GetSharing()[0].GetSharing())
 	l.writeMutex.Lock()
@@ -48,32 +48,48 @@ func describeSharing(style string, stated *apiv1.Sharing) string {
 	return fmt.Sprintf("set the sharing of %s to %s", policy.DescribeStyle(style), enrollment.DescribeSharing(stated))
 }
 
-// WideningError reports a command whose restriction is stored and enforced, and whose widening has failed.
-type WideningError struct{ Cause error }
-
-func (e WideningError) Error() string {
-	return "any restriction is saved and in force, but the wider consent is not confirmed; repeat the change when the agent is connected: " +
-		e.Cause.Error()
+// SharingCommand is the owner's statement of one style's consent.
+type SharingCommand struct {
+	Author, Style string
+	Sharing       *apiv1.Sharing
+	// BaseTag, if set, is the policy.ComputeTag of the consent that the owner has seen.
+	BaseTag string
+	// MayConfirm lets the command confirm the style in a stale home.
+	MayConfirm bool
 }
 
-func (e WideningError) Unwrap() error { return e.Cause }
+// CheckBase fails if sharing has changed since the owner saw it.
+func (c SharingCommand) CheckBase(sharing *apiv1.Sharing) error {
+	if c.BaseTag != "" && c.BaseTag != policy.ComputeTag(sharing, c.Style) {
+		return apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_SHARING_CHANGED,
+			"someone has changed this style's sharing meanwhile, so nothing was saved")
+	}
+	return nil
+}
 
-// SetSharing makes stated the consent of a style. It first restricts the consent to stated, even if that seems redundant, because
+// WithdrawStyle shares a style with no studio. Its need for approval stays, for when it is shared again.
+func (l *Log) WithdrawStyle(author, style string) error {
+	return l.SetSharing(context.Background(), SharingCommand{
+		Author: author, Style: style, Sharing: &apiv1.Sharing{RequiresApproval: l.GetPolicy().Sharing.FindStyle(style).GetRequiresApproval()},
+	})
+}
+
+// SetSharing replaces the consent of a style. It first restricts the consent to the stated one, even if that seems redundant, because
 // a widening may be committed without the home's knowledge.
-func (l *Log) SetSharing(ctx context.Context, author, style string, stated *apiv1.Sharing, mayConfirm bool) error {
-	stated = policy.ExtractStyle(stated, "")
+func (l *Log) SetSharing(ctx context.Context, command SharingCommand) error {
+	author, style, stated := command.Author, command.Style, policy.ExtractStyle(command.Sharing, "")
 	previous := policy.ExtractStyle(l.GetPolicy().Sharing, style)
 	sharing := []*apiv1.StyleSharing{{Style: style, Sharing: stated}}
 	restriction := &policypb.Record{Author: author, Sharing: sharing}
 	if policy.AllowsMore(stated, previous) {
 		restriction.Summary = describeSharing(style, apiv1.IntersectSharing(previous, stated))
 	}
-	if err := l.Restrict(restriction); err != nil {
+	if err := l.RestrictWith(restriction, func(*records.Batch) error { return command.CheckBase(l.GetPolicy().Sharing) }); err != nil {
 		return err
 	}
 	build := func(current *policy.Policy) *policypb.Record {
 		widening := &policypb.Record{Author: author, Sharing: sharing, Summary: describeSharing(style, stated)}
-		if mayConfirm {
+		if command.MayConfirm {
 			widening.Confirmation = current.BuildConfirmation(style, previous, stated)
 		}
 		if policy.AllowsMore(policy.ExtractStyle(current.Sharing, style), stated) && policy.AllowsMore(previous, stated) {
@@ -108,7 +124,8 @@ func (l *Log) widenIfNeeded(ctx context.Context, build func(*policy.Policy) *pol
 		return nil
 	}
 	if err := l.Widen(ctx, func(current *policy.Policy) (*policypb.Record, error) { return build(current), nil }); err != nil {
-		return WideningError{err}
+		return fmt.Errorf("any restriction is saved and in force, but the wider consent is not confirmed; repeat the change when the "+
+			"agent is connected: %w", err)
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
-	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
 var accessNames = map[policypb.AccessKind]string{
@@ -24,7 +23,10 @@ func (l *Log) endMissedAccess() error {
 			Summary:     "ended all " + accessNames[kind] + ", because this home has missed the revocation of one",
 			Revocations: []*policypb.Revocation{{Kind: kind, IsTotal: true}},
 		}
-		err := l.appendRecord(policypb.Kind_KIND_RESTRICTION, record, func(batch *records.Batch) error { return l.config.EndAccess(kind, batch) })
+		err := l.config.EndAccess(kind)
+		if err == nil {
+			err = l.appendRecord(policypb.Kind_KIND_RESTRICTION, record, nil)
+		}
 		if err != nil {
 			return err
 		}
@@ -39,10 +41,10 @@ func (l *Log) compareCatalogEntry(ctx context.Context) error {
 	current := l.GetPolicy()
 	hasJoined := current.HasUncommitted(policypb.Kind_KIND_JOIN)
 	hasCoordinatorLog := current.Point.GetToken() != 0 && current.Point.GetLog() != nil
-	if l.config.ListForeignRevisions == nil || hasCoordinatorLog || (!hasJoined && !current.HasUncommitted(policypb.Kind_KIND_BASELINE)) {
+	if l.config.listForeignRevisions == nil || hasCoordinatorLog || (!hasJoined && !current.HasUncommitted(policypb.Kind_KIND_BASELINE)) {
 		return nil
 	}
-	styles, isPublished, err := l.config.ListForeignRevisions(ctx)
+	styles, isPublished, err := l.config.listForeignRevisions(ctx)
 	if err != nil || !isPublished || (len(styles) == 0 && !hasJoined) {
 		return err
 	}

@@ -38,7 +38,7 @@ func (l *Log) EndSession() { l.setSession(false) }
 
 func (l *Log) setSession(hasSession bool) {
 	l.publishPolicy(func(input *policy.Input) {
-		l.sessionCount++
+		input.Session++
 		l.hasSession, input.IsSynchronized = hasSession, false
 	})
 }
@@ -100,9 +100,7 @@ func IsOutdated(err error) bool {
 
 // reportRestrictions requires exchange.
 func (l *Log) reportRestrictions(ctx context.Context) error {
-	l.mutex.Lock()
-	sessionCount := l.sessionCount
-	l.mutex.Unlock()
+	session := l.GetPolicy().Session
 	for requestCount, err := 0, l.readPoint(ctx); ; requestCount++ {
 		if err != nil {
 			return err
@@ -118,7 +116,10 @@ func (l *Log) reportRestrictions(ctx context.Context) error {
 			err = l.readPoint(ctx)
 		}
 	}
-	l.publishPolicy(func(input *policy.Input) { input.IsSynchronized = l.hasSession && l.sessionCount == sessionCount })
+	l.publishPolicy(func(input *policy.Input) {
+		input.IsSynchronized = l.hasSession && input.Session == session
+		input.WasSynchronized = input.WasSynchronized || input.IsSynchronized
+	})
 	return nil
 }
 
@@ -211,4 +212,12 @@ func (l *Log) Widen(ctx context.Context, build func(*policy.Policy) (*policypb.R
 		}
 	}
 	return err
+}
+
+// WaitForNewPoint follows a refusal of refusedToken. It returns once the log has another commit point, or after a retry interval.
+func (l *Log) WaitForNewPoint(ctx context.Context, refusedToken uint64) {
+	ctx, cancel := context.WithTimeout(ctx, lifecycle.RetryInterval)
+	defer cancel()
+	l.RequestSynchronization()
+	_, _ = l.WaitUntil(ctx, func(current *policy.Policy) bool { return current.Point.GetToken() != refusedToken })
 }

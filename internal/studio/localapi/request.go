@@ -117,7 +117,7 @@ func (s *Server) selectModel(ctx context.Context, name string, weights []*apiv1.
 
 // checkUnsharedStudios names the partners with which the first style is not shared, and refuses a plan that must have none.
 func (s *Server) checkUnsharedStudios(plan *apiv1.MixPlan) error {
-	sharing, own := s.consent.GetState().Sharing, plan.GetWeights()[0]
+	sharing, own := s.getSharing(), plan.GetWeights()[0]
 	for _, entry := range plan.GetWeights() {
 		if entry.GetStudio() != s.studio && !sharing.FindStyle(own.GetStyle()).IsSharedWith(entry.GetStudio()) {
 			plan.UnsharedStudios = append(plan.UnsharedStudios, entry.GetStudio())

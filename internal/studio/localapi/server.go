@@ -14,8 +14,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lru"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 	"github.com/sketchmix/sketchmix/internal/studio/events"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
@@ -49,7 +50,8 @@ type Config struct {
 	// ByteCounts is the traffic with the coordinator.
 	ByteCounts *client.ByteCounts
 	Compute    *compute.Engine
-	Consent    *consent.Registry
+	Decisions  *decisions.Log
+	Catalog    *catalog.Publisher
 	Mixes      *mixes.Runner
 	Events     *events.Log
 	// Detector must receive the changes of Mixes.
@@ -64,7 +66,7 @@ type Server struct {
 	store       *store.Store
 	client      *client.Client
 	compute     *compute.Engine
-	consent     *consent.Registry
+	decisions   *decisions.Log
 	mixes       *mixes.Runner
 	accounts    *account.Registry
 	workspaces  *workspace.Store
@@ -90,7 +92,7 @@ type agentService struct{ *Server }
 func Listen(config Config) (_ *Server, err error) {
 	server := &Server{
 		config: config, studio: config.Studio, store: config.Store, client: config.Client,
-		compute: config.Compute, consent: config.Consent, mixes: config.Mixes,
+		compute: config.Compute, decisions: config.Decisions, mixes: config.Mixes,
 		events:     config.Events,
 		generators: lru.NewCache[generatorKey, *drawing.Generator](maxCachedGeneratorCount),
 		photos:     lru.NewCache[drawing.PhotoKey, *dataset.Photo](photoCacheBytes),

@@ -3,12 +3,14 @@ package localapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/web"
 )
 
@@ -23,6 +25,9 @@ func (s *agentService) AddAccount(ctx context.Context, request *accountRequest) 
 		return nil, err
 	}
 	token, err := s.accounts.AddAccount(added)
+	if err == nil {
+		err = s.recordGrant(ctx, "added account %s", added.GetName())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -35,6 +40,9 @@ func (s *agentService) ResetToken(ctx context.Context, request *accountRequest) 
 		return nil, err
 	}
 	s.calls.endInvalidCalls(ctx, s.accounts)
+	if err := s.recordRevocation(ctx, policypb.AccessKind_ACCESS_KIND_TOKENS, "reset the token of %s", request.Msg.GetName()); err != nil {
+		return nil, err
+	}
 	return s.buildTokenResponse(ctx, token)
 }
 
@@ -79,7 +87,8 @@ func (s *agentService) RemoveAccount(ctx context.Context, request *accountReques
 	if err != nil {
 		return nil, err
 	}
-	return buildResponse(&apiv1.EmptyResponse{}, s.workspaces.RemoveWorkspace(id))
+	err = s.recordRevocation(ctx, policypb.AccessKind_ACCESS_KIND_TOKENS, "removed account %s", request.Msg.GetName())
+	return buildResponse(&apiv1.EmptyResponse{}, errors.Join(err, s.workspaces.RemoveWorkspace(id)))
 }
 
 func (s *agentService) GetSessionToken(

@@ -1,11 +1,13 @@
 package localapi
 
 import (
+	"cmp"
 	"context"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
 
 func (s *agentService) UpdateLimits(
@@ -27,26 +29,35 @@ func (s *agentService) ListModels(
 func (s *agentService) EnableModel(
 	ctx context.Context, request *connect.Request[apiv1.ModelSelector],
 ) (*connect.Response[apiv1.LocalModel], error) {
-	return buildResponse(s.compute.EnableModel(request.Msg.GetName(), func() (*apiv1.Model, error) {
+	enabled, err := s.compute.EnableModel(request.Msg.GetName(), func() (*apiv1.Model, error) {
 		// The initial weights can take minutes to download, so only the check of the connection has a timeout.
 		if _, err := s.fetchCatalog(ctx); err != nil {
 			return nil, err
 		}
 		return s.client.GetModel(ctx, request.Msg.GetName())
-	}))
+	})
+	if err == nil {
+		err = s.recordGrant(ctx, "enabled model %s", request.Msg.GetName())
+	}
+	return buildResponse(enabled, err)
 }
 
 func (s *agentService) DisableModel(ctx context.Context, request *connect.Request[apiv1.ModelSelector]) (*emptyResponse, error) {
 	if err := s.compute.DisableModel(request.Msg.GetName()); err != nil {
 		return nil, err
 	}
-	return buildResponse(&apiv1.EmptyResponse{}, s.checkInForce(ctx, confirmationTimeout))
+	err := s.recordRevocation(ctx, policypb.AccessKind_ACCESS_KIND_MODELS, "disabled model %s", request.Msg.GetName())
+	return buildResponse(&apiv1.EmptyResponse{}, cmp.Or(err, s.checkInForce(ctx, confirmationTimeout)))
 }
 
 func (s *agentService) AddWorker(
-	_ context.Context, request *connect.Request[apiv1.WorkerSelector],
+	ctx context.Context, request *connect.Request[apiv1.WorkerSelector],
 ) (*connect.Response[apiv1.AddWorkerResponse], error) {
-	return buildResponse(s.compute.AddWorker(request.Msg.GetName()))
+	added, err := s.compute.AddWorker(request.Msg.GetName())
+	if err == nil {
+		err = s.recordGrant(ctx, "added worker %s", request.Msg.GetName())
+	}
+	return buildResponse(added, err)
 }
 
 func (s *agentService) ListWorkers(
@@ -55,6 +66,10 @@ func (s *agentService) ListWorkers(
 	return connect.NewResponse(&apiv1.ListWorkersResponse{Workers: s.compute.ListWorkers()}), nil
 }
 
-func (s *agentService) RevokeWorker(_ context.Context, request *connect.Request[apiv1.WorkerSelector]) (*emptyResponse, error) {
-	return buildResponse(&apiv1.EmptyResponse{}, s.compute.RevokeWorker(request.Msg.GetName()))
+func (s *agentService) RevokeWorker(ctx context.Context, request *connect.Request[apiv1.WorkerSelector]) (*emptyResponse, error) {
+	err := s.compute.RevokeWorker(request.Msg.GetName())
+	if err == nil {
+		err = s.recordRevocation(ctx, policypb.AccessKind_ACCESS_KIND_WORKERS, "revoked worker %s", request.Msg.GetName())
+	}
+	return buildResponse(&apiv1.EmptyResponse{}, err)
 }

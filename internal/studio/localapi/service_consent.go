@@ -13,13 +13,16 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/rpc"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/catalog"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 const (
-	confirmationTimeout = consent.ConfirmationTimeout
+	confirmationTimeout = decisions.ConfirmationTimeout
 	// recheckTimeout is the timeout of checkInForce in a call that has already waited for the coordinator.
 	recheckTimeout = time.Second
 	// maxSharedStudioCount keeps a consent within what the coordinator accepts.
@@ -35,13 +38,21 @@ func (s *Server) checkInForce(ctx context.Context, timeout time.Duration) error 
 
 // checkMembership returns the error of checkInForce, and whether the coordinator reports the studio as removed.
 func (s *Server) checkMembership(ctx context.Context, timeout time.Duration) (isRemoved bool, _ error) {
+	isRemoved, refusal := s.findSessionRefusal(ctx, timeout)
+	if refusal == "" {
+		return isRemoved, nil
+	}
+	return false, apiv1.NewInvalidRequest("the change is saved and enforced in this home, but is not in force for the studio if another "+
+		"agent acts for it; the coordinator has refused this one: %s", refusal)
+}
+
+func (s *Server) findSessionRefusal(ctx context.Context, timeout time.Duration) (isRemoved bool, refusal string) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var refusal string
 	switch _, err := s.client.GetSharing(ctx); {
 	case err == nil:
 	case rpc.FindDetail[*apiv1.LeaveResponse](err) != nil:
-		return true, nil // No agent acts for a removed studio.
+		return true, "" // No agent acts for a removed studio.
 	case errors.Is(err, client.ErrNotAuthorized), errors.Is(err, client.ErrWrongAuthority):
 		refusal = err.Error()
 	case s.mixes.IsTentativelyFenced():
@@ -50,11 +61,7 @@ func (s *Server) checkMembership(ctx context.Context, timeout time.Duration) (is
 	default:
 		refusal = s.mixes.GetSessionRefusal()
 	}
-	if refusal == "" {
-		return false, nil
-	}
-	return false, apiv1.NewInvalidRequest("the change is saved and enforced in this home, but is not in force for the studio if another "+
-		"agent acts for it; the coordinator has refused this one: %s", refusal)
+	return false, refusal
 }
 
 func validateSharing(sharing *apiv1.Sharing) error {
@@ -74,54 +81,72 @@ func (s *agentService) SetSharing(
 ) (*connect.Response[apiv1.SetLocalSharingResponse], error) {
 	change, response := request.Msg, &apiv1.SetLocalSharingResponse{}
 	// A consent can be withdrawn while the style's files are missing.
-	style, err := s.resolveStyle(ctx, change.GetStyle(), consent.ListStyleNames(s.consent.GetState().Sharing)...)
-	if err := cmp.Or(err, validateSharing(change.GetSharing()), consent.ValidateDescription(change.GetDescription())); err != nil {
+	style, err := s.resolveStyle(ctx, change.GetStyle(), policy.ListStyleNames(s.getSharing())...)
+	if err := cmp.Or(err, validateSharing(change.GetSharing()), catalog.ValidateDescription(change.GetDescription())); err != nil {
 		return nil, err
 	}
-	var acceptsPairs bool
-	applyChange := func(sharing *apiv1.Sharing) (err error) {
-		if change.GetBaseTag() != "" && change.GetBaseTag() != consent.ComputeTag(sharing, style) {
-			return apiv1.NewAgentError(codeSharingChanged, "someone has changed this style's sharing meanwhile, so nothing was saved")
-		}
-		previous := proto.CloneOf(sharing)
-		consent.ReplaceStyle(sharing, style, change.GetSharing())
-		// Neither a restriction nor an edit of the description is a decision to share the pairs. A private style shares none.
-		acceptsPairs = consent.IsPrivate(sharing, style) || (change.Description == nil && !consent.IsNarrowed(previous, sharing, style))
-		response.EndedMixes, err = s.listForbiddenMixes(ctx, consent.State{Sharing: sharing})
-		return err
+	// An edit of the description is no decision to share the pairs.
+	command := decisions.SharingCommand{
+		Author: getCaller(ctx).Name, Style: style, Sharing: change.GetSharing(), BaseTag: change.GetBaseTag(), MayConfirm: change.Description == nil,
 	}
-	if change.GetIsDryRun() {
-		return buildResponse(response, applyChange(proto.CloneOf(s.consent.GetState().Sharing)))
+	next := proto.CloneOf(s.getSharing())
+	policy.ReplaceStyle(next, style, change.GetSharing())
+	response.EndedMixes, err = s.listForbiddenMixes(ctx, next)
+	if err = cmp.Or(command.CheckBase(s.getSharing()), err); err != nil || change.GetIsDryRun() {
+		return buildResponse(response, err)
 	}
-	opened, err := s.consent.BeginChange(applyChange, style)
-	if err != nil {
-		return nil, err
+	if err := s.decisions.SetSharing(ctx, command); err != nil {
+		return nil, s.explainWideningError(ctx, err)
 	}
-	defer opened.EndChange()
 	if change.Description != nil {
-		descriptions := map[string]string{style: change.GetDescription()}
-		if err := s.consent.UpdatePolicy(ctx, &apiv1.StudioPolicy{StyleDescriptions: descriptions}); err != nil {
+		if err := s.config.Catalog.UpdateDescriptions(nil, map[string]string{style: change.GetDescription()}); err != nil {
 			return nil, fmt.Errorf("the sharing is saved and in force, but the description is not: %w", err)
 		}
 	}
-	if acceptsPairs {
-		if err := s.compute.Styles.AcceptPairs(style); err != nil {
-			return nil, fmt.Errorf("the sharing is saved and in force, but the style's import may still wait: %w", err)
-		}
-	}
-	if response.IsConfirmed, err = opened.WaitForConfirmation(ctx); !response.IsConfirmed {
-		isRemoved, refusal := s.checkMembership(ctx, recheckTimeout)
-		response.IsStudioRemoved, err = isRemoved, cmp.Or(refusal, err)
+	if response.IsConfirmed = s.decisions.WaitForConfirmation(ctx); !response.IsConfirmed {
+		response.IsStudioRemoved, err = s.checkMembership(ctx, recheckTimeout)
 	}
 	return buildResponse(response, err)
 }
 
-// listForbiddenMixes returns the live mixes that the studio would leave under state.
-func (s *Server) listForbiddenMixes(ctx context.Context, state consent.State) (views []*apiv1.LocalMix, err error) {
+func (s *Server) getSharing() *apiv1.Sharing { return s.decisions.GetPolicy().Sharing }
+
+// getStudioPolicy returns the owner's settings, with every field set.
+func (s *Server) getStudioPolicy() *apiv1.StudioPolicy {
+	texts := s.config.Catalog.GetDescriptions()
+	return &apiv1.StudioPolicy{
+		ForbidsUnsharedRequests: new(s.getSharing().GetForbidsPrivateRequests()), Description: &texts.Studio, StyleDescriptions: texts.Styles,
+	}
+}
+
+// withdrawStyle ends the consent and the description of a style that is removed or replaced.
+func (s *Server) withdrawStyle(ctx context.Context, style string) error {
+	return errors.Join(s.decisions.WithdrawStyle(getCaller(ctx).Name, style), s.config.Catalog.DeleteDescription(style))
+}
+
+// explainWideningError gives an error of decisions.Log.Widen its code, and names a refusal of the session as its cause.
+func (s *Server) explainWideningError(ctx context.Context, err error) error {
+	if errors.Is(err, decisions.ErrOutcomeUnknown) {
+		return apiv1.NewAgentError(codeOutcomeUnknown, "%v", err)
+	} else if !errors.Is(err, policy.ErrOffline) {
+		return err
+	}
+	switch isRemoved, refusal := s.findSessionRefusal(ctx, recheckTimeout); {
+	case isRemoved:
+		return apiv1.NewInvalidRequest("this studio can share nothing, because it has left the consortium or was removed")
+	case refusal != "":
+		return apiv1.NewInvalidRequest("any restriction is saved in this home, but the change is not in force for the studio; the "+
+			"coordinator has refused this agent: %s", refusal)
+	}
+	return apiv1.NewAgentError(codeCoordinatorUnavailable, "%v", err)
+}
+
+// listForbiddenMixes returns the live mixes that the studio would leave under sharing.
+func (s *Server) listForbiddenMixes(ctx context.Context, sharing *apiv1.Sharing) (views []*apiv1.LocalMix, err error) {
 	err = s.visitLiveRecords(func(record *storepb.MixRecord) error {
 		mix := record.GetMix()
-		if s.getOwnMember(mix).IsActive() && !mixes.IsLocal(mix.GetSpec()) && state.DecideMix(s.studio, mix.GetSpec()).Refusal != "" &&
-			s.mixes.GetProgress(getMixNumber(record)).Departure == "" {
+		if s.getOwnMember(mix).IsActive() && !mixes.IsLocal(mix.GetSpec()) &&
+			s.decisions.GetPolicy().DecideMixUnder(sharing, mix.GetSpec()).Refusal != "" && s.mixes.GetProgress(getMixNumber(record)).Departure == "" {
 			views = append(views, s.buildView(getCaller(ctx), record))
 		}
 		return nil
@@ -140,16 +165,19 @@ func (s *agentService) UpdatePolicy(
 		}
 		descriptions[style] = text
 	}
-	request.Msg.StyleDescriptions = descriptions
-	err := s.consent.UpdatePolicy(ctx, request.Msg)
+	err := s.config.Catalog.UpdateDescriptions(request.Msg.Description, descriptions)
 	switch {
 	case err != nil:
 	case request.Msg.ForbidsUnsharedRequests != nil:
+		if err := s.decisions.SetForbidsPrivateRequests(ctx, getCaller(ctx).Name, request.Msg.GetForbidsUnsharedRequests()); err != nil {
+			return nil, s.explainWideningError(ctx, err)
+		}
+		s.decisions.WaitForConfirmation(ctx)
 		err = s.checkInForce(ctx, recheckTimeout)
 	case request.Msg.Description != nil || len(descriptions) > 0:
 		err = s.checkInForce(ctx, confirmationTimeout)
 	}
-	return buildResponse(s.consent.GetPolicy(), err)
+	return buildResponse(s.getStudioPolicy(), err)
 }
 
 func (s *agentService) ApproveMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {
@@ -157,9 +185,15 @@ func (s *agentService) ApproveMix(ctx context.Context, request *selectorRequest)
 	if err != nil {
 		return nil, err
 	}
-	return s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) {
-		return s.mixes.ApproveMix(ctx, getMixNumber(record), request.Msg.GetAcceptsNewKey())
+	var cause error
+	response, err := s.changeMix(ctx, func(ctx context.Context) (mix *apiv1.Mix, _ error) {
+		mix, cause = s.mixes.ApproveMix(ctx, getCaller(ctx).Name, record.GetMix().GetSpec(), request.Msg.GetAcceptsNewKey())
+		return mix, cause
 	})
+	if errors.Is(cause, policy.ErrOffline) {
+		err = s.explainWideningError(ctx, cause)
+	}
+	return response, err
 }
 
 // VetoMix records the veto first, so that uploads stop at once and the veto reaches a coordinator that is unreachable now.
@@ -171,7 +205,7 @@ func (s *agentService) VetoMix(ctx context.Context, request *selectorRequest) (*
 	if record.GetMix().GetStatus().GetState().IsFinal() && (!record.GetIsVetoed() || s.getOwnMember(record.GetMix()).IsActive()) {
 		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ENDED, "mix %d has already ended", getMixNumber(record))
 	}
-	drop, err := s.mixes.VetoMix(getMixNumber(record))
+	drop, err := s.mixes.VetoMix(getCaller(ctx).Name, record.GetMix().GetSpec())
 	if err != nil {
 		return nil, err
 	}
@@ -191,11 +225,9 @@ func (s *agentService) VetoMix(ctx context.Context, request *selectorRequest) (*
 func (s *agentService) Leave(
 	ctx context.Context, _ *connect.Request[apiv1.LeaveRequest],
 ) (*connect.Response[apiv1.LeaveResponse], error) {
-	err := s.consent.UpdateSharing(func(sharing *apiv1.Sharing) error {
-		for _, style := range consent.ListStyleNames(sharing) {
-			consent.WithdrawStyle(sharing, style)
-		}
-		return nil
+	err := s.decisions.Restrict(&policypb.Record{
+		Author: getCaller(ctx).Name, Summary: "made all styles private, to leave the consortium",
+		Sharing: policy.ListStyleSharing(nil, ""), WithdrawsOtherStyles: true,
 	})
 	if err != nil {
 		return nil, err

@@ -16,7 +16,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -233,7 +232,7 @@ func (s *agentService) CreateBackup(
 	output := bufio.NewWriterSize(backupWriter{stream}, streamChunkBytes)
 	// These files are optional, so only their readers can tell a lost one from one that never existed.
 	missingPaths := slices.Concat(s.compute.ListMissingFiles(), s.mixes.ListMissingFiles())
-	err := backup.WriteArchive(output, s.config.Home, s.config.Records, s.store, consent.PendingSharingFile, "generation.json")
+	err := backup.WriteArchive(output, s.config.Home, s.config.Records, s.store, "generation.json")
 	omissions, isValid := errors.AsType[backup.OmissionError](err)
 	if err != nil && !isValid {
 		return err

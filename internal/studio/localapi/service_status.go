@@ -15,14 +15,11 @@ import (
 func (s *agentService) GetStatus(
 	ctx context.Context, _ *connect.Request[apiv1.GetAgentStatusRequest],
 ) (*connect.Response[apiv1.AgentStatus], error) {
-	if err := s.consent.ReloadSharing(); err != nil {
-		return nil, err
-	}
 	session := s.mixes.GetSessionStatus()
 	status := &apiv1.AgentStatus{
 		Studio: s.studio, Account: getCaller(ctx).GetMessage(), Styles: s.listStyles(),
-		Sharing: s.consent.GetState().Sharing, Policy: s.consent.GetPolicy(),
-		IsReady: s.compute.IsReady() && session.HasSynchronized, IsConnected: session.IsConnected,
+		Sharing: s.getSharing(), Policy: s.getStudioPolicy(),
+		IsReady: s.compute.IsReady() && s.decisions.GetPolicy().WasSynchronized, IsConnected: session.IsConnected,
 		LiveMixCount: uint32(session.LiveMixCount),
 		SentBytes:    s.config.ByteCounts.Sent.Load(), ReceivedBytes: s.config.ByteCounts.Received.Load(),
 		PageUrls: s.endpoints.listPageURLs(), PageCertificateFingerprint: s.endpoints.getLANFingerprint(),

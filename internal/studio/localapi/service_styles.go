@@ -15,7 +15,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan/groups"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
@@ -87,17 +87,17 @@ func newScanPendingError(cause error) error {
 }
 
 func (s *Server) listStyles() (listed []*apiv1.LocalStyle) {
-	sharing, descriptions := s.consent.GetState().Sharing, s.consent.GetPolicy().GetStyleDescriptions()
+	sharing, descriptions := s.getSharing(), s.config.Catalog.GetDescriptions().Styles
 	statuses, names := s.compute.Styles.ListStyles(), s.listStyleNames()
-	for _, name := range consent.ListStyleNames(sharing) {
-		if !slices.Contains(names, name) && !consent.IsPrivate(sharing, name) && (name != "" || s.compute.Styles.IsDefaultStyleMissing()) {
+	for _, name := range policy.ListStyleNames(sharing) {
+		if !slices.Contains(names, name) && !policy.IsPrivate(sharing, name) && (name != "" || s.compute.Styles.IsDefaultStyleMissing()) {
 			statuses = append(statuses, styles.Status{Name: name, Problem: "it is not in the data directory"})
 		}
 	}
 	for _, status := range statuses {
 		style := &apiv1.LocalStyle{
 			Name: status.Name, PairCount: uint32(status.PairCount), Revision: s.compute.Styles.GetRevision(status.Name),
-			Sharing: consent.ExtractStyle(sharing, status.Name), SharingTag: consent.ComputeTag(sharing, status.Name),
+			Sharing: policy.ExtractStyle(sharing, status.Name), SharingTag: policy.ComputeTag(sharing, status.Name),
 			Description: descriptions[status.Name], Problem: strings.ToValidUTF8(status.Problem, "?"),
 			Activity: status.Progress.Describe(), FileProblemCount: uint32(len(status.Holds) + len(status.FileProblems)),
 		}
@@ -186,7 +186,7 @@ func (s *Server) definePrivateStyle(ctx context.Context, name string, paths []st
 		if err := checkNewStyleName(name, usedNames); err != nil {
 			return err
 		}
-		return s.consent.MakeStylePrivate(name)
+		return s.withdrawStyle(ctx, name)
 	})
 }
 
@@ -297,9 +297,9 @@ func (s *agentService) RemoveStyle(
 	if err != nil {
 		return nil, err
 	}
-	sharing := s.consent.GetState().Sharing
-	for _, other := range consent.ListStyleNames(sharing) { // A style whose directory is absent may return.
-		if !request.Msg.GetAllowsWiderSharing() && consent.IsWider(sharing, other, style) {
+	sharing := s.getSharing()
+	for _, other := range policy.ListStyleNames(sharing) { // A style whose directory is absent may return.
+		if !request.Msg.GetAllowsWiderSharing() && policy.IsWider(sharing, other, style) {
 			return nil, apiv1.NewAgentError(codeSharingWouldWiden,
 				"the pairs of style %q would return to their earlier style, which may be shared more widely", style)
 		}
@@ -307,5 +307,5 @@ func (s *agentService) RemoveStyle(
 	if err := s.compute.Styles.RemoveStyle(ctx, style); err != nil {
 		return nil, err
 	}
-	return s.buildStylesResponse(ctx, s.consent.MakeStylePrivate(style))
+	return s.buildStylesResponse(ctx, s.withdrawStyle(ctx, style))
 }

@@ -42,20 +42,6 @@ func (r *Runner) DeleteMix(ctx context.Context, number uint64) error {
 	return nil
 }
 
-// VetoMix stores a veto durably and stops the mix's uploads. It returns the request that tells the coordinator, which the
-// runner also sends until it is answered.
-func (r *Runner) VetoMix(number uint64) (*apiv1.DropMembersRequest, error) {
-	err := r.UpdateRecord(number, func(record *storepb.MixRecord) error {
-		record.IsVetoed = true
-		return r.updateOwnerDecisions(func(decisions ownerDecisions) { decisions.addDeparture(record.GetMix().GetSpec(), reasonVetoed) })
-	})
-	r.EnforceOwnerDecisions()
-	if err := errors.Join(err, r.store.Sync()); err != nil {
-		return nil, err
-	}
-	return &apiv1.DropMembersRequest{Mix: number, Studios: []string{r.studio}, Reason: string(reasonVetoed)}, nil
-}
-
 // ReasonLeftConsortium begins the reason of each mix that EndLiveMixes has ended.
 const ReasonLeftConsortium = "this studio left the consortium"
 
@@ -87,70 +73,4 @@ func IsOutcomeUnknown(record *storepb.MixRecord, studio string) bool {
 	mix := record.GetMix()
 	return mix.GetStatus().GetState() == apiv1.MixState_MIX_STATE_FAILED && mix.GetSpec().GetRequester() != studio &&
 		strings.HasPrefix(mix.GetStatus().GetReason(), ReasonLeftConsortium)
-}
-
-// LeaveModelMixes makes the studio leave, permanently, the live mixes of a model that its owner has disabled.
-func (r *Runner) LeaveModelMixes(modelName string) error {
-	return r.leaveMixes(reasonModelDisabled, func(mix *liveMix) bool { return mix.getModelName() == modelName })
-}
-
-// LeaveReplacedModelMixes leaves the live mixes that have opened the copy of a model that its owner replaces. The others wait
-// for the new copy.
-func (r *Runner) LeaveReplacedModelMixes(modelName string) error {
-	return r.leaveMixes(reasonModelOutdated, func(mix *liveMix) bool { return mix.getModelName() == modelName && mix.plan != nil })
-}
-
-func (r *Runner) leaveMixes(reason string, isSelected func(*liveMix) bool) error {
-	defer r.EnforceOwnerDecisions()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.updateOwnerDecisions(func(decisions ownerDecisions) {
-		for _, mix := range r.liveMixes {
-			if isSelected(mix) {
-				decisions.addDeparture(mix.spec, reason)
-			}
-		}
-	})
-}
-
-// ApproveMix stores the approval of another studio's mix durably, and tells the coordinator. If the requester's key has changed,
-// it needs acceptsNewKey, and pins the new key once the coordinator accepts the approval. A mix without a key pins none.
-func (r *Runner) ApproveMix(ctx context.Context, number uint64, acceptsNewKey bool) (*apiv1.Mix, error) {
-	defer r.ReconcileMixes()
-	rekeyedSpec, err := r.storeApproval(number, acceptsNewKey)
-	if err != nil {
-		return nil, err
-	}
-	mix, err := r.client.ApproveMix(ctx, number)
-	if err == nil && rekeyedSpec != nil {
-		err = r.config.Keyring.PinKey(rekeyedSpec)
-	}
-	return mix, err
-}
-
-// storeApproval returns the mix's spec if the approval also covers a new key.
-func (r *Runner) storeApproval(number uint64, acceptsNewKey bool) (*apiv1.MixSpec, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	mix := r.liveMixes[number]
-	if mix == nil {
-		return nil, nil
-	}
-	if departure, _ := mix.getOwnerDecision(); departure != "" {
-		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
-			"studio %q has left mix %d: %s", r.studio, number, departure)
-	}
-	if mix.hasKeyChanged() && !acceptsNewKey && !mix.spec.IsSealed() {
-		return nil, apiv1.NewInvalidRequest("mix %d has no key of %s to which the style would be encrypted, so it is not approved; ask its "+
-			"owner whether an earlier release has requested it, and then use `sketchmix studio approve %[1]d --accept-new-key`",
-			number, mix.spec.GetRequester())
-	} else if mix.hasKeyChanged() && !acceptsNewKey {
-		return nil, apiv1.NewInvalidRequest("the key of %s has changed, so mix %d is not approved; ask its owner whether it has joined "+
-			"again, and then use `sketchmix studio approve %[2]d --accept-new-key`", mix.spec.GetRequester(), number)
-	}
-	err := r.updateOwnerDecisions(func(decisions ownerDecisions) { decisions.addApproval(mix.spec) })
-	if mix.reconcileWork(); err != nil || !mix.hasKeyChanged() {
-		return nil, err
-	}
-	return mix.spec, nil
 }

@@ -22,6 +22,7 @@ const (
 	reasonModelReplaced   = "the model was registered again; its owner must run `sketchmix studio model enable` again"
 	reasonKeyMissing      = "it lacks the key with which it requested the mix; restore a backup or request the mix again"
 	reasonInvalidVersion  = "it received a version that does not verify"
+	reasonUnconfirmed     = "its home lacks earlier decisions, so its owner must confirm the style; see `sketchmix studio status`"
 	reasonWorkFailed      = "its training fails and is being retried; its agent's log has the error"
 )
 
@@ -43,6 +44,7 @@ const (
 	workHead
 	workGenerator
 	workWithdrawal
+	workApproval
 )
 
 // workKey identifies a piece of work. Work continues across events for as long as its key stays the same.
@@ -73,6 +75,8 @@ type mixInputs struct {
 	isPrivate bool
 	// isConsentUncompared is set until this process has compared its consent with the coordinator's, which may be narrower.
 	isConsentUncompared bool
+	// isSynchronized is set if it has done so in the present session.
+	isSynchronized bool
 	// blockingReason forbids all work, and delayReason only explains why work does not advance.
 	blockingReason, delayReason string
 	// roundDuration is the mean duration of the recent rounds, or 0 if it is unknown.
@@ -112,6 +116,8 @@ func decideWork(inputs mixInputs) decision {
 		return decision{work: workKey{kind: workWithdrawal}, reason: reasonUnsealed}
 	case inputs.blockingReason != "":
 		return decision{reason: inputs.blockingReason}
+	case !isRequester && member.GetNeedsApproval() && inputs.isSynchronized && !inputs.isApprovalPending:
+		return decision{work: workKey{kind: workApproval}} // The owner has approved the mix, or no longer requires that.
 	case !isRequester && member.GetNeedsApproval():
 		return decision{}
 	case inputs.isApprovalPending:

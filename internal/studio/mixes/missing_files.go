@@ -6,9 +6,8 @@ import "github.com/sketchmix/sketchmix/internal/atomicfile"
 func (r *Runner) ListMissingFiles() []string {
 	r.mutex.Lock()
 	isExpectedByPath := map[string]bool{
-		r.getOwnerDecisionsPath(): len(r.decisions.Approvals)+len(r.decisions.Departures)+len(r.decisions.UnsealedMixes) > 0,
-		r.getDeletionsPath():      len(r.deletions.Mixes) > 0,
-		r.getOwnStylesPath():      len(r.ownStyles.Mixes)+len(r.ownStyles.Requests) > 0,
+		r.getDeletionsPath(): len(r.deletions.Mixes) > 0,
+		r.getOwnStylesPath(): len(r.ownStyles.Mixes)+len(r.ownStyles.Requests) > 0,
 	}
 	r.mutex.Unlock()
 	return atomicfile.ListMissingFiles(isExpectedByPath)

@@ -86,7 +86,7 @@ func (r *Runner) addLiveMix(record *storepb.MixRecord) *liveMix {
 		changed: make(chan struct{}), cancelWork: func() {}, cancelPreview: func() {}, uploads: map[*openUpload]struct{}{},
 		unansweredUploads: map[*openUpload]struct{}{},
 	}
-	record.IsVetoed = record.GetIsVetoed() || r.decisions.getDeparture(spec) == reasonVetoed
+	record.IsVetoed = record.GetIsVetoed() || r.getPolicy().DecideMix(spec).Refusal == reasonVetoed
 	mix.ctx, mix.cancel = context.WithCancel(r.group.GetContext())
 	mix.openModel()
 	r.liveMixes[spec.GetNumber()] = mix
@@ -155,14 +155,6 @@ func (m *liveMix) getRoundDuration() time.Duration {
 	return time.Since(m.paceStart) / time.Duration(version-m.paceVersion)
 }
 
-// hasKeyChanged exempts an unsealed mix that the owner has approved, or that the studio had known or joined before it pinned
-// the requester's key.
-func (m *liveMix) hasKeyChanged() bool {
-	isAccepted := m.record.GetDisclosure() >= apiv1.Disclosure_DISCLOSURE_DELTAS || m.runner.decisions.isApproved(m.spec) ||
-		m.runner.decisions.predatesPinnedKey(m.spec)
-	return m.memberIndex != 0 && m.runner.config.Keyring.HasKeyChanged(m.spec) && (m.spec.IsSealed() || !isAccepted)
-}
-
 func (m *liveMix) collectInputs() mixInputs {
 	runner := m.runner
 	inputs := mixInputs{
@@ -171,10 +163,10 @@ func (m *liveMix) collectInputs() mixInputs {
 		delayReason:   m.explainDelay().Reason,
 		roundDuration: m.getRoundDuration(), hasTrained: len(m.training.localState) > 0, hasSentHead: m.hasSentHead,
 	}
-	// This precedes getOwnerDecision, which must not read an earlier consent than the compared one.
-	inputs.isConsentUncompared = !IsLocal(m.spec) && !runner.config.Consent.IsCompared()
-	inputs.ownerRefusal, inputs.isApprovalPending = m.getOwnerDecision()
-	inputs.isPrivate = m.isPrivate()
+	current := runner.getPolicy()
+	decided := current.DecideMix(m.spec)
+	inputs.isConsentUncompared, inputs.isSynchronized = !IsLocal(m.spec) && !current.WasSynchronized, current.IsSynchronized
+	inputs.ownerRefusal, inputs.isApprovalPending, inputs.isPrivate = decided.Refusal, decided.IsApprovalPending, decided.IsPrivate
 	switch {
 	case m.record.GetIsVetoed():
 		inputs.ownerRefusal = reasonVetoed
@@ -182,6 +174,8 @@ func (m *liveMix) collectInputs() mixInputs {
 		inputs.blockingReason = ReasonKeyChanged
 	case m.memberIndex == 0 && m.spec.IsSealed() && (!runner.config.Keyring.CanOpenHeads(m.spec) || IsBlendLost(m.record)):
 		inputs.blockingReason = reasonKeyMissing
+	case !IsLocal(m.spec) && !decided.IsPrivate && !inputs.status.GetHasFinishedRounds() && current.CheckPairs(m.getStyle()) != nil:
+		inputs.blockingReason = reasonUnconfirmed
 	case m.hasWorkFailed:
 		inputs.delayReason = reasonWorkFailed
 	}
@@ -239,6 +233,11 @@ func (m *liveMix) replaceWork() {
 		m.startWork(ctx, func() error { return m.deliverGenerator(ctx) })
 	case workWithdrawal:
 		m.startWork(ctx, func() error { return m.dropMember(ctx, m.runner.studio, reason) })
+	case workApproval:
+		m.startWork(ctx, func() error {
+			_, err := m.runner.client.ApproveMix(ctx, m.spec.GetNumber())
+			return err
+		})
 	case workNone:
 	}
 }

@@ -14,8 +14,6 @@ const (
 	reasonPrivateIsNeeded = "its style is private, and the mix cannot finish without its deltas; share the style with the cohort"
 )
 
-func (m *liveMix) isPrivate() bool { return m.runner.config.Consent.DecideMix(m.spec).IsPrivate }
-
 // decidePrivateWork applies while the coordinator expects deltas of a private requester: until it has committed the withdrawal, or
 // permanently if the request does not allow a private requester.
 func decidePrivateWork(inputs mixInputs) decision {
@@ -33,7 +31,7 @@ func decidePrivateWork(inputs mixInputs) decision {
 func (r *Runner) checkPrivateQuorum(ctx context.Context, request *apiv1.MixRequest) error {
 	cohort := request.GetCohort()
 	if r.client.GetFeatureLevel() >= 4 || len(cohort) != apiv1.MinCohortSize ||
-		!r.config.Consent.DecideMix(&apiv1.MixSpec{Request: request}).IsPrivate {
+		!r.getPolicy().DecideMix(&apiv1.MixSpec{Request: request}).IsPrivate {
 		return nil
 	}
 	_, err := r.client.GetCommitPoint(ctx, nil) // The client may not have had a session yet.

@@ -25,7 +25,7 @@ func (r *Runner) GetSessionStatus() SessionStatus {
 	defer r.mutex.Unlock()
 	return SessionStatus{
 		IsConnected: r.isConnected, HasSynchronized: r.hasSynchronized, LiveMixCount: len(r.liveMixes),
-		Problem: cmp.Or(r.sessionProblem, r.conflictProblem, r.config.Consent.GetComparisonProblem()),
+		Problem: cmp.Or(r.sessionProblem, r.conflictProblem, r.config.Decisions.GetProblem()),
 	}
 }
 
@@ -132,5 +132,5 @@ func (m *liveMix) findProblem() string {
 	case runner.sessionProblem == "" && !runner.isConnected:
 		return "it is not connected to the coordinator, so this state may be out of date"
 	}
-	return cmp.Or(runner.sessionProblem, runner.config.Consent.GetComparisonProblem())
+	return cmp.Or(runner.sessionProblem, runner.config.Decisions.GetProblem())
 }

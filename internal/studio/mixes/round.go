@@ -181,8 +181,8 @@ func (m *liveMix) encodePayload(result *compute.Result, residual []float32) (enc
 			return encoded, err
 		}
 	}
-	if !m.runner.config.Keyring.HasPinnedKey(m.spec.GetRequester()) && m.memberIndex != 0 {
-		if err := m.runner.recordUnsealedMixes(m.spec.GetRequester()); err != nil {
+	if !m.runner.config.Keyring.CanOpenHeads(m.spec) {
+		if err := m.runner.PinKey(m.spec.GetRequester(), m.spec.GetRequest().GetHeadKey()); err != nil {
 			return encoded, err
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
@@ -42,16 +42,16 @@ type Config struct {
 	// Credentials identify the key that a stored refusal of the session concerns.
 	Credentials *pki.Credentials
 
-	Instance *Instance
-	Group    *lifecycle.Group
-	Store    *store.Store
-	Ledger   *ledger.Ledger
-	Client   *client.Client
-	Compute  *compute.Engine
-	Consent  *consent.Registry
-	Keyring  *sealing.Keyring
-	Observer client.Observer
-	Logger   *slog.Logger
+	Instance  *Instance
+	Group     *lifecycle.Group
+	Store     *store.Store
+	Ledger    *ledger.Ledger
+	Client    *client.Client
+	Compute   *compute.Engine
+	Decisions *decisions.Log
+	Keyring   *sealing.Keyring
+	Observer  client.Observer
+	Logger    *slog.Logger
 }
 
 // Runner holds the studio's session and is the only writer of its mix records. It is safe for concurrent use.
@@ -82,7 +82,6 @@ type Runner struct {
 	liveMixes map[uint64]*liveMix
 	watchers  map[*Watcher]struct{}
 	deletions deletions
-	decisions ownerDecisions
 	ownStyles ownStylesFile
 	// restartSession makes the client start again from the versions that the mixes hold.
 	restartSession context.CancelFunc
@@ -120,7 +119,7 @@ func Open(config Config) (*Runner, error) {
 	if err := runner.loadEndLog(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(runner.loadOwnerDecisions(), runner.loadOwnStyles(), runner.loadDeletions()); err != nil {
+	if err := errors.Join(runner.loadOwnStyles(), runner.loadDeletions()); err != nil {
 		return nil, err
 	}
 	if err := runner.reconcileRequestedMixes(); err != nil {

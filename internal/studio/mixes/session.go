@@ -118,7 +118,7 @@ func (r *Runner) HandleSynchronized(unknownMixes []uint64) {
 	r.isConnected, r.hasSynchronized = true, true
 	r.setSessionProblem("", false)
 	r.config.Instance.isTentative.Store(false)
-	r.config.Consent.BeginSession()
+	r.config.Decisions.BeginSession()
 	lifecycle.SendTrigger(r.historyTrigger)
 	lifecycle.SendTrigger(r.recoveryTrigger)
 }

@@ -20,7 +20,7 @@ func (r *Runner) ListSessionProblems() []compute.Problem {
 	problems := []compute.Problem{
 		refusal,
 		{Source: "session/conflict", Message: r.conflictProblem},
-		{Source: "session/consent", Message: r.config.Consent.GetComparisonProblem()},
+		{Source: "session/consent", Message: r.config.Decisions.GetProblem()},
 	}
 	if !r.isConnected && r.config.DescribeOutage != nil {
 		problems = append(problems, compute.Problem{Source: "session/outage", Message: r.config.DescribeOutage()})

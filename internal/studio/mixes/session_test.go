@@ -10,7 +10,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	homerecords "github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
@@ -21,9 +23,11 @@ func newTentativeRunner(t *testing.T) *Runner {
 	t.Cleanup(func() { require.NoError(t, records.Close()) })
 	instance, err := RegisterInstance(t.TempDir())
 	require.NoError(t, err)
+	log, err := decisions.Open(decisions.Config{Store: homerecords.NewInMemory()})
+	require.NoError(t, err)
 	return &Runner{
 		studio: "b", store: records, logger: logger, group: lifecycle.NewGroup(),
-		config: Config{Instance: instance, Credentials: pkitest.NewAuthority(t).IssueStudio("b")},
+		config: Config{Decisions: log, Instance: instance, Credentials: pkitest.NewAuthority(t).IssueStudio("b")},
 	}
 }
 

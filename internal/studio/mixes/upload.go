@@ -10,7 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
@@ -19,11 +21,12 @@ import (
 // acknowledgementTimeout bounds the wait for the reply to an upload that an event has shown to be delivered.
 const acknowledgementTimeout = 2 * time.Second
 
-// errSessionEnded makes uploadPayload wait for the next session's comparison of the consent.
+// errSessionEnded makes uploadPayload wait until the policy allows the upload again.
 var errSessionEnded = errors.New("the session ended before the upload was acknowledged")
 
 // openUpload is an UploadDelta call in progress.
 type openUpload struct {
+	content policy.Upload
 	// round is 0 for a preview.
 	round uint32
 	// contributionCount is the member's count when the upload began.
@@ -34,11 +37,15 @@ type openUpload struct {
 	isInterrupted bool
 }
 
-// canUpload reports whether the consent was compared in the present session. The caller holds the mutex.
-func (r *Runner) canUpload() bool { return r.isConnected && r.config.Consent.IsComparedInSession() }
+// describeUpload returns what policy.Policy.CheckUpload needs to know of delta. A built-in model's requester has an empty head.
+func (m *liveMix) describeUpload(delta *storepb.Delta) policy.Upload {
+	isEmpty := m.memberIndex == 0 && m.isBuiltIn() && m.plan.IsPerMember(delta.GetPhase())
+	return policy.Upload{Mix: m.spec, Style: m.getStyle(), Sources: delta.GetSources(), IsEmpty: isEmpty}
+}
 
 // interruptUploads keeps the client from repeating uploads on its next connection. Training continues. The caller holds the mutex.
 func (r *Runner) interruptUploads() {
+	r.config.Decisions.EndSession()
 	for _, mix := range r.liveMixes {
 		for upload := range mix.uploads {
 			upload.isInterrupted = true
@@ -97,14 +104,23 @@ func (m *liveMix) uploadToRounds(ctx context.Context, job *scheduler.Job, delta 
 	}
 }
 
-// uploadPayload uploads delta once canUpload allows it, and again if the session ends first. It returns the round to which it was
-// addressed.
+// uploadPayload uploads delta once the policy allows it, and again if the session ends or the commit point changes first. It
+// returns the round to which it was addressed.
 func (m *liveMix) uploadPayload(ctx context.Context, job *scheduler.Job, delta *storepb.Delta, isPreview bool) (uint32, error) {
-	for {
-		if err := m.waitUntil(ctx, m.runner.canUpload); err != nil {
+	for content := m.describeUpload(delta); ; {
+		var commitToken uint64
+		isAllowed := func(current *policy.Policy) bool {
+			token, err := current.CheckUpload(content)
+			commitToken = token
+			return err == nil
+		}
+		log := m.runner.config.Decisions
+		if _, err := log.WaitUntil(ctx, isAllowed); err != nil {
 			return 0, err
 		}
-		if round, err := m.uploadInSession(ctx, job, delta, isPreview); !errors.Is(err, errSessionEnded) {
+		if round, err := m.uploadInSession(ctx, job, delta, isPreview); decisions.IsOutdated(err) {
+			log.WaitForNewPoint(ctx, commitToken)
+		} else if !errors.Is(err, errSessionEnded) {
 			return round, err
 		}
 	}
@@ -116,7 +132,7 @@ func (m *liveMix) uploadInSession(ctx context.Context, job *scheduler.Job, delta
 	if err := m.runner.compute.Styles.CheckSourcesOnDisk(ctx, m.getStyle(), delta.GetSources()); err != nil {
 		return 0, err
 	}
-	upload, isAnswered := &openUpload{}, false
+	upload, isAnswered := &openUpload{content: m.describeUpload(delta)}, false
 	upload.ctx, upload.cancel = context.WithCancel(m.ctx)
 	defer func() {
 		upload.cancel()
@@ -135,10 +151,11 @@ func (m *liveMix) uploadInSession(ctx context.Context, job *scheduler.Job, delta
 	}
 	err = m.runner.compute.RunOnUplink(ctx, job, len(delta.GetPayload()), func() error {
 		err := m.runner.runLocked(ctx, func() error {
-			if !m.runner.canUpload() {
+			var err error
+			if header.CommitPoint, err = m.runner.getPolicy().CheckUpload(upload.content); err != nil {
 				upload.isInterrupted = true
 				upload.cancel()
-				return nil
+				return nil //nolint:nilerr // uploadPayload waits for a policy that allows the upload.
 			}
 			if !isPreview {
 				header.Round = m.getStatus().GetRound()

@@ -157,18 +157,14 @@ func (p *Policy) HasUncommitted(kind policypb.Kind) bool {
 	return slices.ContainsFunc(p.uncommitted, func(record *policypb.Record) bool { return record.GetKind() == kind })
 }
 
-// BuildJoin returns the record of an enrollment, to which the coordinator has answered with enrolled. A home that has a consent
-// keeps it, except for the default style's list, which the owner has just stated. The join has ended all tokens and workers.
-func (p *Policy) BuildJoin(enrolled *apiv1.Sharing) *policypb.Record {
-	join := &policypb.Record{Kind: policypb.Kind_KIND_JOIN, Revocations: []*policypb.Revocation{
-		{Kind: policypb.AccessKind_ACCESS_KIND_TOKENS, IsTotal: true}, {Kind: policypb.AccessKind_ACCESS_KIND_WORKERS, IsTotal: true},
-	}}
-	if slices.ContainsFunc(p.applied, func(record *policypb.Record) bool { return len(record.GetSharing()) > 0 }) {
-		join.Sharing = ListStyleSharing(enrolled, "")
-		join.Sharing[0].Sharing.RequiresApproval = enrolled.GetRequiresApproval() || p.Sharing.GetRequiresApproval()
-	} else {
-		join.Sharing = ListStyleSharing(enrolled, ListStyleNames(enrolled)...)
-		join.ForbidsPrivateRequests = new(enrolled.GetForbidsPrivateRequests())
+// BuildJoin returns the record of an enrollment, to which the coordinator has answered with enrolled. A join ends all tokens and
+// workers.
+func BuildJoin(enrolled *apiv1.Sharing) *policypb.Record {
+	return &policypb.Record{
+		Kind: policypb.Kind_KIND_JOIN, Sharing: ListStyleSharing(enrolled, ListStyleNames(enrolled)...),
+		ForbidsPrivateRequests: new(enrolled.GetForbidsPrivateRequests()),
+		Revocations: []*policypb.Revocation{
+			{Kind: policypb.AccessKind_ACCESS_KIND_TOKENS, IsTotal: true}, {Kind: policypb.AccessKind_ACCESS_KIND_WORKERS, IsTotal: true},
+		},
 	}
-	return join
 }

@@ -3,26 +3,34 @@ package policy
 import (
 	"slices"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
 
-// HistoryEntry is a decision as the owner sees it.
-type HistoryEntry struct {
-	Record *policypb.Record
-	// IsApplied is false for a widening that the coordinator has refused or lost.
-	IsApplied bool
-	// IsUnconfirmed is set for a restriction that only this home enforces so far.
-	IsUnconfirmed bool
-}
-
-// ListHistory returns the records that have a summary, oldest first.
-func (p *Policy) ListHistory() (entries []HistoryEntry) {
-	isApplied := make(map[uint64]bool, len(p.applied))
+// ListDecisions returns the records that have a summary, as the owner sees them.
+func (p *Policy) ListDecisions(request *apiv1.ListDecisionsRequest) *apiv1.ListDecisionsResponse {
+	states := make(map[uint64]apiv1.DecisionState, len(p.applied))
 	for _, record := range p.applied {
-		isApplied[record.GetId()] = true
+		states[record.GetId()] = apiv1.DecisionState_DECISION_STATE_APPLIED
 	}
-	for _, record := range selectRecords(p.Records, func(record *policypb.Record) bool { return record.GetSummary() != "" }) {
-		entries = append(entries, HistoryEntry{record, isApplied[record.GetId()], slices.Contains(p.uncommitted, record)})
+	for _, record := range p.uncommitted {
+		states[record.GetId()] = apiv1.DecisionState_DECISION_STATE_UNCONFIRMED
 	}
-	return entries
+	listed := selectRecords(p.Records, func(record *policypb.Record) bool {
+		return record.GetSummary() != "" && record.GetUnixMs() >= request.GetSinceUnixMs()
+	})
+	if limit := int(request.GetLimit()); limit > 0 {
+		listed = listed[max(0, len(listed)-limit):]
+	}
+	isMissing := func(id uint64) bool { return p.Records[id] == nil }
+	response := &apiv1.ListDecisionsResponse{IsIncomplete: p.Point.GetLog().GetOmittedCount() > 0 || slices.ContainsFunc(p.orderedIDs, isMissing)}
+	for _, record := range listed {
+		state, isApplied := states[record.GetId()]
+		if !isApplied {
+			state = apiv1.DecisionState_DECISION_STATE_NOT_APPLIED
+		}
+		response.Decisions = append(response.Decisions,
+			&apiv1.OwnerDecision{UnixMs: record.GetUnixMs(), Author: record.GetAuthor(), Summary: record.GetSummary(), State: state})
+	}
+	return response
 }

@@ -28,6 +28,10 @@ type Input struct {
 	Point *apiv1.CommitPoint
 	// IsSynchronized is set if the home has read Point, and has reported, in the present session.
 	IsSynchronized bool
+	// WasSynchronized stays set in the process once IsSynchronized has been.
+	WasSynchronized bool
+	// Session increases when a session begins or ends.
+	Session uint64
 }
 
 // WithRecords returns a copy of i that also has added.
@@ -55,6 +59,8 @@ type Policy struct {
 	applied, uncommitted []*policypb.Record
 	// orderedIDs holds the IDs that baselines import, and then those of the commit point.
 	orderedIDs []uint64
+	// hasConsent is set once a record with a consent has applied.
+	hasConsent bool
 	// mixes is keyed by genesis hash, and pins by studio.
 	mixes map[string]mixDecision
 	pins  map[string]string
@@ -152,7 +158,12 @@ func (p *Policy) applyRecord(record *policypb.Record, isCommitted bool) {
 	if !isCommitted && record.GetKind() != policypb.Kind_KIND_LOCAL {
 		p.uncommitted = append(p.uncommitted, record)
 	}
-	p.Sharing = ApplySharing(p.Sharing, record)
+	if record.GetKind() == policypb.Kind_KIND_JOIN && p.hasConsent {
+		p.Sharing = applyRepeatedJoin(p.Sharing, record)
+	} else {
+		p.Sharing = ApplySharing(p.Sharing, record)
+	}
+	p.hasConsent = p.hasConsent || len(record.GetSharing()) > 0
 	if len(record.GetSharing()) > 0 || record.GetMembership() != nil {
 		p.final.steps = append(p.final.steps, step{record, p.Sharing})
 	}

@@ -97,10 +97,16 @@ func ListStyleSharing(sharing *apiv1.Sharing, styles ...string) (listed []*apiv1
 
 // ApplySharing returns the consent after record. It does not modify sharing.
 func ApplySharing(sharing *apiv1.Sharing, record *policypb.Record) *apiv1.Sharing {
-	if len(record.GetSharing()) == 0 && record.ForbidsPrivateRequests == nil {
+	if len(record.GetSharing()) == 0 && record.ForbidsPrivateRequests == nil && !record.GetWithdrawsOtherStyles() {
 		return sharing
 	}
 	next, isRestriction := proto.CloneOf(sharing), record.GetKind() == policypb.Kind_KIND_RESTRICTION
+	for _, style := range ListStyleNames(sharing) {
+		isStated := func(stated *apiv1.StyleSharing) bool { return stated.GetStyle() == style }
+		if record.GetWithdrawsOtherStyles() && !slices.ContainsFunc(record.GetSharing(), isStated) {
+			ReplaceStyle(next, style, &apiv1.Sharing{RequiresApproval: sharing.FindStyle(style).GetRequiresApproval()})
+		}
+	}
 	for _, stated := range record.GetSharing() {
 		replacement := stated.GetSharing()
 		if isRestriction {
@@ -111,5 +117,13 @@ func ApplySharing(sharing *apiv1.Sharing, record *policypb.Record) *apiv1.Sharin
 	if record.ForbidsPrivateRequests != nil {
 		next.ForbidsPrivateRequests = record.GetForbidsPrivateRequests() || (isRestriction && sharing.GetForbidsPrivateRequests())
 	}
+	return next
+}
+
+// applyRepeatedJoin keeps the home's consent, except for the default style's list, which the owner has stated in the join.
+func applyRepeatedJoin(sharing *apiv1.Sharing, join *policypb.Record) *apiv1.Sharing {
+	next, stated := proto.CloneOf(sharing), join.GetSharing()[0].GetSharing()
+	ReplaceStyle(next, "", stated)
+	next.RequiresApproval = stated.GetRequiresApproval() || sharing.GetRequiresApproval()
 	return next
 }

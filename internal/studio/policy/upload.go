@@ -23,31 +23,43 @@ type Upload struct {
 	Mix *apiv1.MixSpec
 	// Recipients are the studios to which a deposit is sealed.
 	Recipients []string
+	// IsEmpty is set for a payload that holds nothing learned.
+	IsEmpty bool
 }
 
 // CheckUpload returns the token of the commit point that upload must name. The caller must then check that Membership assigns
 // every pair of upload.Sources.
 func (p *Policy) CheckUpload(upload Upload) (commitToken uint64, err error) {
-	if !p.IsSynchronized {
+	if err := p.checkContent(upload); err != nil {
+		return 0, err
+	} else if !p.IsSynchronized {
 		return 0, ErrOffline
 	}
-	if upload.Mix != nil && p.DecideMix(upload.Mix) != (Decision{}) {
-		return 0, fmt.Errorf("%w to mix %d", ErrForbidden, upload.Mix.GetNumber())
-	}
-	if upload.Mix == nil && IsPrivate(p.Sharing, upload.Style) {
-		return 0, fmt.Errorf("%w: %s is private", ErrForbidden, DescribeStyle(upload.Style))
+	return p.Point.GetToken(), nil
+}
+
+func (p *Policy) checkContent(upload Upload) error {
+	if upload.Mix != nil {
+		decision := p.DecideMix(upload.Mix)
+		if decision.Refusal != "" || decision.IsApprovalPending || (decision.IsPrivate && !upload.IsEmpty) {
+			return fmt.Errorf("%w to mix %d", ErrForbidden, upload.Mix.GetNumber())
+		} else if upload.IsEmpty {
+			return nil
+		}
+	} else if IsPrivate(p.Sharing, upload.Style) {
+		return fmt.Errorf("%w: %s is private", ErrForbidden, DescribeStyle(upload.Style))
 	}
 	for _, recipient := range upload.Recipients {
 		if !p.Sharing.FindStyle(upload.Style).IsSharedWith(recipient) {
-			return 0, fmt.Errorf("%w: %s is not shared with %s", ErrForbidden, DescribeStyle(upload.Style), recipient)
+			return fmt.Errorf("%w: %s is not shared with %s", ErrForbidden, DescribeStyle(upload.Style), recipient)
 		}
 	}
 	for _, source := range upload.Sources {
 		if err := p.CheckPairs(source.GetStyle()); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	return p.Point.GetToken(), p.CheckPairs(upload.Style)
+	return p.CheckPairs(upload.Style)
 }
 
 // DescribeStyle names a style in a sentence.

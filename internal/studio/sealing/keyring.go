@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -47,11 +46,9 @@ type keyringFile struct {
 	Secrets [][]byte `json:"secrets"`
 	// IsUnused is set until the current key is first put into a request, before which no partner can have pinned it.
 	IsUnused bool `json:"is_unused,omitempty"`
-	// PinnedKeys holds the public key of each requester to which this studio has sealed a head.
-	PinnedKeys map[string][]byte `json:"pinned_keys"`
 }
 
-// Keyring holds a studio's private keys and its partners' pinned public keys. It is safe for concurrent use.
+// Keyring holds a studio's private keys. It is safe for concurrent use.
 type Keyring struct {
 	home        string
 	privateKeys []hpke.PrivateKey
@@ -70,9 +67,6 @@ func GetKeyringPath(home string) string {
 func readKeyringFile(home string) (keyringFile, error) {
 	var file keyringFile
 	err := jsonfile.ReadFile(GetKeyringPath(home), keyringFormatVersion, &file)
-	if file.PinnedKeys == nil {
-		file.PinnedKeys = map[string][]byte{}
-	}
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
@@ -111,19 +105,17 @@ func OpenKeyring(home string) (*Keyring, error) {
 	return keyring, nil
 }
 
-// MergeKeyrings adds the keys of the studio in sourceHome to those in home, whose pinned keys stay. Its current key stays
-// unless that is unused.
+// MergeKeyrings adds the keys of the studio in sourceHome to those in home. Its current key stays unless that is unused.
 func MergeKeyrings(sourceHome, home string) error {
 	source, sourceErr := readKeyringFile(sourceHome)
 	merged, err := readKeyringFile(home)
 	if err := errors.Join(sourceErr, err); err != nil || len(source.Secrets) == 0 {
 		return err
 	}
-	maps.Copy(source.PinnedKeys, merged.PinnedKeys)
 	if merged.IsUnused {
 		merged.Secrets, source.Secrets, merged.IsUnused = source.Secrets, merged.Secrets, false
 	}
-	merged.Secrets, merged.PinnedKeys = append(merged.Secrets, source.Secrets...), source.PinnedKeys
+	merged.Secrets = append(merged.Secrets, source.Secrets...)
 	return writeKeyringFile(home, merged)
 }
 
@@ -166,48 +158,6 @@ func (k *Keyring) DeriveAncestryDigest(style string, sources []*apiv1.PairSource
 	return max(1, binary.BigEndian.Uint32(deriveBytes(k.seedSecret, label)))
 }
 
-// HasPinnedKey reports whether a key of requester is pinned.
-func (k *Keyring) HasPinnedKey(requester string) bool {
-	return len(k.file.Load().PinnedKeys[requester]) > 0
-}
-
-// HasKeyChanged reports whether the mix's requester has a pinned key other than the mix's. That includes a mix without a key,
-// with which a coordinator could otherwise obtain an unsealed head.
-func (k *Keyring) HasKeyChanged(spec *apiv1.MixSpec) bool {
-	pinned := k.file.Load().PinnedKeys[spec.GetRequester()]
-	return len(pinned) > 0 && !bytes.Equal(pinned, spec.GetRequest().GetHeadKey())
-}
-
-// PinKey durably makes the mix's key the pinned key of its requester.
-func (k *Keyring) PinKey(spec *apiv1.MixSpec) error {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return k.storePin(spec)
-}
-
-// pinFirstKey is PinKey for a requester without a pinned key. It returns an error if another key is pinned.
-func (k *Keyring) pinFirstKey(spec *apiv1.MixSpec) error {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if k.HasKeyChanged(spec) {
-		return fmt.Errorf("the key of mix %d is not the pinned key of %s", spec.GetNumber(), spec.GetRequester())
-	}
-	return k.storePin(spec)
-}
-
-func (k *Keyring) storePin(spec *apiv1.MixSpec) error {
-	if !spec.IsSealed() {
-		return fmt.Errorf("mix %d has no head_key to pin", spec.GetNumber())
-	}
-	if bytes.Equal(k.file.Load().PinnedKeys[spec.GetRequester()], spec.GetRequest().GetHeadKey()) {
-		return nil
-	}
-	next := *k.file.Load()
-	next.PinnedKeys = maps.Clone(next.PinnedKeys)
-	next.PinnedKeys[spec.GetRequester()] = spec.GetRequest().GetHeadKey()
-	return k.storeFile(next)
-}
-
 // storeFile requires mutex.
 func (k *Keyring) storeFile(next keyringFile) error {
 	err := writeKeyringFile(k.home, next)
@@ -222,16 +172,11 @@ func buildInfo(spec *apiv1.MixSpec, memberIndex int, isFinal bool) []byte {
 	return fmt.Appendf(nil, "sketchmix head 1 %x %d %t", spec.GetGenesisHash(), memberIndex, isFinal)
 }
 
-// SealHead returns the payload of a member's encoded head. It seals only to the requester's pinned key.
+// SealHead returns the payload of a member's encoded head. The caller must have pinned the mix's key.
 func (k *Keyring) SealHead(spec *apiv1.MixSpec, memberIndex int, plaintext []byte, isFinal bool) ([]byte, error) {
 	recipient, err := getKEM().NewPublicKey(spec.GetRequest().GetHeadKey())
 	if err != nil {
 		return nil, fmt.Errorf("head_key of mix %d: %w", spec.GetNumber(), err)
-	}
-	if !k.CanOpenHeads(spec) {
-		if err := k.pinFirstKey(spec); err != nil {
-			return nil, err
-		}
 	}
 	ciphertext, err := hpke.Seal(
 		recipient,

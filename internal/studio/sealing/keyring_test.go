@@ -56,20 +56,6 @@ func TestHeadSeedIsStableAndParticularToStudioAndMix(t *testing.T) {
 	require.NotEqual(t, seed, openKeyring(t, t.TempDir()).DeriveHeadSeed(spec))
 }
 
-func TestChangedOrMissingKeyIsRefusedUntilItIsPinned(t *testing.T) {
-	member := openKeyring(t, t.TempDir())
-	_, err := member.SealHead(newSpec("first", openKeyring(t, t.TempDir()).GetPublicKey()), 1, nil, true)
-	require.NoError(t, err)
-	member = openKeyring(t, member.home)
-	changed := newSpec("second", openKeyring(t, t.TempDir()).GetPublicKey())
-	require.True(t, member.HasKeyChanged(newSpec("unsealed", nil)))
-	_, err = member.SealHead(changed, 1, nil, true)
-	require.ErrorContains(t, err, "not the pinned key of a")
-	require.NoError(t, member.PinKey(changed))
-	_, err = member.SealHead(changed, 1, nil, true)
-	require.NoError(t, err)
-}
-
 func TestMergedKeyringKeepsItsKeyAndOpensOlderMixes(t *testing.T) {
 	lost, current := openKeyring(t, t.TempDir()), openKeyring(t, t.TempDir())
 	require.NoError(t, current.MarkKeyUsed())

@@ -3,40 +3,40 @@ package workerport
 
 import (
 	"bytes"
-	"errors"
-	"io/fs"
+	"encoding/hex"
 	"net"
-	"path/filepath"
 	"slices"
 	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
-const (
-	formatVersion  = 2
-	maxWorkerCount = 1000
-)
+const maxWorkerCount = 1000
 
-type record struct {
-	Name           string `json:"name"`
-	KeyFingerprint []byte `json:"key_fingerprint"`
+// Worker is valid only under the studio's key with StudioKeyFingerprint. So a join also ends the workers that a later restore adds.
+type Worker struct {
+	Name                 string `json:"name"`
+	KeyFingerprint       []byte `json:"key_fingerprint"`
+	StudioKeyFingerprint []byte `json:"studio_key_fingerprint"`
 }
 
-type file struct {
-	FormatVersion int      `json:"format_version"`
-	Workers       []record `json:"workers"`
+// workerTable has Worker.KeyFingerprint in hexadecimal as its keys.
+var workerTable = records.NewTable[Worker]("workers").WithFinalDeletion()
+
+// PutWorker admits worker, unless it has been revoked.
+func PutWorker(batch *records.Batch, worker Worker) {
+	workerTable.Put(batch, hex.EncodeToString(worker.KeyFingerprint), worker)
 }
 
 // Registry is safe for concurrent use. A request that it refuses is an *apiv1.Refusal.
 type Registry struct {
-	path string
+	store                *records.Store
+	studioKeyFingerprint []byte
 
 	mutex   sync.Mutex // guards the fields below
-	records []record
+	workers []Worker
 	// connections holds each open TCP connection.
 	connections map[net.Conn]*connectionState
 }
@@ -47,29 +47,20 @@ type connectionState struct {
 	closed     chan struct{}
 }
 
-// OpenRegistry reads the workers of home.
-func OpenRegistry(home string) (*Registry, error) {
-	path := filepath.Join(pki.GetIdentityDirectory(home), "workers.json")
-	var stored file
-	if err := jsonfile.ReadAndMigrateFile(path, formatVersion, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	return &Registry{path: path, records: stored.Workers, connections: map[net.Conn]*connectionState{}}, nil
+// OpenRegistry reads the workers in store that were admitted under the studio's key.
+func OpenRegistry(store *records.Store, studioKeyFingerprint []byte) (*Registry, error) {
+	registry := &Registry{store: store, studioKeyFingerprint: studioKeyFingerprint, connections: map[net.Conn]*connectionState{}}
+	return registry, registry.updateLocked(func(*records.Batch) {})
 }
 
 // ListNames returns the workers in order of creation.
 func (r *Registry) ListNames() (names []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, worker := range r.records {
+	for _, worker := range r.workers {
 		names = append(names, worker.Name)
 	}
 	return names
-}
-
-// ListMissingFiles returns the path of the registry's file if that is missing, and has held a worker.
-func (r *Registry) ListMissingFiles() []string {
-	return atomicfile.ListMissingFiles(map[string]bool{r.path: len(r.ListNames()) > 0})
 }
 
 // AddWorker admits the holder of token.
@@ -82,21 +73,30 @@ func (r *Registry) AddWorker(name string, token pki.WorkerToken) error {
 	switch {
 	case r.findIndex(name) >= 0:
 		return apiv1.NewInvalidRequest("worker %q exists; revoke it first to replace its token", name)
-	case len(r.records) >= maxWorkerCount:
-		return apiv1.NewInvalidRequest("the studio has %d workers, which is the limit; revoke one first", len(r.records))
+	case len(r.workers) >= maxWorkerCount:
+		return apiv1.NewInvalidRequest("the studio has %d workers, which is the limit; revoke one first", len(r.workers))
 	}
-	return r.replaceRecords(append(slices.Clone(r.records), record{Name: name, KeyFingerprint: token.GetFingerprint()}))
+	return r.updateLocked(func(batch *records.Batch) {
+		PutWorker(batch, Worker{name, token.GetFingerprint(), r.studioKeyFingerprint})
+	})
 }
 
 // RevokeWorker invalidates a worker's token and closes its connections.
 func (r *Registry) RevokeWorker(name string) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	index := r.findIndex(name)
-	if index < 0 {
+	if r.findIndex(name) < 0 {
 		return apiv1.NewInvalidRequest("no worker is named %q; see `sketchmix studio worker list`", name)
 	}
-	if err := r.replaceRecords(slices.Delete(slices.Clone(r.records), index, index+1)); err != nil {
+	err := r.updateLocked(func(batch *records.Batch) {
+		for _, worker := range r.workers { // After a merge, several can have the name.
+			if worker.Name == name {
+				workerTable.Delete(batch, hex.EncodeToString(worker.KeyFingerprint))
+			}
+		}
+		batch.UseReserve()
+	})
+	if err != nil {
 		return err
 	}
 	for connection, state := range r.connections {
@@ -107,25 +107,13 @@ func (r *Registry) RevokeWorker(name string) error {
 	return nil
 }
 
-// RevokeWorkersAbsentFrom revokes the workers of home whose keys sourceHome, an extracted backup, lacks. No agent may run in home.
-func RevokeWorkersAbsentFrom(sourceHome, home string) error {
-	source, sourceErr := OpenRegistry(sourceHome)
-	destination, err := OpenRegistry(home)
-	if err := errors.Join(sourceErr, err); err != nil || len(destination.records) == 0 {
-		return err
-	}
-	return destination.replaceRecords(slices.DeleteFunc(destination.records, func(worker record) bool {
-		return !slices.ContainsFunc(source.records, func(other record) bool { return bytes.Equal(other.KeyFingerprint, worker.KeyFingerprint) })
-	}))
-}
-
 // admitConnection reports whether a worker has the key. If so, it names the connection, and RevokeWorker will close it.
 func (r *Registry) admitConnection(connection *connectionState, keyFingerprint []byte) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	index := slices.IndexFunc(r.records, func(worker record) bool { return bytes.Equal(worker.KeyFingerprint, keyFingerprint) })
+	index := slices.IndexFunc(r.workers, func(worker Worker) bool { return bytes.Equal(worker.KeyFingerprint, keyFingerprint) })
 	if index >= 0 && connection.workerName == "" {
-		connection.workerName = r.records[index].Name
+		connection.workerName = r.workers[index].Name
 	}
 	return index >= 0
 }
@@ -145,13 +133,16 @@ func (r *Registry) removeConnection(connection net.Conn) {
 }
 
 func (r *Registry) findIndex(name string) int {
-	return slices.IndexFunc(r.records, func(worker record) bool { return worker.Name == name })
+	return slices.IndexFunc(r.workers, func(worker Worker) bool { return worker.Name == name })
 }
 
-func (r *Registry) replaceRecords(records []record) error {
-	err := jsonfile.WriteFile(r.path, file{FormatVersion: formatVersion, Workers: records})
-	if err == nil {
-		r.records = records
-	}
-	return err
+func (r *Registry) updateLocked(fill func(*records.Batch)) error {
+	return r.store.Update(func(batch *records.Batch) error {
+		fill(batch)
+		workers, err := workerTable.ListInWriteOrder(batch)
+		batch.OnCommit(func() {
+			r.workers = slices.DeleteFunc(workers, func(worker Worker) bool { return !bytes.Equal(worker.StudioKeyFingerprint, r.studioKeyFingerprint) })
+		})
+		return err
+	})
 }

@@ -160,9 +160,11 @@ type Record struct {
 	Gap             *Gap           `protobuf:"bytes,15,opt,name=gap,proto3" json:"gap,omitempty"`
 	Confirmation    *Confirmation  `protobuf:"bytes,16,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
 	// In a baseline, the records that the home ordered by itself below feature level 4.
-	ImportedIds   []uint64 `protobuf:"fixed64,17,rep,packed,name=imported_ids,json=importedIds,proto3" json:"imported_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ImportedIds []uint64 `protobuf:"fixed64,17,rep,packed,name=imported_ids,json=importedIds,proto3" json:"imported_ids,omitempty"`
+	// The styles that sharing does not list become private.
+	WithdrawsOtherStyles bool `protobuf:"varint,18,opt,name=withdraws_other_styles,json=withdrawsOtherStyles,proto3" json:"withdraws_other_styles,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -312,6 +314,13 @@ func (x *Record) GetImportedIds() []uint64 {
 		return x.ImportedIds
 	}
 	return nil
+}
+
+func (x *Record) GetWithdrawsOtherStyles() bool {
+	if x != nil {
+		return x.WithdrawsOtherStyles
+	}
+	return false
 }
 
 // MixDecision concerns one mix. Decisions accumulate, and a departure overrides an approval.
@@ -614,7 +623,7 @@ var File_internal_studio_policy_policypb_record_proto protoreflect.FileDescripto
 
 const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xa9\x06\n" +
+	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xdf\x06\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.sketchmix.studio.policy.KindR\x04kind\x12\x14\n" +
@@ -635,7 +644,8 @@ const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\vrevocations\x18\x0e \x03(\v2#.sketchmix.studio.policy.RevocationR\vrevocations\x12.\n" +
 	"\x03gap\x18\x0f \x01(\v2\x1c.sketchmix.studio.policy.GapR\x03gap\x12I\n" +
 	"\fconfirmation\x18\x10 \x01(\v2%.sketchmix.studio.policy.ConfirmationR\fconfirmation\x12!\n" +
-	"\fimported_ids\x18\x11 \x03(\x06R\vimportedIdsB\x1b\n" +
+	"\fimported_ids\x18\x11 \x03(\x06R\vimportedIds\x124\n" +
+	"\x16withdraws_other_styles\x18\x12 \x01(\bR\x14withdrawsOtherStylesB\x1b\n" +
 	"\x19_forbids_private_requests\"\x92\x01\n" +
 	"\vMixDecision\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\fR\vgenesisHash\x12\x1c\n" +

@@ -10,11 +10,19 @@ import { startPolling } from "./tasks.js";
 const RECORDS_INTERVAL_MS = 30000;
 const DAY_MS = 86400000;
 const MAX_LEDGER_ROW_COUNT = 200;
+const MAX_DECISION_ROW_COUNT = 200;
+const DECISION_NOTES = {
+  DECISION_STATE_UNCONFIRMED: " (the coordinator has not confirmed it yet)",
+  DECISION_STATE_NOT_APPLIED: " (without effect: the coordinator does not have it)",
+};
 const HOLDING_TEXTS = { DISCLOSURE_DELTAS: "Training updates only", DISCLOSURE_STYLE: "Can draw in it" };
 
 /** Returns a function that shows rows, each a list of texts, in a table's body. */
-const createTableUpdater = (body) => createRowUpdater(body, JSON.stringify, (cells) =>
-  ({ element: createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell))), update: () => {} }));
+function createTableUpdater(body) {
+  const updateRows = createRowUpdater(body, JSON.stringify, ([, cells]) =>
+    ({ element: createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell))), update: () => {} }));
+  return (rows) => updateRows([...rows.entries()]); // The index distinguishes equal rows.
+}
 
 /** Returns the ledger's totals by mix, the most recent first. The protocol's overhead has no mix. */
 async function sumLedger(sinceUnixMs) {
@@ -30,7 +38,7 @@ async function sumLedger(sinceUnixMs) {
 
 export function createRecordsView(session, signal) {
   const view = cloneTemplate("records");
-  const [updateHolders, updateLedger] = [view.holders, view.ledger].map(createTableUpdater);
+  const [updateHolders, updateLedger, updateDecisions] = [view.holders, view.ledger, view.decisions].map(createTableUpdater);
 
   async function loadHolders() {
     const { holders = [], unrecordedHolders = [] } = await callAgent("ListUses", { limit: 1 });
@@ -53,6 +61,17 @@ export function createRecordsView(session, signal) {
     setMessage(view.ledgerMessage, `${formatBytes(totals.reduce((sum, total) => sum + total.sizeBytes, 0))} in all.${omission}`);
   }
 
+  async function loadDecisions() {
+    const { decisions = [], isIncomplete } = await callAgent("ListDecisions", { limit: MAX_DECISION_ROW_COUNT });
+    updateDecisions(decisions.toReversed().map(({ unixMs, author, summary, state }) =>
+      [formatTime(unixMs), author ?? "The agent", summary + (DECISION_NOTES[state] ?? "")]));
+    setMessage(view.decisionMessage, [
+      isIncomplete && "This home lacks decisions that another copy of it has made.",
+      decisions.length === MAX_DECISION_ROW_COUNT && "`sketchmix studio history` also lists the earlier ones.",
+    ].filter(Boolean).join(" "));
+  }
+
+  startPolling(signal, () => RECORDS_INTERVAL_MS, loadDecisions, (error) => setMessage(view.decisionMessage, error.message));
   startPolling(signal, () => RECORDS_INTERVAL_MS, loadHolders, (error) => setMessage(view.holderMessage, error.message));
   view.period.addEventListener("change",
     startPolling(signal, () => RECORDS_INTERVAL_MS, loadLedger, (error) => setMessage(view.ledgerMessage, error.message)));

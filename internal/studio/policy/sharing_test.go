@@ -1,4 +1,4 @@
-package consent
+package policy
 
 import (
 	"testing"
@@ -30,9 +30,11 @@ func TestIntersectionAllowsExactlyTheMixesThatBothConsentsAllow(t *testing.T) {
 			cohort = append(cohort, &apiv1.Share{Studio: partner})
 		}
 		spec := &apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: rapid.Permutation(cohort).Draw(t, "cohort")}}
-		isAllowed := func(sharing *apiv1.Sharing) bool { return State{Sharing: sharing}.DecideMix("a", spec).Refusal == "" }
+		isAllowed := func(sharing *apiv1.Sharing) bool {
+			return (&Policy{Input: Input{Studio: "a"}}).DecideMixUnder(sharing, spec).Refusal == ""
+		}
 		requiresApproval := func(sharing *apiv1.Sharing) bool { return sharing.FindStyle(style).GetRequiresApproval() }
-		common := intersectSharing(first, second)
+		common := apiv1.IntersectSharing(first, second)
 		isForbidden := first.GetForbidsPrivateRequests() || second.GetForbidsPrivateRequests()
 		first.ForbidsPrivateRequests, second.ForbidsPrivateRequests = isForbidden, isForbidden // Either one's policy applies.
 		require.Equal(t, isAllowed(first) && isAllowed(second), isAllowed(common))
@@ -42,5 +44,5 @@ func TestIntersectionAllowsExactlyTheMixesThatBothConsentsAllow(t *testing.T) {
 
 func TestNamedStyleIsPrivateAlthoughTheDefaultStyleIsShared(t *testing.T) {
 	spec := &apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: "b"}, {Studio: "a", Style: "maria"}}}}
-	require.NotEmpty(t, State{Sharing: &apiv1.Sharing{IsSharedWithAll: true}}.DecideMix("a", spec).Refusal)
+	require.NotEmpty(t, (&Policy{Input: Input{Studio: "a"}}).DecideMixUnder(&apiv1.Sharing{IsSharedWithAll: true}, spec).Refusal)
 }

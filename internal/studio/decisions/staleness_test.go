@@ -1,0 +1,164 @@
+package decisions
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+)
+
+// startSharingHome returns a connected home that shares the pairs x and y with studio a.
+func startSharingHome(t *testing.T) (*fakeCoordinator, *Log) {
+	coordinator := newFakeCoordinator(&apiv1.Sharing{Studios: []string{"a"}})
+	home := coordinator.joinLog("first", nil)
+	require.NoError(t, home.connectSession())
+	require.NoError(t, home.admitPairs('x', 'y'))
+	return coordinator, home
+}
+
+func (l *Log) checkDeposit() error {
+	_, err := l.GetPolicy().CheckUpload(policy.Upload{Recipients: []string{"a"}})
+	return err
+}
+
+func TestStaleHomeSharesOnlyTheCommittedPairs(t *testing.T) {
+	t.Parallel()
+	coordinator, original := startSharingHome(t)
+	stale := coordinator.openLog(original.copyRecords())
+	require.NoError(t, original.admitPairs('z'))
+	require.NoError(t, stale.connectSession())
+	require.ErrorIs(t, stale.checkDeposit(), policy.ErrStale)
+	require.ErrorIs(t, stale.admitPairs('z', 'w'), policy.ErrStale)
+	require.NoError(t, stale.admitPairs('z'))
+	require.NoError(t, stale.checkDeposit())
+
+	stale.holdPair('x')
+	require.NoError(t, stale.connectSession())
+	require.NoError(t, stale.checkDeposit(), "a subset of verified pairs is verified")
+	require.False(t, stale.GetPolicy().IsCurrent(), "its own commits do not make a home current")
+}
+
+func TestOnlyRecordsOrAConfirmationMakeAHomeCurrent(t *testing.T) {
+	t.Parallel()
+	coordinator, original := startSharingHome(t)
+	image := original.copyRecords()
+	original.holdPair('w')
+	require.NoError(t, original.connectSession())
+
+	merged := coordinator.openLog(image)
+	require.NoError(t, merged.connectSession())
+	require.False(t, merged.GetPolicy().IsCurrent())
+	mergeRecords(merged.config.Store, original.copyRecords())
+	require.NoError(t, merged.Reload())
+	require.True(t, merged.GetPolicy().IsCurrent())
+
+	confirmed := coordinator.openLog(image)
+	require.NoError(t, confirmed.connectSession())
+	for _, studios := range [][]string{{"a", "b"}, {"b"}} {
+		require.NoError(t, confirmed.shareWith(studios...))
+		require.ErrorIs(t, confirmed.admitPairs('w'), policy.ErrStale)
+	}
+	require.NoError(t, confirmed.shareWith("b"))
+	require.NoError(t, confirmed.admitPairs('w'))
+}
+
+func TestNewHomeResumesWithTheSamePairs(t *testing.T) {
+	t.Parallel()
+	coordinator, _ := startSharingHome(t)
+	home := coordinator.joinLog("second", nil)
+	require.NoError(t, home.connectSession())
+	require.NoError(t, home.admitPairs('x', 'y'))
+	require.NoError(t, home.checkDeposit())
+}
+
+func TestRollbackOfTheClusterLeavesAHomeStale(t *testing.T) {
+	t.Parallel()
+	coordinator, original := startSharingHome(t)
+	stale, backup := coordinator.openLog(original.copyRecords()), coordinator.point
+	original.holdPair('w')
+	require.NoError(t, original.connectSession())
+	require.NoError(t, stale.connectSession())
+	coordinator.rollBack(backup)
+	require.NoError(t, stale.connectSession())
+	require.NoError(t, stale.checkDeposit())
+	require.ErrorIs(t, stale.admitPairs('w'), policy.ErrStale)
+}
+
+func TestOfflineWideningFailsAndIsNotQueued(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		coordinator, home := startSharingHome(t)
+		home.EndSession()
+		require.ErrorIs(t, home.shareWith("b"), policy.ErrOffline)
+		require.NoError(t, home.connectSession())
+		require.Empty(t, home.GetPolicy().Sharing.GetStudios())
+		require.Empty(t, coordinator.point.GetSharing().GetStudios())
+	})
+}
+
+func TestCurrentHomeOutlastsCompaction(t *testing.T) {
+	t.Parallel()
+	coordinator, home := startSharingHome(t)
+	for pair := range byte(50) {
+		require.NoError(t, home.admitPairs(pair))
+	}
+	require.NotZero(t, coordinator.point.GetLog().GetOmittedCount())
+	home = coordinator.openLog(home.copyRecords())
+	require.NoError(t, home.connectSession())
+	require.True(t, home.GetPolicy().IsCurrent())
+	require.Equal(t, 52, home.GetPolicy().Membership.CountSketches(""))
+}
+
+func TestMissedRevocationEndsOnlyItsKindOfAccess(t *testing.T) {
+	t.Parallel()
+	const workers = policypb.AccessKind_ACCESS_KIND_WORKERS
+	coordinator, original := startSharingHome(t)
+	stale := coordinator.openLog(original.copyRecords())
+	var ended []policypb.AccessKind
+	stale.config.EndAccess = func(kind policypb.AccessKind) error {
+		ended = append(ended, kind)
+		return nil
+	}
+	require.NoError(t, original.admitPairs('z'))
+	require.NoError(t, stale.connectSession())
+	require.Empty(t, ended)
+	require.NoError(t, original.Restrict(&policypb.Record{Revocations: []*policypb.Revocation{{Kind: workers}}}))
+	require.NoError(t, original.connectSession())
+	for range 2 {
+		require.NoError(t, stale.connectSession())
+		require.Equal(t, []policypb.AccessKind{workers}, ended)
+	}
+}
+
+func TestFirstCommitHoldsAStyleThatAnotherHomePublished(t *testing.T) {
+	t.Parallel()
+	home := newFakeCoordinator(&apiv1.Sharing{Studios: []string{"a"}}).joinLog("first", nil)
+	home.config.listForeignRevisions = func(context.Context) ([]string, bool, error) { return []string{""}, true, nil }
+	require.NoError(t, home.connectSession())
+	require.ErrorIs(t, home.checkDeposit(), policy.ErrStale)
+	require.NoError(t, home.shareWith("a"))
+	require.NoError(t, home.checkDeposit())
+}
+
+func TestMergedHomesTrustNeitherOfTwoPinnedKeys(t *testing.T) {
+	t.Parallel()
+	coordinator, first := startSharingHome(t)
+	second := coordinator.openLog(first.copyRecords())
+	pinKey := func(home *Log, key string) {
+		pin := &policypb.KeyPin{Studio: "a", Key: []byte(key), PreviousKey: home.GetPolicy().GetPinnedKey("a")}
+		require.NoError(t, home.AddLocalRecord(&policypb.Record{Pins: []*policypb.KeyPin{pin}}, nil))
+	}
+	pinKey(first, "old")
+	pinKey(second, "new")
+	merged := coordinator.openLog(append(first.copyRecords(), second.copyRecords()...))
+	for _, key := range []string{"old", "new", ""} {
+		require.True(t, merged.GetPolicy().HasKeyChanged("a", []byte(key)))
+	}
+	pinKey(merged, "new")
+	require.False(t, merged.GetPolicy().HasKeyChanged("a", []byte("new")))
+}

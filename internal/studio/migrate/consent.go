@@ -1,0 +1,119 @@
+package migrate
+
+import (
+	"encoding/hex"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/catalog"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+)
+
+const (
+	pendingSharingFile = "identity/sharing-pending"
+	mixDecisionsFile   = "identity/mix-decisions.json"
+	descriptionsFile   = "identity/descriptions.json"
+	// sealingKeysFile stays, because it also holds the private keys.
+	sealingKeysFile = "identity/sealing-keys.json"
+)
+
+func init() {
+	registerStep(step{
+		name: "consent", run: migrateConsent,
+		oldFiles: []string{pendingSharingFile, "identity/.sharing-pending-marker", "identity/sharing-revision.json"},
+	})
+	registerStep(step{name: "mix decisions", oldFiles: []string{mixDecisionsFile}, run: migrateMixDecisions})
+	registerStep(step{name: "unconfirmed join", run: migrateUnconfirmedJoin})
+	registerStep(step{name: "pinned keys", run: migratePins})
+	registerStep(step{name: "descriptions", oldFiles: []string{descriptionsFile}, run: migrateDescriptions})
+}
+
+func hasAnyFile(home string, names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		_, err := os.Stat(filepath.Join(home, name))
+		return err == nil
+	})
+}
+
+// migrateConsent leaves the consent of a home in which no agent has run to decisions.Log.ImportEnrollment. A wider consent that
+// the coordinator has not confirmed ends at the first report.
+func migrateConsent(home string, batch *records.Batch) error {
+	sharing := pki.ReadSharing(home)
+	if sharing == nil && hasAnyFile(home, pendingSharingFile) {
+		// The lost profile may have had any unconfirmed restriction.
+		sharing = &apiv1.Sharing{RequiresApproval: true, ForbidsPrivateRequests: true}
+	}
+	if sharing == nil || !hasAnyFile(home, "identity/owner-token", sealingKeysFile, pendingSharingFile) {
+		return nil
+	}
+	if credentials, err := pki.ReadCertificates(home); err == nil {
+		decisions.MarkEnrollmentImported(batch, credentials.GetIdentity().KeyFingerprint)
+	}
+	styles, isForbidden := policy.ListStyleSharing(sharing, policy.ListStyleNames(sharing)...), sharing.GetForbidsPrivateRequests()
+	// The restriction matters if another baseline applies: either may be the later one.
+	return errors.Join(
+		putDecision(batch, &policypb.Record{Kind: policypb.Kind_KIND_BASELINE, BaselineName: "consent", Sharing: styles}),
+		putDecision(batch, &policypb.Record{Sharing: styles, ForbidsPrivateRequests: &isForbidden, WithdrawsOtherStyles: true}),
+	)
+}
+
+// migrateUnconfirmedJoin makes a home stale that has replaced a lost one, and whose owner has not yet repeated its sharing.
+func migrateUnconfirmedJoin(home string, batch *records.Batch) error {
+	if !hasAnyFile(home, "identity/expected-revisions.json") {
+		return nil
+	}
+	return putDecision(batch, &policypb.Record{Gap: &policypb.Gap{MissingIds: []uint64{0}}})
+}
+
+func migrateMixDecisions(home string, batch *records.Batch) error {
+	// The keys are genesis hashes in hexadecimal.
+	var old struct {
+		Approvals     map[string]uint64 `json:"approvals"`
+		Departures    map[string]string `json:"departures"`
+		UnsealedMixes map[string]uint64 `json:"unsealed_mixes"`
+	}
+	err := readOldFile(home, mixDecisionsFile, 1, &old)
+	keys := slices.AppendSeq(slices.AppendSeq(slices.Collect(maps.Keys(old.Approvals)), maps.Keys(old.Departures)), maps.Keys(old.UnsealedMixes))
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	slices.Sort(keys)
+	record := &policypb.Record{}
+	for _, key := range slices.Compact(keys) {
+		hash, decodeErr := hex.DecodeString(key)
+		err = errors.Join(err, decodeErr)
+		record.Mixes = append(record.Mixes, &policypb.MixDecision{
+			GenesisHash: hash, Departure: old.Departures[key], IsApproved: old.Approvals[key] != 0, PredatesPin: old.UnsealedMixes[key] != 0,
+		})
+	}
+	return errors.Join(err, putDecision(batch, record))
+}
+
+func migratePins(home string, batch *records.Batch) error {
+	var old struct {
+		PinnedKeys map[string][]byte `json:"pinned_keys"`
+	}
+	err := readOldFile(home, sealingKeysFile, 2, &old)
+	for studio, key := range old.PinnedKeys {
+		pins := []*policypb.KeyPin{{Studio: studio, Key: key}}
+		err = errors.Join(err, putDecision(batch, &policypb.Record{Kind: policypb.Kind_KIND_LOCAL, Pins: pins}))
+	}
+	return err
+}
+
+func migrateDescriptions(home string, batch *records.Batch) error {
+	var old *catalog.Descriptions
+	err := readOldFile(home, descriptionsFile, 2, &old)
+	if err == nil && old != nil {
+		catalog.PutDescriptions(batch, *old)
+	}
+	return err
+}
