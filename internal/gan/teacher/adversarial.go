@@ -2,9 +2,9 @@ package teacher
 
 import (
 	"fmt"
-	"github.com/sketchmix/sketchmix/internal/gan/finder"
 	"math/rand/v2"
 
+	"github.com/sketchmix/sketchmix/internal/gan/finder"
 	"github.com/sketchmix/sketchmix/internal/gan/unet"
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
