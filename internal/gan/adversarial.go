@@ -35,6 +35,8 @@ type generatorTrainer struct {
 	meanDistance float32
 	// hasWideStripes applies averageOverStripes to the distance.
 	hasWideStripes bool
+	// addLoss, if not nil, adds a further loss on the sketches of a step.
+	addLoss func(sketches *nn.Tensor)
 }
 
 func newGeneratorTrainer(generator *network.Generator, rate float32, tuning generatorTuning) *generatorTrainer {
@@ -68,6 +70,9 @@ func (w *workspace) runGeneratorStep(t *generatorTrainer, o objective, rateFacto
 	tape := w.tape
 	sketches = t.generator.Generate(tape, o.photos, w.random)
 	embeddings = w.filters.EmbedSketches(tape, sketches)
+	if t.addLoss != nil {
+		t.addLoss(sketches)
+	}
 	residuals := tape.Combine(embeddings, 1, t.compensateTargets(tape, o.targets, embeddings), -1)
 	localWeight := min(max(maxExactVariance*maxExactVariance/(o.variance*o.variance), minLocalWeight), 1)
 	if w.isColor() {

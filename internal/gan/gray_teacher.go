@@ -8,7 +8,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan/groups"
 	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/gan/outline"
 	"github.com/sketchmix/sketchmix/internal/gan/teacher"
+	"github.com/sketchmix/sketchmix/internal/nn"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
@@ -44,6 +46,19 @@ func (p *pretraining) prepareRealPairs(ctx context.Context, sampled *dataset.Pai
 	})
 }
 
+// exteriorLoss compares the pixels outside the garment. The embeddings tolerate a line that spreads by a fraction of a pixel,
+// which is most of the error of a blend near the own style.
+type exteriorLoss struct{ meanError float32 }
+
+func (l *exteriorLoss) addLoss(tape *nn.Tape, sketches *nn.Tensor, reals batch) {
+	// A larger error than maxExactError comes from random strokes, such as wobble or dashes, which this loss would blur.
+	const maxWeight, maxExactError, meanRate = 25, 0.001, 0.02
+	exterior := tape.Clamp(tape.ApplyAffine(tape.SliceChannels(reals.photos, outline.DepthChannel, 1), -6, 0.5), 0, 1)
+	exactness := maxExactError / max(l.meanError, maxExactError)
+	residuals := tape.Multiply(tape.Combine(sketches, 1, reals.sketches, -1), exterior)
+	l.meanError += meanRate * (tape.AddSquaredError(residuals, nil, maxWeight*exactness*exactness) - l.meanError)
+}
+
 // trainGrayTeacher trains a generator on the real pairs, against a critic that is then discarded.
 func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
 	const criticRate, reportInterval = 0.008, 512
@@ -68,6 +83,7 @@ func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
 	critic := network.NewCritic(reals.channelCount)
 	network.InitializeKernels(critic.ListParameters(), p.random)
 	trainer := newGeneratorTrainer(generator, teacherRate, liveCriticTuning)
+	var exterior exteriorLoss
 	adversary := newCriticTrainer(critic, critic.ListParameters(), criticRate)
 	err = p.runSteps(ctx, 0, stepCount, func(step int) {
 		if step%reportInterval == 0 {
@@ -75,6 +91,7 @@ func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
 		}
 		pairs, rateFactor := reals.sampleBatch(p.tape, teacherBatchSize, p.CropSize, p.random), computeRateFactor(step, stepCount)
 		goal := objective{pairs.photos, p.filters.EmbedSketches(p.tape, pairs.sketches), trainer.meanDistance, critic, 1}
+		trainer.addLoss = func(sketches *nn.Tensor) { exterior.addLoss(p.tape, sketches, pairs) }
 		fakes, _ := p.runGeneratorStep(trainer, goal, rateFactor)
 		p.runCriticStep(adversary, pairs, fakes, rateFactor)
 	})
