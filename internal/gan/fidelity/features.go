@@ -73,12 +73,12 @@ func (s slopes) computeEnergy() plane.Plane {
 
 // listLongLines returns the square of the slope across each direction, after averaging along it.
 func (s slopes) listLongLines() (features []feature) {
-	const halfLength = 4.4
+	const maxRadius = 6.5 // A diagonal has longer steps, and gets half as many.
 	size := s.x.Width
 	for _, direction := range directions {
 		across := s.x.CombineValues(s.y, func(x, y float32) float32 { return x*direction.x + y*direction.y })
 		step := int(math.Round(float64(direction.x)))*size - int(math.Round(float64(direction.y)))
-		radius := int(halfLength * max(direction.x, direction.y))
+		radius := int(maxRadius * max(direction.x*direction.x, direction.y*direction.y))
 		mean, margin := plane.New(size, size), radius*(size+1)
 		for offset := -radius; offset <= radius; offset++ {
 			inner := mean.Values[margin : len(mean.Values)-margin]

@@ -30,7 +30,7 @@ type estimate struct {
 	contrast float64
 	// residuals holds each sketch's contribution to the error of mean.
 	residuals []float64
-	// isCommon is set if most sketches have the region.
+	// isCommon is set if a third of the sketches have the region.
 	isCommon bool
 }
 
@@ -40,11 +40,11 @@ func estimateMeans(profiles []Profile, tableIndex int) []estimate {
 		sum, area, count := 0.0, 1e-9, 0
 		for _, profile := range profiles {
 			part := profile[tableIndex].totals[region]
-			if sum, area = sum+part.sum, area+part.area; part.area >= 1 {
+			if sum, area = sum+part.sum, area+part.area; part.area > profile[tableIndex].minArea {
 				count++
 			}
 		}
-		result := estimate{mean: sum / area, contrast: sum / area, isCommon: 2*count > len(profiles)}
+		result := estimate{mean: sum / area, contrast: sum / area, isCommon: 3*count > len(profiles)}
 		for _, profile := range profiles {
 			part := profile[tableIndex].totals[region]
 			result.residuals = append(result.residuals, (part.sum-result.mean*part.area)/area)
@@ -57,7 +57,7 @@ func estimateMeans(profiles []Profile, tableIndex int) []estimate {
 // relateToTotals scales actual by a limited factor toward the total of expected, so that a slightly lighter pen does not add to
 // the difference of every region. It also lowers the contrast of the regions that are near the average.
 func relateToTotals(actual, expected []estimate) {
-	const maxFactor, minFillContrast = 1.3, 0.1
+	const maxFactor, minFillContrast = 1.3, 0.14
 	actualSum, expectedSum, count := 1e-9, 1e-9, 1e-9
 	for region := range actual {
 		if actual[region].isCommon && expected[region].isCommon {
@@ -72,14 +72,15 @@ func relateToTotals(actual, expected []estimate) {
 	}
 }
 
-// computeLoss returns the signed difference of actual from expected beyond two standard errors, relative to the larger contrast.
-func computeLoss(actual, expected estimate, floor float64) float64 {
+// computeLoss returns the signed difference of actual from expected beyond chance, relative to the larger contrast.
+func (t table) computeLoss(actual, expected estimate) float64 {
+	squaredErrorCount := 4 + 2*math.Log(float64(len(t.totals))) // Two standard errors, and more for the largest of many regions
 	var variance float64
 	for index, residual := range actual.residuals {
 		variance += (residual - expected.residuals[index]) * (residual - expected.residuals[index])
 	}
-	difference := actual.mean - expected.mean
-	return math.Copysign(max(0, math.Abs(difference)-2*math.Sqrt(variance)), difference) / (max(actual.contrast, expected.contrast) + floor)
+	difference := max(0, math.Abs(actual.mean-expected.mean)-math.Sqrt(squaredErrorCount*variance))
+	return math.Copysign(difference, actual.mean-expected.mean) / (max(actual.contrast, expected.contrast) + t.floor)
 }
 
 // measureExcess returns the loss by which a region of first exceeds every region of second that may correspond to it, or the
@@ -93,7 +94,7 @@ func (t table) measureExcess(first, second []estimate, region int) float64 {
 	for y := max(row-radius, 0); y <= min(row+radius, t.sideCount-1); y++ {
 		for x := max(column-radius, 0); x <= min(column+radius, t.sideCount-1); x++ {
 			if other := second[y*t.sideCount+x]; other.isCommon {
-				loss := computeLoss(first[region], other, t.floor)
+				loss := t.computeLoss(first[region], other)
 				low, high = min(low, loss), max(high, loss)
 			}
 		}
@@ -123,7 +124,7 @@ func compareTable(generated, reals []Profile, tableIndex int) (largest Differenc
 	}
 	for region := range actual {
 		for _, excess := range []float64{t.measureExcess(actual, expected, region), -t.measureExcess(expected, actual, region)} {
-			if math.Abs(excess) > largest.Loss {
+			if math.Abs(excess) > largest.Loss && (excess < 0 || !t.allowsExcess) {
 				largest = t.describeDifference(region, excess)
 			}
 		}

@@ -14,6 +14,10 @@ type table struct {
 	floor                 float64
 	sideCount             int
 	totals                []total
+	// minArea is the area above which the sketch has a region.
+	minArea float64
+	// allowsExcess is set if only a lack of the feature is a loss.
+	allowsExcess bool
 }
 
 // Profile describes one sketch in the frame of its own outline, so a freehand drawing needs no registration. All profiles have
@@ -27,6 +31,7 @@ type zone struct {
 }
 
 func (p *Profile) addTables(z zone, sideCount int, floor float64, features ...feature) {
+	const minCoverage = 0.25
 	box := z.garment.FindBounds()
 	for _, measured := range features {
 		totals := make([]total, sideCount*sideCount)
@@ -37,11 +42,15 @@ func (p *Profile) addTables(z zone, sideCount int, floor float64, features ...fe
 				region.sum, region.area = region.sum+weight*float64(measured.values.GetPixel(x, y)), region.area+weight
 			}
 		}
-		*p = append(*p, table{measured.name, z.name, floor, sideCount, totals})
+		*p = append(*p, table{
+			featureName: measured.name, zoneName: z.name, floor: floor, sideCount: sideCount, totals: totals,
+			minArea: minCoverage * float64(box.Dx()*box.Dy()) / float64(max(len(totals), 9)),
+		})
 	}
 }
 
 // addShares adds each feature relative to whole. Every sketch then counts equally, so a few printed garments cannot hide a line.
+// An excess is allowed, because a sketch that follows its photo is straighter than a freehand one.
 func (p *Profile) addShares(z zone, whole plane.Plane, floor float64, features ...feature) {
 	wholeMean, _ := whole.ComputeWeightedMoments(z.weights)
 	for _, measured := range features {
@@ -49,7 +58,9 @@ func (p *Profile) addShares(z zone, whole plane.Plane, floor float64, features .
 		if mean, _ := measured.values.ComputeWeightedMoments(z.weights); wholeMean > 0 {
 			share = total{float64(mean / wholeMean), 1}
 		}
-		*p = append(*p, table{measured.name, z.name, floor, 1, []total{share}})
+		*p = append(*p, table{
+			featureName: measured.name, zoneName: z.name, floor: floor, sideCount: 1, totals: []total{share}, allowsExcess: true,
+		})
 	}
 }
 
@@ -76,6 +87,8 @@ func ComputeProfile(sketch plane.Plane) (profile Profile) {
 	profile.addTables(interior, 1, 0.005, medium.listContrasts("medium")...)
 	profile.addTables(interior, 1, 0.005, wide.listContrasts("wide")...)
 	lines := computeSlopes(half)
-	profile.addShares(interior, lines.computeEnergy(), 0.15, lines.listLongLines()...)
+	energy, longLines := lines.computeEnergy(), lines.listLongLines()
+	profile.addShares(interior, energy, 0.015, longLines[:2]...)
+	profile.addShares(interior, energy, 0.2, longLines[2:]...) // A hatch of short strokes is still a hatch.
 	return profile
 }
