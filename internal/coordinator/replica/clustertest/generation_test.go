@@ -155,3 +155,23 @@ func TestEmptyNodeOfTwoVotersRecoversUnderItsOldID(t *testing.T) {
 		a.requireWrites(survivors...)
 	})
 }
+
+// The later survivor joined while the earlier one was down, so only the retired nodes know of it.
+func TestEarlierSurvivorNeverServesBesideAnUnknownLaterOne(t *testing.T) {
+	runWithStudios(t, 3, func(a *administrator) {
+		earlier, later := a.members[2], a.nodes[3]
+		a.stopNodes(earlier)
+		a.addMachine()
+		a.members = append(a.members, later)
+		a.addMember(a.members[0], later)
+		a.requireWrites(a.members[0], a.members[1], later)
+		a.requireRecovery(earlier)
+		a.stopNodes(earlier)
+		a.advanceTime(exchangeDuration) // Its last messages are dropped.
+		a.requireRecovery(later)
+		a.stopNodes(later)
+		a.advanceTime(exchangeDuration)
+		a.startNodes(a.members[:3]...)
+		a.requireNotServing(earlier)
+	})
+}

@@ -29,6 +29,7 @@ var ruleRemovals = []struct{ rule, file, expression, replacement, testPattern, f
 	{"witnesses", "recovery.go", "c.hasWitnessMajority() && ", "", "ReplaceEveryTimer", "lost write"},
 	{"majority of witnesses", "witness.go", "len(c.recovery.testimonies)/2+1", "1", "ReplaceEveryTimer", "lost write"},
 	{"retired member", "recovery.go", "case !hasReported || isW", "case !hasReported && member.ID != 0 || isW", "NeverServe", "stale history"},
+	{"unknown member", "recovery.go", "case member.ID == 0:", "case false:", "UnknownLater", "stale history"},
 	{"verified voter", "recovery.go", "case report.IsVerified && ", "case ", "ReplaceEveryTimer", "lost write"},
 }
 

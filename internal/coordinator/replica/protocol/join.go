@@ -9,7 +9,9 @@ const readmissionTimeoutTicks = 3 * ticksPerSecond
 // never vote again.
 func (c *Core) handleMessageWithoutData(message Message) {
 	if query := message.Query; query != nil {
-		c.sendMessage(Message{To: message.From, Report: &RecoveryReport{Nonce: query.Nonce, Incarnation: c.incarnation}})
+		c.sendMessage(Message{To: message.From, Report: &RecoveryReport{
+			Nonce: query.Nonce, Incarnation: c.incarnation, FormerNames: c.listFormerNames(),
+		}})
 	}
 	announcement := message.Membership
 	if announcement == nil || c.effects.Admission != nil {

@@ -47,3 +47,15 @@ func (c *Core) listSilentWitnesses() []string {
 	testimonies := c.recovery.testimonies
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(testimonies)), func(studio string) bool { return testimonies[studio] })
 }
+
+func (c *Core) listFormerNames() (names []string) {
+	for _, member := range c.config.KnownMembership.Membership.Members {
+		names = append(names, member.Name)
+	}
+	return names
+}
+
+func (c *Core) isMember(name string) bool {
+	_, isMember := c.latestMembership.FindByName(name)
+	return isMember
+}
