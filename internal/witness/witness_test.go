@@ -3,8 +3,10 @@ package witness_test
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -115,6 +117,18 @@ func TestColdStartEndsOnceMostStudiosHaveCalledInTurn(t *testing.T) {
 	cluster.StartNode("node-1")
 	cluster.StartNode("node-2")
 	waitForOutage(t, cluster.Admin, "waits for node-3, or for 2 more of 3 studios")
+	monitor, err := pki.OpenCredentials(cluster.GetHome(admin.AdminHomeName))
+	require.NoError(t, err)
+	httpClient := nodepool.NewHTTPClient(monitor.GetClientTLS(), nil)
+	defer httpClient.CloseIdleConnections()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+cluster.Nodes[0].ClientAddress+"/metrics", nil)
+	require.NoError(t, err)
+	response, err := httpClient.Do(request)
+	require.NoError(t, err)
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, errors.Join(err, response.Body.Close()))
+	require.Contains(t, string(metrics), `sketchmix_node_waiting{cause="witnesses"} 1`)
+
 	require.NoError(t, os.Remove(filepath.Join(pki.GetIdentityDirectory(homes[0]), pki.PinFile)))
 	startAgent(t, homes[0]) // A restored home abstains.
 	stop := startAgent(t, homes[1])

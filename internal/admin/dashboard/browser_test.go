@@ -83,6 +83,9 @@ func TestDashboardNamesWhoBlocksAMix(t *testing.T) {
 	page.WaitForText("#summary", "2 of 3 nodes healthy")
 	page.WaitUntil(`document.getElementById("staleness").hidden`)
 	page.WaitForText("#nodes .card", "node-3unreachable")
+	cluster.StopNode("node-2")
+	page.WaitForText("#warnings.outage li:first-child", "or if they are lost, run `sketchmix cluster recover`")
+	page.WaitUntil(`document.title.startsWith("UNAVAILABLE")`)
 	stopServer()
 	page.WaitForText("#warnings", "sketchmix cluster dashboard")
 }

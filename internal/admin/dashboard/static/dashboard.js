@@ -134,6 +134,8 @@ function renderStatus(status) {
   setChildren("nodes", status.nodes.map(createNodeCard));
   document.querySelector("main").hidden = false;
   document.getElementById("replicated").hidden = !status.is_available;
+  document.getElementById("warnings").classList.toggle("outage", !status.is_available);
+  document.title = `${status.is_available ? "" : "UNAVAILABLE · "}sketchmix cluster`;
   if (!status.is_available) return;
 
   setChildren("mix-counts", MIX_STATES.map((state) =>
