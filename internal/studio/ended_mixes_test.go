@@ -2,10 +2,7 @@ package studio
 
 import (
 	"bytes"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"hash/crc32"
 	"math"
 	"os"
 	"path/filepath"
@@ -240,26 +237,15 @@ func TestUsesNameAHolderWhoseMixBothTheClusterAndTheStudioHaveLost(t *testing.T)
 		require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
 		return callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetUnrecordedHolders()
 	}
-	require.Empty(t, listUnrecordedHolders())
+	member.removeSummaries()
 	member.removeState()
 	startAgents(member)
 	require.Equal(t, []string{"a"}, listUnrecordedHolders())
 }
 
-// endLogFault is the state of the end log after a lost mix. WithHolder adds a mix of the same holder before the cluster's backup.
-type endLogFault int
-
-const (
-	endLogIntact endLogFault = iota
-	endLogLost
-	endLogOlder
-	endLogOlderWithHolder
-	endLogDamagedWithHolder
-)
-
 // listHoldersAfterALaterMix returns the unrecorded holders of a selection without recorded mixes. Before that, a has received a
 // style of b in a mix that the cluster and b have lost, and then in a recorded one.
-func listHoldersAfterALaterMix(t *testing.T, fault endLogFault) []string {
+func listHoldersAfterALaterMix(t *testing.T) []string {
 	cluster, studios := enrollStudios(t, 3)
 	requester, member := studios[0], studios[1]
 	directory := t.TempDir()
@@ -267,25 +253,6 @@ func listHoldersAfterALaterMix(t *testing.T, fault endLogFault) []string {
 	member.config.Data = styles.DirectorySource(directory)
 	writeStyle(t, filepath.Join(directory, "styles", "flats"), 2, dataset.MinPairCount)
 	startAgents(requester, member)
-	hasEarlierMix := fault == endLogOlderWithHolder || fault == endLogDamagedWithHolder
-	stateDirectory, stateCopy := filepath.Dir(store.GetDirectory(member.config.Home)), t.TempDir()
-	if hasEarlierMix {
-		requester.createMix("earlier", "b")
-		requester.requireFinalState("earlier", stateComplete)
-		require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
-		member.stopAgent()
-		require.NoError(t, os.CopyFS(stateCopy, os.DirFS(stateDirectory)))
-		startAgents(member)
-	}
-	needsOlderLog := fault != endLogIntact && fault != endLogLost // Those cases must hold whenever the agent copies the list.
-	logPath := filepath.Join(member.config.Home, "ended-mixes-1")
-	var olderLog []byte
-	var err error
-	if needsOlderLog {
-		require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
-		olderLog, err = os.ReadFile(logPath)
-		require.NoError(t, err)
-	}
 	restoreCluster := backUpCluster(t, cluster)
 	requester.createMix("lost", "b")
 	requester.requireFinalState("lost", stateComplete)
@@ -293,56 +260,20 @@ func listHoldersAfterALaterMix(t *testing.T, fault endLogFault) []string {
 	require.NoError(t, err)
 	restoreCluster()
 	member.removeState()
-	if hasEarlierMix {
-		require.NoError(t, os.CopyFS(stateDirectory, os.DirFS(stateCopy)))
-	}
-	switch fault {
-	case endLogIntact:
-	case endLogLost:
-		require.NoError(t, os.Remove(logPath))
-	case endLogOlder, endLogOlderWithHolder:
-		require.NoError(t, os.WriteFile(logPath, olderLog, 0o600))
-	case endLogDamagedWithHolder:
-		require.NoError(t, os.WriteFile(logPath, append(olderLog, make([]byte, 24)...), 0o600))
-	}
+	member.removeSummaries()
 	startAgents(member)
-	if needsOlderLog {
-		require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
-	}
 	requester.createMix("recorded", "b")
 	requester.requireFinalState("recorded", stateComplete)
 	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
 	require.Empty(t, callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Style: new("")}).GetUnrecordedHolders())
-	if fault != endLogOlderWithHolder { // The known bug also affects this query.
-		require.Equal(t, []string{"a"}, callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetUnrecordedHolders())
-	}
+	require.Equal(t, []string{"a"}, callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetUnrecordedHolders())
 	uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Style: new("flats")})
 	require.Empty(t, uses.GetHolders())
 	return uses.GetUnrecordedHolders()
 }
 
-func TestOlderEndLogDoesNotHideTheHolderOfALostMix(t *testing.T) {
-	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, endLogOlder))
-}
-
-func TestDamagedEndLogDoesNotHideTheHolderOfALostMix(t *testing.T) {
-	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, endLogDamagedWithHolder))
-}
-
-func TestKnownBugOlderEndLogHidesALostMixOfARecordedHolder(t *testing.T) {
-	var violation error
-	if len(listHoldersAfterALaterMix(t, endLogOlderWithHolder)) == 0 {
-		violation = errors.New("unrecorded_holders omits the requester of the lost mix")
-	}
-	knownbug.ExpectFailure(t, "review10-home/02", violation)
-}
-
 func TestRecordedMixDoesNotHideTheHolderOfALostOne(t *testing.T) {
-	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, endLogIntact))
-}
-
-func TestRecordedMixDoesNotHideTheHolderOfALostOneWithoutTheEndLog(t *testing.T) {
-	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, endLogLost))
+	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t))
 }
 
 func TestRebuiltRecordHasTheFinalCounts(t *testing.T) {
@@ -378,25 +309,17 @@ func loseStoreAfterALoggedDrop(t *testing.T) (*coordinatortest.Cluster, *testStu
 	requester.stopAgent()
 	restoreCluster()
 	require.NoError(t, os.RemoveAll(store.GetDirectory(requester.config.Home)))
-	var endLog []byte // As if member 2 had been dropped between the storage of the generator and the completion.
-	for seed, value := range map[uint64]uint32{spec.GetSeed(): uint32(statePartial), ^spec.GetSeed(): 1 << 2} {
-		entry := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, spec.GetNumber()), seed)
-		entry = binary.BigEndian.AppendUint32(entry, value)
-		endLog = append(endLog, binary.BigEndian.AppendUint32(entry, crc32.ChecksumIEEE(entry))...)
-	}
-	require.NoError(t, os.WriteFile(filepath.Join(requester.config.Home, "ended-mixes-1"), endLog, 0o600))
+	requester.removeSummaries()
+	// As if member 2 had been dropped between the storage of the generator and the completion.
+	requester.putMigratedFacts(spec, mixes.MigratedFacts{State: statePartial, DroppedMembers: 1 << 2})
 	return cluster, requester
 }
 
-func TestKnownBugGeneratorFromBeforeALoggedDropIsShownDuringAnOutage(t *testing.T) {
+func TestLoggedDropHidesAnEarlierGeneratorOffline(t *testing.T) {
 	cluster, requester := loseStoreAfterALoggedDrop(t)
 	cluster.StopNode("restored")
 	requester.startAgent()
-	var violation error
-	if callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetGenerator() != nil {
-		violation = errors.New("the mix has a generator with the dropped style of c")
-	}
-	knownbug.ExpectFailure(t, "generator-between-drops", violation)
+	require.Nil(t, callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetGenerator())
 }
 
 func TestLoggedDropHidesAStoredGeneratorFromBeforeTheDrop(t *testing.T) {
@@ -430,12 +353,12 @@ func TestRebuiltSuccessIsNotTrainedAndTakesTheOriginalGenerator(t *testing.T) {
 			generatorDirectory, copyDirectory := store.GetGeneratorDirectory(store.GetDirectory(requester.config.Home)), t.TempDir()
 			require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(generatorDirectory)))
 			requester.removeState()
-			if !testCase.hasLoggedDrops {
-				entry := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, spec.GetNumber()), spec.GetSeed())
-				entry = binary.BigEndian.AppendUint32(entry, uint32(statePartial))
-				entry = binary.BigEndian.AppendUint32(entry, crc32.ChecksumIEEE(entry))
-				require.NoError(t, os.WriteFile(filepath.Join(requester.config.Home, "ended-mixes-1"), entry, 0o600))
+			requester.removeSummaries()
+			facts := mixes.MigratedFacts{State: statePartial}
+			if testCase.hasLoggedDrops {
+				facts.DroppedMembers = 1 << 2
 			}
+			requester.putMigratedFacts(spec, facts)
 			restoreCluster()
 			startAgents(requester)
 			require.NoError(t, requester.agent.mixes.CopyMixList(requester.ctx))
@@ -471,13 +394,13 @@ func TestRestoreReplacesARetrainedGeneratorWithTheOriginal(t *testing.T) {
 	startAgents(requester)
 	selector := &apiv1.MixSelector{Mix: "coats"}
 	coordinatortest.WaitUntil(t, "the generator is trained again", func() bool {
-		return requester.agent.store.HasGeneratorFile(number) && callAgent(requester, requester.api.GetMix, selector).GetGenerator() != nil
+		return requester.agent.store.Generators.HasGeneratorFile(number) && callAgent(requester, requester.api.GetMix, selector).GetGenerator() != nil
 	})
 	requester.stopAgent()
 	_, err := backup.RestoreArchive(&archive, requester.config.Home)
 	require.NoError(t, err)
 	startAgents(requester)
-	stored, err := requester.agent.store.GetGeneratorRecord(number)
+	stored, err := requester.agent.store.Generators.GetGeneratorRecord(number)
 	require.NoError(t, err)
 	require.False(t, mixes.HasSucceeded(stored.GetMix().GetStatus()), "the original was trained while the mix was live")
 	require.Equal(t, expected.GetDurableUnixMs(), callAgent(requester, requester.api.GetMix, selector).GetGenerator().GetDurableUnixMs())
@@ -507,7 +430,6 @@ func TestKnownBugUpgradedHomeNamesAHolderAfterALosslessRestore(t *testing.T) {
 	requester.requireFinalState("coats", stateComplete)
 	member.stopAgent()
 	backUpCluster(t, cluster)()
-	require.NoError(t, os.Remove(filepath.Join(member.config.Home, "ended-mixes-1"))) // No earlier release writes it.
 	startAgents(member)
 	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
 	var violation error

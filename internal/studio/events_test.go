@@ -2,6 +2,7 @@ package studio
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -15,9 +16,9 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -112,7 +113,8 @@ func TestFailedWriteOfARequestIsNotBlamedOnTheCoordinator(t *testing.T) {
 	_, requester := startStudiosWithOwnStyles(t)
 	request := newCreateRequest("coats", "b")
 	request.Weights = append(request.Weights, &apiv1.StudioWeight{Studio: "a", Style: "ben"})
-	require.NoError(t, os.MkdirAll(pki.GetIdentityDirectory(requester.config.Home)+"/own-styles.json/occupied", 0o700))
+	path := sealing.GetKeyringPath(requester.config.Home) // The first request marks the key as used.
+	require.NoError(t, errors.Join(os.Remove(path), os.MkdirAll(path+"/occupied", 0o700)))
 	_, err := requester.api.CreateMix(requester.ctx, connect.NewRequest(request))
 	require.Equal(t, connect.CodeInternal, connect.CodeOf(err), err)
 	require.NotContains(t, err.Error(), "did not answer")

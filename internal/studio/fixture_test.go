@@ -322,7 +322,7 @@ func (s *testStudio) requireFinalState(selector string, expected apiv1.MixState)
 func (s *testStudio) requireGenerator(selector string, studios ...string) *apiv1.GeneratorTask {
 	s.t.Helper()
 	mix := s.waitForMix(selector, "has a generator", func(mix *apiv1.LocalMix) bool { return mix.GetGenerator() != nil })
-	stored, err := s.agent.store.GetGenerator(mix.GetMix().GetSpec().GetNumber())
+	stored, err := s.agent.store.Generators.GetGenerator(mix.GetMix().GetSpec().GetNumber())
 	require.NoError(s.t, err)
 	task := &apiv1.GeneratorTask{}
 	require.NoError(s.t, proto.Unmarshal(stored.GetGenerator(), task))

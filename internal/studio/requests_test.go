@@ -52,10 +52,12 @@ func TestBlendThatIsNewerThanTheBackupReturnsOrIsReportedAsLost(t *testing.T) {
 	_, err := requester.agent.mixes.CreateMix(requester.ctx, newPartnerRequest())
 	require.NoError(t, err)
 	requester.requireBlend("coats", partnerBlend)
-	requester.restartWithout("own-styles.json")
+	requester.removeSummaries()
+	requester.restartWithout()
 	requester.requireBlend("coats", partnerBlend)
 
-	requester.restartWithout("own-styles.json", filepath.Base(sealing.GetKeyringPath("")))
+	requester.removeSummaries()
+	requester.restartWithout(filepath.Base(sealing.GetKeyringPath("")))
 	lost := requester.requireFinalState("coats", stateComplete)
 	require.Nil(t, lost.GetGenerator())
 	require.Contains(t, lost.GetExplanation(), "further styles")
@@ -70,18 +72,12 @@ func TestAbandonedRequestDoesNotChangeTheBlendOfItsID(t *testing.T) {
 	require.NoError(t, err)
 	// The agent now has no record of the accepted request.
 	cluster.StopNode("node-1")
-	requester.stopAgent()
+	requester.removeSummaries()
 	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(requester.config.Home)))
 	requester.startAgent()
 	other := newPartnerRequest()
 	other.OwnStyles[0].Weight = 1
-	path := filepath.Join(pki.GetIdentityDirectory(requester.config.Home), "own-styles.json")
-	expected, err := os.ReadFile(path)
-	require.NoError(t, err)
 	requester.abandonRequest(other)
-	actual, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, string(expected), string(actual), "a mix below feature level 3 depends on this file")
 	cluster.StartNode("node-1")
 	requester.requireBlend("coats", partnerBlend)
 }
@@ -135,7 +131,7 @@ func TestCoordinatorsDeletionAppliesToARestoredRecord(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, requester.agent.mixes.RecordResponse(deleted))
 	require.Empty(t, callAgent(requester, requester.api.ListMixes, &apiv1.ListLocalMixesRequest{}).GetMixes())
-	require.False(t, requester.agent.store.HasGeneratorFile(number))
+	require.False(t, requester.agent.store.Generators.HasGeneratorFile(number))
 }
 
 func TestAddedAccountDoesNotOwnItsPredecessorsUnansweredRequest(t *testing.T) {
@@ -183,9 +179,8 @@ func TestRepetitionOfAnEarlierReleasesRequestKeepsItsOwnStyles(t *testing.T) {
 	require.NoError(t, err)
 	requester.stopAgent()
 	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(requester.config.Home)))
-	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(requester.config.Home), "own-styles.json"),
-		[]byte(`{"format_version": 1, "mixes": {"coats": [{"studio": "a", "style": "anna", "weight": 0.75}, `+
-			`{"studio": "a", "style": "ben", "weight": 0.25}]}}`), 0o600))
+	requester.removeSummaries()
+	requester.putMigratedOwnStyles("coats")
 
 	// The agent does not run yet, so it has not copied the coordinator's list.
 	agent, err := New(requester.config)
@@ -220,7 +215,8 @@ func TestBlendThatWasRequestedBeforeLevel3AndAfterTheBackupIsMarked(t *testing.T
 	_, err = requester.agent.mixes.CreateMix(requester.ctx, undivided)
 	require.NoError(t, err)
 	requester.requireFinalState("undivided", stateComplete)
-	requester.restartWithout("own-styles.json")
+	requester.removeSummaries()
+	requester.restartWithout()
 	requester.requireBlend("undivided", map[string]float64{"a/anna": 0.8, "b": 0.2})
 	require.Equal(t, "Complete.", requester.requireFinalState("undivided", stateComplete).GetExplanation())
 }

@@ -121,7 +121,7 @@ func TestDeletedMixStaysDeletedAfterLostState(t *testing.T) {
 			requester.requireGenerator("kept", "a", "b")
 			_, err := requester.api.GetMix(requester.ctx, connect.NewRequest(&apiv1.MixSelector{Mix: "deleted"}))
 			require.ErrorContains(t, err, "no mix has")
-			generator, err := requester.agent.store.GetGenerator(number)
+			generator, err := requester.agent.store.Generators.GetGenerator(number)
 			require.NoError(t, err)
 			require.Nil(t, generator)
 		})

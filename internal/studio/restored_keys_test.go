@@ -21,7 +21,8 @@ func (s *testStudio) restartWithoutKeys() (restoreKeys func()) {
 	archived := s.t.TempDir()
 	require.NoError(s.t, os.Mkdir(pki.GetIdentityDirectory(archived), 0o700))
 	require.NoError(s.t, os.Link(sealing.GetKeyringPath(s.config.Home), sealing.GetKeyringPath(archived)))
-	s.restartWithout(filepath.Base(sealing.GetKeyringPath("")), "own-styles.json")
+	s.removeSummaries()
+	s.restartWithout(filepath.Base(sealing.GetKeyringPath("")))
 	return func() {
 		s.stopAgent()
 		require.NoError(s.t, sealing.MergeKeyrings(archived, s.config.Home))
@@ -97,9 +98,7 @@ func TestUnverifiedBlendTakesRestoredOwnStylesOnlyWithoutAGenerator(t *testing.T
 	requester.agent.compute.SetSuspended(true)
 	requester.waitForRecord(createMix("coats"), (*storepb.MixRecord).GetIsBlendUnverified)
 	requester.stopAgent()
-	const ownStyles = `[{"studio": "a", "style": "anna", "weight": 0.75}, {"studio": "a", "style": "ben", "weight": 0.25}]`
-	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(requester.config.Home), "own-styles.json"),
-		[]byte(`{"format_version": 1, "mixes": {"coats": `+ownStyles+`, "trained": `+ownStyles+`}}`), 0o600))
+	requester.putMigratedOwnStyles("coats", "trained")
 	startAgents(requester)
 	requester.requireBlend("coats", partnerBlend)
 	require.False(t, requester.requireFinalState("coats", stateComplete).GetIsBlendUnverified())

@@ -91,7 +91,7 @@ func TestMixIsFoundByNameAndStaysDeleted(t *testing.T) {
 	startAgents(requester)
 	requester.requireGenerator("other", "a", "b")
 	require.Len(t, callAgent(requester, requester.api.ListMixes, &apiv1.ListLocalMixesRequest{Filter: "SPRING"}).GetMixes(), 1)
-	generator, err := requester.agent.store.GetGenerator(number)
+	generator, err := requester.agent.store.Generators.GetGenerator(number)
 	require.NoError(t, err)
 	require.Nil(t, generator)
 	_, err = requester.api.CreateMix(requester.ctx, connect.NewRequest(request))

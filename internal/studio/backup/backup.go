@@ -78,7 +78,7 @@ func WriteArchive(output io.Writer, home string, tables *records.Store, records 
 	if err != nil {
 		return err
 	}
-	err = records.VisitGenerators(func(record *storepb.MixRecord, generator []byte) error {
+	err = records.Generators.VisitGenerators(func(record *storepb.MixRecord, generator []byte) error {
 		return writeRecord(&storepb.BackupRecord{GeneratorRecord: record, Value: generator})
 	}, reportOmission)
 	if err == nil {
@@ -128,34 +128,43 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 		return result, err
 	}
 	defer func() { err = errors.Join(err, RemoveStagingDirectories(home)) }()
-	// The store is installed by one rename, and the state directory may be a file system of its own.
-	storeStaging, err := os.MkdirTemp(pki.GetStateDirectory(home), stagingPrefix)
-	if err != nil {
-		return result, err
-	}
 	digest := sha256.New()
-	header, err := extractArchive(bufio.NewReader(io.TeeReader(input, digest)), staging, store.GetDirectory(storeStaging))
+	header, err := extractArchive(bufio.NewReader(io.TeeReader(input, digest)), staging, store.GetDirectory(staging))
 	if err != nil {
 		return result, fmt.Errorf("read the backup: %w", err)
 	}
-	owner, archiveDigest := header.GetOwner(), hex.EncodeToString(digest.Sum(nil))
-	if err := checkRestoreMarker(staging, home, archiveDigest); err != nil {
+	archive := archiveInfo{digest: hex.EncodeToString(digest.Sum(nil))}
+	if err := checkRestoreMarker(staging, home, archive.digest); err != nil {
 		return result, err
 	}
-	if owner, err = adoptStoreOwner(staging, storeStaging, home, owner); err != nil {
+	owner, err := adoptStoreOwner(staging, home, header.GetOwner())
+	if err != nil {
 		return result, err
 	}
 	var homeOwner string
 	if existing, err := pki.OpenCredentials(home); err == nil {
 		homeOwner = store.FormatOwner(existing)
 	}
-	target, err := store.CheckRestoreTarget(store.GetDirectory(storeStaging), store.GetDirectory(home), owner, homeOwner)
+	if err := store.CheckOwner(store.GetDirectory(home), owner, homeOwner); err != nil {
+		return result, err
+	}
+	source, err := store.OpenLocked(store.GetDirectory(staging), header.GetOwner())
 	if err != nil {
 		return result, err
 	}
-	result.IsStoreKept = target.Exists
-	generatorNames, err := store.SelectRestoredGenerators(store.GetDirectory(storeStaging), store.GetDirectory(home))
+	defer source.Close()
+	_, statErr := os.Stat(store.GetDirectory(home))
+	result.IsStoreKept = statErr == nil
+	destination, err := store.OpenLocked(store.GetDirectory(home), owner)
 	if err != nil {
+		return result, err
+	}
+	defer func() {
+		if err = errors.Join(err, destination.Close()); err != nil && !result.IsStoreKept {
+			err = errors.Join(err, os.RemoveAll(store.GetDirectory(home)))
+		}
+	}()
+	if err := destination.CheckMerge(source); err != nil {
 		return result, err
 	}
 	if result.DamagedFiles, err = renameDamagedFiles(staging); err != nil {
@@ -165,31 +174,13 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	if err != nil {
 		return result, err
 	}
-	archive := archiveInfo{digest: archiveDigest}
-	if archive.mixesWithoutDesignerID, err = store.ListMixesWithoutDesignerID(store.GetDirectory(storeStaging), owner); err != nil {
+	if err := result.repairAndInstallIdentity(staging, home, owner, archive); err != nil {
 		return result, err
 	}
-	if err := result.repairAndInstallIdentity(staging, home, owner, archive, target); err != nil {
+	if err := mergeTableRecords(staging, home, archivedRecords, source, destination); err != nil {
 		return result, err
 	}
-	if err := mergeTableRecords(staging, home, archivedRecords); err != nil {
-		return result, err
-	}
-	if err := recordRestoredArchive(staging, home, archiveDigest); err != nil {
-		return result, err
-	}
-	if err := moveGenerators(storeStaging, home, generatorNames); err != nil {
-		return result, err
-	}
-	if target.Exists {
-		err = store.MergeRecords(store.GetDirectory(storeStaging), store.GetDirectory(home), owner, target)
-	} else {
-		err = atomicfile.Rename(store.GetDirectory(storeStaging), store.GetDirectory(home))
-	}
-	if err != nil {
-		return result, err
-	}
-	return result, store.MergeGeneratorRecords(store.GetDirectory(home), owner)
+	return result, recordRestoredArchive(staging, home, archive.digest)
 }
 
 // RemoveStagingDirectories deletes the copies of keys, generators and photos that interrupted restores have left. The caller holds
@@ -203,22 +194,6 @@ func RemoveStagingDirectories(home string) (err error) {
 		}
 	}
 	return err
-}
-
-// moveGenerators copies each file, because the generators may be on a file system of their own.
-func moveGenerators(staging, home string, names []string) error {
-	source := store.GetGeneratorDirectory(store.GetDirectory(staging))
-	destination := store.GetGeneratorDirectory(store.GetDirectory(home))
-	if err := os.MkdirAll(destination, 0o700); err != nil {
-		return err
-	}
-	renames := newSyncGroup()
-	for _, name := range names {
-		renames.Go(func() error {
-			return atomicfile.MoveFile(filepath.Join(source, name), filepath.Join(destination, name))
-		})
-	}
-	return renames.Wait()
 }
 
 // newSyncGroup returns a group for durable writes. A file system commits concurrent ones together.
@@ -276,9 +251,9 @@ func extractRecord(record *storepb.BackupRecord, home string, records *store.Sto
 		mix := record.GetGeneratorRecord()
 		generator := &storepb.Generator{Info: mix.GetGenerator(), Generator: record.GetValue()}
 		if len(record.GetValue()) > maxConcurrentWriteBytes {
-			return records.PutGenerator(mix, generator)
+			return records.Generators.PutGenerator(mix, generator)
 		}
-		generatorWrites.Go(func() error { return records.PutGenerator(mix, generator) })
+		generatorWrites.Go(func() error { return records.Generators.PutGenerator(mix, generator) })
 		return nil
 	case strings.HasPrefix(name, "workspaces/") && name == path.Clean(name) && filepath.IsLocal(name):
 		if err := os.MkdirAll(filepath.Dir(filepath.Join(home, name)), 0o700); err != nil {

@@ -29,7 +29,7 @@ func TestRestoreReplacesNothing(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	home := cluster.EnrollStudio("studio-a").Home
 	records := openStore(t, home)
-	require.NoError(t, records.PutGenerator(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7}}},
+	require.NoError(t, records.Generators.PutGenerator(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7}}},
 		&storepb.Generator{Generator: []byte("generator")}))
 	keyring, err := sealing.OpenKeyring(home)
 	require.NoError(t, err)
@@ -61,7 +61,7 @@ func TestRestoreReplacesNothing(t *testing.T) {
 	require.Equal(t, keyring.GetPublicKey(), merged.GetPublicKey())
 	require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(enrolled.Home), "revisions-flats.json"))
 	require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(enrolled.Home), "style-membership.json"))
-	generator, err := openStore(t, enrolled.Home).GetGenerator(7)
+	generator, err := openStore(t, enrolled.Home).Generators.GetGenerator(7)
 	require.NoError(t, err)
 	require.Equal(t, "generator", string(generator.GetGenerator()))
 }

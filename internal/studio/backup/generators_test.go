@@ -23,7 +23,7 @@ func writeLocalGenerator(t *testing.T, home, genesisHash, generator string) (pat
 	records, err := store.Open(vfs.Default, store.GetDirectory(home), "studio-a", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	mix := &apiv1.Mix{Spec: &apiv1.MixSpec{Number: store.FirstLocalMix, GenesisHash: []byte(genesisHash)}}
-	require.NoError(t, records.PutGenerator(&storepb.MixRecord{Mix: mix}, &storepb.Generator{Generator: []byte(generator)}))
+	require.NoError(t, records.Generators.PutGenerator(&storepb.MixRecord{Mix: mix}, &storepb.Generator{Generator: []byte(generator)}))
 	require.NoError(t, records.Close())
 	require.NoError(t, os.RemoveAll(store.GetDirectory(home)))
 	return filepath.Join(store.GetGeneratorDirectory(store.GetDirectory(home)), fmt.Sprint(store.FirstLocalMix))
@@ -37,7 +37,7 @@ func TestRestoreBesideExistingGenerators(t *testing.T) {
 	requireRestored := func(t *testing.T, home, expected string) {
 		_, err := restoreArchive(bytes.NewReader(archive.Bytes()), home)
 		require.NoError(t, err)
-		generator, err := openStore(t, home).GetGenerator(store.FirstLocalMix)
+		generator, err := openStore(t, home).Generators.GetGenerator(store.FirstLocalMix)
 		require.NoError(t, err)
 		require.Equal(t, expected, string(generator.GetGenerator()))
 	}
@@ -80,7 +80,7 @@ func TestUnreadableFilesAreReportedAndCostOnlyThemselves(t *testing.T) {
 	home := t.TempDir()
 	_, err = restoreArchive(&archive, home)
 	require.NoError(t, err)
-	generator, err := openStore(t, home).GetGenerator(store.FirstLocalMix)
+	generator, err := openStore(t, home).Generators.GetGenerator(store.FirstLocalMix)
 	require.NoError(t, err)
 	require.Equal(t, "archived", string(generator.GetGenerator()))
 }
@@ -89,7 +89,6 @@ func TestRestoreMergesTheRecordsOfBothIdentities(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	original, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
 	files := map[string]struct{ archived, existing, expected string }{
-		"own-styles.json":  {`{"mixes":{"a":[1],"b":[2]}}`, `{"mixes":{"b":[3]}}`, `{"mixes":{"a":[1],"b":[3]}}`},
 		"revisions-1.json": {`{"changes":[1,2]}`, `{"changes":[3]}`, `{"changes":[1,2,3]}`},
 		"revisions-2.json": {`{"changes":[1,2]}`, `{"changes":[1,2,3]}`, `{"changes":[1,2,3]}`},
 	}

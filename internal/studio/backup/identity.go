@@ -17,7 +17,7 @@ import (
 )
 
 // installIdentity takes the owner of the archived store, which identifies the studio if the archived credentials are damaged.
-func (r *RestoreResult) installIdentity(staging, home, owner string, archive archiveInfo, target store.RestoreTarget) (bool, error) {
+func (r *RestoreResult) installIdentity(staging, home, owner string, archive archiveInfo) (bool, error) {
 	archived, archivedErr := pki.OpenCredentials(staging)
 	if errors.Is(archivedErr, jsonfile.ErrNewerFormat) {
 		return false, archivedErr
@@ -27,8 +27,8 @@ func (r *RestoreResult) installIdentity(staging, home, owner string, archive arc
 	case errors.Is(err, pki.ErrNoIdentity) && archivedErr != nil:
 		return false, fmt.Errorf("the backup of %s has no intact credentials.pem and profile.json; run `sketchmix studio join` "+
 			"with a new invitation in this --home, and repeat the restore", owner)
-	case errors.Is(err, pki.ErrNoIdentity) && continuesIdentity(staging, home, target.Exists):
-		return true, r.restoreKey(staging, home, archive, continuesIdentity(staging, home, target.IsLaterState))
+	case errors.Is(err, pki.ErrNoIdentity) && continuesIdentity(staging, home, r.IsStoreKept):
+		return true, r.restoreKey(staging, home, archive, sealing.HasCommonKey(staging, home))
 	case errors.Is(err, pki.ErrNoIdentity):
 		return true, restoreIdentity(staging, home, archive.digest)
 	case err != nil:
@@ -59,9 +59,9 @@ func matchConsortium(home string, existing, archived *pki.Credentials) error {
 	return nil
 }
 
-// adoptStoreOwner returns the owner of the extracted store in storeStaging, which was owner. The backup takes the consortium ID of
+// adoptStoreOwner returns the owner of the extracted store, which was owner. The backup takes the consortium ID of
 // home if that is another ID of its consortium: a home that joined after the authority was replaced does not know the first one.
-func adoptStoreOwner(staging, storeStaging, home, owner string) (string, error) {
+func adoptStoreOwner(staging, home, owner string) (string, error) {
 	archived, err := pki.OpenCredentials(staging)
 	if err != nil {
 		return owner, nil // installIdentity requires the same owner.
@@ -73,8 +73,7 @@ func adoptStoreOwner(staging, storeStaging, home, owner string) (string, error) 
 	if err := adoptConsortiumID(archived, id); err != nil {
 		return owner, err
 	}
-	newOwner := store.FormatOwner(archived)
-	return newOwner, store.ChangeOwner(store.GetDirectory(storeStaging), owner, newOwner)
+	return store.FormatOwner(archived), nil
 }
 
 // findConsortiumAlias returns the ID that home must keep for the consortium of archived, the credentials of staging, or "".
@@ -204,7 +203,7 @@ func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo,
 	r.IsOrderUnknown = isRelated && !isInHistory && history.SettingsSource != archive.digest
 	err = mergeStyleRecords(staging, home, r.IsOrderUnknown)
 	// These files describe the restored mixes. The tokens and workers of a lost machine must not be restored.
-	for _, pattern := range []string{"deleted-mixes.json", "mix-decisions.json", "own-styles.json", "revisions-*.json"} {
+	for _, pattern := range []string{"mix-decisions.json", "revisions-*.json"} {
 		err = errors.Join(err, mergeFiles(source, destination, pattern))
 	}
 	if hasKeptKey {
@@ -212,10 +211,6 @@ func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo,
 	}
 	if err == nil && !isInHistory && history.SettingsSource != archive.digest {
 		err = mergeSettings(staging, home, archive.digest, history, isRelated)
-	}
-	// The agent never deletes these, so a missing one is lost.
-	for _, pattern := range []string{"local-mix-*.json", "limits.json"} {
-		err = errors.Join(err, moveMissingFiles(source, destination, pattern))
 	}
 	if err != nil {
 		return err

@@ -136,7 +136,7 @@ func TestRestoreMergesTwoRecordsOfAMix(t *testing.T) {
 	}
 	putMix := func(records *store.Store, record *storepb.MixRecord) {
 		if record.GetGenerator() != nil {
-			require.NoError(t, records.PutGenerator(record, &storepb.Generator{Info: record.GetGenerator()}))
+			require.NoError(t, records.Generators.PutGenerator(record, &storepb.Generator{Info: record.GetGenerator()}))
 		}
 		require.NoError(t, records.PutMix(record))
 	}
@@ -159,7 +159,7 @@ func TestRestoreMergesTwoRecordsOfAMix(t *testing.T) {
 				actual, err := records.GetMix(uint64(index + 1))
 				require.NoError(t, err)
 				require.Equal(t, setNumber(testCase.expected, index).String(), actual.String())
-				stored, err := records.GetGenerator(uint64(index + 1))
+				stored, err := records.Generators.GetGenerator(uint64(index + 1))
 				require.NoError(t, err)
 				require.Equal(t, actual.GetGenerator().String(), stored.GetInfo().String())
 			}
@@ -237,7 +237,7 @@ func TestRestoreMergesIntoAStoreThatLacksTheConsortiumsFirstID(t *testing.T) {
 	require.NoError(t, adoptConsortiumID(original.Credentials, "first"))
 	archive := archiveStore(t, original.Home, func(records *store.Store) {
 		record := &storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7}, Status: &apiv1.MixStatus{}}, Name: "spring"}
-		require.NoError(t, records.PutGenerator(record, &storepb.Generator{}))
+		require.NoError(t, records.Generators.PutGenerator(record, &storepb.Generator{}))
 	})
 	useStore(t, rejoined, func(records *store.Store) { putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 10}) })
 	restoreHome(t, archive, rejoined)
@@ -254,7 +254,7 @@ func TestRestoreKeepsAGeneratorThatIsLaterThanTheBackup(t *testing.T) {
 	archive := archiveStore(t, home, func(records *store.Store) { require.NoError(t, records.PutMix(record)) })
 	record.Mix.Status.Version = 5
 	useStore(t, home, func(records *store.Store) {
-		require.NoError(t, records.PutGenerator(record, &storepb.Generator{Info: &apiv1.GeneratorInfo{Version: 5}}))
+		require.NoError(t, records.Generators.PutGenerator(record, &storepb.Generator{Info: &apiv1.GeneratorInfo{Version: 5}}))
 	})
 	require.NoError(t, os.RemoveAll(store.GetDirectory(home)))
 	restoreHome(t, archive, home)

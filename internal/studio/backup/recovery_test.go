@@ -44,7 +44,7 @@ func putSealedMix(t *testing.T, records *store.Store, name string) {
 		Mix:  &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7, Request: &apiv1.MixRequest{HeadKey: []byte("key")}}},
 		Name: name, Generator: &apiv1.GeneratorInfo{},
 	}
-	require.NoError(t, records.PutGenerator(record, &storepb.Generator{Info: record.GetGenerator(), Generator: []byte("generator")}))
+	require.NoError(t, records.Generators.PutGenerator(record, &storepb.Generator{Info: record.GetGenerator(), Generator: []byte("generator")}))
 	require.NoError(t, records.PutMix(record))
 }
 

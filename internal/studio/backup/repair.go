@@ -22,14 +22,14 @@ import (
 
 // repairAndInstallIdentity is installIdentity for a home whose identity files may be damaged. It records the outcome in r, also after
 // an error.
-func (r *RestoreResult) repairAndInstallIdentity(staging, home, owner string, archive archiveInfo, target store.RestoreTarget) error {
+func (r *RestoreResult) repairAndInstallIdentity(staging, home, owner string, archive archiveInfo) error {
 	damagedNames, err := listDamagedFiles(home)
 	if err != nil {
 		return err
 	}
-	if r.IsConsentWithdrawn, err = repairCredentials(staging, home, target.Exists); err == nil {
+	if r.IsConsentWithdrawn, err = repairCredentials(staging, home, r.IsStoreKept); err == nil {
 		previous, _ := readArchivedProfile(home)
-		r.IsIdentityRestored, err = r.installIdentity(staging, home, owner, archive, target)
+		r.IsIdentityRestored, err = r.installIdentity(staging, home, owner, archive)
 		current, _ := readArchivedProfile(home)
 		r.IsConsentRestricted = (!r.IsIdentityRestored || r.IsOrderUnknown) && !proto.Equal(previous.Sharing, current.Sharing)
 	}

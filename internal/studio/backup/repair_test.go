@@ -149,14 +149,6 @@ func TestRestoreAdoptsTheConsortiumIDOfABackupWithTheSameAuthority(t *testing.T)
 	require.ErrorContains(t, err, "in consortium first-authority")
 }
 
-func TestRestoreKeepsLocalMixesOfBothHomes(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1)
-	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
-	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "local-mix-1000000001.json"), []byte("{}"), 0o600))
-	restoreHome(t, archiveHome(t, home), rejoined)
-	require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(rejoined), "local-mix-1000000001.json"))
-}
-
 func TestRestoreIntoAnIntactHomeKeepsTheOwnersStyle(t *testing.T) {
 	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	accounts, _ := openWorkspaces(t, home)

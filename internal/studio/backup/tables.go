@@ -7,6 +7,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
@@ -19,17 +20,21 @@ func extractTableRecords(staging string) ([]records.Record, error) {
 	return archived.ListRecords(), errors.Join(archived.Close(), os.RemoveAll(records.ListPaths(staging)[0]))
 }
 
-func mergeTableRecords(staging, home string, archived []records.Record) error {
+func mergeTableRecords(staging, home string, archived []records.Record, source, destination *store.Store) error {
 	existing, err := migrate.OpenHome(home, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
+	}
+	// The first call saves the home's summaries from being replaced, and the second adds the backup's.
+	if err := errors.Join(destination.AttachTables(existing), destination.Merge(source)); err != nil {
+		return errors.Join(err, existing.Close())
 	}
 	err = existing.Update(func(batch *records.Batch) error {
 		batch.Merge(archived...)
 		return nil
 	})
 	if err == nil {
-		err = workspace.RestoreFiles(staging, home, existing)
+		err = errors.Join(destination.AttachTables(existing), workspace.RestoreFiles(staging, home, existing))
 	}
 	return errors.Join(err, existing.Close())
 }

@@ -37,7 +37,7 @@ func TestRestoreRenamesNoFileIntoADirectoryOfTheHome(t *testing.T) {
 	require.NoError(t, workspaces.AddFile(t.Context(), designer.GetID(), file, &photo))
 	records := openStore(t, original)
 	record := &storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7}}, Generator: &apiv1.GeneratorInfo{}}
-	require.NoError(t, records.PutGenerator(record, &storepb.Generator{Info: record.GetGenerator(), Generator: []byte("weights")}))
+	require.NoError(t, records.Generators.PutGenerator(record, &storepb.Generator{Info: record.GetGenerator(), Generator: []byte("weights")}))
 	require.NoError(t, records.PutMix(record))
 	require.NoError(t, writeArchive(t, &archive, original, records))
 
@@ -56,7 +56,7 @@ func TestRestoreRenamesNoFileIntoADirectoryOfTheHome(t *testing.T) {
 		return paths
 	}
 	var stagedFiles []fs.FileInfo
-	stagedGenerator := filepath.Join("state", stagingPrefix+"*", "state", "generators", "7")
+	stagedGenerator := filepath.Join(stagingPrefix+"*", "state", "generators", "7")
 	_, err := restoreArchive(io.MultiReader(&archive, endObserver(func() {
 		coordinatortest.WaitUntil(t, "the generator is staged", func() bool {
 			return len(listFiles(stagedGenerator)) == 1

@@ -134,7 +134,7 @@ func (s *Server) explainRecovery(record *storepb.MixRecord) string {
 	case mixes.IsBlendLost(record):
 		return "Its generator is not on this machine, and this studio's share is divided among further styles, which only a lost key " +
 			"can decrypt. Restore a backup."
-	case record.GetRecoveryError() == mixes.ReasonUnknownDrops && s.store.HasGeneratorFile(record.GetMix().GetSpec().GetNumber()):
+	case record.GetRecoveryError() == mixes.ReasonUnknownDrops && s.store.Generators.HasGeneratorFile(record.GetMix().GetSpec().GetNumber()):
 		return "Its generator file cannot be used, because it may have the style of a dropped member. " +
 			"Restore a backup from after the end of the mix, or request the mix again."
 	case record.GetRecoveryError() != "":

@@ -31,7 +31,7 @@ func appendHeadHolders(studios []string, holders map[[2]string]*apiv1.StyleHolde
 }
 
 // listUnrecordedHolders returns the holders that only the coordinator knows, because both it and this agent have lost their mixes.
-// If a head may be in a lost mix, any holder may have received it, so only the heads in selected exclude a holder.
+// Any holder may have received a head in a lost mix, so only the heads in selected exclude a holder.
 // Without a selection none does, because a holder of one style may hold another.
 func (s *Server) listUnrecordedHolders(selected map[[2]string]*apiv1.StyleHolder, hasSelection bool) ([]string, error) {
 	reported, err := s.store.ListStyleHolders()
@@ -42,9 +42,5 @@ func (s *Server) listUnrecordedHolders(selected map[[2]string]*apiv1.StyleHolder
 	if hasSelection {
 		recorded = appendHeadHolders(nil, selected)
 	}
-	hasUnrecordedHead, err := s.mixes.HasUnrecordedHead()
-	if err == nil && !hasUnrecordedHead {
-		recorded, err = s.addRecordedHolders(nil)
-	}
-	return slices.DeleteFunc(reported, func(studio string) bool { return slices.Contains(recorded, studio) }), err
+	return slices.DeleteFunc(reported, func(studio string) bool { return slices.Contains(recorded, studio) }), nil
 }

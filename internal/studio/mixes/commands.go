@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,7 +18,7 @@ import (
 // RenameMix stores the name of a recorded mix durably.
 func (r *Runner) RenameMix(number uint64, name string) error {
 	err := r.UpdateRecord(number, func(record *storepb.MixRecord) error {
-		record.Name = name
+		record.Name, record.RenamedUnixMs = name, max(time.Now().UnixMilli(), record.GetRenamedUnixMs()+1)
 		return nil
 	})
 	return errors.Join(err, r.store.Sync())
@@ -31,7 +32,8 @@ func (r *Runner) DeleteMix(ctx context.Context, number uint64) error {
 			return apiv1.NewInvalidRequest("mix %q has not ended; cancel it first with `sketchmix mix cancel`",
 				mix.GetSpec().GetRequest().GetId())
 		}
-		return r.addDeletion(record.GetMix().GetSpec())
+		record.IsDeleted = true
+		return nil
 	})
 	if err := errors.Join(err, r.store.Sync()); err != nil {
 		return err
@@ -54,10 +56,9 @@ func (r *Runner) EndLiveMixes(reason string) error {
 		if IsLocal(mix.spec) {
 			continue
 		}
-		// The stored status may be old, so a mix that has the studio's head may have completed with it. A mix whose end a
-		// lost store has recorded takes its drops from the end log.
-		hasSentHead := max(mix.record.GetDisclosure(), r.getLoggedDisclosure(mix.spec)) >= apiv1.Disclosure_DISCLOSURE_STYLE
-		if mix.memberIndex != 0 && mix.getMember().IsActive() && !hasSentHead && r.loggedEnds[getMixKey(mix.spec)] == 0 {
+		// The stored status may be old, so a mix that has the studio's head may have completed with it.
+		hasSentHead := mix.record.GetDisclosure() >= apiv1.Disclosure_DISCLOSURE_STYLE
+		if mix.memberIndex != 0 && mix.getMember().IsActive() && !hasSentHead {
 			status := proto.CloneOf(mix.getStatus())
 			status.Members[mix.memberIndex].DropReason = dropReasonLeft
 			err = errors.Join(err, mix.saveStatus(status))

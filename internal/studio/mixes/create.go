@@ -33,14 +33,11 @@ type Request struct {
 // CreateMix creates and records a mix. A repeated request returns the same mix.
 func (r *Runner) CreateMix(ctx context.Context, request Request) (*apiv1.Mix, error) {
 	request.Mix, request.OwnStyles = proto.CloneOf(request.Mix), normalizeOwnStyles(request.OwnStyles)
-	if err := r.waitForUsedIDs(ctx, request); err != nil {
-		return nil, err
-	}
 	mix, err := r.registerRequest(request)
 	if mix == nil && err == nil {
 		mix, err = r.sendRequest(ctx, request)
 	}
-	if err != nil || (request.Name == "" && request.RepeatedMix == 0) {
+	if err != nil || (request.Name == "" && request.RepeatedMix == 0 && !IsLocal(mix.GetSpec())) {
 		return mix, err
 	}
 	repeated, err := r.store.GetMix(request.RepeatedMix)
@@ -70,7 +67,6 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 	if err := r.storePendingRequest(request); err != nil {
 		return nil, err
 	}
-	r.ownStyles.unansweredRequests.Store(request.Mix, request.RepeatedMix)
 	mix, err := r.client.CreateMix(ctx, request.Mix)
 	if err == nil {
 		if err = r.RecordResponse(mix); err != nil {
@@ -78,7 +74,6 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 		}
 	}
 	if err == nil || apiv1.FindRefusal(err) != nil {
-		r.ownStyles.unansweredRequests.Delete(request.Mix)
 		err = cmp.Or(err, r.store.DeletePendingRequest(formatRequestKey(request.Mix)))
 	}
 	if err != nil {
@@ -92,26 +87,26 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 }
 
 // storePendingRequest makes the fields that stay in the studio durable, because the mix can be created without an answer.
-func (r *Runner) storePendingRequest(request Request) error {
+func (k *recordKeeper) storePendingRequest(request Request) error {
 	key := formatRequestKey(request.Mix)
 	if request.Name == "" && request.RepeatedMix == 0 {
-		return r.store.DeletePendingRequest(key) // An abandoned request may have had a name.
+		return k.config.Store.DeletePendingRequest(key) // An abandoned request may have had a name.
 	}
-	repeated, err := r.store.GetMix(request.RepeatedMix)
+	repeated, err := k.config.Store.GetMix(request.RepeatedMix)
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.store.PutPendingRequest(key, &storepb.MixRecord{
+	return errors.Join(k.config.Store.PutPendingRequest(key, &storepb.MixRecord{
 		Name: request.Name, RepeatedMix: request.RepeatedMix, OwnStyles: request.OwnStyles, IsBlendUnverified: repeated.GetIsBlendUnverified(),
-	}), r.store.Sync())
+	}), k.config.Store.Sync())
 }
 
 // applyPendingRequest adds the fields of storePendingRequest to the first record of a mix.
-func (r *Runner) applyPendingRequest(record *storepb.MixRecord, spec *apiv1.MixSpec) error {
-	if !r.isRequester(spec) {
+func (k *recordKeeper) applyPendingRequest(record *storepb.MixRecord, spec *apiv1.MixSpec) error {
+	if spec.GetRequester() != k.config.Studio {
 		return nil
 	}
-	pending, err := r.store.GetPendingRequest(formatRequestKey(spec.GetRequest()))
+	pending, err := k.config.Store.GetPendingRequest(formatRequestKey(spec.GetRequest()))
 	// The pending request may be a later one, which reuses the ID. Below feature level 4, a spec says only that it is a refresh.
 	request, repeatedMix := spec.GetRequest(), pending.GetRepeatedMix()
 	record.RepeatedMix = cmp.Or(request.GetRefreshedMix(), record.GetRepeatedMix())
@@ -125,26 +120,6 @@ func (r *Runner) applyPendingRequest(record *storepb.MixRecord, spec *apiv1.MixS
 
 func newUsedIDError(id string) error {
 	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED, "mix ID %q belongs to another request; choose another ID", id)
-}
-
-// ListUnansweredIDs returns the IDs of this process's requests for designer that may have created a mix that is not recorded yet.
-func (r *Runner) ListUnansweredIDs(designer string) (ids []string) {
-	for key := range r.ownStyles.unansweredRequests.Range {
-		if request := key.(*apiv1.MixRequest); request.GetDesigner() == designer {
-			ids = append(ids, request.GetId())
-		}
-	}
-	return ids
-}
-
-// findRepeatedMix returns Request.RepeatedMix of the unanswered request for spec, or 0. A mix's work can start before its answer.
-func (r *Runner) findRepeatedMix(spec *apiv1.MixSpec) uint64 {
-	for key, repeatedMix := range r.ownStyles.unansweredRequests.Range {
-		if formatRequestKey(key.(*apiv1.MixRequest)) == formatRequestKey(spec.GetRequest()) {
-			return repeatedMix.(uint64)
-		}
-	}
-	return 0
 }
 
 func normalizeOwnStyles(requested []*apiv1.StudioWeight) (normalized []*apiv1.StudioWeight) {
@@ -181,8 +156,7 @@ func isSameRequest(record *storepb.MixRecord, request Request) bool {
 	return proto.Equal(recorded, requested) && areOwnStylesEqual(record.GetOwnStyles(), request.OwnStyles) && !IsBlendLost(record)
 }
 
-// registerRequest returns the mix of a local request or of a known ID, which a restored coordinator may have forgotten. Of any
-// other request, it stores the own styles.
+// registerRequest returns the mix of a local request or of a known ID, which a restored coordinator may have forgotten.
 func (r *Runner) registerRequest(request Request) (*apiv1.Mix, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -199,7 +173,7 @@ func (r *Runner) registerRequest(request Request) (*apiv1.Mix, error) {
 	case len(request.Mix.GetCohort()) == 1:
 		return r.createLocalMix(request)
 	}
-	return nil, r.storeOwnStyles(request)
+	return nil, nil
 }
 
 // repeatsOtherMix reports whether request repeats a mix that the mix of record does not. A name passes to each refresh, so a
@@ -236,9 +210,6 @@ func (r *Runner) createLocalMix(request Request) (*apiv1.Mix, error) {
 				Members:           []*apiv1.MemberStatus{{}},
 			},
 		},
-	}
-	if err := r.writeLocalMixFile(record); err != nil {
-		return nil, err
 	}
 	mix := r.addLiveMix(record)
 	defer mix.reconcileWork()

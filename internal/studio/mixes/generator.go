@@ -132,7 +132,7 @@ func (m *liveMix) completeMix(ctx context.Context, status *apiv1.MixStatus) erro
 
 // adoptStoredGenerator reports whether the store holds the mix's current generator, and makes the mix's record show it.
 func (r *Runner) adoptStoredGenerator(mix *apiv1.Mix) (bool, error) {
-	stored, err := r.store.GetGenerator(mix.GetSpec().GetNumber())
+	stored, err := r.store.Generators.GetGenerator(mix.GetSpec().GetNumber())
 	if err != nil || !isGeneratorCurrent(stored.GetInfo(), mix.GetStatus()) {
 		return false, err
 	}
@@ -160,7 +160,7 @@ func (r *Runner) createGenerator(ctx context.Context, kind scheduler.Kind, input
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := r.store.PutGenerator(inputs.record, generator); err != nil {
+	if err := r.store.Generators.PutGenerator(inputs.record, generator); err != nil {
 		return r.group.CheckStoreError(fmt.Errorf("write the generator of mix %d: %w", number, err))
 	}
 	r.storeWarmStarts(number, result.Output.GetGenerator(), generator.GetInfo())
@@ -203,7 +203,7 @@ func (r *Runner) ReadGenerator(number uint64) (*storepb.Generator, error) {
 	if info == nil || err != nil {
 		return nil, err
 	}
-	stored, err := r.store.GetGenerator(number)
+	stored, err := r.store.Generators.GetGenerator(number)
 	if err != nil {
 		return nil, err
 	}

@@ -134,7 +134,7 @@ func (m *liveMix) getMembership() scheduler.Membership {
 func (m *liveMix) saveStatus(status *apiv1.MixStatus) error {
 	record := proto.CloneOf(m.record)
 	m.markUnrecordedUploads(record, status)
-	record.Mix.Status = mergeDrops(status, m.getStatus())
+	record.Mix.Status, record.IsStatusUnconfirmed = mergeDrops(status, m.getStatus()), false
 	if status.GetState() != apiv1.MixState_MIX_STATE_RUNNING {
 		m.paceStart = time.Time{}
 	} else if m.paceStart.IsZero() {

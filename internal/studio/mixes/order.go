@@ -4,8 +4,6 @@ package mixes
 // that it trained on or showed before. journal/version-order.md compares the designs.
 
 import (
-	"errors"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
@@ -21,17 +19,4 @@ func (m *liveMix) deliverVersion() {
 			&apiv1.Receipt{Version: m.weights.GetVersion(), Hash: m.weights.GetHash()},
 		)
 	}
-}
-
-// SyncProgress makes the versions of all records durable. It must precede the display of a mix, because a restarted agent
-// shows its stored records until it has connected. The fsync of any upload since then saves that of the store.
-func (r *Runner) SyncProgress() error {
-	r.versionLogMutex.Lock()
-	r.mutex.Lock()
-	writeCount, versions := r.progressWriteCount, r.unloggedVersions
-	r.unloggedVersions = map[mixKey]uint32{}
-	r.mutex.Unlock()
-	err := appendVersionLog(r.config.Home, versions)
-	r.versionLogMutex.Unlock()
-	return r.group.CheckStoreError(errors.Join(err, r.store.SyncThrough(writeCount)))
 }

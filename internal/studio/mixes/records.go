@@ -40,12 +40,6 @@ func (r *Runner) isRequester(spec *apiv1.MixSpec) bool { return spec.GetRequeste
 
 // loadLiveMixes restores the stored live mixes. None of them works until the session reports its current status.
 func (r *Runner) loadLiveMixes() error {
-	if err := r.reconcileLocalMixes(); err != nil {
-		return err
-	}
-	if err := r.reconcileVersionLog(); err != nil {
-		return err
-	}
 	records, err := r.store.ListLiveMixes()
 	if err != nil {
 		return err
@@ -100,19 +94,17 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	if mix != nil && !isSameMix(mix.spec, latest.GetSpec()) {
 		return nil, cmp.Or(r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reasonReplacedMix), errNumberReused)
 	}
-	hasFailed := r.hasLoggedRemoval(latest.GetSpec())
-	if mix != nil && !isFinal && !hasFailed {
+	if mix != nil && !isFinal {
 		return mix, nil
 	}
 	record, reported := &storepb.MixRecord{}, latest.GetStatus()
 	if r.isRequester(latest.GetSpec()) {
 		record.OwnStyles, record.IsBlendUnverified = r.findOwnStyles(latest.GetSpec()), r.isBlendUnverified(latest.GetSpec())
-		record.RepeatedMix = r.findRepeatedMix(latest.GetSpec())
 	}
 	if mix != nil {
 		// The client has merged only the statuses of this process.
 		record, latest = proto.CloneOf(mix.record), proto.CloneOf(latest)
-		latest.Status = mix.keepLoggedSuccess(mergeFinalStatus(mix.getStatus(), latest.GetStatus()))
+		latest.Status = mergeFinalStatus(mix.getStatus(), latest.GetStatus())
 		mix.markUnrecordedUploads(record, latest.GetStatus())
 		mix.cancel()
 		delete(r.liveMixes, number)
@@ -130,12 +122,13 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	} else if err := r.applyPendingRequest(record, latest.GetSpec()); err != nil {
 		return nil, err
 	}
-	if record.Mix = latest; hasFailed {
-		record.Mix = keepLoggedFailure(latest)
-	} else if !isFinal {
+	if record.Mix = latest; !isFinal {
 		return r.addLiveMix(record), r.saveRecord(record)
 	}
-	r.applyEndLog(record, reported)
+	if !HasSucceeded(reported) {
+		r.getMigratedFacts(latest.GetSpec()).completeRecord(record)
+		_ = r.recoverRebuiltRecord(record) // runRecoveryLoop retries.
+	}
 	err := r.saveRecord(record)
 	if r.NeedsRecovery(record) {
 		lifecycle.SendTrigger(r.recoveryTrigger) // After the write, because the recovery loop reads the store without the mutex.
@@ -181,15 +174,7 @@ func setFailedState(status *apiv1.MixStatus) {
 func (r *Runner) endLocally(mix *liveMix, state apiv1.MixState, reason string) error {
 	status := proto.CloneOf(mix.getStatus())
 	status.State, status.Reason, status.EndedUnixMs = state, reason, time.Now().UnixMilli()
-	ended := &apiv1.Mix{Spec: mix.spec, Status: status}
-	if IsLocal(mix.spec) && r.liveMixes[mix.spec.GetNumber()] == mix {
-		record := proto.CloneOf(mix.record)
-		record.Mix = ended
-		if err := r.writeLocalMixFile(record); err != nil {
-			return err
-		}
-	}
-	_, err := r.trackMix(ended)
+	_, err := r.trackMix(&apiv1.Mix{Spec: mix.spec, Status: status})
 	return err
 }
 
@@ -214,7 +199,7 @@ func isRejectedMix(err error) bool {
 
 // saveRecord stores record, which must not change afterwards, and notifies the watchers. The caller holds the mutex.
 func (r *Runner) saveRecord(record *storepb.MixRecord) (err error) {
-	spec, status := record.GetMix().GetSpec(), record.GetMix().GetStatus()
+	spec := record.GetMix().GetSpec()
 	var previous *storepb.MixRecord
 	if mix := r.liveMixes[spec.GetNumber()]; mix == nil {
 		if previous, err = r.store.GetMix(spec.GetNumber()); err != nil {
@@ -224,51 +209,7 @@ func (r *Runner) saveRecord(record *storepb.MixRecord) (err error) {
 		previous, mix.record = mix.record, record
 	}
 	defer r.notifyWatchers(spec)
-	if r.isRequester(spec) {
-		r.deletions.markIfDeleted(record)
-	}
-	if HasSucceeded(status) && !HasSucceeded(previous.GetMix().GetStatus()) && !IsLocal(spec) {
-		r.successOrdinals[spec.GetNumber()] = len(r.successOrdinals) + 1
-	}
-	err = r.putRecord(previous, record)
-	if status.GetVersion() > previous.GetMix().GetStatus().GetVersion() {
-		r.unloggedVersions[getMixKey(spec)] = status.GetVersion()
-	}
-	if held := previous.GetMix().GetStatus(); previous == nil || status.GetState().IsFinal() || status.GetVersion() > held.GetVersion() ||
-		status.CountActiveMembers() < held.CountActiveMembers() {
-		r.progressWriteCount = r.store.GetWriteCount()
-	}
-	return err
-}
-
-// GetSuccessCount returns the number of mixes with partners whose success this process has recorded.
-func (r *Runner) GetSuccessCount() int {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return len(r.successOrdinals)
-}
-
-// HasSucceededSince reports whether the success of a mix was recorded after GetSuccessCount returned successCount.
-func (r *Runner) HasSucceededSince(number uint64, successCount int) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.successOrdinals[number] > successCount
-}
-
-// putRecord stores record together with the events of its change.
-func (r *Runner) putRecord(previous, record *storepb.MixRecord) error {
-	isCopied, err := r.store.HasCopiedHistory()
-	if err != nil {
-		return err
-	}
-	events := r.config.OnChange(previous, record, previous == nil && !isCopied && r.isKnownToEarlierStore(record.GetMix()))
-	if err = r.store.PutMix(record, events...); err == nil && !isCopied && len(events) > 0 {
-		err = r.store.Sync() // After a crash, the end log would mark the lost events as emitted.
-	}
-	if err == nil {
-		r.logEnd(record)
-	}
-	return err
+	return r.putRecord(previous, record)
 }
 
 // UpdateRecord applies update to a copy of an existing record, and saves it unless update fails.

@@ -1,23 +1,16 @@
 package mixes
 
 import (
-	"log/slog"
-	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 func TestDropIsProgressThatMustBeDurableBeforeItIsShown(t *testing.T) {
-	records, err := store.Open(vfs.Default, filepath.Join(t.TempDir(), "store"), "b", slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	defer records.Close()
-	runner := &Runner{studio: "b", store: records}
+	runner := newRunnerWithStore(t, "b")
 	runner.config.OnChange = func(_, _ *storepb.MixRecord, _ bool) []*storepb.Event { return nil }
 	for _, dropReason := range []string{"", "the requester finished without it"} {
 		earlierCount := runner.progressWriteCount

@@ -25,37 +25,50 @@ const (
 	scrubInterval = 24 * time.Hour
 )
 
+// generatorTrainer is the part of the Runner that trains generators and records them.
+type generatorTrainer interface {
+	UpdateRecord(number uint64, update func(*storepb.MixRecord) error) error
+	ReadGenerator(number uint64) (*storepb.Generator, error)
+	adoptStoredGenerator(mix *apiv1.Mix) (bool, error)
+	setGenerator(record *storepb.MixRecord, info *apiv1.GeneratorInfo, sources []*apiv1.PairSource)
+	findLayout(spec *apiv1.MixSpec) (*model.Layout, error)
+	createGenerator(ctx context.Context, kind scheduler.Kind, inputs generatorInputs, reportPreview func(*storepb.Generator, float64)) error
+}
+
+// generatorRecovery finds the missing and damaged generators of finished mixes, and has them trained again.
+type generatorRecovery struct {
+	config  *Config
+	trainer generatorTrainer
+	// recoveryTrigger wakes runRecoveryLoop.
+	recoveryTrigger chan struct{}
+	// recoveringMixes holds, by number, the model's name of each mix for which recoverWithRetry runs.
+	recoveringMixes sync.Map
+}
+
+func newGeneratorRecovery(config *Config, trainer generatorTrainer) *generatorRecovery {
+	return &generatorRecovery{config: config, trainer: trainer, recoveryTrigger: make(chan struct{}, 1)}
+}
+
 // NeedsRecovery reports whether the mix was completed with a generator that this agent does not have.
-func (r *Runner) NeedsRecovery(record *storepb.MixRecord) bool {
+func (g *generatorRecovery) NeedsRecovery(record *storepb.MixRecord) bool {
 	status := record.GetMix().GetStatus()
-	return HasSucceeded(status) && r.isRequester(record.GetMix().GetSpec()) && !record.GetIsDeleted() &&
+	return HasSucceeded(status) && record.GetMix().GetSpec().GetRequester() == g.config.Studio && !record.GetIsDeleted() &&
 		!isGeneratorCurrent(record.GetGenerator(), status)
 }
 
-// GetDownloadRefusal returns why the coordinator refuses the session, if the recovery of record needs its weights, and whether that is
-// the studio's removal. It is no RecoveryError, because the studio can join again.
-func (r *Runner) GetDownloadRefusal(record *storepb.MixRecord) (message string, isRemoved bool) {
-	if IsLocal(record.GetMix().GetSpec()) {
-		return "", false
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.sessionProblem, r.isRemoved
-}
-
 // runScrubLoop reads every generator, so that a damaged one is trained again while that is possible.
-func (r *Runner) runScrubLoop(ctx context.Context) error {
+func (g *generatorRecovery) runScrubLoop(ctx context.Context) error {
 	for {
-		err := r.store.VisitMixes(func(record *storepb.MixRecord) (err error) {
-			if record.GetIsSuccessRebuilt() && r.NeedsRecovery(record) {
-				err = r.UpdateRecord(record.GetMix().GetSpec().GetNumber(), r.recoverRebuiltRecord)
-			} else if record.GetRecoveryError() != "" && r.NeedsRecovery(record) {
-				_, err = r.adoptStoredGenerator(record.GetMix()) // The owner may have copied the file back.
+		err := g.config.Store.VisitMixes(func(record *storepb.MixRecord) (err error) {
+			if record.GetIsSuccessRebuilt() && g.NeedsRecovery(record) {
+				err = g.trainer.UpdateRecord(record.GetMix().GetSpec().GetNumber(), g.recoverRebuiltRecord)
+			} else if record.GetRecoveryError() != "" && g.NeedsRecovery(record) {
+				_, err = g.trainer.adoptStoredGenerator(record.GetMix()) // The owner may have copied the file back.
 			} else if record.GetGenerator() != nil {
-				err = r.scrubGenerator(record.GetMix().GetSpec().GetNumber())
+				err = g.scrubGenerator(record.GetMix().GetSpec().GetNumber())
 			}
 			if err != nil {
-				r.logger.Warn("cannot read a generator", "mix", record.GetMix().GetSpec().GetNumber(), "error", err)
+				g.config.Logger.Warn("cannot read a generator", "mix", record.GetMix().GetSpec().GetNumber(), "error", err)
 			}
 			return ctx.Err()
 		})
@@ -68,26 +81,26 @@ func (r *Runner) runScrubLoop(ctx context.Context) error {
 // runRecoveryLoop trains missing generators again, at the lowest priority. It does not wait for a designer to ask, because
 // the coordinator deletes an ended mix's weights after its retention period. Mixes with the same model and own styles run
 // one at a time, so a missing trainer or an unusable style delays no other mix.
-func (r *Runner) runRecoveryLoop(ctx context.Context) error {
+func (g *generatorRecovery) runRecoveryLoop(ctx context.Context) error {
 	groupMutexes := map[string]*sync.Mutex{}
 	for {
-		err := r.store.VisitMixes(func(record *storepb.MixRecord) error {
+		err := g.config.Store.VisitMixes(func(record *storepb.MixRecord) error {
 			number := record.GetMix().GetSpec().GetNumber()
-			if !r.NeedsRecovery(record) || record.GetRecoveryError() != "" {
+			if !g.NeedsRecovery(record) || record.GetRecoveryError() != "" {
 				return nil
 			}
-			if _, isStarted := r.recoveringMixes.LoadOrStore(number, record.GetMix().GetSpec().GetRequest().GetModel()); !isStarted {
+			if _, isStarted := g.recoveringMixes.LoadOrStore(number, record.GetMix().GetSpec().GetRequest().GetModel()); !isStarted {
 				group := getRecoveryGroup(record)
 				groupMutex := cmp.Or(groupMutexes[group], &sync.Mutex{})
 				groupMutexes[group] = groupMutex
-				r.group.StartGoroutine(func() {
-					defer r.recoveringMixes.Delete(number)
-					r.recoverWithRetry(ctx, number, groupMutex)
+				g.config.Group.StartGoroutine(func() {
+					defer g.recoveringMixes.Delete(number)
+					g.recoverWithRetry(ctx, number, groupMutex)
 				})
 			}
 			return nil
 		})
-		if err != nil || lifecycle.WaitForTrigger(ctx, r.recoveryTrigger) != nil {
+		if err != nil || lifecycle.WaitForTrigger(ctx, g.recoveryTrigger) != nil {
 			return err
 		}
 	}
@@ -104,14 +117,14 @@ func getRecoveryGroup(record *storepb.MixRecord) string {
 	return strings.Join(names, "/")
 }
 
-func (r *Runner) recoverWithRetry(ctx context.Context, number uint64, groupMutex *sync.Mutex) {
+func (g *generatorRecovery) recoverWithRetry(ctx context.Context, number uint64, groupMutex *sync.Mutex) {
 	for attempt := 1; ; attempt++ {
 		groupMutex.Lock()
-		err := r.recoverGenerator(ctx, number)
+		err := g.recoverGenerator(ctx, number)
 		groupMutex.Unlock()
 		if _, isHeadError := errors.AsType[headError](err); isHeadError || isPermanentRefusal(err) {
 			cause := cmp.Or(apiv1.FindRefusal(err).GetMessage(), err.Error())
-			err = r.UpdateRecord(number, func(record *storepb.MixRecord) error {
+			err = g.trainer.UpdateRecord(number, func(record *storepb.MixRecord) error {
 				record.RecoveryError = cause
 				return nil
 			})
@@ -120,7 +133,7 @@ func (r *Runner) recoverWithRetry(ctx context.Context, number uint64, groupMutex
 			return
 		}
 		if attempt == 1 {
-			r.logger.Warn("cannot train a missing generator again yet", "mix", number, "error", err)
+			g.config.Logger.Warn("cannot train a missing generator again yet", "mix", number, "error", err)
 		}
 	}
 }
@@ -133,49 +146,49 @@ func isPermanentRefusal(err error) bool {
 
 // rereadGenerator is adoptStoredGenerator, repeated once after a delay if the file exists. A read error may be temporary, and a
 // generator that is trained again draws other sketches.
-func (r *Runner) rereadGenerator(ctx context.Context, mix *apiv1.Mix) (bool, error) {
-	if isStored, err := r.adoptStoredGenerator(mix); isStored || err != nil || !r.store.HasGeneratorFile(mix.GetSpec().GetNumber()) {
+func (g *generatorRecovery) rereadGenerator(ctx context.Context, mix *apiv1.Mix) (bool, error) {
+	if isStored, err := g.trainer.adoptStoredGenerator(mix); isStored || err != nil || !g.config.Store.Generators.HasGeneratorFile(mix.GetSpec().GetNumber()) {
 		return isStored, err
 	}
 	if err := clock.Sleep(ctx, lifecycle.RetryInterval); err != nil {
 		return false, err
 	}
-	return r.adoptStoredGenerator(mix)
+	return g.trainer.adoptStoredGenerator(mix)
 }
 
-func (r *Runner) recoverGenerator(ctx context.Context, number uint64) error {
-	record, err := r.store.GetMix(number)
-	if err != nil || ctx.Err() != nil || !r.NeedsRecovery(record) {
+func (g *generatorRecovery) recoverGenerator(ctx context.Context, number uint64) error {
+	record, err := g.config.Store.GetMix(number)
+	if err != nil || ctx.Err() != nil || !g.NeedsRecovery(record) {
 		return err
 	}
-	if isStored, err := r.rereadGenerator(ctx, record.GetMix()); isStored || err != nil {
+	if isStored, err := g.rereadGenerator(ctx, record.GetMix()); isStored || err != nil {
 		return err
 	}
 	if record.GetIsSuccessRebuilt() {
-		return r.UpdateRecord(number, r.recoverRebuiltRecord)
+		return g.trainer.UpdateRecord(number, g.recoverRebuiltRecord)
 	}
 	spec := record.GetMix().GetSpec()
-	if name := spec.GetRequest().GetModel(); slices.Contains(r.config.RetiredModels, name) {
+	if name := spec.GetRequest().GetModel(); slices.Contains(g.config.RetiredModels, name) {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_RETIRED, "its model %s is retired", name)
 	}
-	layout, err := r.findLayout(spec)
+	layout, err := g.trainer.findLayout(spec)
 	if err != nil {
 		return err
 	}
 	plan := layout.ResolvePlan(spec)
-	codec := r.config.NewCodec(plan)
+	codec := g.config.NewCodec(plan)
 	weights := codec.NewWeights(spec)
 	if !IsLocal(spec) {
-		if err := r.downloadWeights(ctx, record.GetMix(), plan, weights); err != nil {
+		if err := g.downloadWeights(ctx, record.GetMix(), plan, weights); err != nil {
 			return err
 		}
 	}
-	return r.createGenerator(ctx, scheduler.KindRecovery, newGeneratorInputs(record, plan, codec, weights), nil)
+	return g.trainer.createGenerator(ctx, scheduler.KindRecovery, newGeneratorInputs(record, plan, codec, weights), nil)
 }
 
-func (r *Runner) downloadWeights(ctx context.Context, mix *apiv1.Mix, plan *model.Layout, weights Weights) error {
+func (g *generatorRecovery) downloadWeights(ctx context.Context, mix *apiv1.Mix, plan *model.Layout, weights Weights) error {
 	spec, status := mix.GetSpec(), mix.GetStatus()
-	err := r.client.GetVersions(ctx, client.KnownMix{Mix: spec.GetNumber(), Hash: spec.GetGenesisHash()},
+	err := g.config.Client.GetVersions(ctx, client.KnownMix{Mix: spec.GetNumber(), Hash: spec.GetGenesisHash()},
 		func(update *apiv1.GetVersionsResponse) error { return advanceWeights(weights, update) })
 	if err != nil {
 		return err
@@ -196,6 +209,34 @@ func (r *Runner) downloadWeights(ctx context.Context, mix *apiv1.Mix, plan *mode
 			!slices.ContainsFunc(rows, func(row *apiv1.Row) bool { return int(row.GetMemberIndex()) == index }) {
 			return headError{spec.GetRequest().GetCohort()[index].GetStudio(), errHeadMissing}
 		}
+	}
+	return nil
+}
+
+// recoverRebuiltRecord is the whole recovery of a record with IsSuccessRebuilt, which is never trained. It takes the generator and its
+// status from the generator's file, or sets RecoveryError if that is absent or may precede a drop.
+func (g *generatorRecovery) recoverRebuiltRecord(record *storepb.MixRecord) error {
+	if !record.GetIsSuccessRebuilt() || !g.NeedsRecovery(record) {
+		return nil
+	}
+	spec, rebuilt := record.GetMix().GetSpec(), record.GetMix().GetStatus()
+	stored, err := g.config.Store.Generators.GetGeneratorRecord(spec.GetNumber())
+	if err != nil {
+		return err
+	}
+	record.RecoveryError = cmp.Or(rebuilt.GetReason(), "the coordinator lacks its end; it was probably restored from an older backup")
+	if stored == nil || !isSameMix(spec, stored.GetMix().GetSpec()) {
+		return nil
+	}
+	status := stored.GetMix().GetStatus()
+	if rebuilt.GetReason() == ReasonUnknownDrops && !HasSucceeded(status) && canSurviveDrop(status) {
+		return nil
+	}
+	status.State, status.EndedUnixMs = rebuilt.GetState(), rebuilt.GetEndedUnixMs()
+	if info := stored.GetGenerator(); isGeneratorCurrent(info, status) && !hasDroppedStyle(info, record.GetMix()) &&
+		status.GetVersion() >= rebuilt.GetVersion() {
+		record.Mix.Status, record.Generator = status, nil
+		g.trainer.setGenerator(record, info, nil)
 	}
 	return nil
 }

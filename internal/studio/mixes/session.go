@@ -11,6 +11,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 // sessionRetryInterval follows a failure that the client does not retry, such as a rejected certificate. The agent keeps
@@ -44,6 +45,17 @@ func (r *Runner) runSessionLoop(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// GetDownloadRefusal returns why the coordinator refuses the session, if the recovery of record needs its weights, and whether that is
+// the studio's removal. It is no RecoveryError, because the studio can join again.
+func (r *Runner) GetDownloadRefusal(record *storepb.MixRecord) (message string, isRemoved bool) {
+	if IsLocal(record.GetMix().GetSpec()) {
+		return "", false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.sessionProblem, r.isRemoved
 }
 
 // setSessionProblem also sets the result of GetSessionRefusal. The caller holds the mutex.
@@ -213,9 +225,5 @@ func (r *Runner) CopyMixList(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	holders := r.client.GetStyleHolders()
-	if len(holders) == 0 {
-		r.markEndLogComplete()
-	}
-	return errors.Join(r.logMissingHead(holders), r.store.AddStyleHolders(holders), r.markHistoryCopied())
+	return errors.Join(r.store.AddStyleHolders(r.client.GetStyleHolders()), r.markHistoryCopied())
 }

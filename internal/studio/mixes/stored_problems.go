@@ -6,8 +6,8 @@ import (
 )
 
 // scrubGenerator reads the generator of a mix, and marks the mix poor if the generator has a problem that its verdict lacks.
-func (r *Runner) scrubGenerator(number uint64) error {
-	stored, err := r.ReadGenerator(number)
+func (g *generatorRecovery) scrubGenerator(number uint64) error {
+	stored, err := g.trainer.ReadGenerator(number)
 	if stored == nil {
 		return err
 	}
@@ -15,10 +15,10 @@ func (r *Runner) scrubGenerator(number uint64) error {
 	if problem == "" {
 		return nil
 	}
-	if err := r.store.DeleteWarmStarts(number); err != nil {
+	if err := g.config.Store.Generators.DeleteWarmStarts(number); err != nil {
 		return err
 	}
-	return r.UpdateRecord(number, func(record *storepb.MixRecord) error {
+	return g.trainer.UpdateRecord(number, func(record *storepb.MixRecord) error {
 		if styles := record.GetGenerator().GetStyles(); len(styles) > 0 {
 			styles[0].QualityProblem, record.Generator.IsConverged = problem, false // The finder is that of the first style.
 		}

@@ -117,10 +117,13 @@ func isGeneratorCurrent(info *apiv1.GeneratorInfo, status *apiv1.MixStatus) bool
 	return info != nil && info.GetVersion() == status.GetVersion() && store.CountStudios(info) == status.CountActiveMembers()
 }
 
-// GetCurrentGenerator hides a generator that still draws the style of a member that has since been dropped, and one whose mix was
+// GetCurrentGenerator hides a generator that still draws the style of a member that has, or may have, been dropped, and one whose mix was
 // cancelled between its storage and the mix's completion.
 func GetCurrentGenerator(record *storepb.MixRecord) *apiv1.GeneratorInfo {
 	status := record.GetMix().GetStatus()
+	if record.GetIsStatusUnconfirmed() && !status.GetState().IsFinal() {
+		return nil
+	}
 	if status.GetState() != apiv1.MixState_MIX_STATE_CANCELLED && isGeneratorCurrent(record.GetGenerator(), status) {
 		return record.GetGenerator()
 	}

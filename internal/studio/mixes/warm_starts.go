@@ -33,7 +33,7 @@ func hasSameAncestry(earlier, mix *apiv1.Mix) bool {
 
 // addWarmStarts gives each member of task the newest warm start that it may use. styles describes the members.
 func (r *Runner) addWarmStarts(task *apiv1.GeneratorTask, mix *apiv1.Mix, styles []*apiv1.GeneratorStyle) {
-	numbers, _ := r.store.ListWarmStartMixes() // Training works without warm starts.
+	numbers, _ := r.store.Generators.ListWarmStartMixes() // Training works without warm starts.
 	for _, number := range numbers {
 		record, _ := r.store.GetMix(number)
 		if record.GetMix().GetSpec().GetRequest().GetModel() != task.GetModel() ||
@@ -44,7 +44,7 @@ func (r *Runner) addWarmStarts(task *apiv1.GeneratorTask, mix *apiv1.Mix, styles
 		if !slices.ContainsFunc(indexes, func(index int) bool { return len(task.GetMembers()[index].GetWarmStart()) == 0 }) {
 			continue
 		}
-		warmStarts := r.store.GetWarmStarts(number)
+		warmStarts := r.store.Generators.GetWarmStarts(number)
 		for i, index := range indexes[:min(len(indexes), len(warmStarts))] {
 			if member := task.GetMembers()[index]; len(member.GetWarmStart()) == 0 {
 				member.WarmStart = warmStarts[i]
@@ -68,9 +68,9 @@ func (r *Runner) storeWarmStarts(number uint64, result *apiv1.GeneratorResult, i
 			warmStarts[i], hasWarmStart = style.GetWarmStart(), true
 		}
 	}
-	err := r.store.DeleteWarmStarts(number)
+	err := r.store.Generators.DeleteWarmStarts(number)
 	if hasWarmStart {
-		err = r.store.PutWarmStarts(number, warmStarts)
+		err = r.store.Generators.PutWarmStarts(number, warmStarts)
 	}
 	if err != nil {
 		r.logger.Warn("cannot store warm starts", "mix", number, "error", err)

@@ -19,16 +19,19 @@ type Reader interface {
 
 // Batch collects the writes of one Update. A write that cannot be encoded fails that Update.
 type Batch struct {
-	committed, writes recordSet
-	clock             *uint64
-	usesReserve       bool
-	baseVersion       uint64
-	commitCallbacks   []func()
-	err               error
+	committed, writes      recordSet
+	clock                  *uint64
+	usesReserve, skipsSync bool
+	baseVersion            uint64
+	commitCallbacks        []func()
+	err                    error
 }
 
 // UseReserve lets the batch use the disk space that is reserved for restrictions, so that it commits on a full disk.
 func (b *Batch) UseReserve() { b.usesReserve = true }
+
+// SkipSync lets a power loss undo the batch until the next Update without SkipSync, even an empty one.
+func (b *Batch) SkipSync() { b.skipsSync = true }
 
 // OnCommit runs callback once the batch is durable and visible, before the next Update begins. It must not call Update.
 func (b *Batch) OnCommit(callback func()) { b.commitCallbacks = append(b.commitCallbacks, callback) }

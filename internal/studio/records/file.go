@@ -121,21 +121,21 @@ func (f *file) rewrite(records []Record) error {
 }
 
 // commit makes writes durable in the file. If the file needs a rewrite for which the disk has no space, it still appends them.
-func (f *file) commit(committed recordSet, writes []Record, usesReserve bool) error {
+func (f *file) commit(writes []Record, batch *Batch) error {
 	if _, err := os.Stat(f.path); err != nil {
 		f.usedBytes = 0
 	}
 	if f.usedBytes == 0 || f.isOutdated || f.usedBytes > max(2*f.liveBytes, minCompactionBytes) {
-		if err := f.rewrite(append(committed.listSorted(), writes...)); err == nil || f.usedBytes == 0 {
+		if err := f.rewrite(append(batch.committed.listSorted(), writes...)); err == nil || f.usedBytes == 0 {
 			return err
 		}
 	}
-	err := f.appendBatch(writes, usesReserve)
+	err := f.appendBatch(writes, batch)
 	f.isOutdated = f.isOutdated || err != nil
 	return err
 }
 
-func (f *file) appendBatch(writes []Record, usesReserve bool) error {
+func (f *file) appendBatch(writes []Record, batch *Batch) error {
 	content, err := encodeLines(line{Records: writes})
 	if err != nil {
 		return err
@@ -149,14 +149,16 @@ func (f *file) appendBatch(writes []Record, usesReserve bool) error {
 	}
 	defer output.Close()
 	end := f.usedBytes + int64(len(content))
-	if err := allocateSpace(output, end+reserveBytes); err != nil && !usesReserve {
+	if err := allocateSpace(output, end+reserveBytes); err != nil && !batch.usesReserve && len(writes) > 0 {
 		return err
 	}
 	if _, err := output.WriteAt(content, f.usedBytes); err != nil {
 		return err
 	}
-	if err := output.Sync(); err != nil {
-		return err
+	if !batch.skipsSync {
+		if err := output.Sync(); err != nil {
+			return err
+		}
 	}
 	f.usedBytes = end
 	return nil

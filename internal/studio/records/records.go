@@ -85,9 +85,9 @@ type Store struct {
 	lock   *flock.Flock
 
 	// writeMutex serializes batches, and guards the following fields. It is taken before mutex.
-	writeMutex sync.Mutex
-	files      []*file
-	isClosed   bool
+	writeMutex                 sync.Mutex
+	files                      []*file
+	isClosed, hasUnsyncedBatch bool
 	// clock is the Unix time of the latest write, in microseconds. It rises with each write.
 	clock uint64
 
@@ -150,7 +150,7 @@ func (s *Store) logWriteError(failed *file, err error) {
 	}
 }
 
-// Close releases the lock. Every batch is already durable.
+// Close releases the lock.
 func (s *Store) Close() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
@@ -173,10 +173,14 @@ func (s *Store) Update(fill func(*Batch) error) error {
 	if err := fill(batch); err != nil || batch.err != nil {
 		return cmp.Or(err, batch.err)
 	}
-	if writes := batch.writes.listSorted(); len(writes) > 0 {
-		if err := s.writeFilesLocked(writes, batch.usesReserve); err != nil {
+	writes := batch.writes.listSorted()
+	if len(writes) > 0 || (s.hasUnsyncedBatch && !batch.skipsSync) {
+		if err := s.writeFilesLocked(writes, batch); err != nil {
 			return err
 		}
+		s.hasUnsyncedBatch = batch.skipsSync
+	}
+	if len(writes) > 0 {
 		s.mutex.Lock()
 		s.records.merge(writes...)
 		close(s.changed)
@@ -190,12 +194,12 @@ func (s *Store) Update(fill func(*Batch) error) error {
 }
 
 // writeFilesLocked succeeds if writes are durable in at least one file.
-func (s *Store) writeFilesLocked(writes []Record, usesReserve bool) error {
+func (s *Store) writeFilesLocked(writes []Record, batch *Batch) error {
 	errs := make([]error, len(s.files))
 	var writers sync.WaitGroup
 	for i, target := range s.files {
 		writers.Go(func() {
-			errs[i] = target.commit(s.records, writes, usesReserve)
+			errs[i] = target.commit(writes, batch)
 			s.logWriteError(target, errs[i])
 		})
 	}

@@ -27,15 +27,15 @@ func TestOpenCompletesInterruptedRemovals(t *testing.T) {
 	record, generator, _ := newStoredMix(1)
 	record.IsDeleted = true
 	require.NoError(t, store.PutMix(record))
-	require.NoError(t, store.PutGenerator(record, generator)) // The unlink was lost.
+	require.NoError(t, store.Generators.PutGenerator(record, generator)) // The unlink was lost.
 	require.NoError(t, store.Close())
 	replaced := filepath.Join(directory, "store"+removedSuffix)
 	require.NoError(t, os.Mkdir(replaced, 0o700))
 
 	store = openDiskStore(t, directory)
 	defer store.Close()
-	require.False(t, store.HasGeneratorFile(1))
-	require.True(t, store.HasGeneratorFile(2))
+	require.False(t, store.Generators.HasGeneratorFile(1))
+	require.True(t, store.Generators.HasGeneratorFile(2))
 	require.NoDirExists(t, replaced)
 }
 

@@ -52,11 +52,11 @@ func writeState(t *testing.T) string {
 		record, generator, entry := newStoredMix(number)
 		require.NoError(
 			t,
-			errors.Join(store.PutGenerator(record, generator), store.PutMix(record), store.PutLedgerEntry(entry, number)),
+			errors.Join(store.Generators.PutGenerator(record, generator), store.PutMix(record), store.PutLedgerEntry(entry, number)),
 		)
 		require.NoError(t, store.Sync())
 		if number == storedMixCount/2 {
-			require.NoError(t, store.database.Flush())
+			require.NoError(t, store.pebble.Flush())
 		}
 	}
 	require.NoError(t, store.Close())
@@ -111,7 +111,7 @@ func countLostItems(t *testing.T, store *Store) (recordCount, generatorCount int
 			require.Nil(t, record)
 			recordCount++
 		}
-		generator, err := store.GetGenerator(number)
+		generator, err := store.Generators.GetGenerator(number)
 		require.NoError(t, err)
 		if !proto.Equal(expectedGenerator, generator) {
 			require.Nil(t, generator)
@@ -174,14 +174,14 @@ func TestOpenStoreRebuildsItself(t *testing.T) {
 	directory := writeState(t)
 	store := openDiskStore(t, directory)
 	defer store.Close()
-	require.NoError(t, store.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	require.NoError(t, store.pebble.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	tables, err := filepath.Glob(filepath.Join(directory, "store", "*.sst"))
 	require.NoError(t, err)
-	damaged := store.database
+	damaged := store.pebble
 	invertByte(t, slices.Max(tables), 0.5)
 	recordCount, generatorCount := countLostItems(t, store)
 	require.LessOrEqual(t, recordCount+generatorCount, 1)
-	require.NotSame(t, damaged, store.database)
+	require.NotSame(t, damaged, store.pebble)
 }
 
 func TestGeneratorsRestoreTheirMixesWithoutTheDatabase(t *testing.T) {

@@ -20,17 +20,17 @@ const (
 	pageBytes = 64 << 10
 )
 
-func (s *Store) openPebble(directory string, isReadOnly bool) (*pebble.DB, error) {
-	logger := pebblelog.New(s.logger)
+func (d *database) openPebble(directory string, isReadOnly bool) (*pebble.DB, error) {
+	logger := pebblelog.New(d.logger)
 	options := &pebble.Options{
-		FS: vfs.OnDiskFull(s.fileSystem, func() {
+		FS: vfs.OnDiskFull(d.fileSystem, func() {
 			logger.Fatalf("the disk of the state directory is full; free some space and start the agent again")
 		}),
 		// The default format takes damage to synced writes for the end of the log, and drops all later ones.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		Logger:             logger,
 		ReadOnly:           isReadOnly,
-		EventListener:      &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { s.isDamaged.Store(true) }},
+		EventListener:      &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { d.isDamaged.Store(true) }},
 	}
 	// A rebuild finds the envelopes in the raw files.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -59,7 +59,7 @@ func readValue(database *pebble.DB, key []byte) ([]byte, error) {
 }
 
 // checkHeader returns the format version, or 0 for an empty database.
-func (s *Store) checkHeader(database *pebble.DB) (uint64, error) {
+func (d *database) checkHeader(database *pebble.DB) (uint64, error) {
 	encoded, err := readRawValue(database, []byte{prefixFormat})
 	version, _ := binary.Uvarint(encoded)
 	if version == 0 {
@@ -72,7 +72,7 @@ func (s *Store) checkHeader(database *pebble.DB) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return version, s.checkOwner(string(owner))
+	return version, d.checkOwner(string(owner))
 }
 
 func checkFormatVersion(version uint64) error {
@@ -82,51 +82,51 @@ func checkFormatVersion(version uint64) error {
 	return nil
 }
 
-func (s *Store) checkOwner(owner string) error {
-	if owner != s.owner {
+func (d *database) checkOwner(owner string) error {
+	if owner != d.owner {
 		return fmt.Errorf("it belongs to %s, but the identity is %s; use another --home, "+
-			"or if the authority has been replaced, join again with --new-authority", owner, s.owner)
+			"or if the authority has been replaced, join again with --new-authority", owner, d.owner)
 	}
 	return nil
 }
 
-func (s *Store) writeHeader(database *pebble.DB) error {
+func (d *database) writeHeader(database *pebble.DB) error {
 	return errors.Join(
-		database.Set([]byte{prefixOwner}, []byte(s.owner), pebble.NoSync),
+		database.Set([]byte{prefixOwner}, []byte(d.owner), pebble.NoSync),
 		database.Set([]byte{prefixFormat}, binary.AppendUvarint(nil, FormatVersion), pebble.NoSync),
 		// Flush also replaces the first log file, which Pebble creates before it raises the format.
 		database.Flush())
 }
 
 // startSequence reserves this process's sequence numbers.
-func (s *Store) startSequence(database *pebble.DB) error {
+func (d *database) startSequence(database *pebble.DB) error {
 	key := []byte{prefixOpenCount}
 	encoded, err := readValue(database, key)
 	if err != nil {
 		return err
 	}
 	openCount, _ := binary.Uvarint(encoded)
-	s.sequence.Store((openCount + 1) << sequenceBitsPerOpen)
-	return s.setValue(database, key, binary.AppendUvarint(nil, openCount+1))
+	d.sequence.Store((openCount + 1) << sequenceBitsPerOpen)
+	return d.setValue(database, key, binary.AppendUvarint(nil, openCount+1))
 }
 
 // useDatabase calls use, and calls it again on a rebuilt database if the database is damaged.
-func (s *Store) useDatabase(use func(*pebble.DB) error) error {
-	s.mutex.RLock()
-	database := s.database
+func (d *database) useDatabase(use func(*pebble.DB) error) error {
+	d.mutex.RLock()
+	database := d.pebble
 	err := use(database)
-	s.mutex.RUnlock()
-	if !isCorruption(err) && !s.isDamaged.Load() {
+	d.mutex.RUnlock()
+	if !isCorruption(err) && !d.isDamaged.Load() {
 		return err
 	}
-	s.replaceDatabase(database)
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return use(s.database)
+	d.replaceDatabase(database)
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return use(d.pebble)
 }
 
-func (s *Store) getValue(key []byte) (value []byte, err error) {
-	err = s.useDatabase(func(database *pebble.DB) (err error) {
+func (d *database) getValue(key []byte) (value []byte, err error) {
+	err = d.useDatabase(func(database *pebble.DB) (err error) {
 		value, err = readValue(database, key)
 		return err
 	})
@@ -134,33 +134,33 @@ func (s *Store) getValue(key []byte) (value []byte, err error) {
 }
 
 // commitBatch is the only path of a write to an open store. Pebble panics, with its locks held, once its log has failed.
-func (s *Store) commitBatch(options *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
+func (d *database) commitBatch(options *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
 	defer func() {
 		if cause := recover(); cause != nil {
-			pebblelog.New(s.logger).Fatalf("cannot write to the state directory: %v", cause)
+			pebblelog.New(d.logger).Fatalf("cannot write to the state directory: %v", cause)
 		}
 	}()
-	return s.useDatabase(func(database *pebble.DB) error {
+	return d.useDatabase(func(database *pebble.DB) error {
 		batch := database.NewBatch()
 		err := fill(batch)
 		if err == nil {
 			err = batch.Commit(options)
-			s.writeCount.Add(1)
+			d.writeCount.Add(1)
 		}
 		return errors.Join(err, batch.Close())
 	})
 }
 
-func (s *Store) setValue(writer pebble.Writer, key, value []byte) error {
-	return writer.Set(key, encodeEnvelope(envelope{sequence: s.sequence.Add(1), key: key, value: value}), pebble.NoSync)
+func (d *database) setValue(writer pebble.Writer, key, value []byte) error {
+	return writer.Set(key, encodeEnvelope(envelope{sequence: d.sequence.Add(1), key: key, value: value}), pebble.NoSync)
 }
 
-func (s *Store) putValue(key, value []byte) error {
-	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return s.setValue(batch, key, value) })
+func (d *database) putValue(key, value []byte) error {
+	return d.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return d.setValue(batch, key, value) })
 }
 
-func (s *Store) deleteValue(key []byte) error {
-	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return batch.Delete(key, nil) })
+func (d *database) deleteValue(key []byte) error {
+	return d.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return batch.Delete(key, nil) })
 }
 
 // ErrStop is what a visitor returns to end an iteration without an error.
@@ -196,9 +196,9 @@ func visitRawRange(reader pebble.Reader, keys keyRange, visit func(key, raw []by
 }
 
 // visitRange reads the range page by page and holds no lock during visit, so visit may use the store and may block.
-func (s *Store) visitRange(keys keyRange, visit func(key, value []byte) error) error {
+func (d *database) visitRange(keys keyRange, visit func(key, value []byte) error) error {
 	for {
-		page, isLast, err := s.readPage(keys)
+		page, isLast, err := d.readPage(keys)
 		for i := 0; i < len(page) && err == nil; i++ {
 			err = visit(page[i].key, page[i].value)
 		}
@@ -215,9 +215,9 @@ func (s *Store) visitRange(keys keyRange, visit func(key, value []byte) error) e
 	}
 }
 
-func (s *Store) readPage(keys keyRange) (page []envelope, isLast bool, err error) {
+func (d *database) readPage(keys keyRange) (page []envelope, isLast bool, err error) {
 	sizeBytes := 0
-	err = s.useDatabase(func(database *pebble.DB) error {
+	err = d.useDatabase(func(database *pebble.DB) error {
 		page, sizeBytes = nil, 0
 		return visitRawRange(database, keys, func(_, raw []byte) error {
 			decoded, _, err := decodeEnvelope(slices.Clone(raw))

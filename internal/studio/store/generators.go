@@ -6,11 +6,11 @@ package store
 //	generator | size of the header: varint | storepb.GeneratorHeader | the generator in its model's encoding |
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,13 +27,20 @@ import (
 // maxWarmStartMixCount bounds the mixes whose warm starts are kept. A studio requests a few dozen mixes at a peak.
 const maxWarmStartMixCount = 64
 
+// Generators stores the files of generators and warm starts.
+type Generators struct {
+	// directory is that of the database.
+	directory, owner string
+	logger           *slog.Logger
+}
+
 // GetGeneratorDirectory returns the directory of the generators of the store in directory.
 func GetGeneratorDirectory(directory string) string {
 	return filepath.Join(filepath.Dir(directory), "generators")
 }
 
-func (s *Store) getWarmStartDirectory() string {
-	return filepath.Join(filepath.Dir(s.directory), "warm-starts")
+func (g *Generators) getWarmStartDirectory() string {
+	return filepath.Join(filepath.Dir(g.directory), "warm-starts")
 }
 
 func getMixPath(directory string, mix uint64) string {
@@ -57,21 +64,21 @@ func listMixFiles(directory string) (mixes []uint64, err error) {
 }
 
 // PutGenerator durably stores the generator of the mix of record.
-func (s *Store) PutGenerator(record *storepb.MixRecord, generator *storepb.Generator) error {
+func (g *Generators) PutGenerator(record *storepb.MixRecord, generator *storepb.Generator) error {
 	record = proto.CloneOf(record)
 	record.Generator = generator.GetInfo()
-	header, err := proto.Marshal(&storepb.GeneratorHeader{Owner: s.owner, Record: record})
+	header, err := proto.Marshal(&storepb.GeneratorHeader{Owner: g.owner, Record: record})
 	if err != nil {
 		return err
 	}
-	path := getMixPath(GetGeneratorDirectory(s.directory), record.GetMix().GetSpec().GetNumber())
+	path := getMixPath(GetGeneratorDirectory(g.directory), record.GetMix().GetSpec().GetNumber())
 	return blobfile.Write(path, protowire.AppendBytes(nil, header), generator.GetGenerator())
 }
 
 // GetGenerator returns the generator of a mix, without a second copy of its bytes. It also returns nil if the file is damaged, or
 // can be opened but not read, as on a bad sector.
-func (s *Store) GetGenerator(mix uint64) (*storepb.Generator, error) {
-	header, generator, err := s.readIntactGenerator(mix)
+func (g *Generators) GetGenerator(mix uint64) (*storepb.Generator, error) {
+	header, generator, err := g.readIntactGenerator(mix)
 	if header == nil {
 		return nil, err
 	}
@@ -79,29 +86,29 @@ func (s *Store) GetGenerator(mix uint64) (*storepb.Generator, error) {
 }
 
 // GetGeneratorRecord returns the record that the result of GetGenerator was trained from, or nil if that result is nil.
-func (s *Store) GetGeneratorRecord(mix uint64) (*storepb.MixRecord, error) {
-	header, _, err := s.readIntactGenerator(mix)
+func (g *Generators) GetGeneratorRecord(mix uint64) (*storepb.MixRecord, error) {
+	header, _, err := g.readIntactGenerator(mix)
 	return header.GetRecord(), err
 }
 
-func (s *Store) readIntactGenerator(mix uint64) (*storepb.GeneratorHeader, []byte, error) {
-	header, generator, err := s.readGeneratorFile(mix)
+func (g *Generators) readIntactGenerator(mix uint64) (*storepb.GeneratorHeader, []byte, error) {
+	header, generator, err := g.readGeneratorFile(mix)
 	if pathError, _ := errors.AsType[*fs.PathError](err); errors.Is(err, blobfile.ErrDamaged) ||
 		(pathError != nil && pathError.Op == "read") {
-		s.logger.Error("a generator is damaged", "mix", mix, "error", err)
+		g.logger.Error("a generator is damaged", "mix", mix, "error", err)
 		return nil, nil, nil
 	}
 	return header, generator, err
 }
 
 // HasGeneratorFile reports whether the mix has a generator, which may be damaged.
-func (s *Store) HasGeneratorFile(mix uint64) bool {
-	_, err := os.Stat(getMixPath(GetGeneratorDirectory(s.directory), mix))
+func (g *Generators) HasGeneratorFile(mix uint64) bool {
+	_, err := os.Stat(getMixPath(GetGeneratorDirectory(g.directory), mix))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func (s *Store) readGeneratorFile(mix uint64) (*storepb.GeneratorHeader, []byte, error) {
-	contents, err := blobfile.Read(getMixPath(GetGeneratorDirectory(s.directory), mix))
+func (g *Generators) readGeneratorFile(mix uint64) (*storepb.GeneratorHeader, []byte, error) {
+	contents, err := blobfile.Read(getMixPath(GetGeneratorDirectory(g.directory), mix))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, nil
 	}
@@ -120,7 +127,7 @@ func (s *Store) ReportMissingGenerators(reportOmission func(error)) error {
 	}
 	return s.VisitMixes(func(record *storepb.MixRecord) error {
 		mix := record.GetMix().GetSpec().GetNumber()
-		if !hadGenerator(record) || s.HasGeneratorFile(mix) {
+		if !hadGenerator(record) || s.Generators.HasGeneratorFile(mix) {
 			return nil
 		}
 		// A deletion changes the record before it removes the file, and may have run since the record was read.
@@ -134,10 +141,10 @@ func (s *Store) ReportMissingGenerators(reportOmission func(error)) error {
 
 // VisitGenerators visits each intact generator with the record in its file, whose generator field describes it. It calls
 // reportOmission with the error of each other one.
-func (s *Store) VisitGenerators(visit func(record *storepb.MixRecord, generator []byte) error, reportOmission func(error)) error {
-	mixes, err := listMixFiles(GetGeneratorDirectory(s.directory))
+func (g *Generators) VisitGenerators(visit func(record *storepb.MixRecord, generator []byte) error, reportOmission func(error)) error {
+	mixes, err := listMixFiles(GetGeneratorDirectory(g.directory))
 	for index := 0; index < len(mixes) && err == nil; index++ {
-		if header, generator, readErr := s.readGeneratorFile(mixes[index]); readErr != nil {
+		if header, generator, readErr := g.readGeneratorFile(mixes[index]); readErr != nil {
 			reportOmission(readErr)
 		} else if header != nil {
 			err = visit(header.GetRecord(), generator)
@@ -146,37 +153,9 @@ func (s *Store) VisitGenerators(visit func(record *storepb.MixRecord, generator 
 	return err
 }
 
-// SelectRestoredGenerators returns the file names of the generators that the closed store in sourceDirectory has, and that the
-// one in directory lacks, has damaged, has trained again, or has in a superseded state. It fails if the two use one number for
-// different mixes.
-func SelectRestoredGenerators(sourceDirectory, directory string) (names []string, err error) {
-	var readErr error
-	source, destination := &Store{directory: sourceDirectory}, &Store{directory: directory}
-	err = source.VisitGenerators(func(record *storepb.MixRecord, generator []byte) error {
-		spec := record.GetMix().GetSpec()
-		path := getMixPath(GetGeneratorDirectory(directory), spec.GetNumber())
-		existing, existingGenerator, err := destination.readGeneratorFile(spec.GetNumber())
-		if errors.Is(err, blobfile.ErrDamaged) {
-			err = nil
-		}
-		existingHash := existing.GetRecord().GetMix().GetSpec().GetGenesisHash()
-		// A generator that was migrated without its mix record has no genesis hash.
-		isMigratedCopy := (len(existingHash) == 0 || len(spec.GetGenesisHash()) == 0) && bytes.Equal(existingGenerator, generator)
-		if existing != nil && !isMigratedCopy && !bytes.Equal(existingHash, spec.GetGenesisHash()) {
-			return fmt.Errorf("%s belongs to another mix than the backup's mix %d; restore into another --home, "+
-				"or move that file away", path, spec.GetNumber())
-		}
-		if existing == nil || isGeneratorSuperseded(existing.GetRecord(), record) || isRetrainedGenerator(existing.GetRecord(), record) {
-			names = append(names, filepath.Base(path))
-		}
-		return err
-	}, func(cause error) { readErr = cause })
-	return names, cmp.Or(err, readErr)
-}
-
 // removeInterruptedWrites removes the temporary files that a crash has left, which would outlive the deletion of their mixes.
-func (s *Store) removeInterruptedWrites() error {
-	directory := GetGeneratorDirectory(s.directory)
+func (g *Generators) removeInterruptedWrites() error {
+	directory := GetGeneratorDirectory(g.directory)
 	names, err := fs.Glob(os.DirFS(directory), ".*.tmp")
 	for _, name := range names {
 		err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
@@ -191,14 +170,14 @@ func (s *Store) restoreRecordsFromGenerators() error {
 		if record, err := s.GetMix(mix); err != nil {
 			return err
 		} else if record.GetIsDeleted() {
-			if err := s.removeMixFiles(mix); err != nil {
+			if err := s.Generators.removeMixFiles(mix); err != nil {
 				return err
 			}
 			continue
 		} else if record != nil {
 			continue
 		}
-		header, _, err := s.readGeneratorFile(mix)
+		header, _, err := s.Generators.readGeneratorFile(mix)
 		if header.GetRecord().GetMix().GetStatus() == nil {
 			s.logger.Warn("cannot restore a mix from its generator", "mix", mix, "error", err)
 			continue
@@ -206,6 +185,7 @@ func (s *Store) restoreRecordsFromGenerators() error {
 		if err := s.checkOwner(header.GetOwner()); err != nil {
 			return fmt.Errorf("%s: %w", GetGeneratorDirectory(s.directory), err)
 		}
+		header.Record.IsStatusUnconfirmed = len(header.GetRecord().GetMix().GetStatus().GetMembers()) > 1
 		if err := s.PutMix(header.GetRecord()); err != nil {
 			return err
 		}
@@ -214,15 +194,15 @@ func (s *Store) restoreRecordsFromGenerators() error {
 }
 
 // ListWarmStartMixes returns the mixes whose warm starts are stored, newest first.
-func (s *Store) ListWarmStartMixes() ([]uint64, error) {
-	return listMixFiles(s.getWarmStartDirectory())
+func (g *Generators) ListWarmStartMixes() ([]uint64, error) {
+	return listMixFiles(g.getWarmStartDirectory())
 }
 
 // GetWarmStarts returns the warm starts of a mix in the order of its generator's styles, or nil if they are unreadable.
-func (s *Store) GetWarmStarts(mix uint64) [][]byte {
+func (g *Generators) GetWarmStarts(mix uint64) [][]byte {
 	stored := &storepb.WarmStarts{}
 	if contents, err := blobfile.Read(
-		getMixPath(s.getWarmStartDirectory(), mix),
+		getMixPath(g.getWarmStartDirectory(), mix),
 	); err != nil ||
 		proto.Unmarshal(contents, stored) != nil {
 		return nil
@@ -231,25 +211,25 @@ func (s *Store) GetWarmStarts(mix uint64) [][]byte {
 }
 
 // PutWarmStarts stores the warm starts of a mix, and removes those of the oldest mixes.
-func (s *Store) PutWarmStarts(mix uint64, warmStarts [][]byte) error {
+func (g *Generators) PutWarmStarts(mix uint64, warmStarts [][]byte) error {
 	encoded, err := proto.Marshal(&storepb.WarmStarts{WarmStarts: warmStarts})
-	if err := cmp.Or(err, blobfile.WriteUnsynced(getMixPath(s.getWarmStartDirectory(), mix), encoded)); err != nil {
+	if err := cmp.Or(err, blobfile.WriteUnsynced(getMixPath(g.getWarmStartDirectory(), mix), encoded)); err != nil {
 		return err
 	}
-	mixes, err := s.ListWarmStartMixes()
+	mixes, err := g.ListWarmStartMixes()
 	for _, oldMix := range mixes[min(len(mixes), maxWarmStartMixCount):] {
-		err = errors.Join(err, s.DeleteWarmStarts(oldMix))
+		err = errors.Join(err, g.DeleteWarmStarts(oldMix))
 	}
 	return err
 }
 
 // DeleteWarmStarts removes the warm starts of a mix, if there are any.
-func (s *Store) DeleteWarmStarts(mix uint64) error {
-	return os.RemoveAll(getMixPath(s.getWarmStartDirectory(), mix))
+func (g *Generators) DeleteWarmStarts(mix uint64) error {
+	return os.RemoveAll(getMixPath(g.getWarmStartDirectory(), mix))
 }
 
 // removeMixFiles durably removes the generator and the warm starts of a mix.
-func (s *Store) removeMixFiles(mix uint64) error {
-	return errors.Join(atomicfile.RemoveAll(getMixPath(s.getWarmStartDirectory(), mix)),
-		atomicfile.RemoveAll(getMixPath(GetGeneratorDirectory(s.directory), mix)))
+func (g *Generators) removeMixFiles(mix uint64) error {
+	return errors.Join(atomicfile.RemoveAll(getMixPath(g.getWarmStartDirectory(), mix)),
+		atomicfile.RemoveAll(getMixPath(GetGeneratorDirectory(g.directory), mix)))
 }

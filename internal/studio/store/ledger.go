@@ -11,15 +11,18 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
+// Ledger stores the entries of the ledger.
+type Ledger struct{ *database }
+
 // PutLedgerEntry stores entry under its time and id, replacing any entry with both.
-func (s *Store) PutLedgerEntry(entry *apiv1.LedgerEntry, id uint64) error {
-	return s.putMessage(makeKey(prefixLedger, uint64(entry.GetUnixMs()), id), entry)
+func (l *Ledger) PutLedgerEntry(entry *apiv1.LedgerEntry, id uint64) error {
+	return l.putMessage(makeKey(prefixLedger, uint64(entry.GetUnixMs()), id), entry)
 }
 
 // DeleteLedgerEntry removes the entry that PutLedgerEntry stored with the same arguments. It leaves a tombstone,
 // because a rebuild does not see deletions.
-func (s *Store) DeleteLedgerEntry(entry *apiv1.LedgerEntry, id uint64) error {
-	return s.putMessage(makeKey(prefixLedger, uint64(entry.GetUnixMs()), id), newLedgerTombstone())
+func (l *Ledger) DeleteLedgerEntry(entry *apiv1.LedgerEntry, id uint64) error {
+	return l.putMessage(makeKey(prefixLedger, uint64(entry.GetUnixMs()), id), newLedgerTombstone())
 }
 
 // newLedgerTombstone returns a partial upload of nothing. A real partial entry has a mix.
@@ -28,10 +31,10 @@ func newLedgerTombstone() *apiv1.LedgerEntry {
 }
 
 // PruneLedger deletes the entries before beforeUnixMs, except those among the newest keptCount.
-func (s *Store) PruneLedger(beforeUnixMs int64, keptCount int) error {
+func (l *Ledger) PruneLedger(beforeUnixMs int64, keptCount int) error {
 	keys, cutoff := makePrefixRange(prefixLedger), makeKey(prefixLedger, uint64(max(0, beforeUnixMs)))
 	hasExpired := false
-	err := s.visitRange(keys, func(key, _ []byte) error {
+	err := l.visitRange(keys, func(key, _ []byte) error {
 		hasExpired = bytes.Compare(key, cutoff) < 0
 		return ErrStop
 	})
@@ -39,11 +42,11 @@ func (s *Store) PruneLedger(beforeUnixMs int64, keptCount int) error {
 		return err
 	}
 	keys.isReversed = true
-	return s.visitRange(keys, func(key, _ []byte) error {
+	return l.visitRange(keys, func(key, _ []byte) error {
 		if keptCount--; keptCount >= 0 || bytes.Compare(key, cutoff) >= 0 {
 			return nil
 		}
-		err := s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+		err := l.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error {
 			return batch.DeleteRange(keys.lower, slices.Concat(key, []byte{0}), nil)
 		})
 		return cmp.Or(err, ErrStop)
@@ -51,11 +54,11 @@ func (s *Store) PruneLedger(beforeUnixMs int64, keptCount int) error {
 }
 
 // VisitLedger visits the entries from sinceUnixMs on, oldest first.
-func (s *Store) VisitLedger(sinceUnixMs int64, visit func(*apiv1.LedgerEntry) error) error {
+func (l *Ledger) VisitLedger(sinceUnixMs int64, visit func(*apiv1.LedgerEntry) error) error {
 	keys := makePrefixRange(prefixLedger)
 	keys.lower = makeKey(prefixLedger, uint64(max(0, sinceUnixMs)))
 	tombstone := newLedgerTombstone()
-	return visitMessages(s, keys, func(entry *apiv1.LedgerEntry) error {
+	return visitMessages(l.database, keys, func(entry *apiv1.LedgerEntry) error {
 		if proto.Equal(entry, tombstone) {
 			return nil
 		}
@@ -66,9 +69,9 @@ func (s *Store) VisitLedger(sinceUnixMs int64, visit func(*apiv1.LedgerEntry) er
 var ledgerReservationKey = makeTextKey(prefixEventState, "ledger reservation")
 
 // GetLedgerReservation returns the value of the latest PutLedgerReservation, or 0.
-func (s *Store) GetLedgerReservation() (uint64, error) { return s.getNumber(ledgerReservationKey) }
+func (l *Ledger) GetLedgerReservation() (uint64, error) { return l.getNumber(ledgerReservationKey) }
 
 // PutLedgerReservation stores the number of bytes that the running process may send beyond its durable entries.
-func (s *Store) PutLedgerReservation(sizeBytes uint64) error {
-	return s.putNumber(ledgerReservationKey, sizeBytes)
+func (l *Ledger) PutLedgerReservation(sizeBytes uint64) error {
+	return l.putNumber(ledgerReservationKey, sizeBytes)
 }

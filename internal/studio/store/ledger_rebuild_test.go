@@ -15,7 +15,7 @@ func TestRebuildDoesNotReturnADeletedLedgerEntry(t *testing.T) {
 	require.NoError(t, store.PutLedgerEntry(kept, 1))
 	require.NoError(t, store.PutLedgerEntry(deleted, 2))
 	require.NoError(t, store.DeleteLedgerEntry(deleted, 2))
-	store.replaceDatabase(store.database)
+	store.replaceDatabase(store.pebble)
 	var mixes []uint64
 	require.NoError(t, store.VisitLedger(0, func(entry *apiv1.LedgerEntry) error {
 		mixes = append(mixes, entry.GetMix())

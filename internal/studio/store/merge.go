@@ -1,11 +1,12 @@
 package store
 
-// This file merges the records of a backup into a store. The result never shows less disclosure or traffic than either.
+// This file merges the records of a backup, or the summaries, into a store. The result never shows less disclosure or traffic than either.
 
 import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -14,71 +15,80 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-// MergeRecords adds the mixes and the ledger of the closed store in sourceDirectory to the one in directory, which already has the
-// restored generators. The arguments and the lock are those of CheckRestoreTarget, and target is its result.
-//
-// An interrupted call can be repeated: each write is idempotent, and the newest ledger entry, which decides IsLaterState, is the last.
-func MergeRecords(sourceDirectory, directory, owner string, target RestoreTarget) error {
-	return useStorePair(sourceDirectory, directory, owner, func(source, destination *Store) error {
-		// The coordinator's list has the deletions and the uploads that are later than an added record.
-		err := destination.PutListCursor(0)
-		if !target.IsLaterState {
-			err = errors.Join(err, destination.SkipLostEventSequences())
+// CheckMerge fails if s and source use one number for different mixes.
+func (s *Store) CheckMerge(source *Store) error {
+	err := source.VisitMixes(func(archived *storepb.MixRecord) error {
+		number := archived.GetMix().GetSpec().GetNumber()
+		existing, err := s.GetMix(number)
+		if existing != nil && !isSameMix(existing, archived) {
+			return fmt.Errorf("%s has another mix than the backup under the number %d; restore into another --home", s.directory, number)
 		}
-		if err != nil {
-			return err
-		}
-		err = visitMessages(source, makePrefixRange(prefixMix), func(archived *storepb.MixRecord) error {
-			return destination.mergeMix(archived, target.IsLaterState)
-		})
-		if err != nil {
-			return err
-		}
-		return source.visitRange(makePrefixRange(prefixLedger), destination.mergeLedgerEntry)
+		return err
 	})
+	return cmp.Or(s.visitMergedGenerators(source, func(*storepb.MixRecord, *storepb.Generator) error { return nil }), err)
 }
 
-// MergeGeneratorRecords updates the mixes of the closed store in directory from the generator files that are later than their
-// records, because the files have outlived a store that a backup has replaced. The caller holds the Lock of directory.
-func MergeGeneratorRecords(directory, owner string) error {
-	return useClosedStore(directory, owner, func(records *Store) error {
-		return records.VisitGenerators(func(stored *storepb.MixRecord, _ []byte) error {
-			existing, err := records.GetMix(stored.GetMix().GetSpec().GetNumber())
-			isSameMix := existing != nil && bytes.Equal(existing.GetMix().GetSpec().GetGenesisHash(), stored.GetMix().GetSpec().GetGenesisHash())
-			if !isSameMix || !isGeneratorSuperseded(existing, stored) ||
-				stored.GetGenerator().GetVersion() < existing.GetMix().GetStatus().GetVersion() {
-				return err
-			}
-			return records.mergeMix(stored, true)
-		}, func(error) {}) // The agent handles an unreadable file as a lost generator.
-	})
-}
-
-// hasLedgerEntry reports whether s has the encoded entry in that or a later state. An overhead entry grows for an hour. A partial
-// entry is the final state of an upload, and the store has the overhead that the full entry had covered.
-func (s *Store) hasLedgerEntry(key, value []byte) (bool, error) {
-	archived := &apiv1.LedgerEntry{}
-	existing, err := getMessage[apiv1.LedgerEntry](s, key)
-	if err := errors.Join(err, proto.Unmarshal(value, archived)); err != nil {
-		return false, err
-	}
-	return existing != nil && (existing.GetIsPartial() || existing.GetSizeBytes() >= archived.GetSizeBytes()), nil
-}
-
-// mergeLedgerEntry keeps the later of two states of an entry.
-func (s *Store) mergeLedgerEntry(key, value []byte) error {
-	if hasEntry, err := s.hasLedgerEntry(key, value); err != nil || hasEntry {
+// Merge durably adds the generators, the mixes and the ledger of source, which has passed CheckMerge. An interrupted call can be repeated.
+func (s *Store) Merge(source *Store) error {
+	// The coordinator's list has the deletions and the uploads that are later than an added record.
+	err := errors.Join(s.PutListCursor(0), s.SkipLostEventSequences(), s.visitMergedGenerators(source, s.Generators.PutGenerator))
+	if err != nil {
 		return err
 	}
-	return s.putValue(key, value)
+	return errors.Join(source.VisitMixes(s.mergeMix), source.visitRange(makePrefixRange(prefixLedger), s.mergeLedgerEntry), s.Sync())
 }
 
-func (s *Store) mergeMix(archived *storepb.MixRecord, isLaterState bool) error {
+// visitMergedGenerators visits the generators of source that s lacks, has damaged, has trained again, or has in a superseded state.
+func (s *Store) visitMergedGenerators(source *Store, visit func(*storepb.MixRecord, *storepb.Generator) error) error {
+	var readErr error
+	err := source.Generators.VisitGenerators(func(record *storepb.MixRecord, generator []byte) error {
+		spec := record.GetMix().GetSpec()
+		header, existingGenerator, err := s.Generators.readIntactGenerator(spec.GetNumber())
+		existing := header.GetRecord()
+		// A generator that was migrated without its mix record has no genesis hash.
+		isMigratedCopy := (len(existing.GetMix().GetSpec().GetGenesisHash()) == 0 || len(spec.GetGenesisHash()) == 0) &&
+			bytes.Equal(existingGenerator, generator)
+		switch {
+		case err != nil:
+			return err
+		case existing != nil && !isMigratedCopy && !isSameMix(existing, record):
+			return fmt.Errorf("%s belongs to another mix than the backup's mix %d; restore into another --home, or move that file away",
+				getMixPath(GetGeneratorDirectory(s.directory), spec.GetNumber()), spec.GetNumber())
+		case existing == nil || isGeneratorSuperseded(existing, record) || isRetrainedGenerator(existing, record):
+			return visit(record, &storepb.Generator{Info: record.GetGenerator(), Generator: generator})
+		}
+		return nil
+	}, func(cause error) { readErr = cause })
+	return cmp.Or(err, readErr)
+}
+
+func isSameMix(first, second *storepb.MixRecord) bool {
+	return bytes.Equal(first.GetMix().GetSpec().GetGenesisHash(), second.GetMix().GetSpec().GetGenesisHash())
+}
+
+// mergeLedgerEntry keeps the later of two states of an entry. An overhead entry grows for an hour. A partial entry is the final state
+// of an upload, and the store has the overhead that the full entry had covered.
+func (l *Ledger) mergeLedgerEntry(key, value []byte) error {
+	archived := &apiv1.LedgerEntry{}
+	existing, err := getMessage[apiv1.LedgerEntry](l.database, key)
+	if err := errors.Join(err, proto.Unmarshal(value, archived)); err != nil {
+		return err
+	}
+	if existing != nil && (existing.GetIsPartial() || existing.GetSizeBytes() >= archived.GetSizeBytes()) {
+		return nil
+	}
+	return l.putValue(key, value)
+}
+
+func (s *Store) mergeMix(archived *storepb.MixRecord) error {
 	number := archived.GetMix().GetSpec().GetNumber()
 	existing, err := s.GetMix(number)
 	if err != nil {
 		return err
 	} else if existing == nil {
+		if archived.GetGenerator() != nil && !s.Generators.HasGeneratorFile(number) {
+			archived.Generator, archived.IsGeneratorLost = nil, true
+		}
 		return s.PutMix(archived)
 	}
 	merged := proto.CloneOf(existing)
@@ -88,9 +98,12 @@ func (s *Store) mergeMix(archived *storepb.MixRecord, isLaterState bool) error {
 			merged.RecoveryError = ""
 		}
 	}
-	if !isLaterState { // In a later state, an empty name is the designer's choice.
-		merged.Name = cmp.Or(existing.GetName(), archived.GetName())
+	if order := cmp.Compare(archived.GetRenamedUnixMs(), existing.GetRenamedUnixMs()); order > 0 ||
+		(order == 0 && (existing.GetName() == "" || existing.GetIsStatusUnconfirmed())) {
+		merged.Name, merged.RenamedUnixMs = archived.GetName(), archived.GetRenamedUnixMs()
 	}
+	// A record without a generator may be older than the file.
+	merged.IsStatusUnconfirmed = existing.GetIsStatusUnconfirmed() && (archived.GetIsStatusUnconfirmed() || archived.GetGenerator() == nil)
 	isGeneratorReplaced := isGeneratorSuperseded(existing, archived) || s.hasRestoredOriginal(existing, archived)
 	// A generator that stays must not be labelled with styles that it was trained without.
 	isGeneratorKept := existing.GetGenerator() != nil && !isGeneratorReplaced
@@ -105,7 +118,7 @@ func (s *Store) mergeMix(archived *storepb.MixRecord, isLaterState bool) error {
 		merged.IsDeleted, merged.Generator, merged.Name = true, nil, ""
 	} else if isGeneratorReplaced {
 		// The agent handles an unreadable file as a lost generator.
-		if header, _, _ := s.readGeneratorFile(number); header.GetRecord().GetGenerator() != nil {
+		if header, _, _ := s.Generators.readGeneratorFile(number); header.GetRecord().GetGenerator() != nil {
 			merged.Generator, merged.RecoveryError = header.GetRecord().GetGenerator(), ""
 			merged.Generator.DurableUnixMs = cmp.Or(merged.GetGenerator().GetDurableUnixMs(), archived.GetGenerator().GetDurableUnixMs())
 		}
@@ -129,7 +142,7 @@ func isStatusSuperseded(existing, archived *storepb.MixRecord) bool {
 	if existing.GetIsSuccessRebuilt() != archived.GetIsSuccessRebuilt() {
 		return existing.GetIsSuccessRebuilt()
 	}
-	if existing.GetIsSuccessRebuilt() && archivedStatus.GetVersion() == existingStatus.GetVersion() {
+	if (existing.GetIsSuccessRebuilt() || !existingStatus.GetState().IsFinal()) && archivedStatus.GetVersion() == existingStatus.GetVersion() {
 		return archivedStatus.CountActiveMembers() < existingStatus.CountActiveMembers()
 	}
 	if cancelled := apiv1.MixState_MIX_STATE_CANCELLED; existingStatus.GetState() == cancelled && archivedStatus.GetState() == cancelled &&
@@ -180,7 +193,7 @@ func (s *Store) hasRestoredOriginal(existing, archived *storepb.MixRecord) bool 
 	if info == nil || compareGenerators(existing.GetGenerator(), info) != 0 || proto.Equal(existing.GetGenerator(), info) {
 		return false
 	}
-	header, _, _ := s.readGeneratorFile(archived.GetMix().GetSpec().GetNumber())
+	header, _, _ := s.Generators.readGeneratorFile(archived.GetMix().GetSpec().GetNumber())
 	stored := header.GetRecord().GetGenerator()
 	if stored == nil {
 		return false

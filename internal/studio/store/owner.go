@@ -11,7 +11,7 @@ import (
 
 // ReadConsortiumID returns the consortium in the owner of the store in directory, or "" unless that store exists and is of studio.
 func ReadConsortiumID(directory, studio string) (string, error) {
-	closed := &Store{fileSystem: vfs.Default, directory: directory, logger: slog.New(slog.DiscardHandler)}
+	closed := &database{fileSystem: vfs.Default, directory: directory, logger: slog.New(slog.DiscardHandler)}
 	records, _, err := closed.readRawRecords(directory)
 	if id, isOfStudio := strings.CutPrefix(string(records[string(prefixOwner)].value), studio+" in consortium "); isOfStudio {
 		return id, err
@@ -23,7 +23,7 @@ func ReadConsortiumID(directory, studio string) (string, error) {
 func HasGeneratorsOf(directory, owner string) bool {
 	mixes, _ := listMixFiles(GetGeneratorDirectory(directory))
 	for _, mix := range mixes {
-		if header, _, _ := (&Store{directory: directory}).readGeneratorFile(mix); header.GetOwner() == owner {
+		if header, _, _ := (&Generators{directory: directory}).readGeneratorFile(mix); header.GetOwner() == owner {
 			return true
 		}
 	}

@@ -21,7 +21,7 @@ import (
 
 // readRawRecords returns the newest value of each key, by Pebble's sequence numbers. The value of a deleted key is nil. It
 // ignores range deletions, which only prune the ledger.
-func (s *Store) readRawRecords(directory string) (newest map[string]envelope, isIntact bool, err error) {
+func (d *database) readRawRecords(directory string) (newest map[string]envelope, isIntact bool, err error) {
 	newest, isIntact = map[string]envelope{}, true
 	addRecord := func(sequence pebble.SeqNum, kind pebble.InternalKeyKind, key, value []byte) {
 		switch kind {
@@ -40,14 +40,14 @@ func (s *Store) readRawRecords(directory string) (newest map[string]envelope, is
 		return isLog && logNumber >= minLogNumber
 	}
 	err = errors.Join(
-		s.visitFiles(directory, isManifestFile, func(contents []byte) { minLogNumber = max(minLogNumber, findUnflushedLog(contents)) }),
-		s.visitFiles(directory, isTableFile, func(contents []byte) {
+		d.visitFiles(directory, isManifestFile, func(contents []byte) { minLogNumber = max(minLogNumber, findUnflushedLog(contents)) }),
+		d.visitFiles(directory, isTableFile, func(contents []byte) {
 			if !visitTable(contents, addRecord) {
 				isIntact = false
 				visitLeadingBlocks(contents, addRecord)
 			}
 		}),
-		s.visitFiles(directory, isUnflushedLog, func(contents []byte) {
+		d.visitFiles(directory, isUnflushedLog, func(contents []byte) {
 			isIntact = visitLog(contents, logNumber, addRecord) && isIntact
 		}))
 	return newest, isIntact, err

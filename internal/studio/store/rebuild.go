@@ -31,24 +31,24 @@ func isCorruption(err error) bool {
 	return err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, errDamagedEnvelope))
 }
 
-func (s *Store) openDatabase() error {
-	_, err := s.fileSystem.Stat(s.directory + sourceSuffix)
+func (d *database) openDatabase() error {
+	_, err := d.fileSystem.Stat(d.directory + sourceSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		if s.database, err = s.openIntactDatabase(); !errors.Is(err, errNeedsRebuild) && !isCorruption(err) {
+		if d.pebble, err = d.openIntactDatabase(); !errors.Is(err, errNeedsRebuild) && !isCorruption(err) {
 			return err
 		}
-		err = s.renameToSource()
+		err = d.renameToSource()
 	}
 	if err != nil {
 		return err
 	}
-	return s.rebuildDatabase()
+	return d.rebuildDatabase()
 }
 
 // isMarkerMissing reports tables or logs without the file that names their manifest. Pebble would create an empty database,
 // and delete them.
-func (s *Store) isMarkerMissing() (bool, error) {
-	names, err := s.fileSystem.List(s.directory)
+func (d *database) isMarkerMissing() (bool, error) {
+	names, err := d.fileSystem.List(d.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
@@ -57,31 +57,31 @@ func (s *Store) isMarkerMissing() (bool, error) {
 }
 
 // openIntactDatabase opens or creates the database, and reads all of it.
-func (s *Store) openIntactDatabase() (*pebble.DB, error) {
-	for _, isDamaged := range []func() (bool, error){s.isMarkerMissing, s.isTailDamaged} {
+func (d *database) openIntactDatabase() (*pebble.DB, error) {
+	for _, isDamaged := range []func() (bool, error){d.isMarkerMissing, d.isTailDamaged} {
 		if isDamaged, err := isDamaged(); err != nil || isDamaged {
 			return nil, cmp.Or(err, errNeedsRebuild)
 		}
 	}
-	database, err := s.openPebble(s.directory, false)
+	database, err := d.openPebble(d.directory, false)
 	if err != nil {
 		return nil, classifyOpenError(err)
 	}
-	version, err := s.checkHeader(database)
+	version, err := d.checkHeader(database)
 	switch {
 	case err != nil:
 	case version == 0:
-		err = s.writeHeader(database)
+		err = d.writeHeader(database)
 	case version == 1:
 		err = errNeedsRebuild
 	default:
 		err = visitRawRange(database, keyRange{}, func(_, _ []byte) error { return nil })
 		if err == nil && version < FormatVersion {
-			err = s.writeHeader(database) // Version 3 only adds keys and fields to version 2.
+			err = d.writeHeader(database) // The versions after 2 only add keys and fields.
 		}
 	}
 	if err == nil {
-		err = s.startSequence(database)
+		err = d.startSequence(database)
 	}
 	if err != nil {
 		_ = database.Close()
@@ -101,73 +101,73 @@ func classifyOpenError(err error) error {
 }
 
 // replaceDatabase rebuilds the open database, unless another goroutine has replaced damaged already.
-func (s *Store) replaceDatabase(damaged *pebble.DB) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.database != damaged {
+func (d *database) replaceDatabase(damaged *pebble.DB) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.pebble != damaged {
 		return
 	}
 	_ = damaged.Close() // It flushes the log, and may repeat the corruption error.
-	err := s.renameToSource()
+	err := d.renameToSource()
 	if err == nil {
-		err = s.rebuildDatabase()
+		err = d.rebuildDatabase()
 	}
 	if err != nil {
-		pebblelog.New(s.logger).Fatalf("cannot rebuild the damaged database; the next start tries again: %v", err)
+		pebblelog.New(d.logger).Fatalf("cannot rebuild the damaged database; the next start tries again: %v", err)
 	}
 }
 
-func (s *Store) renameToSource() error {
+func (d *database) renameToSource() error {
 	// An agent of format version 1 holds only Pebble's lock.
-	lock, err := pebble.LockDirectory(s.directory, s.fileSystem)
+	lock, err := pebble.LockDirectory(d.directory, d.fileSystem)
 	if err != nil {
 		return fmt.Errorf("lock the database (is another agent running with the same --home?): %w", err)
 	}
-	return errors.Join(lock.Close(), s.renameDurably(s.directory, s.directory+sourceSuffix))
+	return errors.Join(lock.Close(), d.renameDurably(d.directory, d.directory+sourceSuffix))
 }
 
-func (s *Store) rebuildDatabase() error {
-	source, removed := s.directory+sourceSuffix, s.directory+removedSuffix
-	records, err := s.readVersion1Records(source)
+func (d *database) rebuildDatabase() error {
+	source, removed := d.directory+sourceSuffix, d.directory+removedSuffix
+	records, err := d.readVersion1Records(source)
 	if err == nil && records == nil {
-		records, err = s.salvageRecords(source)
-		s.logger.Warn("the database is damaged, and is rebuilt from its intact records", "record_count", len(records))
+		records, err = d.salvageRecords(source)
+		d.logger.Warn("the database is damaged, and is rebuilt from its intact records", "record_count", len(records))
 	}
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.fileSystem.RemoveAll(s.directory), s.fileSystem.RemoveAll(removed)); err != nil {
+	if err := errors.Join(d.fileSystem.RemoveAll(d.directory), d.fileSystem.RemoveAll(removed)); err != nil {
 		return err
 	}
-	database, err := s.openPebble(s.directory, false)
+	database, err := d.openPebble(d.directory, false)
 	if err != nil {
 		return err
 	}
-	if err = s.fillDatabase(database, records); err == nil {
-		err = s.renameDurably(source, removed)
+	if err = d.fillDatabase(database, records); err == nil {
+		err = d.renameDurably(source, removed)
 	}
 	if err != nil {
 		return errors.Join(err, database.Close())
 	}
-	s.database = database
-	s.isDamaged.Store(false)
-	s.removeReplacedDatabase()
+	d.pebble = database
+	d.isDamaged.Store(false)
+	d.removeReplacedDatabase()
 	return nil
 }
 
 // removeReplacedDatabase also runs at each start, because that database may hold the generators of deleted mixes.
-func (s *Store) removeReplacedDatabase() {
-	if err := s.fileSystem.RemoveAll(s.directory + removedSuffix); err != nil {
-		s.logger.Warn("cannot remove the replaced database", "error", err)
+func (d *database) removeReplacedDatabase() {
+	if err := d.fileSystem.RemoveAll(d.directory + removedSuffix); err != nil {
+		d.logger.Warn("cannot remove the replaced database", "error", err)
 	}
 }
 
-func (s *Store) fillDatabase(database *pebble.DB, records map[string]envelope) error {
-	if err := errors.Join(s.writeHeader(database), s.startSequence(database)); err != nil {
+func (d *database) fillDatabase(database *pebble.DB, records map[string]envelope) error {
+	if err := errors.Join(d.writeHeader(database), d.startSequence(database)); err != nil {
 		return err
 	}
 	for _, key := range slices.Sorted(maps.Keys(records)) {
-		if err := s.setIndexedValue(database, database, []byte(key), records[key].value); err != nil {
+		if err := d.setIndexedValue(database, database, []byte(key), records[key].value); err != nil {
 			return err
 		}
 	}
@@ -175,35 +175,35 @@ func (s *Store) fillDatabase(database *pebble.DB, records map[string]envelope) e
 }
 
 // setIndexedValue is setValue that also writes the indexes of a mix record.
-func (s *Store) setIndexedValue(database *pebble.DB, writer pebble.Writer, key, value []byte) error {
+func (d *database) setIndexedValue(database *pebble.DB, writer pebble.Writer, key, value []byte) error {
 	if key[0] != prefixMix {
-		return s.setValue(writer, key, value)
+		return d.setValue(writer, key, value)
 	}
 	record := &storepb.MixRecord{}
 	if err := proto.Unmarshal(value, record); err != nil {
 		return err
 	}
-	return s.setMix(database, writer, record)
+	return d.setMix(database, writer, record)
 }
 
-func (s *Store) renameDurably(oldPath, newPath string) error {
-	if err := s.fileSystem.Rename(oldPath, newPath); err != nil {
+func (d *database) renameDurably(oldPath, newPath string) error {
+	if err := d.fileSystem.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	return s.syncDirectory(s.fileSystem.PathDir(newPath))
+	return d.syncDirectory(d.fileSystem.PathDir(newPath))
 }
 
 // createDirectory creates directory and its missing parents durably.
-func (s *Store) createDirectory(directory string) error {
-	parent := s.fileSystem.PathDir(directory)
-	if _, err := s.fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) || parent == directory {
+func (d *database) createDirectory(directory string) error {
+	parent := d.fileSystem.PathDir(directory)
+	if _, err := d.fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) || parent == directory {
 		return nil
 	}
-	return cmp.Or(s.createDirectory(parent), s.fileSystem.MkdirAll(directory, 0o700), s.syncDirectory(parent))
+	return cmp.Or(d.createDirectory(parent), d.fileSystem.MkdirAll(directory, 0o700), d.syncDirectory(parent))
 }
 
-func (s *Store) syncDirectory(path string) error {
-	directory, err := s.fileSystem.OpenDir(path)
+func (d *database) syncDirectory(path string) error {
+	directory, err := d.fileSystem.OpenDir(path)
 	if err != nil {
 		return err
 	}

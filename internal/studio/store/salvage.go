@@ -27,14 +27,14 @@ func isTableFile(name string) bool    { return strings.HasSuffix(name, ".sst") }
 func isManifestFile(name string) bool { return strings.HasPrefix(name, "MANIFEST-") }
 
 // visitFiles visits the contents of the selected files in directory, which need not exist.
-func (s *Store) visitFiles(directory string, isSelected func(name string) bool, visit func(contents []byte)) error {
-	names, err := s.fileSystem.List(directory)
+func (d *database) visitFiles(directory string, isSelected func(name string) bool, visit func(contents []byte)) error {
+	names, err := d.fileSystem.List(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	for _, name := range names {
 		if isSelected(name) {
-			contents, err := s.readFile(s.fileSystem.PathJoin(directory, name))
+			contents, err := d.readFile(d.fileSystem.PathJoin(directory, name))
 			if err != nil {
 				return err
 			}
@@ -45,8 +45,8 @@ func (s *Store) visitFiles(directory string, isSelected func(name string) bool, 
 }
 
 // readFile returns zeros for the parts of the file that the disk cannot read.
-func (s *Store) readFile(path string) ([]byte, error) {
-	file, err := s.fileSystem.Open(path)
+func (d *database) readFile(path string) ([]byte, error) {
+	file, err := d.fileSystem.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +74,7 @@ func joinLogBlocks(contents []byte) (joined []byte) {
 
 // salvageRecords returns the newest intact value of each record that cannot be downloaded or computed again. It does not
 // see deletions, so a pruned event or ledger entry can return.
-func (s *Store) salvageRecords(directory string) (map[string]envelope, error) {
+func (d *database) salvageRecords(directory string) (map[string]envelope, error) {
 	newest := map[string]envelope{}
 	collectRecords := func(contents []byte) {
 		for found := range findEnvelopes(contents) {
@@ -84,8 +84,8 @@ func (s *Store) salvageRecords(directory string) (map[string]envelope, error) {
 		}
 	}
 	return newest, errors.Join(
-		s.visitFiles(directory, isTableFile, collectRecords),
-		s.visitFiles(directory, isLogFile, func(contents []byte) { collectRecords(joinLogBlocks(contents)) }))
+		d.visitFiles(directory, isTableFile, collectRecords),
+		d.visitFiles(directory, isLogFile, func(contents []byte) { collectRecords(joinLogBlocks(contents)) }))
 }
 
 func keepNewest(newest map[string]envelope, found envelope) {
@@ -96,19 +96,19 @@ func keepNewest(newest map[string]envelope, found envelope) {
 
 // isTailDamaged reports damage near the end of a manifest or a log. Pebble takes that for an interrupted write, and silently
 // drops all later records.
-func (s *Store) isTailDamaged() (isDamaged bool, err error) {
+func (d *database) isTailDamaged() (isDamaged bool, err error) {
 	var writtenSequence uint64
 	err = errors.Join(
-		s.visitFiles(s.directory, isManifestFile, func(contents []byte) { isDamaged = isDamaged || !isManifestIntact(contents) }),
-		s.visitFiles(s.directory, isLogFile, func(contents []byte) {
+		d.visitFiles(d.directory, isManifestFile, func(contents []byte) { isDamaged = isDamaged || !isManifestIntact(contents) }),
+		d.visitFiles(d.directory, isLogFile, func(contents []byte) {
 			writtenSequence = max(writtenSequence, findLastSequence(joinLogBlocks(contents)))
 		}))
 	if err != nil || isDamaged || writtenSequence == 0 {
 		return isDamaged, err
 	}
 	var readableSequence uint64
-	err = s.visitReadableBatches(
-		s.directory,
+	err = d.visitReadableBatches(
+		d.directory,
 		func(batch []byte) { readableSequence = max(readableSequence, findLastSequence(batch)) },
 	)
 	return writtenSequence > readableSequence, err
@@ -136,8 +136,8 @@ func isManifestIntact(contents []byte) bool {
 }
 
 // visitReadableBatches visits the batches of each log up to the first one that Pebble cannot read.
-func (s *Store) visitReadableBatches(directory string, visit func(batch []byte)) error {
-	logs, err := wal.Scan(wal.Dir{FS: s.fileSystem, Dirname: directory})
+func (d *database) visitReadableBatches(directory string, visit func(batch []byte)) error {
+	logs, err := wal.Scan(wal.Dir{FS: d.fileSystem, Dirname: directory})
 	for _, log := range logs {
 		reader := log.OpenForRead()
 		for batch, _, readErr := reader.NextRecord(); readErr == nil; batch, _, readErr = reader.NextRecord() {

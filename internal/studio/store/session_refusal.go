@@ -22,5 +22,5 @@ func (s *Store) PutSessionRefusal(keyFingerprint []byte, message string) error {
 	if err := s.putValue(sessionRefusalKey, append(bytes.Clone(keyFingerprint), message...)); err != nil {
 		return err
 	}
-	return s.Sync()
+	return s.syncDatabase()
 }

@@ -1,4 +1,5 @@
-// Package store holds a studio agent's state: records in one Pebble database, and each generator in a file of its own.
+// Package store holds the state that changes with every round: records in one Pebble database, and each generator in a file of its
+// own. What must outlive the state directory is also in a table of package records (summaries.go).
 //
 // Writes of records reach the log in call order and are durable after the next Sync. Concurrent Sync calls share one fsync.
 // So a crash loses a suffix of the unsynced writes, and never an earlier write without the later ones.
@@ -42,7 +43,7 @@ import (
 )
 
 // FormatVersion is the version of the keys, records and files that this release writes.
-const FormatVersion = 3
+const FormatVersion = 4
 
 const (
 	prefixFormat    = 'f'
@@ -61,8 +62,21 @@ const (
 	prefixEventState = 'x'
 )
 
-// Store is safe for concurrent use. A getter returns nil for a record that does not exist.
+// Store combines the parts of the state directory. It is safe for concurrent use. A getter returns nil for a record that does not exist.
 type Store struct {
+	*database
+	*Mixes
+	*Rounds
+	*Ledger
+	*Events
+
+	Generators *Generators
+}
+
+// database is the Pebble database that the parts of a Store share.
+type database struct {
+	// generators receives those of a database of format version 1.
+	generators       *Generators
 	fileSystem       vfs.FS
 	directory, owner string
 	logger           *slog.Logger
@@ -72,15 +86,10 @@ type Store struct {
 	writeCount, syncedCount atomic.Uint64
 	// sequence is that of the latest envelope.
 	sequence atomic.Uint64
-	// hasNumberedLocalMix is set by the first FindNextLocalMix.
-	hasNumberedLocalMix atomic.Bool
 
-	// eventMutex makes events reach the log in the order of their sequence numbers. It is taken before mutex.
-	eventMutex sync.Mutex
-
-	// mutex guards database. Each use of the database holds a read lock, and its replacement the write lock.
-	mutex    sync.RWMutex
-	database *pebble.DB
+	// mutex guards pebble. Each use of the database holds a read lock, and its replacement the write lock.
+	mutex  sync.RWMutex
+	pebble *pebble.DB
 	// isDamaged is set when Pebble reports corruption, which a background compaction can find too.
 	isDamaged atomic.Bool
 }
@@ -89,33 +98,45 @@ type Store struct {
 // beside directory, on the operating system's file system. owner identifies the studio and its cluster. Mix numbers are
 // unique only within a cluster, so a store of another owner is refused.
 func Open(fileSystem vfs.FS, directory, owner string, logger *slog.Logger) (*Store, error) {
-	store := &Store{fileSystem: fileSystem, directory: directory, owner: owner, logger: logger.With("directory", directory)}
+	store := newStore(fileSystem, directory, owner, logger.With("directory", directory))
 	if err := store.lockDirectory(); err != nil {
 		return nil, err
 	}
-	if err := store.openDatabase(); err != nil {
-		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), store.lock.Close())
-	}
-	store.removeReplacedDatabase()
-	if err := errors.Join(store.removeInterruptedWrites(), store.restoreRecordsFromGenerators()); err != nil {
-		return nil, errors.Join(err, store.Close())
-	}
-	return store, nil
+	return store.openParts()
 }
 
-func (s *Store) lockDirectory() error {
-	err := s.createDirectory(s.fileSystem.PathDir(s.directory))
+// openParts returns s, or releases its lock.
+func (s *Store) openParts() (*Store, error) {
+	if err := s.openDatabase(); err != nil {
+		return nil, errors.Join(fmt.Errorf("state directory %s: %w", s.directory, err), s.lock.Close())
+	}
+	s.removeReplacedDatabase()
+	if err := errors.Join(s.Generators.removeInterruptedWrites(), s.restoreRecordsFromGenerators()); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func newStore(fileSystem vfs.FS, directory, owner string, logger *slog.Logger) *Store {
+	generators := &Generators{directory: directory, owner: owner, logger: logger}
+	shared := &database{generators: generators, fileSystem: fileSystem, directory: directory, owner: owner, logger: logger}
+	events := &Events{database: shared}
+	return &Store{shared, &Mixes{database: shared, events: events}, &Rounds{shared}, &Ledger{shared}, events, generators}
+}
+
+func (d *database) lockDirectory() error {
+	err := d.createDirectory(d.fileSystem.PathDir(d.directory))
 	if err == nil {
-		s.lock, err = s.fileSystem.Lock(s.directory + ".lock")
+		d.lock, err = d.fileSystem.Lock(d.directory + ".lock")
 	}
 	if err != nil {
-		return fmt.Errorf("lock the state directory %s (is another agent running with the same --home?): %w", s.directory, err)
+		return fmt.Errorf("lock the state directory %s (is another agent running with the same --home?): %w", d.directory, err)
 	}
 	return nil
 }
 
 // Close syncs and closes the store.
-func (s *Store) Close() error { return errors.Join(s.Sync(), s.database.Close(), s.lock.Close()) }
+func (s *Store) Close() error { return errors.Join(s.Sync(), s.pebble.Close(), s.lock.Close()) }
 
 // GetDirectory returns the store's directory in a studio's home.
 func GetDirectory(home string) string { return filepath.Join(pki.GetStateDirectory(home), "store") }
@@ -127,16 +148,21 @@ func FormatOwner(credentials *pki.Credentials) string {
 
 // Sync makes all earlier writes durable.
 func (s *Store) Sync() error {
-	writeCount := s.writeCount.Load()
-	err := s.commitBatch(pebble.Sync, func(batch *pebble.Batch) error { return batch.LogData(nil, nil) })
+	defer s.writeSummaries(false)
+	return s.syncDatabase()
+}
+
+func (d *database) syncDatabase() error {
+	writeCount := d.writeCount.Load()
+	err := d.commitBatch(pebble.Sync, func(batch *pebble.Batch) error { return batch.LogData(nil, nil) })
 	if err == nil {
-		s.syncedCount.Store(writeCount) // A concurrent Sync may lower the count, which only costs SyncThrough an fsync.
+		d.syncedCount.Store(writeCount) // A concurrent Sync may lower the count, which only costs SyncThrough an fsync.
 	}
 	return err
 }
 
 // GetWriteCount returns the number of writes that have completed since Open.
-func (s *Store) GetWriteCount() uint64 { return s.writeCount.Load() }
+func (d *database) GetWriteCount() uint64 { return d.writeCount.Load() }
 
 // SyncThrough makes the first writeCount writes durable. It needs no fsync if an earlier Sync has covered them.
 func (s *Store) SyncThrough(writeCount uint64) error {
@@ -147,7 +173,7 @@ func (s *Store) SyncThrough(writeCount uint64) error {
 }
 
 // GetOwner returns the owner that Open was given.
-func (s *Store) GetOwner() string { return s.owner }
+func (d *database) GetOwner() string { return d.owner }
 
 func makeTextKey(prefix byte, text string) []byte { return append([]byte{prefix}, text...) }
 
@@ -160,14 +186,14 @@ func makeKey(prefix byte, numbers ...uint64) []byte {
 }
 
 // getNumber returns 0 for a key that does not exist.
-func (s *Store) getNumber(key []byte) (uint64, error) {
-	value, err := s.getValue(key)
+func (d *database) getNumber(key []byte) (uint64, error) {
+	value, err := d.getValue(key)
 	number, _ := binary.Uvarint(value)
 	return number, err
 }
 
-func (s *Store) putNumber(key []byte, number uint64) error {
-	return s.putValue(key, binary.AppendUvarint(nil, number))
+func (d *database) putNumber(key []byte, number uint64) error {
+	return d.putValue(key, binary.AppendUvarint(nil, number))
 }
 
 // messagePointer is the pointer type of the generated message T.
@@ -176,7 +202,7 @@ type messagePointer[T any] interface {
 	proto.Message
 }
 
-func getMessage[T any, P messagePointer[T]](store *Store, key []byte) (P, error) {
+func getMessage[T any, P messagePointer[T]](store *database, key []byte) (P, error) {
 	value, err := store.getValue(key)
 	if value == nil {
 		return nil, err
@@ -185,11 +211,11 @@ func getMessage[T any, P messagePointer[T]](store *Store, key []byte) (P, error)
 	return message, proto.Unmarshal(value, message)
 }
 
-func (s *Store) putMessage(key []byte, message proto.Message) error {
-	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return s.setMessage(batch, key, message) })
+func (d *database) putMessage(key []byte, message proto.Message) error {
+	return d.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return d.setMessage(batch, key, message) })
 }
 
-func visitMessages[T any, P messagePointer[T]](store *Store, keys keyRange, visit func(P) error) error {
+func visitMessages[T any, P messagePointer[T]](store *database, keys keyRange, visit func(P) error) error {
 	return store.visitRange(keys, func(key, value []byte) error {
 		message := P(new(T))
 		if err := proto.Unmarshal(value, message); err != nil {

@@ -41,7 +41,7 @@ func fillLiveMix(t *testing.T, store *Store) {
 }
 
 func listPrefixes(t *testing.T, store *Store) (prefixes string) {
-	require.NoError(t, visitRawRange(store.database, keyRange{}, func(key, _ []byte) error {
+	require.NoError(t, visitRawRange(store.pebble, keyRange{}, func(key, _ []byte) error {
 		if len(key) > 1 {
 			prefixes += string(key[0])
 		}
@@ -77,15 +77,15 @@ func TestOnlyDeletionRemovesGeneratorAndWarmStarts(t *testing.T) {
 	defer store.Close()
 	fillLiveMix(t, store)
 	ended := newRecord(apiv1.MixState_MIX_STATE_CANCELLED)
-	require.NoError(t, store.PutGenerator(ended, &storepb.Generator{Generator: []byte("generator")}))
-	require.NoError(t, store.PutWarmStarts(7, [][]byte{[]byte("warm start")}))
+	require.NoError(t, store.Generators.PutGenerator(ended, &storepb.Generator{Generator: []byte("generator")}))
+	require.NoError(t, store.Generators.PutWarmStarts(7, [][]byte{[]byte("warm start")}))
 	for _, ended.IsDeleted = range []bool{false, true} {
 		require.NoError(t, store.PutMix(ended))
 		require.Equal(t, "im", listPrefixes(t, store))
-		stored, err := store.GetGenerator(7)
+		stored, err := store.Generators.GetGenerator(7)
 		require.NoError(t, err)
 		require.Equal(t, ended.GetIsDeleted(), stored == nil)
-		require.Equal(t, ended.GetIsDeleted(), store.GetWarmStarts(7) == nil)
+		require.Equal(t, ended.GetIsDeleted(), store.Generators.GetWarmStarts(7) == nil)
 	}
 }
 
@@ -133,10 +133,10 @@ func TestOpenRefusesOtherOwnerAndNewerFormat(t *testing.T) {
 
 	store, err = Open(fileSystem, "store", "studio-a", discardLogger)
 	require.NoError(t, err)
-	require.NoError(t, store.database.Set([]byte{prefixFormat}, []byte{FormatVersion + 1}, nil))
+	require.NoError(t, store.pebble.Set([]byte{prefixFormat}, []byte{FormatVersion + 1}, nil))
 	require.NoError(t, store.Close())
 	_, err = Open(fileSystem, "store", "studio-a", discardLogger)
-	require.ErrorContains(t, err, "format version 4 is newer")
+	require.ErrorContains(t, err, "format version 5 is newer")
 }
 
 // writeUntilFailure writes as an HTTP handler would, whose panics are recovered.

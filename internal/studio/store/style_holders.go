@@ -9,17 +9,17 @@ import (
 var styleHoldersKey = makeTextKey(prefixEventState, "style holders")
 
 // ListStyleHolders returns the sorted studios of all calls of AddStyleHolders.
-func (s *Store) ListStyleHolders() ([]string, error) {
-	value, err := s.getValue(styleHoldersKey)
+func (m *Mixes) ListStyleHolders() ([]string, error) {
+	value, err := m.getValue(styleHoldersKey)
 	return strings.Fields(string(value)), err
 }
 
 // AddStyleHolders records studios that have received a style according to the coordinator. It writes only a change.
-func (s *Store) AddStyleHolders(studios []string) error {
-	stored, err := s.ListStyleHolders()
+func (m *Mixes) AddStyleHolders(studios []string) error {
+	stored, err := m.ListStyleHolders()
 	united := slices.Compact(slices.Sorted(slices.Values(slices.Concat(stored, studios))))
 	if err != nil || len(united) == len(stored) {
 		return err
 	}
-	return s.putValue(styleHoldersKey, []byte(strings.Join(united, " ")))
+	return m.putValue(styleHoldersKey, []byte(strings.Join(united, " ")))
 }

@@ -24,8 +24,8 @@ const (
 
 // readVersion1Records returns the records of the database in directory in the current format, and stores its generators. It
 // returns nil if the database has another format.
-func (s *Store) readVersion1Records(directory string) (map[string]envelope, error) {
-	raw, isIntact, err := s.readRawRecords(directory)
+func (d *database) readVersion1Records(directory string) (map[string]envelope, error) {
+	raw, isIntact, err := d.readRawRecords(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -39,12 +39,12 @@ func (s *Store) readVersion1Records(directory string) (map[string]envelope, erro
 	}
 	if !isIntact {
 		delete(raw, string(prefixCursor)) // The coordinator must list the mixes whose records are lost again.
-		s.logger.Warn(
+		d.logger.Warn(
 			"the database of the previous release is damaged; its intact records are migrated",
 			"copy",
-			s.directory+version1CopySuffix,
+			d.directory+version1CopySuffix,
 		)
-		if _, err := vfs.Clone(s.fileSystem, s.fileSystem, directory, s.directory+version1CopySuffix, vfs.CloneSync); err != nil {
+		if _, err := vfs.Clone(d.fileSystem, d.fileSystem, directory, d.directory+version1CopySuffix, vfs.CloneSync); err != nil {
 			return nil, err
 		}
 	}
@@ -54,20 +54,20 @@ func (s *Store) readVersion1Records(directory string) (map[string]envelope, erro
 			values[key] = found.value
 		}
 	}
-	return s.convertVersion1Records(values)
+	return d.convertVersion1Records(values)
 }
 
 // ImportVersion1Records stores all records of a backup of format version 1.
-func (s *Store) ImportVersion1Records(values map[string][]byte) error {
-	records, err := s.convertVersion1Records(values)
+func (d *database) ImportVersion1Records(values map[string][]byte) error {
+	records, err := d.convertVersion1Records(values)
 	for key, converted := range records {
-		err = cmp.Or(err, s.ImportRecord([]byte(key), converted.value))
+		err = cmp.Or(err, d.ImportRecord([]byte(key), converted.value))
 	}
 	return err
 }
 
 // convertVersion1Records drops the indexes, which are rebuilt, and the retired models' bases and untagged warm starts.
-func (s *Store) convertVersion1Records(values map[string][]byte) (map[string]envelope, error) {
+func (d *database) convertVersion1Records(values map[string][]byte) (map[string]envelope, error) {
 	records, uploadedMixes := map[string]envelope{}, map[uint64]bool{}
 	for key, value := range values {
 		switch key[0] {
@@ -82,10 +82,10 @@ func (s *Store) convertVersion1Records(values map[string][]byte) (map[string]env
 		var err error
 		switch record := (&storepb.MixRecord{}); key[0] {
 		case prefixVersion1Generator:
-			err = s.convertVersion1Generator(key, values)
+			err = d.convertVersion1Generator(key, values)
 		case prefixMix:
 			if err = proto.Unmarshal(value, record); err == nil {
-				record.Disclosure = s.inferDisclosure(record.GetMix(), uploadedMixes[record.GetMix().GetSpec().GetNumber()])
+				record.Disclosure = d.inferDisclosure(record.GetMix(), uploadedMixes[record.GetMix().GetSpec().GetNumber()])
 				value, err = proto.Marshal(record)
 				records[key] = envelope{value: value}
 			}
@@ -98,7 +98,7 @@ func (s *Store) convertVersion1Records(values map[string][]byte) (map[string]env
 }
 
 // convertVersion1Generator also keeps a generator whose mix record is lost, because the coordinator lists that mix again.
-func (s *Store) convertVersion1Generator(key string, values map[string][]byte) error {
+func (d *database) convertVersion1Generator(key string, values map[string][]byte) error {
 	record, generator := &storepb.MixRecord{}, &storepb.Generator{}
 	if err := errors.Join(
 		proto.Unmarshal(values[string(prefixMix)+key[1:]], record),
@@ -115,12 +115,12 @@ func (s *Store) convertVersion1Generator(key string, values map[string][]byte) e
 	if generator.GetInfo() != nil {
 		generator.Info.DurableUnixMs = record.GetGenerator().GetDurableUnixMs()
 	}
-	return s.PutGenerator(record, generator)
+	return d.generators.PutGenerator(record, generator)
 }
 
-func (s *Store) inferDisclosure(mix *apiv1.Mix, isInLedger bool) apiv1.Disclosure {
+func (d *database) inferDisclosure(mix *apiv1.Mix, isInLedger bool) apiv1.Disclosure {
 	var member *apiv1.MemberStatus
-	if index := mix.GetSpec().FindMember(s.getStudio()); index >= 0 && index < len(mix.GetStatus().GetMembers()) {
+	if index := mix.GetSpec().FindMember(d.getStudio()); index >= 0 && index < len(mix.GetStatus().GetMembers()) {
 		member = mix.GetStatus().GetMembers()[index]
 	}
 	switch {

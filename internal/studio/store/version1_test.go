@@ -35,17 +35,18 @@ func TestOnlyAnIntactDatabaseOfVersion1KeepsItsListCursor(t *testing.T) {
 }
 
 func TestGeneratorWithoutAGenesisHashIsIdentifiedByItsContent(t *testing.T) {
-	writeGenerator := func(genesisHash, content string) string {
+	writeGenerator := func(genesisHash, content string) *Store {
 		store := openDiskStore(t, t.TempDir())
 		record := &storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 1, GenesisHash: []byte(genesisHash)}}}
-		require.NoError(t, errors.Join(store.PutGenerator(record, &storepb.Generator{Generator: []byte(content)}), store.Close()))
-		return store.directory
+		require.NoError(t, store.Generators.PutGenerator(record, &storepb.Generator{Generator: []byte(content)}))
+		t.Cleanup(func() { require.NoError(t, store.Close()) })
+		return store
 	}
 	migrated := writeGenerator("", "original")
 	for content, isAccepted := range map[string]bool{"original": true, "other": false} {
 		recorded := writeGenerator("hash", content)
-		for source, destination := range map[string]string{migrated: recorded, recorded: migrated} {
-			_, err := SelectRestoredGenerators(source, destination)
+		for source, destination := range map[*Store]*Store{migrated: recorded, recorded: migrated} {
+			err := destination.CheckMerge(source)
 			require.Equal(t, isAccepted, err == nil, "content %q: %v", content, err)
 		}
 	}

@@ -12,7 +12,7 @@ func TestVersion2OpensInPlaceAndBecomesTheCurrentVersion(t *testing.T) {
 	store, err := Open(fileSystem, "store", "studio-a", discardLogger)
 	require.NoError(t, err)
 	require.NoError(t, store.PutListCursor(7))
-	require.NoError(t, store.database.Set([]byte{prefixFormat}, []byte{2}, nil))
+	require.NoError(t, store.pebble.Set([]byte{prefixFormat}, []byte{2}, nil))
 	require.NoError(t, store.Close())
 
 	store, err = Open(fileSystem, "store", "studio-a", discardLogger)
@@ -21,7 +21,7 @@ func TestVersion2OpensInPlaceAndBecomesTheCurrentVersion(t *testing.T) {
 	cursor, err := store.GetListCursor()
 	require.NoError(t, err)
 	require.EqualValues(t, 7, cursor)
-	version, err := store.checkHeader(store.database)
+	version, err := store.checkHeader(store.pebble)
 	require.NoError(t, err)
 	require.EqualValues(t, FormatVersion, version)
 }

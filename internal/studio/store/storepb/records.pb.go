@@ -54,11 +54,15 @@ type MixRecord struct {
 	IsBlendUnverified bool `protobuf:"varint,14,opt,name=is_blend_unverified,json=isBlendUnverified,proto3" json:"is_blend_unverified,omitempty"`
 	// The agent has cleared generator, because its file was missing or damaged. It has no meaning while generator is set.
 	IsGeneratorLost bool `protobuf:"varint,15,opt,name=is_generator_lost,json=isGeneratorLost,proto3" json:"is_generator_lost,omitempty"`
-	// The success in mix is from the end log, because a restored coordinator lacks it. The status may lack versions and drops, so no
+	// The success in mix is from an earlier release's log of ends, because a restored coordinator lacks it. The status may lack versions and drops, so no
 	// generator is trained from it, and a success that a coordinator has reported supersedes it.
 	IsSuccessRebuilt bool `protobuf:"varint,16,opt,name=is_success_rebuilt,json=isSuccessRebuilt,proto3" json:"is_success_rebuilt,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The time of the latest rename, which decides a merge. It rises with each, whatever the clock shows.
+	RenamedUnixMs int64 `protobuf:"varint,17,opt,name=renamed_unix_ms,json=renamedUnixMs,proto3" json:"renamed_unix_ms,omitempty"`
+	// The record is from a generator's file, and neither the coordinator nor another record has shown whether a member was dropped later.
+	IsStatusUnconfirmed bool `protobuf:"varint,18,opt,name=is_status_unconfirmed,json=isStatusUnconfirmed,proto3" json:"is_status_unconfirmed,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MixRecord) Reset() {
@@ -199,6 +203,20 @@ func (x *MixRecord) GetIsGeneratorLost() bool {
 func (x *MixRecord) GetIsSuccessRebuilt() bool {
 	if x != nil {
 		return x.IsSuccessRebuilt
+	}
+	return false
+}
+
+func (x *MixRecord) GetRenamedUnixMs() int64 {
+	if x != nil {
+		return x.RenamedUnixMs
+	}
+	return 0
+}
+
+func (x *MixRecord) GetIsStatusUnconfirmed() bool {
+	if x != nil {
+		return x.IsStatusUnconfirmed
 	}
 	return false
 }
@@ -723,7 +741,7 @@ var File_internal_studio_store_storepb_records_proto protoreflect.FileDescriptor
 
 const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\n" +
-	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xee\x05\n" +
+	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xca\x06\n" +
 	"\tMixRecord\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -745,7 +763,9 @@ const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\x17uploaded_revision_count\x18\r \x01(\rR\x15uploadedRevisionCount\x12.\n" +
 	"\x13is_blend_unverified\x18\x0e \x01(\bR\x11isBlendUnverified\x12*\n" +
 	"\x11is_generator_lost\x18\x0f \x01(\bR\x0fisGeneratorLost\x12,\n" +
-	"\x12is_success_rebuilt\x18\x10 \x01(\bR\x10isSuccessRebuilt\"Y\n" +
+	"\x12is_success_rebuilt\x18\x10 \x01(\bR\x10isSuccessRebuilt\x12&\n" +
+	"\x0frenamed_unix_ms\x18\x11 \x01(\x03R\rrenamedUnixMs\x122\n" +
+	"\x15is_status_unconfirmed\x18\x12 \x01(\bR\x13isStatusUnconfirmed\"Y\n" +
 	"\rStyleRevision\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x1a\n" +

@@ -1,0 +1,129 @@
+package mixes
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// recordKeeper stores the records of mixes with their events, and knows which of them must be durable before a display. A new store
+// has an event for each end of a mix, unless a lost store had it.
+type recordKeeper struct {
+	config *Config
+
+	// mutex guards the following fields. It is taken after the runner's.
+	mutex sync.Mutex
+	// progressWriteCount is the store's write count after the latest record that is new, has ended, or has a newer version or
+	// a further drop.
+	progressWriteCount uint64
+	// earlierConnectionUnixMs is a time of the coordinator at or after which the agent of an earlier store was connected, or 0.
+	earlierConnectionUnixMs int64
+	// successOrdinals numbers, from 1, the mixes with partners whose success this process has recorded.
+	successOrdinals map[uint64]int
+}
+
+func newRecordKeeper(config *Config) *recordKeeper {
+	return &recordKeeper{config: config, successOrdinals: map[uint64]int{}}
+}
+
+// putRecord stores record together with the events of its change from previous, which may be nil.
+func (k *recordKeeper) putRecord(previous, record *storepb.MixRecord) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	spec, status, held := record.GetMix().GetSpec(), record.GetMix().GetStatus(), previous.GetMix().GetStatus()
+	if spec.GetRequester() == k.config.Studio && status.GetState().IsFinal() &&
+		(record.GetIsDeleted() || status.GetIsDeleted() || k.getMigratedFacts(spec).IsDeleted) {
+		record.IsDeleted, record.Generator, record.Name = true, nil, ""
+	}
+	if HasSucceeded(status) && !HasSucceeded(held) && !IsLocal(spec) {
+		k.successOrdinals[spec.GetNumber()] = len(k.successOrdinals) + 1
+	}
+	isCopied, err := k.config.Store.HasCopiedHistory()
+	if err != nil {
+		return err
+	}
+	isHistory := previous == nil && !isCopied && k.isKnownToEarlierStoreLocked(record.GetMix())
+	err = k.config.Store.PutMix(record, k.config.OnChange(previous, record, isHistory)...)
+	if previous == nil || status.GetState().IsFinal() || status.GetVersion() > held.GetVersion() ||
+		status.CountActiveMembers() < held.CountActiveMembers() {
+		k.progressWriteCount = k.config.Store.GetWriteCount()
+	}
+	return err
+}
+
+// SyncProgress makes the versions of all records durable. It must precede the display of a mix, because a restarted agent
+// shows its stored records until it has connected. The fsync of any upload since then saves that of the store.
+func (k *recordKeeper) SyncProgress() error {
+	k.mutex.Lock()
+	writeCount := k.progressWriteCount
+	k.mutex.Unlock()
+	return k.config.Group.CheckStoreError(k.config.Store.SyncForDisplay(writeCount))
+}
+
+// GetSuccessCount returns the number of mixes with partners whose success this process has recorded.
+func (k *recordKeeper) GetSuccessCount() int {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return len(k.successOrdinals)
+}
+
+// HasSucceededSince reports whether the success of a mix was recorded after GetSuccessCount returned successCount.
+func (k *recordKeeper) HasSucceededSince(number uint64, successCount int) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.successOrdinals[number] > successCount
+}
+
+// isKnownToEarlierStoreLocked reports whether a lost store has recorded the end of mix, which has no summary. Only the requester's
+// agent completes a mix.
+func (k *recordKeeper) isKnownToEarlierStoreLocked(mix *apiv1.Mix) bool {
+	spec, status := mix.GetSpec(), mix.GetStatus()
+	facts := k.getMigratedFacts(spec)
+	return (spec.GetRequester() == k.config.Studio && HasSucceeded(status)) || status.GetEndedUnixMs() < k.earlierConnectionUnixMs ||
+		facts.State.IsFinal() || facts.hasDrop(spec.FindMember(k.config.Studio))
+}
+
+// findEarlierConnection sets earlierConnectionUnixMs from the ended mixes that the store lacks, unless it has copied the list.
+func (k *recordKeeper) findEarlierConnection(ctx context.Context, cursor uint64) error {
+	if isCopied, err := k.config.Store.HasCopiedHistory(); isCopied || err != nil {
+		return err
+	}
+	for {
+		page, err := k.config.Client.ListMixes(ctx, cursor)
+		if len(page) == 0 || err != nil {
+			return err
+		}
+		for _, mix := range page {
+			cursor = mix.GetSpec().GetNumber()
+			if record, err := k.config.Store.GetMix(cursor); err != nil {
+				return err
+			} else if record == nil && mix.GetStatus().GetState().IsFinal() {
+				k.mutex.Lock()
+				k.earlierConnectionUnixMs = max(k.earlierConnectionUnixMs, getConnectionUnixMs(mix, k.config.Studio))
+				k.mutex.Unlock()
+			}
+		}
+	}
+}
+
+// getConnectionUnixMs returns a time of the coordinator at or after which the agent of studio has worked on mix, or 0.
+func getConnectionUnixMs(mix *apiv1.Mix, studio string) int64 {
+	spec, status := mix.GetSpec(), mix.GetStatus()
+	switch index := spec.FindMember(studio); {
+	case index == 0 && HasSucceeded(status):
+		return status.GetEndedUnixMs()
+	case index == 0, index > 0 && index < len(status.GetMembers()) && status.GetMembers()[index].GetContributionCount() > 0:
+		return spec.GetCreatedUnixMs()
+	}
+	return 0
+}
+
+func (k *recordKeeper) markHistoryCopied() error {
+	if isCopied, err := k.config.Store.HasCopiedHistory(); isCopied || err != nil {
+		return err
+	}
+	return errors.Join(k.config.Store.MarkHistoryCopied(), k.config.Store.Sync())
+}
