@@ -116,7 +116,7 @@ func (a *Agent) openRecords() (err error) {
 		return err
 	}
 	a.credentials, err = pki.OpenCredentials(a.config.Home) // The migration changes the profile.
-	return err
+	return errors.Join(err, a.store.AttachTables(a.records))
 }
 
 func (a *Agent) openKeyring() (err error) {
@@ -159,7 +159,7 @@ func (a *Agent) openMixes() (err error) {
 		Home: a.config.Home, Studio: a.studio, NewCodec: a.config.NewCodec, Keyring: a.keyring, Credentials: a.credentials,
 		DescribeOutage: a.witness.DescribeWait,
 		RetiredModels:  retired.ListModelNames(), ConflictCheckInterval: a.config.conflictCheckInterval,
-		Group: a.group, Store: a.store, Ledger: a.ledger, Client: a.client, Compute: a.compute, Decisions: a.decisions,
+		Group: a.group, Store: a.store, Records: a.records, Ledger: a.ledger, Client: a.client, Compute: a.compute, Decisions: a.decisions,
 		Observer: a.config.Observer, Logger: a.logger, OnChange: a.detector.RecordMixChange, Instance: a.instance,
 	})
 	return err

@@ -256,7 +256,7 @@ func listHoldersAfterALaterMix(t *testing.T) []string {
 	restoreCluster := backUpCluster(t, cluster)
 	requester.createMix("lost", "b")
 	requester.requireFinalState("lost", stateComplete)
-	_, err = cluster.Admin.RemoveStudio(requester.ctx, "c") // It also stores the newest roster in the administrator's home.
+	_, err := cluster.Admin.RemoveStudio(requester.ctx, "c") // It also stores the newest roster in the administrator's home.
 	require.NoError(t, err)
 	restoreCluster()
 	member.removeState()

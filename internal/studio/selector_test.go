@@ -10,12 +10,20 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
 )
 
 // createNamedMix completes a mix of the studio's own styles for designer, and returns its number.
 func (s *testStudio) createNamedMix(designer, id, name string, repeatedMix uint64) uint64 {
 	request := newOwnStylesRequest()
 	request.Mix.Id, request.Mix.Designer, request.Name, request.RepeatedMix = id, designer, name, repeatedMix
+	identities, err := account.IdentityTable.List(s.agent.records)
+	require.NoError(s.t, err)
+	for _, identity := range identities {
+		if identity.Name == designer {
+			request.Mix.DesignerId = identity.ID
+		}
+	}
 	created, err := s.agent.mixes.CreateMix(s.ctx, request)
 	require.NoError(s.t, err)
 	s.requireFinalState(fmt.Sprint("#", created.GetSpec().GetNumber()), stateComplete)

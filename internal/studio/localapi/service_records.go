@@ -231,7 +231,7 @@ func (s *agentService) CreateBackup(
 ) error {
 	output := bufio.NewWriterSize(backupWriter{stream}, streamChunkBytes)
 	// These files are optional, so only their readers can tell a lost one from one that never existed.
-	missingPaths := slices.Concat(s.compute.ListMissingFiles(), s.mixes.ListMissingFiles())
+	missingPaths := s.compute.ListMissingFiles()
 	err := backup.WriteArchive(output, s.config.Home, s.config.Records, s.store, "generation.json")
 	omissions, isValid := errors.AsType[backup.OmissionError](err)
 	if err != nil && !isValid {

@@ -19,7 +19,7 @@ func TestEndLogsBecomeFacts(t *testing.T) {
 		"8c66fc6/rejoined": {{State: apiv1.MixState_MIX_STATE_CANCELLED}},
 		"a1d6291/removed":  {{State: apiv1.MixState_MIX_STATE_FAILED}, {}},
 		"d94286f/partial": {{
-			State: apiv1.MixState_MIX_STATE_PARTIAL, Disclosure: apiv1.Disclosure_DISCLOSURE_STYLE, DroppedMembers: 1 << 2, Version: 3,
+			State: apiv1.MixState_MIX_STATE_PARTIAL, Disclosure: apiv1.Disclosure_DISCLOSURE_DELTAS, DroppedMembers: 1 << 2, Version: 3,
 			ContributionCounts: map[int]uint32{0: 3, 1: 3},
 		}},
 	} {

@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -45,6 +46,7 @@ type Config struct {
 	Instance  *Instance
 	Group     *lifecycle.Group
 	Store     *store.Store
+	Records   *records.Store
 	Ledger    *ledger.Ledger
 	Client    *client.Client
 	Compute   *compute.Engine
@@ -56,6 +58,9 @@ type Config struct {
 
 // Runner holds the studio's session and is the only writer of its mix records. It is safe for concurrent use.
 type Runner struct {
+	*recordKeeper
+	*generatorRecovery
+
 	config  Config
 	studio  string
 	group   *lifecycle.Group
@@ -65,39 +70,22 @@ type Runner struct {
 	compute *compute.Engine
 	logger  *slog.Logger
 	// The triggers wake the loops of the same names.
-	historyTrigger, recoveryTrigger, pauseTrigger chan struct{}
-	// recoveringMixes holds, by number, the model's name of each mix for which recoverWithRetry runs.
-	recoveringMixes sync.Map
+	historyTrigger, pauseTrigger chan struct{}
 	// generatorMutexes order the writes of each mix's generator file. One is taken before mutex.
 	generatorMutexes [16]sync.Mutex
 
 	// enforcementMutex makes each EnforceOwnerDecisions wait for the abort of an earlier one. It is taken before mutex.
 	enforcementMutex sync.Mutex
-	// versionLogMutex makes each SyncProgress wait for the append of an earlier one. It is taken before mutex.
-	versionLogMutex sync.Mutex
 
 	// mutex guards the fields below, every liveMix, and each read-modify-write of a mix record.
 	mutex sync.Mutex
 	// liveMixes holds exactly the mixes whose record has no final state.
 	liveMixes map[uint64]*liveMix
 	watchers  map[*Watcher]struct{}
-	deletions deletions
-	ownStyles ownStylesFile
 	// restartSession makes the client start again from the versions that the mixes hold.
 	restartSession context.CancelFunc
-	// progressWriteCount is the store's write count after the latest record that is new, has ended, or has a newer version or
-	// a further drop.
-	progressWriteCount uint64
-	// unloggedVersions holds the versions that SyncProgress has yet to append to the version log.
-	unloggedVersions map[mixKey]uint32
-	// loggedEnds holds the final state of each mix in the end log.
-	loggedEnds map[mixKey]uint32
-	// earlierConnectionUnixMs is a time of the coordinator at or after which the agent of an earlier store was connected, or 0.
-	earlierConnectionUnixMs int64
 	// blockedRecoveryTimes holds, by model, since when a recovery has lacked a trainer.
 	blockedRecoveryTimes map[string]time.Time
-	// successOrdinals numbers, from 1, the mixes with partners whose success this process has recorded.
-	successOrdinals map[uint64]int
 	// hasSynchronized stays set once isConnected has been.
 	isConnected, hasSynchronized    bool
 	sessionProblem, conflictProblem string
@@ -112,14 +100,11 @@ func Open(config Config) (*Runner, error) {
 	runner := &Runner{
 		config: config, studio: config.Studio, group: config.Group, store: config.Store, ledger: config.Ledger,
 		client: config.Client, compute: config.Compute, logger: config.Logger,
-		historyTrigger: make(chan struct{}, 1), recoveryTrigger: make(chan struct{}, 1), pauseTrigger: make(chan struct{}, 1),
+		historyTrigger: make(chan struct{}, 1), pauseTrigger: make(chan struct{}, 1),
 		liveMixes: map[uint64]*liveMix{}, watchers: map[*Watcher]struct{}{}, restartSession: func() {},
-		unloggedVersions: map[mixKey]uint32{}, successOrdinals: map[uint64]int{},
 	}
-	if err := runner.loadEndLog(); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(runner.loadOwnStyles(), runner.loadDeletions()); err != nil {
+	runner.recordKeeper, runner.generatorRecovery = newRecordKeeper(&runner.config), newGeneratorRecovery(&runner.config, runner)
+	if err := errors.Join(runner.applyMigratedFacts()); err != nil {
 		return nil, err
 	}
 	if err := runner.reconcileRequestedMixes(); err != nil {

@@ -1,26 +1,18 @@
 package mixes
 
 import (
-	"log/slog"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 func TestUploadCountsARevisionThatTheGeneratorHadUsed(t *testing.T) {
-	records, err := store.Open(vfs.Default, t.TempDir(), "owner", slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	defer func() { require.NoError(t, records.Close()) }()
 	spec := &apiv1.MixSpec{Number: 1, Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: "a"}, {Studio: "b"}}}}
-	runner := &Runner{studio: "b", store: records, loggedEnds: map[mixKey]uint32{}, config: Config{
-		Home:     t.TempDir(),
-		OnChange: func(_, _ *storepb.MixRecord, _ bool) []*storepb.Event { return nil },
-	}}
+	runner := newRunnerWithStore(t, "b")
+	runner.config.OnChange = func(_, _ *storepb.MixRecord, _ bool) []*storepb.Event { return nil }
 	mix := &liveMix{runner: runner, spec: spec, plan: newScriptLayout(t), record: &storepb.MixRecord{
 		Mix: &apiv1.Mix{Spec: spec}, Disclosure: apiv1.Disclosure_DISCLOSURE_DELTAS, UploadedRevisionCount: 1,
 		UsedRevisions: []*storepb.StyleRevision{{Studio: "b", Revision: 1}, {Studio: "b", Revision: 2}},
