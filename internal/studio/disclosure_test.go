@@ -78,6 +78,7 @@ func TestRebuiltRecordIsListedForEveryStyleThatMayHaveShapedIt(t *testing.T) {
 	}
 	require.False(t, listUses("anna")[0].GetHasUnknownPairs())
 
+	member.removeSummaries()
 	member.removeState()
 	startAgents(member)
 	coordinatortest.WaitUntil(t, "the mix is listed for the default style", func() bool { return len(listUses("")) == 1 })
@@ -163,6 +164,7 @@ func TestRetrainedGeneratorLeavesThePairsOfARebuiltRecordUnknown(t *testing.T) {
 	startAgents(studios...)
 	requester.createMix("coats", "b")
 	require.False(t, requester.requireFinalState("coats", stateComplete).GetHasUnknownPairs())
+	requester.removeSummaries()
 	requester.removeState()
 	startAgents(requester)
 	requester.requireGenerator("coats", "a", "b")

@@ -89,6 +89,8 @@ func TestRecordOfABackupFromTheMiddleOfAnEndedMixHasUnknownPairs(t *testing.T) {
 	startAgents(requester)
 	require.False(t, requester.requireFinalState("coats", stateComplete).GetHasUnknownPairs())
 	requester.removeState()
+	requester.removeSummaries()
+	require.NoError(t, os.RemoveAll(stateDirectory))
 	require.NoError(t, os.Rename(copiedState, stateDirectory))
 	startAgents(requester)
 	require.True(t, requester.requireFinalState("coats", stateComplete).GetHasUnknownPairs())
