@@ -174,8 +174,10 @@ type AgentStatus struct {
 	Styles                     []*LocalStyle  `protobuf:"bytes,16,rep,name=styles,proto3" json:"styles,omitempty"`
 	Policy                     *StudioPolicy  `protobuf:"bytes,17,opt,name=policy,proto3" json:"policy,omitempty"`
 	Limits                     *ComputeLimits `protobuf:"bytes,18,opt,name=limits,proto3" json:"limits,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// Only for an owner.
+	Backup        *BackupStatus `protobuf:"bytes,60,opt,name=backup,proto3" json:"backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AgentStatus) Reset() {
@@ -344,6 +346,13 @@ func (x *AgentStatus) GetPolicy() *StudioPolicy {
 func (x *AgentStatus) GetLimits() *ComputeLimits {
 	if x != nil {
 		return x.Limits
+	}
+	return nil
+}
+
+func (x *AgentStatus) GetBackup() *BackupStatus {
+	if x != nil {
+		return x.Backup
 	}
 	return nil
 }
@@ -1371,9 +1380,9 @@ var File_api_v1_agent_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x1capi/v1/agent_decisions.proto\x1a\x16api/v1/agent_mix.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x15api/v1/executor.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
+	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x1capi/v1/agent_decisions.proto\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_backup.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x15api/v1/executor.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
 	"\rEmptyResponse\"\x17\n" +
-	"\x15GetAgentStatusRequest\"\x9c\x06\n" +
+	"\x15GetAgentStatusRequest\"\xd0\x06\n" +
 	"\vAgentStatus\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x19\n" +
 	"\bis_ready\x18\x02 \x01(\bR\aisReady\x12!\n" +
@@ -1399,7 +1408,8 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x1cpage_certificate_fingerprint\x18\x1f \x01(\tR\x1apageCertificateFingerprint\x120\n" +
 	"\x06styles\x18\x10 \x03(\v2\x18.sketchmix.v1.LocalStyleR\x06styles\x122\n" +
 	"\x06policy\x18\x11 \x01(\v2\x1a.sketchmix.v1.StudioPolicyR\x06policy\x123\n" +
-	"\x06limits\x18\x12 \x01(\v2\x1b.sketchmix.v1.ComputeLimitsR\x06limits\"\x93\x01\n" +
+	"\x06limits\x18\x12 \x01(\v2\x1b.sketchmix.v1.ComputeLimitsR\x06limits\x122\n" +
+	"\x06backup\x18< \x01(\v2\x1a.sketchmix.v1.BackupStatusR\x06backup\"\x93\x01\n" +
 	"\x0eTaskStatistics\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12'\n" +
 	"\x0fcompleted_count\x18\x02 \x01(\x04R\x0ecompletedCount\x12#\n" +
@@ -1473,7 +1483,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +
-	"\x12ACCOUNT_ROLE_OWNER\x10\x022\x94\x1e\n" +
+	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xed\x1e\n" +
 	"\fAgentService\x12K\n" +
 	"\tGetStatus\x12#.sketchmix.v1.GetAgentStatusRequest\x1a\x19.sketchmix.v1.AgentStatus\x12H\n" +
 	"\tCreateMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12E\n" +
@@ -1534,7 +1544,8 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\fRevokeWorker\x12\x1c.sketchmix.v1.WorkerSelector\x1a\x1b.sketchmix.v1.EmptyResponse\x12Q\n" +
 	"\n" +
 	"ReadLedger\x12\x1f.sketchmix.v1.ReadLedgerRequest\x1a .sketchmix.v1.ReadLedgerResponse0\x01\x12N\n" +
-	"\fCreateBackup\x12!.sketchmix.v1.CreateBackupRequest\x1a\x19.sketchmix.v1.BackupChunk0\x01B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1P\x01b\x06proto3"
+	"\fCreateBackup\x12!.sketchmix.v1.CreateBackupRequest\x1a\x19.sketchmix.v1.BackupChunk0\x01\x12W\n" +
+	"\x11SetBackupSchedule\x12&.sketchmix.v1.SetBackupScheduleRequest\x1a\x1a.sketchmix.v1.BackupStatusB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1P\x01b\x06proto3"
 
 var (
 	file_api_v1_agent_proto_rawDescOnce sync.Once
@@ -1577,51 +1588,53 @@ var file_api_v1_agent_proto_goTypes = []any{
 	(*LocalStyle)(nil),               // 23: sketchmix.v1.LocalStyle
 	(*StudioPolicy)(nil),             // 24: sketchmix.v1.StudioPolicy
 	(*ComputeLimits)(nil),            // 25: sketchmix.v1.ComputeLimits
-	(*LocalMix)(nil),                 // 26: sketchmix.v1.LocalMix
-	(Disclosure)(0),                  // 27: sketchmix.v1.Disclosure
-	(*CreateLocalMixRequest)(nil),    // 28: sketchmix.v1.CreateLocalMixRequest
-	(*RepeatMixRequest)(nil),         // 29: sketchmix.v1.RepeatMixRequest
-	(*MixSelector)(nil),              // 30: sketchmix.v1.MixSelector
-	(*ListLocalMixesRequest)(nil),    // 31: sketchmix.v1.ListLocalMixesRequest
-	(*WatchMixesRequest)(nil),        // 32: sketchmix.v1.WatchMixesRequest
-	(*FinishMixRequest)(nil),         // 33: sketchmix.v1.FinishMixRequest
-	(*RenameMixRequest)(nil),         // 34: sketchmix.v1.RenameMixRequest
-	(*ExportGeneratorRequest)(nil),   // 35: sketchmix.v1.ExportGeneratorRequest
-	(*DrawRequest)(nil),              // 36: sketchmix.v1.DrawRequest
-	(*ListPartnersRequest)(nil),      // 37: sketchmix.v1.ListPartnersRequest
-	(*ListSamplePhotosRequest)(nil),  // 38: sketchmix.v1.ListSamplePhotosRequest
-	(*ListLocalModelsRequest)(nil),   // 39: sketchmix.v1.ListLocalModelsRequest
-	(*ListStylesRequest)(nil),        // 40: sketchmix.v1.ListStylesRequest
-	(*ListEventsRequest)(nil),        // 41: sketchmix.v1.ListEventsRequest
-	(*GetWorkspaceRequest)(nil),      // 42: sketchmix.v1.GetWorkspaceRequest
-	(*SavedBlend)(nil),               // 43: sketchmix.v1.SavedBlend
-	(*RemoveFilesRequest)(nil),       // 44: sketchmix.v1.RemoveFilesRequest
-	(*DefineStyleRequest)(nil),       // 45: sketchmix.v1.DefineStyleRequest
-	(*SplitStyleRequest)(nil),        // 46: sketchmix.v1.SplitStyleRequest
-	(*RemoveStyleRequest)(nil),       // 47: sketchmix.v1.RemoveStyleRequest
-	(*UpdateSidesRequest)(nil),       // 48: sketchmix.v1.UpdateSidesRequest
-	(*ReleasePairsRequest)(nil),      // 49: sketchmix.v1.ReleasePairsRequest
-	(*ListDecisionsRequest)(nil),     // 50: sketchmix.v1.ListDecisionsRequest
-	(*LeaveRequest)(nil),             // 51: sketchmix.v1.LeaveRequest
-	(*ModelSelector)(nil),            // 52: sketchmix.v1.ModelSelector
-	(*WorkerSelector)(nil),           // 53: sketchmix.v1.WorkerSelector
-	(*ListWorkersRequest)(nil),       // 54: sketchmix.v1.ListWorkersRequest
-	(*MixPlan)(nil),                  // 55: sketchmix.v1.MixPlan
-	(*ListLocalMixesResponse)(nil),   // 56: sketchmix.v1.ListLocalMixesResponse
-	(*ExportGeneratorResponse)(nil),  // 57: sketchmix.v1.ExportGeneratorResponse
-	(*DrawResponse)(nil),             // 58: sketchmix.v1.DrawResponse
-	(*ListPartnersResponse)(nil),     // 59: sketchmix.v1.ListPartnersResponse
-	(*ListSamplePhotosResponse)(nil), // 60: sketchmix.v1.ListSamplePhotosResponse
-	(*ListLocalModelsResponse)(nil),  // 61: sketchmix.v1.ListLocalModelsResponse
-	(*ListStylesResponse)(nil),       // 62: sketchmix.v1.ListStylesResponse
-	(*ListEventsResponse)(nil),       // 63: sketchmix.v1.ListEventsResponse
-	(*Workspace)(nil),                // 64: sketchmix.v1.Workspace
-	(*DeclaredSides)(nil),            // 65: sketchmix.v1.DeclaredSides
-	(*ListDecisionsResponse)(nil),    // 66: sketchmix.v1.ListDecisionsResponse
-	(*LeaveResponse)(nil),            // 67: sketchmix.v1.LeaveResponse
-	(*LocalModel)(nil),               // 68: sketchmix.v1.LocalModel
-	(*AddWorkerResponse)(nil),        // 69: sketchmix.v1.AddWorkerResponse
-	(*ListWorkersResponse)(nil),      // 70: sketchmix.v1.ListWorkersResponse
+	(*BackupStatus)(nil),             // 26: sketchmix.v1.BackupStatus
+	(*LocalMix)(nil),                 // 27: sketchmix.v1.LocalMix
+	(Disclosure)(0),                  // 28: sketchmix.v1.Disclosure
+	(*CreateLocalMixRequest)(nil),    // 29: sketchmix.v1.CreateLocalMixRequest
+	(*RepeatMixRequest)(nil),         // 30: sketchmix.v1.RepeatMixRequest
+	(*MixSelector)(nil),              // 31: sketchmix.v1.MixSelector
+	(*ListLocalMixesRequest)(nil),    // 32: sketchmix.v1.ListLocalMixesRequest
+	(*WatchMixesRequest)(nil),        // 33: sketchmix.v1.WatchMixesRequest
+	(*FinishMixRequest)(nil),         // 34: sketchmix.v1.FinishMixRequest
+	(*RenameMixRequest)(nil),         // 35: sketchmix.v1.RenameMixRequest
+	(*ExportGeneratorRequest)(nil),   // 36: sketchmix.v1.ExportGeneratorRequest
+	(*DrawRequest)(nil),              // 37: sketchmix.v1.DrawRequest
+	(*ListPartnersRequest)(nil),      // 38: sketchmix.v1.ListPartnersRequest
+	(*ListSamplePhotosRequest)(nil),  // 39: sketchmix.v1.ListSamplePhotosRequest
+	(*ListLocalModelsRequest)(nil),   // 40: sketchmix.v1.ListLocalModelsRequest
+	(*ListStylesRequest)(nil),        // 41: sketchmix.v1.ListStylesRequest
+	(*ListEventsRequest)(nil),        // 42: sketchmix.v1.ListEventsRequest
+	(*GetWorkspaceRequest)(nil),      // 43: sketchmix.v1.GetWorkspaceRequest
+	(*SavedBlend)(nil),               // 44: sketchmix.v1.SavedBlend
+	(*RemoveFilesRequest)(nil),       // 45: sketchmix.v1.RemoveFilesRequest
+	(*DefineStyleRequest)(nil),       // 46: sketchmix.v1.DefineStyleRequest
+	(*SplitStyleRequest)(nil),        // 47: sketchmix.v1.SplitStyleRequest
+	(*RemoveStyleRequest)(nil),       // 48: sketchmix.v1.RemoveStyleRequest
+	(*UpdateSidesRequest)(nil),       // 49: sketchmix.v1.UpdateSidesRequest
+	(*ReleasePairsRequest)(nil),      // 50: sketchmix.v1.ReleasePairsRequest
+	(*ListDecisionsRequest)(nil),     // 51: sketchmix.v1.ListDecisionsRequest
+	(*LeaveRequest)(nil),             // 52: sketchmix.v1.LeaveRequest
+	(*ModelSelector)(nil),            // 53: sketchmix.v1.ModelSelector
+	(*WorkerSelector)(nil),           // 54: sketchmix.v1.WorkerSelector
+	(*ListWorkersRequest)(nil),       // 55: sketchmix.v1.ListWorkersRequest
+	(*SetBackupScheduleRequest)(nil), // 56: sketchmix.v1.SetBackupScheduleRequest
+	(*MixPlan)(nil),                  // 57: sketchmix.v1.MixPlan
+	(*ListLocalMixesResponse)(nil),   // 58: sketchmix.v1.ListLocalMixesResponse
+	(*ExportGeneratorResponse)(nil),  // 59: sketchmix.v1.ExportGeneratorResponse
+	(*DrawResponse)(nil),             // 60: sketchmix.v1.DrawResponse
+	(*ListPartnersResponse)(nil),     // 61: sketchmix.v1.ListPartnersResponse
+	(*ListSamplePhotosResponse)(nil), // 62: sketchmix.v1.ListSamplePhotosResponse
+	(*ListLocalModelsResponse)(nil),  // 63: sketchmix.v1.ListLocalModelsResponse
+	(*ListStylesResponse)(nil),       // 64: sketchmix.v1.ListStylesResponse
+	(*ListEventsResponse)(nil),       // 65: sketchmix.v1.ListEventsResponse
+	(*Workspace)(nil),                // 66: sketchmix.v1.Workspace
+	(*DeclaredSides)(nil),            // 67: sketchmix.v1.DeclaredSides
+	(*ListDecisionsResponse)(nil),    // 68: sketchmix.v1.ListDecisionsResponse
+	(*LeaveResponse)(nil),            // 69: sketchmix.v1.LeaveResponse
+	(*LocalModel)(nil),               // 70: sketchmix.v1.LocalModel
+	(*AddWorkerResponse)(nil),        // 71: sketchmix.v1.AddWorkerResponse
+	(*ListWorkersResponse)(nil),      // 72: sketchmix.v1.ListWorkersResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
 	4,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
@@ -1630,119 +1643,122 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	23, // 3: sketchmix.v1.AgentStatus.styles:type_name -> sketchmix.v1.LocalStyle
 	24, // 4: sketchmix.v1.AgentStatus.policy:type_name -> sketchmix.v1.StudioPolicy
 	25, // 5: sketchmix.v1.AgentStatus.limits:type_name -> sketchmix.v1.ComputeLimits
-	22, // 6: sketchmix.v1.SetLocalSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
-	26, // 7: sketchmix.v1.SetLocalSharingResponse.ended_mixes:type_name -> sketchmix.v1.LocalMix
-	26, // 8: sketchmix.v1.ListUsesResponse.mixes:type_name -> sketchmix.v1.LocalMix
-	9,  // 9: sketchmix.v1.ListUsesResponse.holders:type_name -> sketchmix.v1.StyleHolder
-	27, // 10: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
-	0,  // 11: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
-	10, // 12: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
-	19, // 13: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
-	2,  // 14: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
-	28, // 15: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	28, // 16: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	29, // 17: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
-	29, // 18: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
-	30, // 19: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
-	31, // 20: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
-	32, // 21: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
-	30, // 22: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
-	33, // 23: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
-	34, // 24: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
-	30, // 25: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
-	35, // 26: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	35, // 27: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	36, // 28: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
-	37, // 29: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	38, // 30: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
-	39, // 31: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
-	40, // 32: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
-	41, // 33: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
-	42, // 34: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
-	43, // 35: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
-	44, // 36: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
-	10, // 37: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
-	12, // 38: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
-	14, // 39: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
-	5,  // 40: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
-	24, // 41: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
-	25, // 42: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
-	45, // 43: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
-	46, // 44: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
-	47, // 45: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
-	48, // 46: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
-	49, // 47: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
-	7,  // 48: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
-	30, // 49: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
-	30, // 50: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	50, // 51: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
-	51, // 52: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	10, // 53: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	15, // 54: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	10, // 55: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
-	10, // 56: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	52, // 57: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
-	52, // 58: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
-	53, // 59: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
-	54, // 60: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	53, // 61: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
-	17, // 62: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	20, // 63: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	3,  // 64: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	26, // 65: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	55, // 66: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
-	26, // 67: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
-	55, // 68: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
-	26, // 69: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	56, // 70: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	26, // 71: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	26, // 72: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	26, // 73: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	26, // 74: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 75: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	57, // 76: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	57, // 77: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	58, // 78: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	59, // 79: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	60, // 80: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	61, // 81: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	62, // 82: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
-	63, // 83: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
-	64, // 84: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
-	64, // 85: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
-	64, // 86: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
-	10, // 87: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
-	13, // 88: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	1,  // 89: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
-	6,  // 90: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	24, // 91: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
-	25, // 92: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
-	62, // 93: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
-	62, // 94: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
-	62, // 95: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
-	65, // 96: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
-	62, // 97: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
-	8,  // 98: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
-	26, // 99: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	26, // 100: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	66, // 101: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
-	67, // 102: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	11, // 103: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	16, // 104: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	11, // 105: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
-	1,  // 106: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	68, // 107: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	1,  // 108: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	69, // 109: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	70, // 110: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	1,  // 111: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	18, // 112: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	21, // 113: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	64, // [64:114] is the sub-list for method output_type
-	14, // [14:64] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	26, // 6: sketchmix.v1.AgentStatus.backup:type_name -> sketchmix.v1.BackupStatus
+	22, // 7: sketchmix.v1.SetLocalSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
+	27, // 8: sketchmix.v1.SetLocalSharingResponse.ended_mixes:type_name -> sketchmix.v1.LocalMix
+	27, // 9: sketchmix.v1.ListUsesResponse.mixes:type_name -> sketchmix.v1.LocalMix
+	9,  // 10: sketchmix.v1.ListUsesResponse.holders:type_name -> sketchmix.v1.StyleHolder
+	28, // 11: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
+	0,  // 12: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
+	10, // 13: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
+	19, // 14: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
+	2,  // 15: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
+	29, // 16: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	29, // 17: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	30, // 18: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
+	30, // 19: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
+	31, // 20: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
+	32, // 21: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
+	33, // 22: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
+	31, // 23: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
+	34, // 24: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
+	35, // 25: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
+	31, // 26: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
+	36, // 27: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	36, // 28: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	37, // 29: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
+	38, // 30: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	39, // 31: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
+	40, // 32: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
+	41, // 33: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
+	42, // 34: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
+	43, // 35: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
+	44, // 36: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
+	45, // 37: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
+	10, // 38: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
+	12, // 39: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
+	14, // 40: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
+	5,  // 41: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
+	24, // 42: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
+	25, // 43: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
+	46, // 44: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
+	47, // 45: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
+	48, // 46: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
+	49, // 47: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
+	50, // 48: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
+	7,  // 49: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
+	31, // 50: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
+	31, // 51: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
+	51, // 52: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
+	52, // 53: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	10, // 54: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	15, // 55: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	10, // 56: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
+	10, // 57: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	53, // 58: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	53, // 59: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	54, // 60: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	55, // 61: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	54, // 62: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	17, // 63: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	20, // 64: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	56, // 65: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
+	3,  // 66: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	27, // 67: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	57, // 68: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
+	27, // 69: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
+	57, // 70: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
+	27, // 71: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	58, // 72: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	27, // 73: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	27, // 74: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	27, // 75: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	27, // 76: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 77: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	59, // 78: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	59, // 79: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	60, // 80: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	61, // 81: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	62, // 82: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	63, // 83: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	64, // 84: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
+	65, // 85: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
+	66, // 86: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
+	66, // 87: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
+	66, // 88: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
+	10, // 89: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
+	13, // 90: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	1,  // 91: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
+	6,  // 92: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	24, // 93: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
+	25, // 94: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
+	64, // 95: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
+	64, // 96: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
+	64, // 97: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
+	67, // 98: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
+	64, // 99: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
+	8,  // 100: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
+	27, // 101: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	27, // 102: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	68, // 103: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
+	69, // 104: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 105: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 106: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	11, // 107: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
+	1,  // 108: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	70, // 109: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 110: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	71, // 111: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	72, // 112: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 113: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 114: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 115: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	26, // 116: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
+	66, // [66:117] is the sub-list for method output_type
+	15, // [15:66] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_agent_proto_init() }
@@ -1752,6 +1768,7 @@ func file_api_v1_agent_proto_init() {
 	}
 	file_api_v1_agent_decisions_proto_init()
 	file_api_v1_agent_mix_proto_init()
+	file_api_v1_agent_backup_proto_init()
 	file_api_v1_agent_sides_proto_init()
 	file_api_v1_agent_studio_proto_init()
 	file_api_v1_agent_workspace_proto_init()

@@ -9,6 +9,7 @@ func newStudioCommand() *cobra.Command {
 		newStudioAccountCommand(),
 		newStudioApproveCommand(),
 		newStudioBackupCommand(),
+		newStudioBackupScheduleCommand(),
 		newStudioDescribeCommand(),
 		newStudioEventsCommand(),
 		newStudioHistoryCommand(),

@@ -186,7 +186,6 @@ func TestRestoredHomeDoesNotJoinWithTheUsedInvitation(t *testing.T) {
 	_, err := backup.RestoreArchive(archive, restored.path)
 	require.NoError(t, err)
 	restored.requireFailure("was used, replaced or revoked", join...)
-	require.True(t, backup.HasRestoredTokens(restored.path))
 }
 
 // startClusterWithNewAuthority returns the administrator's home of a restored cluster without studios.

@@ -68,6 +68,9 @@ func printAgentStatus(output io.Writer, status *apiv1.AgentStatus) error {
 			status.GetSentBytes(), status.GetReceivedBytes())},
 		{"Skipped rounds", status.GetGrantedSkipCount()},
 	}
+	if status.GetBackup() != nil {
+		fields = append(fields, []any{"Scheduled backups", describeBackups(status.GetBackup())})
+	}
 	for _, tasks := range status.GetTasks() {
 		fields = append(fields, []any{"Tasks: " + tasks.GetKind(),
 			fmt.Sprintf("%d completed, %d aborted, %.1f CPU-seconds",

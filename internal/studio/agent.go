@@ -201,9 +201,6 @@ func (a *Agent) closeComponents() error {
 	if a.ledger != nil {
 		err = a.ledger.Close(time.Now())
 	}
-	if err := backup.RecordPendingArchives(a.config.Home); err != nil {
-		a.logger.Warn("cannot record a backup in the home; restoring it here ends later tokens, workers and sharing", "error", err)
-	}
 	if a.records != nil {
 		err = errors.Join(err, a.records.Close())
 	}

@@ -156,6 +156,9 @@ const (
 	// AgentServiceCreateBackupProcedure is the fully-qualified name of the AgentService's CreateBackup
 	// RPC.
 	AgentServiceCreateBackupProcedure = "/sketchmix.v1.AgentService/CreateBackup"
+	// AgentServiceSetBackupScheduleProcedure is the fully-qualified name of the AgentService's
+	// SetBackupSchedule RPC.
+	AgentServiceSetBackupScheduleProcedure = "/sketchmix.v1.AgentService/SetBackupSchedule"
 )
 
 // AgentServiceClient is a client for the sketchmix.v1.AgentService service.
@@ -242,6 +245,8 @@ type AgentServiceClient interface {
 	ReadLedger(context.Context, *connect.Request[v1.ReadLedgerRequest]) (*connect.ServerStreamForClient[v1.ReadLedgerResponse], error)
 	// CreateBackup streams an unencrypted archive of the identity and the generators. The caller encrypts it.
 	CreateBackup(context.Context, *connect.Request[v1.CreateBackupRequest]) (*connect.ServerStreamForClient[v1.BackupChunk], error)
+	// SetBackupSchedule writes the first backup of the changed schedule, and fails if that does.
+	SetBackupSchedule(context.Context, *connect.Request[v1.SetBackupScheduleRequest]) (*connect.Response[v1.BackupStatus], error)
 }
 
 // NewAgentServiceClient constructs a client for the sketchmix.v1.AgentService service. By default,
@@ -555,6 +560,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("CreateBackup")),
 			connect.WithClientOptions(opts...),
 		),
+		setBackupSchedule: connect.NewClient[v1.SetBackupScheduleRequest, v1.BackupStatus](
+			httpClient,
+			baseURL+AgentServiceSetBackupScheduleProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("SetBackupSchedule")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -610,6 +621,7 @@ type agentServiceClient struct {
 	revokeWorker      *connect.Client[v1.WorkerSelector, v1.EmptyResponse]
 	readLedger        *connect.Client[v1.ReadLedgerRequest, v1.ReadLedgerResponse]
 	createBackup      *connect.Client[v1.CreateBackupRequest, v1.BackupChunk]
+	setBackupSchedule *connect.Client[v1.SetBackupScheduleRequest, v1.BackupStatus]
 }
 
 // GetStatus calls sketchmix.v1.AgentService.GetStatus.
@@ -862,6 +874,11 @@ func (c *agentServiceClient) CreateBackup(ctx context.Context, req *connect.Requ
 	return c.createBackup.CallServerStream(ctx, req)
 }
 
+// SetBackupSchedule calls sketchmix.v1.AgentService.SetBackupSchedule.
+func (c *agentServiceClient) SetBackupSchedule(ctx context.Context, req *connect.Request[v1.SetBackupScheduleRequest]) (*connect.Response[v1.BackupStatus], error) {
+	return c.setBackupSchedule.CallUnary(ctx, req)
+}
+
 // AgentServiceHandler is an implementation of the sketchmix.v1.AgentService service.
 type AgentServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetAgentStatusRequest]) (*connect.Response[v1.AgentStatus], error)
@@ -946,6 +963,8 @@ type AgentServiceHandler interface {
 	ReadLedger(context.Context, *connect.Request[v1.ReadLedgerRequest], *connect.ServerStream[v1.ReadLedgerResponse]) error
 	// CreateBackup streams an unencrypted archive of the identity and the generators. The caller encrypts it.
 	CreateBackup(context.Context, *connect.Request[v1.CreateBackupRequest], *connect.ServerStream[v1.BackupChunk]) error
+	// SetBackupSchedule writes the first backup of the changed schedule, and fails if that does.
+	SetBackupSchedule(context.Context, *connect.Request[v1.SetBackupScheduleRequest]) (*connect.Response[v1.BackupStatus], error)
 }
 
 // NewAgentServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -1255,6 +1274,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("CreateBackup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceSetBackupScheduleHandler := connect.NewUnaryHandler(
+		AgentServiceSetBackupScheduleProcedure,
+		svc.SetBackupSchedule,
+		connect.WithSchema(agentServiceMethods.ByName("SetBackupSchedule")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sketchmix.v1.AgentService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AgentServiceGetStatusProcedure:
@@ -1357,6 +1382,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceReadLedgerHandler.ServeHTTP(w, r)
 		case AgentServiceCreateBackupProcedure:
 			agentServiceCreateBackupHandler.ServeHTTP(w, r)
+		case AgentServiceSetBackupScheduleProcedure:
+			agentServiceSetBackupScheduleHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1564,4 +1591,8 @@ func (UnimplementedAgentServiceHandler) ReadLedger(context.Context, *connect.Req
 
 func (UnimplementedAgentServiceHandler) CreateBackup(context.Context, *connect.Request[v1.CreateBackupRequest], *connect.ServerStream[v1.BackupChunk]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.CreateBackup is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) SetBackupSchedule(context.Context, *connect.Request[v1.SetBackupScheduleRequest]) (*connect.Response[v1.BackupStatus], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.SetBackupSchedule is not implemented"))
 }

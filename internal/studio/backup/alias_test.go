@@ -32,15 +32,17 @@ func replaceAuthority(t *testing.T, cluster *coordinatortest.Cluster) {
 }
 
 func TestCommonSealingKeyAdmitsNoBackupOfAnotherConsortium(t *testing.T) {
+	t.Parallel()
 	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	archive := archiveStore(t, home, func(*store.Store) {})
 	unrelated := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	require.NoError(t, os.Rename(sealing.GetKeyringPath(home), sealing.GetKeyringPath(unrelated)))
-	_, err := restoreArchive(bytes.NewReader(archive), unrelated)
+	_, err := RestoreArchive(bytes.NewReader(archive), unrelated)
 	require.ErrorContains(t, err, "restore into another --home")
 }
 
 func TestHomeWithoutTheFirstConsortiumIDKeepsAcceptingTheStudiosBackups(t *testing.T) {
+	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 1)
 	first := cluster.EnrollStudio("studio-a")
 	putSpring := func(records *store.Store) { putSealedMix(t, records, "spring") }
@@ -54,7 +56,7 @@ func TestHomeWithoutTheFirstConsortiumIDKeepsAcceptingTheStudiosBackups(t *testi
 
 	rejoined := cluster.EnrollStudio("studio-a").Home
 	archives["own"] = archiveStore(t, rejoined, putSpring)
-	_, err := restoreArchive(bytes.NewReader(archives["old-authority"]), rejoined)
+	_, err := RestoreArchive(bytes.NewReader(archives["old-authority"]), rejoined)
 	require.ErrorContains(t, err, "restore into another --home", "nothing shows yet that the two authorities are of one consortium")
 	restoreHome(t, archives["new-authority"], rejoined)
 	for _, test := range []struct {

@@ -2,16 +2,12 @@ package backup
 
 import (
 	"bytes"
-	"crypto"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-
-	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // checkCertificateFile returns an error unless the signatures of the chain in path are valid and, if hasKey is set, it certifies the
@@ -49,14 +45,4 @@ func verifySignatures(encoded []byte) error {
 		}
 	}
 	return err
-}
-
-// readCredentialsWithoutProfile returns the key and certificates of home. They have no home and an empty profile.
-func readCredentialsWithoutProfile(home string) (*pki.Credentials, error) {
-	path := filepath.Join(pki.GetIdentityDirectory(home), keyFile)
-	keyPair, err := tls.LoadX509KeyPair(path, path)
-	if err != nil {
-		return nil, err
-	}
-	return pki.NewCredentials(keyPair.Certificate, keyPair.PrivateKey.(crypto.Signer))
 }

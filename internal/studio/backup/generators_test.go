@@ -30,12 +30,13 @@ func writeLocalGenerator(t *testing.T, home, genesisHash, generator string) (pat
 }
 
 func TestRestoreBesideExistingGenerators(t *testing.T) {
+	t.Parallel()
 	original := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	writeLocalGenerator(t, original, "first mix", "archived")
 	var archive bytes.Buffer
 	require.NoError(t, writeArchive(t, &archive, original, openStore(t, original)))
 	requireRestored := func(t *testing.T, home, expected string) {
-		_, err := restoreArchive(bytes.NewReader(archive.Bytes()), home)
+		_, err := RestoreArchive(bytes.NewReader(archive.Bytes()), home)
 		require.NoError(t, err)
 		generator, err := openStore(t, home).Generators.GetGenerator(store.FirstLocalMix)
 		require.NoError(t, err)
@@ -54,13 +55,14 @@ func TestRestoreBesideExistingGenerators(t *testing.T) {
 	t.Run("one of another mix is refused", func(t *testing.T) {
 		home := t.TempDir()
 		path := writeLocalGenerator(t, home, "second mix", "existing")
-		_, err := restoreArchive(bytes.NewReader(archive.Bytes()), home)
+		_, err := RestoreArchive(bytes.NewReader(archive.Bytes()), home)
 		require.ErrorContains(t, err, path+" belongs to another mix")
 		require.NoDirExists(t, pki.GetIdentityDirectory(home))
 	})
 }
 
 func TestUnreadableFilesAreReportedAndCostOnlyThemselves(t *testing.T) {
+	t.Parallel()
 	original := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	directory := filepath.Dir(writeLocalGenerator(t, original, "first mix", "archived"))
 	// Reading a directory fails, as reading a bad sector does.
@@ -78,31 +80,9 @@ func TestUnreadableFilesAreReportedAndCostOnlyThemselves(t *testing.T) {
 	}
 	require.ErrorAs(t, err, new(OmissionError))
 	home := t.TempDir()
-	_, err = restoreArchive(&archive, home)
+	_, err = RestoreArchive(&archive, home)
 	require.NoError(t, err)
 	generator, err := openStore(t, home).Generators.GetGenerator(store.FirstLocalMix)
 	require.NoError(t, err)
 	require.Equal(t, "archived", string(generator.GetGenerator()))
-}
-
-func TestRestoreMergesTheRecordsOfBothIdentities(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1)
-	original, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
-	files := map[string]struct{ archived, existing, expected string }{
-		"revisions-1.json": {`{"changes":[1,2]}`, `{"changes":[3]}`, `{"changes":[1,2,3]}`},
-		"revisions-2.json": {`{"changes":[1,2]}`, `{"changes":[1,2,3]}`, `{"changes":[1,2,3]}`},
-	}
-	for name, file := range files {
-		require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(original), name), []byte(file.archived), 0o600))
-		require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(rejoined), name), []byte(file.existing), 0o600))
-	}
-	var archive bytes.Buffer
-	require.NoError(t, writeArchive(t, &archive, original, openStore(t, original)))
-	_, err := restoreArchive(&archive, rejoined)
-	require.NoError(t, err)
-	for name, file := range files {
-		merged, err := os.ReadFile(filepath.Join(pki.GetIdentityDirectory(rejoined), name))
-		require.NoError(t, err)
-		require.JSONEq(t, file.expected, string(merged))
-	}
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"encoding/pem"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,12 +13,10 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
-	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 // flipDecodableBit changes one bit of a signature, of a model's name or of a format_version.
@@ -38,70 +37,22 @@ func flipDecodableBit(t *testing.T, path string) {
 	writeFile(t, path, string(content))
 }
 
-func writeObject(t *testing.T, path, key string, value any) {
-	require.NoError(t, jsonfile.WriteFile(path, map[string]any{"format_version": 1, key: value}))
-}
-
-func TestBackupNamesAFlippedBitAndRestoreRepairsIt(t *testing.T) {
-	studio := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
-	home := studio.Home
-	require.NoError(t, pki.MigrateStudioProfile(studio.Home))
-	keyring, err := sealing.OpenKeyring(home)
-	require.NoError(t, err)
-	_, err = pki.OpenLANIdentity(home)
-	require.NoError(t, err)
-	require.NoError(t, external.WriteModel(home, &apiv1.Model{Manifest: &apiv1.Manifest{Name: "a"}}))
-	for _, name := range []string{"limits.json", "workers.json", "descriptions.json", "mix-decisions.json"} {
-		writeObject(t, getIdentityPath(home, name), "value", 1)
-	}
-	accounts, workspaces := openWorkspaces(t, home)
-	endedToken, err := accounts.AddAccount(&apiv1.Account{Name: "kenji"})
-	require.NoError(t, err)
-	archive, records := archiveHome(t, home), openStore(t, t.TempDir())
-	require.NoError(t, removeAccount(accounts, workspaces, "kenji"))
-
-	for name, isReplaced := range map[string]bool{
-		keyFile: true, profileFile: true, "authority.pem": true, "sealing-keys.json": true, "61.model": true,
-		"mix-decisions.json": true, "workers.json": false, "descriptions.json": false, "lan.pem": false,
-	} {
-		path := getIdentityPath(home, name)
-		intact, err := os.ReadFile(path)
-		require.NoError(t, err)
-		flipDecodableBit(t, path)
-		require.ErrorContains(t, writeArchive(t, io.Discard, home, records), name)
-		result, err := restoreArchive(bytes.NewReader(archive), home)
-		require.NoError(t, err, name)
-		require.Equal(t, []string{name}, result.RepairedFiles)
-		require.FileExists(t, path+damagedSuffix)
-		content, err := os.ReadFile(path)
-		require.Equal(t, isReplaced, err == nil, name)
-		if name == "limits.json" {
-			require.Equal(t, string(intact), string(content))
-		}
-		require.NoError(t, writeArchive(t, io.Discard, home, records), name)
-		accounts, _ = openWorkspaces(t, home)
-		_, err = accounts.Authenticate(endedToken)
-		require.Error(t, err, name)
-	}
-	repaired, err := sealing.OpenKeyring(home)
-	require.NoError(t, err)
-	require.Equal(t, keyring.GetPublicKey(), repaired.GetPublicKey())
-}
-
 func TestRestoreRepairsNoHomeOfAnotherStudioOrConsortium(t *testing.T) {
+	t.Parallel()
 	cluster, otherCluster := coordinatortest.StartCluster(t, 1), coordinatortest.StartCluster(t, 1)
 	archive := archiveHome(t, cluster.EnrollStudio("studio-a").Home)
 	for _, name := range []string{keyFile, profileFile, "limits.json"} {
 		for _, home := range []string{cluster.EnrollStudio("studio-b").Home, otherCluster.EnrollStudio("studio-a").Home} {
 			writeFile(t, getIdentityPath(home, name), "\x00")
-			result, err := restoreArchive(bytes.NewReader(archive), home)
+			_, err := RestoreArchive(bytes.NewReader(archive), home)
 			require.ErrorContains(t, err, "another --home")
-			require.Equal(t, []string{name}, result.UnrepairedFiles)
+			require.FileExists(t, getIdentityPath(home, name))
 		}
 	}
 }
 
 func TestRestoredProfileKeepsTheConsortiumOfAKeptStore(t *testing.T) {
+	t.Parallel()
 	studio := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
 	var archive bytes.Buffer
 	useStore(t, studio.Home, func(records *store.Store) { require.NoError(t, writeArchive(t, &archive, studio.Home, records)) })
@@ -115,22 +66,67 @@ func TestRestoredProfileKeepsTheConsortiumOfAKeptStore(t *testing.T) {
 	require.Equal(t, studio.Credentials.GetAuthorityID(), restored.GetConsortiumID())
 }
 
-func TestRestoreRepairsARecordOfTheStylesOnlyFromItsCopy(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1)
-	for name, key := range map[string]string{styles.MembershipFile: "styles", styles.DefinitionsFile: "definitions"} {
-		home := cluster.EnrollStudio("studio-a").Home
-		path, copyPath := getIdentityPath(home, name), filepath.Join(pki.GetStateDirectory(home), name)
-		writeObject(t, path, key, map[string]any{})
-		archive, later := archiveHome(t, home), map[string]any{"7": []any{"client"}}
-		flipDecodableBit(t, path)
-		result, err := restoreArchive(bytes.NewReader(archive), home)
-		require.ErrorContains(t, err, name)
-		require.Equal(t, []string{name}, result.UnrepairedFiles)
+func TestBackupNamesAFlippedBitAndRestoreRepairsIt(t *testing.T) {
+	t.Parallel()
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	require.NoError(t, pki.MigrateStudioProfile(home))
+	require.NoError(t, external.WriteModel(home, &apiv1.Model{Manifest: &apiv1.Manifest{Name: "a"}}))
+	archive := archiveHome(t, home)
+	original := copyHome(t, home)
+	for _, name := range []string{keyFile, profileFile, "authority.pem", keyringFile, "61.model"} {
+		useStore(t, home, func(database *store.Store) {
+			flipDecodableBit(t, getIdentityPath(home, name))
+			require.ErrorContains(t, writeArchive(t, io.Discard, home, database), name)
+		})
+		require.Equal(t, []string{name}, restoreHome(t, archive, home).RepairedFiles)
+		require.FileExists(t, getIdentityPath(home, name+damagedSuffix))
+		require.NoError(t, checkIdentityFile(home, name))
+	}
+	require.True(t, sealing.HasCommonKey(original, home))
+}
 
-		writeObject(t, copyPath, key, later)
-		restoreHome(t, archive, home)
-		repaired, err := readObject(path)
-		require.NoError(t, err)
-		require.Equal(t, later, repaired[key])
+func TestBackupNamesAMissingGeneratorAndKeyring(t *testing.T) {
+	t.Parallel()
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	useStore(t, home, func(database *store.Store) {
+		putSealedMix(t, database, "spring")
+		require.NoError(t, errors.Join(os.Remove(getGeneratorPath(home)), os.Remove(sealing.GetKeyringPath(home))))
+		err := writeArchive(t, io.Discard, home, database)
+		require.ErrorContains(t, err, getGeneratorPath(home)+" is missing")
+		require.ErrorContains(t, err, "sealing-keys.json is missing")
+	})
+}
+
+func TestDamagedIdentityFileIsNamedAndCostsOnlyItself(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.StartCluster(t, 1)
+	for _, name := range []string{keyFile, profileFile, "sealing-keys.json", "accounts.json", "mix-decisions.json", "61.model"} {
+		home := cluster.EnrollStudio("studio-a").Home
+		var archive bytes.Buffer
+		useStore(t, home, func(records *store.Store) {
+			putSealedMix(t, records, "spring")
+			writeFile(t, getIdentityPath(home, name), "\x00")
+			var omissions OmissionError
+			require.ErrorAs(t, writeArchive(t, &archive, home, records), &omissions)
+			require.Len(t, omissions, 1)
+			require.Contains(t, omissions[0], name)
+		})
+		for restoredHome, hasJoined := range map[string]bool{t.TempDir(): false, cluster.EnrollStudio("studio-a").Home: true} {
+			result, err := RestoreArchive(bytes.NewReader(archive.Bytes()), restoredHome)
+			if name != keyFile && name != profileFile {
+				require.Equal(t, []string{name}, result.DamagedFiles)
+			} else if !hasJoined {
+				require.ErrorContains(t, err, "sketchmix studio join")
+				continue
+			}
+			require.NoError(t, err)
+			require.FileExists(t, getGeneratorPath(restoredHome))
+			content, _ := os.ReadFile(getIdentityPath(restoredHome, name))
+			require.NotEqual(t, "\x00", string(content))
+		}
+		if name == keyFile {
+			_, err := RestoreArchive(&archive, cluster.EnrollStudio("studio-b").Home)
+			require.ErrorContains(t, err, "belongs to studio-b")
+		}
 	}
 }

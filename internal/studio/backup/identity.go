@@ -1,261 +1,150 @@
 package backup
 
+// This file handles the files of the identity directory: the keys, the profile and the models.
+
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/external"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
-	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
-// installIdentity takes the owner of the archived store, which identifies the studio if the archived credentials are damaged.
-func (r *RestoreResult) installIdentity(staging, home, owner string, archive archiveInfo) (bool, error) {
-	archived, archivedErr := pki.OpenCredentials(staging)
-	if errors.Is(archivedErr, jsonfile.ErrNewerFormat) {
-		return false, archivedErr
-	}
-	existing, err := pki.OpenCredentials(home)
-	switch {
-	case errors.Is(err, pki.ErrNoIdentity) && archivedErr != nil:
-		return false, fmt.Errorf("the backup of %s has no intact credentials.pem and profile.json; run `sketchmix studio join` "+
-			"with a new invitation in this --home, and repeat the restore", owner)
-	case errors.Is(err, pki.ErrNoIdentity) && continuesIdentity(staging, home, r.IsStoreKept):
-		return true, r.restoreKey(staging, home, archive, sealing.HasCommonKey(staging, home))
-	case errors.Is(err, pki.ErrNoIdentity):
-		return true, restoreIdentity(staging, home, archive.digest)
-	case err != nil:
-	case archivedErr == nil:
-		err = matchConsortium(home, existing, archived)
-	case store.FormatOwner(existing) != owner:
-		err = newOwnerError(home, owner, existing)
-	}
-	if err != nil {
-		return false, err
-	}
-	hasKeptKey := archivedErr == nil && bytes.Equal(existing.GetIdentity().KeyFingerprint, archived.GetIdentity().KeyFingerprint)
-	return false, r.mergeIdentity(staging, home, archive, existing, hasKeptKey)
-}
+const (
+	keyFile       = "credentials.pem"
+	profileFile   = "profile.json"
+	keyringFile   = "sealing-keys.json"
+	damagedSuffix = ".unreadable"
+)
 
-// matchConsortium fails unless existing, the credentials of home, can be those of the same studio and consortium as archived.
-func matchConsortium(home string, existing, archived *pki.Credentials) error {
-	// A home that joined after the authority was replaced does not know the consortium's first ID.
-	if existing.GetIdentity().Name == archived.GetIdentity().Name && existing.GetAuthorityID() == archived.GetAuthorityID() &&
-		!store.HasGeneratorsOf(store.GetDirectory(home), store.FormatOwner(existing)) {
-		if err := adoptConsortiumID(existing, archived.GetConsortiumID()); err != nil {
-			return err
+// unlistedPatterns match the files that are neither copied nor checked. The owner's token and the pinned generation belong to one
+// machine. With the key of an enrollment, a join with the used invitation would count as a repetition.
+var unlistedPatterns = []string{".*", "*" + damagedSuffix, records.FileName, "owner-token", pki.PinFile, "enrollment-*.pem"}
+
+func listIdentityFiles(home string) (names []string, err error) {
+	entries, err := os.ReadDir(pki.GetIdentityDirectory(home))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		isUnlisted := slices.ContainsFunc(unlistedPatterns, func(pattern string) bool {
+			isMatch, _ := filepath.Match(pattern, entry.Name())
+			return isMatch
+		})
+		if !entry.IsDir() && !isUnlisted {
+			names = append(names, entry.Name())
 		}
 	}
-	if owner := store.FormatOwner(archived); owner != store.FormatOwner(existing) {
-		return newOwnerError(home, owner, existing)
+	return names, err
+}
+
+func getIdentityPath(home, name string) string {
+	return filepath.Join(pki.GetIdentityDirectory(home), name)
+}
+
+// checkIdentityFile returns the error of a file that does not decode, or fails its checksum or its signatures.
+func checkIdentityFile(home, name string) error {
+	switch path := getIdentityPath(home, name); {
+	case name == keyFile, name == "lan.pem", name == "authority.pem":
+		return checkCertificateFile(path, name != "authority.pem")
+	case filepath.Ext(name) == ".model":
+		_, err := external.ReadModelFile(path)
+		return err
+	case name == profileFile:
+		return jsonfile.ReadFile(path, math.MaxInt, &pki.Profile{})
+	case name == keyringFile:
+		// The checksum takes precedence, so that a damaged format_version does not count as a newer one.
+		return cmp.Or(jsonfile.CheckFile(path), sealing.CheckKeyring(home))
+	case filepath.Ext(name) == ".json":
+		return jsonfile.CheckFile(path)
 	}
 	return nil
 }
 
-// adoptStoreOwner returns the owner of the extracted store, which was owner. The backup takes the consortium ID of
-// home if that is another ID of its consortium: a home that joined after the authority was replaced does not know the first one.
-func adoptStoreOwner(staging, home, owner string) (string, error) {
-	archived, err := pki.OpenCredentials(staging)
+// isDamageError reports whether err, a result of checkIdentityFile, proves that the file's contents are invalid.
+func isDamageError(err error) bool {
+	_, isPathError := errors.AsType[*fs.PathError](err)
+	return err != nil && !isPathError && !errors.Is(err, jsonfile.ErrNewerFormat)
+}
+
+// writeIdentityFiles also writes the damaged files, which can be repaired by hand. A running agent has their contents in memory, so
+// only their omissions report them.
+func (a *archiveWriter) writeIdentityFiles(home string, excludedFiles []string) error {
+	names, err := listIdentityFiles(home)
 	if err != nil {
-		return owner, nil // installIdentity requires the same owner.
+		a.reportOmission(err)
 	}
-	id, err := findConsortiumAlias(staging, home, archived)
-	if err != nil || id == "" || id == archived.GetConsortiumID() {
-		return owner, err
-	}
-	if err := adoptConsortiumID(archived, id); err != nil {
-		return owner, err
-	}
-	return store.FormatOwner(archived), nil
-}
-
-// findConsortiumAlias returns the ID that home must keep for the consortium of archived, the credentials of staging, or "".
-func findConsortiumAlias(staging, home string, archived *pki.Credentials) (string, error) {
-	name, directory := archived.GetIdentity().Name, store.GetDirectory(home)
-	existing, existingErr := pki.OpenCredentials(home)
-	if existingErr == nil && (existing.GetIdentity().Name != name || existing.GetConsortiumID() == archived.GetConsortiumID()) {
-		return "", nil
-	}
-	storedID, err := store.ReadConsortiumID(directory, name)
-	switch {
-	case existingErr != nil:
-		if storedID == archived.GetAuthorityID() {
-			return storedID, err
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(append(names, keyFile, profileFile, keyringFile)))) {
+		content, err := os.ReadFile(getIdentityPath(home, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%s is missing", getIdentityPath(home, name))
+		} else if err == nil && !slices.Contains(excludedFiles, name) {
+			if err := a.writeFile(name, content); err != nil {
+				return err
+			}
+			err = checkIdentityFile(home, name)
 		}
-	case storedID != "" && storedID != existing.GetConsortiumID():
-	case existing.GetAuthorityID() != archived.GetAuthorityID():
-		// An earlier restore has given home the sealing keys of the studio's backups from before the replacement.
-		origins := []int64{existing.GetOriginUnixMs(), archived.GetOriginUnixMs()}
-		if sealing.HasCommonKey(staging, home) && (origins[0] == origins[1] || slices.Contains(origins, 0)) {
-			return existing.GetConsortiumID(), err
-		}
-	case storedID != "" || store.HasGeneratorsOf(directory, store.FormatOwner(existing)):
-		return existing.GetConsortiumID(), err
-	}
-	return "", err
-}
-
-func newOwnerError(home, archivedOwner string, existing *pki.Credentials) error {
-	return fmt.Errorf("the backup is of %s, but %s belongs to %s; restore into another --home, "+
-		"and if the authority has been replaced, join there with --new-authority", archivedOwner, home, store.FormatOwner(existing))
-}
-
-// continuesIdentity reports whether the identity of home is a later one of the studio in staging. It needs no credentials.
-func continuesIdentity(staging, home string, isStoreKept bool) bool {
-	return sealing.HasCommonKey(staging, home) || (isStoreKept && hasAgentFiles(home))
-}
-
-// hasAgentFiles reports whether the identity directory of home has files that an agent has written, and not an interrupted restore.
-func hasAgentFiles(home string) bool {
-	_, keyringErr := os.Stat(sealing.GetKeyringPath(home))
-	_, accountsErr := os.Stat(filepath.Join(pki.GetIdentityDirectory(home), "accounts.json"))
-	return keyringErr == nil || (accountsErr == nil && !HasRestoredTokens(home))
-}
-
-// restoreKey completes the identity of a home that continues the one in staging and has lost its credentials. Its other files stay.
-// hasKeptKey is false if home may have joined without the files of staging.
-func (r *RestoreResult) restoreKey(staging, home string, archive archiveInfo, hasKeptKey bool) error {
-	for _, name := range []string{profileFile, keyFile} {
-		if err := moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), name); err != nil {
-			return err
+		if err != nil {
+			a.reportOmission(err)
 		}
 	}
-	existing, err := pki.OpenCredentials(home)
-	if err != nil {
+	return nil
+}
+
+// setAsideDamagedFiles gives damagedSuffix to the damaged identity files of home, so that they count as lost, and returns their
+// names. It fails for an unreadable file and a newer format.
+func setAsideDamagedFiles(home string) (damagedNames []string, err error) {
+	names, err := listIdentityFiles(home)
+	for i := 0; i < len(names) && err == nil; i++ {
+		if strings.HasPrefix(names[i], "style-") {
+			continue // The migration must see damage to these files of an earlier release, because their absence would release held pairs.
+		}
+		if err = checkIdentityFile(home, names[i]); isDamageError(err) {
+			damagedNames = append(damagedNames, names[i])
+			err = atomicfile.Rename(getIdentityPath(home, names[i]), getIdentityPath(home, names[i]+damagedSuffix))
+		}
+	}
+	return damagedNames, err
+}
+
+// installIdentityFiles gives home the files of staging that it lacks, and its sealing keys. A home with another key gets no
+// certificate. The key is last, so that an agent does not start in a new home that is incomplete.
+func (r *RestoreResult) installIdentityFiles(staging, home, owner string) error {
+	archived, existing := readOrigin(staging), readOrigin(home)
+	r.IsIdentityRestored = existing.keyFingerprint == ""
+	r.HasArchivedKey = r.IsIdentityRestored || existing.keyFingerprint == archived.keyFingerprint
+	names, err := listIdentityFiles(staging)
+	if err := cmp.Or(err, sealing.MergeKeyrings(staging, home)); err != nil {
 		return err
 	}
-	return r.mergeIdentity(staging, home, archive, existing, hasKeptKey)
-}
-
-// restoreIdentity installs the identity of staging in a home that has no credentials.
-func restoreIdentity(staging, home, archiveDigest string) error {
-	source, destination := pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home)
-	if err := errors.Join(markTokensRestored(staging, archiveDigest), styles.AdoptRecordCopies(home)); err != nil {
-		return err
+	if index := slices.Index(names, keyFile); index >= 0 {
+		names = append(slices.Delete(names, index, index+1), keyFile)
 	}
-	if err := errors.Join(removeEnrollmentKeys(staging), recordInstalledArchive(staging, archiveDigest)); err != nil {
-		return err
-	}
-	// The state directory has outlived the identity, and may know of pairs that became private after the backup.
-	if _, err := os.Stat(filepath.Join(destination, styles.MembershipFile)); err == nil {
-		if err := mergeStyleRecords(staging, home, false); err != nil {
-			return err
-		}
-		for _, name := range []string{styles.MembershipFile, styles.DefinitionsFile} {
-			if err := os.RemoveAll(filepath.Join(source, name)); err != nil {
+	for _, name := range names {
+		_, err := os.Stat(getIdentityPath(home, name))
+		if errors.Is(err, fs.ErrNotExist) && (r.HasArchivedKey || name == profileFile || filepath.Ext(name) == ".model") {
+			if err := atomicfile.MoveFile(getIdentityPath(staging, name), getIdentityPath(home, name)); err != nil {
 				return err
 			}
 		}
 	}
-	return moveIdentity(source, destination)
-}
-
-// mergeStyleRecords ignores the write counts if isOrderUnknown is set, because two copies of one membership count independently.
-func mergeStyleRecords(staging, home string, isOrderUnknown bool) error {
-	source, destination := pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home)
-	// A home that continues the backup lacks a definition because the owner has removed it.
-	_, err := os.Stat(filepath.Join(destination, styles.DefinitionsFile))
-	if err != nil || ((isOrderUnknown || !styles.HasLaterMembership(staging, home)) && !hasFirstMembership(staging, home)) {
-		err = mergeFiles(source, destination, styles.DefinitionsFile)
-	}
-	mergeMemberships := styles.MergeMemberships
-	if isOrderUnknown {
-		mergeMemberships = styles.MergeUnorderedMemberships
-	}
-	if err := errors.Join(err, mergeMemberships(staging, home)); err != nil {
-		return err
-	}
-	// Only a damaged record is still missing. It pauses training until the owner has checked the styles.
-	return errors.Join(moveMissingFiles(source, destination, styles.MembershipFile), moveMissingFiles(source, destination, styles.DefinitionsFile))
-}
-
-// hasFirstMembership reports whether home continues the identity in staging, which predates its membership, as a release's does.
-func hasFirstMembership(staging, home string) bool {
-	_, archivedErr := os.Stat(filepath.Join(pki.GetIdentityDirectory(staging), styles.MembershipFile))
-	_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(home), styles.MembershipFile))
-	return errors.Is(archivedErr, os.ErrNotExist) && err == nil && sealing.HasCommonKey(staging, home)
-}
-
-// mergeIdentity adds the records of staging to the identity in home, whose credentials are existing.
-func (r *RestoreResult) mergeIdentity(staging, home string, archive archiveInfo, existing *pki.Credentials, hasKeptKey bool) error {
-	source, destination := pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home)
-	if err := repairFiles(staging, home); err != nil {
-		return err
-	}
-	if err := styles.AdoptRecordCopies(home); err != nil {
-		return err
-	}
-	history, err := readHistory(home)
+	credentials, err := pki.OpenCredentials(home)
 	if err != nil {
-		return err
+		return fmt.Errorf("the rest is restored, but neither the home nor the backup has an intact %s and %s; "+
+			"move the first away and run `sketchmix studio join` with a new invitation in this --home: %w", keyFile, profileFile, err)
 	}
-	// An unrelated home has issued all its tokens and enabled all its models itself, so the backup's machine has ended none of them.
-	isRelated := hasKeptKey || sealing.HasCommonKey(staging, home) || hasCommonEnrollmentKey(staging, home)
-	isInHistory := slices.Contains(history.ArchiveDigests, archive.digest)
-	// SettingsSource is the archive if an interrupted call has passed the steps that depend on the order.
-	r.IsOrderUnknown = isRelated && !isInHistory && history.SettingsSource != archive.digest
-	err = mergeStyleRecords(staging, home, r.IsOrderUnknown)
-	// These files describe the restored mixes. The tokens and workers of a lost machine must not be restored.
-	for _, pattern := range []string{"mix-decisions.json", "revisions-*.json"} {
-		err = errors.Join(err, mergeFiles(source, destination, pattern))
-	}
-	if hasKeptKey {
-		err = errors.Join(err, moveMissingFiles(source, destination, "authority.pem"))
-	}
-	if err == nil && !isInHistory && history.SettingsSource != archive.digest {
-		err = mergeSettings(staging, home, archive.digest, history, isRelated)
-	}
-	if err != nil {
-		return err
-	}
-	return sealing.MergeKeyrings(staging, home) // This is last, because it changes the result of HasCommonKey.
-}
-
-// moveIdentity also works if a failed join has created destination. The marker is moved first and the key last, so that an
-// interrupted call leaves a home without credentials, and can be repeated with the same backup only. The sealing keys directly
-// precede the key, because installIdentity takes a home that has them as otherwise complete.
-func moveIdentity(source, destination string) error {
-	if err := atomicfile.CreateDirectory(destination, 0o700); err != nil {
-		return err
-	}
-	if err := atomicfile.MoveFile(filepath.Join(source, restoreMarkerFile), filepath.Join(destination, restoreMarkerFile)); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(source)
-	keyringFile := filepath.Base(sealing.GetKeyringPath(""))
-	for _, entry := range entries {
-		if err == nil && entry.Name() != keyFile && entry.Name() != keyringFile {
-			err = atomicfile.MoveFile(filepath.Join(source, entry.Name()), filepath.Join(destination, entry.Name()))
-		}
-	}
-	if _, statErr := os.Stat(filepath.Join(source, keyringFile)); err == nil && !errors.Is(statErr, os.ErrNotExist) {
-		err = atomicfile.MoveFile(filepath.Join(source, keyringFile), filepath.Join(destination, keyringFile))
-	}
-	if err != nil {
-		return err
-	}
-	return atomicfile.MoveFile(filepath.Join(source, keyFile), filepath.Join(destination, keyFile))
-}
-
-func adoptConsortiumID(credentials *pki.Credentials, id string) error {
-	if id == "" || id == credentials.GetConsortiumID() {
-		return nil
-	}
-	return credentials.UpdateProfile(func(profile *pki.Profile) { profile.ConsortiumID = id })
-}
-
-// AdoptStoredConsortiumID lets credentials of a new authority open the store in home, if that is the same studio's.
-func AdoptStoredConsortiumID(home string, credentials *pki.Credentials) error {
-	id, err := store.ReadConsortiumID(store.GetDirectory(home), credentials.GetIdentity().Name)
-	if err != nil {
-		return err
-	}
+	_, id := store.ParseOwner(owner)
 	return adoptConsortiumID(credentials, id)
 }

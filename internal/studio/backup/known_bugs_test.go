@@ -16,9 +16,10 @@ import (
 )
 
 func TestKnownBugRestoreReturnsALedgerEntryThatAReleaseDeleted(t *testing.T) {
+	t.Parallel()
 	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	overhead, abortedUpload := &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 10}, &apiv1.LedgerEntry{UnixMs: 2, SizeBytes: 20, Mix: 7}
-	archive := setArchiveVersion2(t, archiveStore(t, home, func(records *store.Store) { putLedgerEntries(t, records, overhead, abortedUpload) }))
+	archive := archiveStore(t, home, func(records *store.Store) { putLedgerEntries(t, records, overhead, abortedUpload) })
 	// A deletion by 178d49d leaves no tombstone.
 	require.NoError(t, os.RemoveAll(store.GetDirectory(home)))
 	useStore(t, home, func(records *store.Store) { putLedgerEntries(t, records, overhead) })
@@ -31,14 +32,15 @@ func TestKnownBugRestoreReturnsALedgerEntryThatAReleaseDeleted(t *testing.T) {
 }
 
 func TestKnownBugRestoreReturnsAnAccountThatAReleaseRemoved(t *testing.T) {
+	t.Parallel()
 	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
-	addDesigner(t, home)
-	archive := setArchiveVersion2(t, archiveHome(t, home))
+	writeFile(t, getIdentityPath(home, "accounts.json"), `{"format_version": 1, "accounts": [{"name": "maria"}]}`)
+	archive := archiveHome(t, home)
 	// A removal by 178d49d leaves no record of the account's ID.
 	writeFile(t, getIdentityPath(home, "accounts.json"), `{"format_version": 1, "accounts": []}`)
 	restoreHome(t, archive, home)
 	var violation error
-	if accounts, _ := openWorkspaces(t, home); len(accounts.ListAccounts()) > 1 {
+	if len(describeAccounts(t, home)) > 1 {
 		violation = errors.New("the removed account is listed again")
 	}
 	knownbug.ExpectFailure(t, "release-account-removal", violation)

@@ -70,7 +70,8 @@ func (p Passphrase) NewRecipient(workFactor int) (age.Recipient, error) {
 	return recipient, nil
 }
 
-// ListIdentities returns the identity of NewRecipient, and then those with which a backup of format version 1 may be encrypted.
+// ListIdentities returns the identity of NewRecipient, those with which a backup of format version 1 may be encrypted, and that of a
+// scheduled backup.
 func (p Passphrase) ListIdentities() (identities []age.Identity, err error) {
 	// The encoder replaces invalid text and does not fail.
 	powerShellFile, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(norm.NFC.String(p.Text) + "\r\n")
@@ -82,5 +83,5 @@ func (p Passphrase) ListIdentities() (identities []age.Identity, err error) {
 		}
 		identities = append(identities, identity)
 	}
-	return identities, nil
+	return append(identities, scheduleIdentity(slices.Clone(identities))), nil
 }

@@ -32,6 +32,7 @@ func requireDecryption(t *testing.T, recipient age.Recipient, passphrase Passphr
 }
 
 func TestPassphraseOpensItsBackupInAnyEncoding(t *testing.T) {
+	t.Parallel()
 	const text = "une longue cl\u00e9"
 	powerShellFile, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text + "\r\n")
 	require.NoError(t, err)
@@ -53,6 +54,7 @@ func TestPassphraseOpensItsBackupInAnyEncoding(t *testing.T) {
 }
 
 func TestPassphraseThatCannotBeTypedIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, contents := range []string{"une longue cl\xe9", "u\x00n\x00e\x00 \x00c\x00l\x00e\x00f\x00", `{\rtf1\ansi`} {
 		_, err := readPassphrase(t, contents).NewRecipient(1)
 		require.ErrorContains(t, err, "not plain text")

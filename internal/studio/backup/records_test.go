@@ -19,7 +19,6 @@ import (
 // archiveStore returns the backup of home after fill has written to its store.
 func archiveStore(t *testing.T, home string, fill func(*store.Store)) []byte {
 	var archive bytes.Buffer
-	createKeyring(t, home)
 	useStore(t, home, func(records *store.Store) {
 		fill(records)
 		require.NoError(t, writeArchive(t, &archive, home, records))
@@ -54,6 +53,7 @@ func putLedgerEntries(t *testing.T, records *store.Store, entries ...*apiv1.Ledg
 }
 
 func TestRestoreMergesTwoLedgers(t *testing.T) {
+	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 1)
 	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
 	archive := archiveStore(t, home, func(records *store.Store) {
@@ -90,6 +90,7 @@ func newRevisions(numbers ...uint64) (revisions []*storepb.StyleRevision) {
 }
 
 func TestRestoreMergesTwoRecordsOfAMix(t *testing.T) {
+	t.Parallel()
 	const deltas, style = apiv1.Disclosure_DISCLOSURE_DELTAS, apiv1.Disclosure_DISCLOSURE_STYLE
 	live, ended := newMix(apiv1.MixState_MIX_STATE_RUNNING, 2), newMix(apiv1.MixState_MIX_STATE_COMPLETE, 5)
 	generator := &apiv1.GeneratorInfo{Version: 5, DurableUnixMs: 9}
@@ -171,6 +172,7 @@ func TestRestoreMergesTwoRecordsOfAMix(t *testing.T) {
 }
 
 func TestHomeRestoresItsOwnBackupThatHasAMixAndNoLedger(t *testing.T) {
+	t.Parallel()
 	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	archive := archiveStore(t, home, func(records *store.Store) { putSealedMix(t, records, "spring") })
 	useStore(t, home, func(records *store.Store) {
@@ -183,6 +185,7 @@ func TestHomeRestoresItsOwnBackupThatHasAMixAndNoLedger(t *testing.T) {
 }
 
 func TestRestoreKeepsTheClearedNameOfALaterState(t *testing.T) {
+	t.Parallel()
 	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	archive := archiveStore(t, home, func(records *store.Store) {
 		putSealedMix(t, records, "spring")
@@ -194,6 +197,7 @@ func TestRestoreKeepsTheClearedNameOfALaterState(t *testing.T) {
 }
 
 func TestRestoreMergesIntoAStoreOfFormatVersion1ThatNoAgentUses(t *testing.T) {
+	t.Parallel()
 	studio := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
 	archive := archiveStore(t, studio.Home, func(records *store.Store) { putSealedMix(t, records, "spring") })
 	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(studio.Home)))
@@ -204,7 +208,7 @@ func TestRestoreMergesIntoAStoreOfFormatVersion1ThatNoAgentUses(t *testing.T) {
 	for key, value := range map[string]string{"f": "\x01", "s": store.FormatOwner(studio.Credentials), "e\x01": string(entry)} {
 		require.NoError(t, database.Set([]byte(key), []byte(value), pebble.Sync))
 	}
-	_, err = restoreArchive(bytes.NewReader(archive), studio.Home)
+	_, err = RestoreArchive(bytes.NewReader(archive), studio.Home)
 	require.ErrorContains(t, err, "is another agent running")
 	require.NoError(t, database.Close())
 	restoreHome(t, archive, studio.Home)
@@ -213,6 +217,7 @@ func TestRestoreMergesIntoAStoreOfFormatVersion1ThatNoAgentUses(t *testing.T) {
 }
 
 func TestRestoreMergesIntoNoStoreOfAnotherOwnerOrWithAReusedNumber(t *testing.T) {
+	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 1)
 	archive := archiveStore(t, cluster.EnrollStudio("studio-a").Home, func(records *store.Store) {
 		putSealedMix(t, records, "spring")
@@ -223,15 +228,16 @@ func TestRestoreMergesIntoNoStoreOfAnotherOwnerOrWithAReusedNumber(t *testing.T)
 		useStore(t, home, func(records *store.Store) {
 			require.NoError(t, records.PutMix(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7, GenesisHash: []byte("other")}}}))
 		})
-		_, err := restoreArchive(bytes.NewReader(archive), home)
+		_, err := RestoreArchive(bytes.NewReader(archive), home)
 		require.ErrorContains(t, err, expected)
 		require.Empty(t, readLedger(t, home))
 		require.NoFileExists(t, getGeneratorPath(home))
-		require.NoFileExists(t, getIdentityPath(home, "sealing-keys.json"))
+		require.NoFileExists(t, getIdentityPath(home, "records"))
 	}
 }
 
 func TestRestoreMergesIntoAStoreThatLacksTheConsortiumsFirstID(t *testing.T) {
+	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 1)
 	original, rejoined := cluster.EnrollStudio("studio-a"), cluster.EnrollStudio("studio-a").Home
 	require.NoError(t, adoptConsortiumID(original.Credentials, "first"))
@@ -248,6 +254,7 @@ func TestRestoreMergesIntoAStoreThatLacksTheConsortiumsFirstID(t *testing.T) {
 }
 
 func TestRestoreKeepsAGeneratorThatIsLaterThanTheBackup(t *testing.T) {
+	t.Parallel()
 	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	record := &storepb.MixRecord{Mix: newMix(apiv1.MixState_MIX_STATE_RUNNING, 2), Name: "spring"}
 	record.Mix.Spec.Number = 7
@@ -264,6 +271,7 @@ func TestRestoreKeepsAGeneratorThatIsLaterThanTheBackup(t *testing.T) {
 }
 
 func TestRepeatedIDMeansTheSameMixAfterAMergeAndAnImport(t *testing.T) {
+	t.Parallel()
 	putMix := func(number uint64) func(*store.Store) {
 		request := &apiv1.MixRequest{Id: "spring", Cohort: []*apiv1.Share{{Studio: "studio-a"}}}
 		spec := &apiv1.MixSpec{Number: number, CreatedUnixMs: int64(number), Request: request}

@@ -13,13 +13,13 @@ import (
 )
 
 func TestCredentialsIdentifyAStoreWithoutAnOwnerRecord(t *testing.T) {
+	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 1)
 	home, otherHome, keylessHome := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-b").Home,
 		cluster.EnrollStudio("studio-c").Home
 	var archive bytes.Buffer
 	useStore(t, home, func(records *store.Store) {
 		putSealedMix(t, records, "coats")
-		createKeyring(t, home)
 		require.NoError(t, writeArchive(t, &archive, home, records))
 	})
 	for _, damagedHome := range []string{home, otherHome, keylessHome} {
@@ -34,8 +34,8 @@ func TestCredentialsIdentifyAStoreWithoutAnOwnerRecord(t *testing.T) {
 	}
 	require.NoError(t, os.Remove(getIdentityPath(keylessHome, keyFile)))
 	for refusedHome, expectedOwner := range map[string]string{otherHome: "studio-b", keylessHome: "an unknown studio"} {
-		_, err := restoreArchive(bytes.NewReader(archive.Bytes()), refusedHome)
-		require.ErrorContains(t, err, "store belongs to "+expectedOwner)
+		_, err := RestoreArchive(bytes.NewReader(archive.Bytes()), refusedHome)
+		require.ErrorContains(t, err, "belongs to "+expectedOwner)
 	}
 	restoreHome(t, archive.Bytes(), home)
 	useStore(t, home, func(records *store.Store) {

@@ -2,8 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"image"
-	"image/png"
 	"io"
 	"io/fs"
 	"os"
@@ -28,13 +26,10 @@ func (o endObserver) Read([]byte) (int, error) {
 
 // Each directory of a home may be a file system of its own, into which no file can be renamed.
 func TestRestoreRenamesNoFileIntoADirectoryOfTheHome(t *testing.T) {
+	t.Parallel()
 	original := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
-	designer := addDesigner(t, original)
-	_, workspaces := openWorkspaces(t, original)
-	var photo, archive bytes.Buffer
-	require.NoError(t, png.Encode(&photo, image.NewGray(image.Rect(0, 0, 16, 16))))
-	file := &apiv1.WorkspaceFile{Name: "coat.png", SizeBytes: uint64(photo.Len())}
-	require.NoError(t, workspaces.AddFile(t.Context(), designer.GetID(), file, &photo))
+	addDesigner(t, original, "maria")
+	var archive bytes.Buffer
 	records := openStore(t, original)
 	record := &storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7}}, Generator: &apiv1.GeneratorInfo{}}
 	require.NoError(t, records.Generators.PutGenerator(record, &storepb.Generator{Info: record.GetGenerator(), Generator: []byte("weights")}))
@@ -57,7 +52,7 @@ func TestRestoreRenamesNoFileIntoADirectoryOfTheHome(t *testing.T) {
 	}
 	var stagedFiles []fs.FileInfo
 	stagedGenerator := filepath.Join(stagingPrefix+"*", "state", "generators", "7")
-	_, err := restoreArchive(io.MultiReader(&archive, endObserver(func() {
+	_, err := RestoreArchive(io.MultiReader(&archive, endObserver(func() {
 		coordinatortest.WaitUntil(t, "the generator is staged", func() bool {
 			return len(listFiles(stagedGenerator)) == 1
 		})

@@ -2,11 +2,9 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"image"
 	"image/png"
 	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -16,113 +14,119 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
-	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
-func openWorkspaces(t *testing.T, home string) (*account.Registry, *workspace.Store) {
-	accounts, err := account.Open(home, openTables(t, home))
-	require.NoError(t, err)
-	workspaces, err := workspace.Open(home, openTables(t, home), workspace.DefaultQuotaBytes, slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	return accounts, workspaces
-}
-
-var tablesByHome = map[string]*records.Store{}
-
-func openTables(t *testing.T, home string) *records.Store {
-	if tablesByHome[home] == nil {
-		tables, err := records.Open(home, slog.New(slog.DiscardHandler))
+// addDesigner returns the token of a new account with a photo and a blend, and the photo's path.
+func addDesigner(t *testing.T, home, name string) (token, photoPath string) {
+	useWorkspaces(t, home, func(accounts *account.Registry, workspaces *workspace.Store) {
+		var err error
+		token, err = accounts.AddAccount(&apiv1.Account{Name: name, DefaultStyle: "flats"})
 		require.NoError(t, err)
-		tablesByHome[home] = tables
-		t.Cleanup(func() { closeTables(home) })
-	}
-	return tablesByHome[home]
+		added, err := accounts.Authenticate(token)
+		require.NoError(t, err)
+		var photo bytes.Buffer
+		require.NoError(t, png.Encode(&photo, image.NewGray(image.Rect(0, 0, 16, 16))))
+		file := &apiv1.WorkspaceFile{Name: "Été.png", SizeBytes: uint64(photo.Len())}
+		require.NoError(t, workspaces.AddFile(t.Context(), added.ID, file, &photo))
+		_, err = workspaces.SaveBlend(added.ID, &apiv1.SavedBlend{Mix: 7, Name: "bold", Weights: []*apiv1.StudioWeight{{Weight: 1}}})
+		require.NoError(t, err)
+		photoPath = filepath.Join(home, "workspaces", added.ID, file.GetId())
+	})
+	return token, photoPath
 }
 
-func closeTables(home string) string {
-	if tables := tablesByHome[home]; tables != nil {
-		_ = tables.Close()
-	}
-	delete(tablesByHome, home)
-	return home
+// describeAccounts returns the accounts of home and their workspaces, whose files must be intact.
+func describeAccounts(t *testing.T, home string) (descriptions []string) {
+	useWorkspaces(t, home, func(accounts *account.Registry, workspaces *workspace.Store) {
+		for _, listed := range accounts.ListAccounts() {
+			index, err := workspaces.GetWorkspace(listed.ID)
+			require.NoError(t, err)
+			for _, file := range index.GetFiles() {
+				require.NoError(t, workspaces.VisitFile(t.Context(), listed.ID, file.GetId(), func([]byte) error { return nil }))
+			}
+			descriptions = append(descriptions, listed.ID+listed.GetMessage().String()+index.String())
+		}
+	})
+	return descriptions
 }
 
-func writeArchive(t *testing.T, output io.Writer, home string, database *store.Store) error {
-	return WriteArchive(output, home, openTables(t, home), database)
+func isTokenValid(t *testing.T, home, token string) (isValid bool) {
+	useWorkspaces(t, home, func(accounts *account.Registry, _ *workspace.Store) {
+		_, err := accounts.Authenticate(token)
+		isValid = err == nil
+	})
+	return isValid
 }
 
-func restoreArchive(input io.Reader, home string) (RestoreResult, error) {
-	return RestoreArchive(input, closeTables(home))
-}
-
-func removeAccount(accounts *account.Registry, workspaces *workspace.Store, name string) error {
-	id, err := accounts.RemoveAccount(name)
-	return cmp.Or(err, workspaces.RemoveWorkspace(id))
-}
-
-func addDesigner(t *testing.T, home string) account.Account {
-	accounts, _ := openWorkspaces(t, home)
-	_, err := accounts.AddAccount(&apiv1.Account{Name: "maria"})
-	require.NoError(t, err)
-	return accounts.ListAccounts()[1]
-}
-
-func TestRestoreReturnsADesignersFilesAndBlends(t *testing.T) {
+func TestAccountsReturnAndTokensOnlyWithTheKey(t *testing.T) {
+	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 1)
 	home := cluster.EnrollStudio("studio-a").Home
-	designer := addDesigner(t, home)
-	_, workspaces := openWorkspaces(t, home)
-	var photo, archive bytes.Buffer
-	require.NoError(t, png.Encode(&photo, image.NewGray(image.Rect(0, 0, 16, 16))))
-	file := &apiv1.WorkspaceFile{Name: "Été.png", SizeBytes: uint64(photo.Len())}
-	require.NoError(t, workspaces.AddFile(t.Context(), designer.GetID(), file, bytes.NewReader(photo.Bytes())))
-	expected, err := workspaces.SaveBlend(designer.GetID(),
-		&apiv1.SavedBlend{Mix: 7, Name: "bold", Weights: []*apiv1.StudioWeight{{Studio: "studio-b", Weight: 1}}})
+	token, _ := addDesigner(t, home, "maria")
+	ownerToken, err := agentclient.ReadOwnerToken(home)
 	require.NoError(t, err)
-	require.NoError(t, writeArchive(t, &archive, home, openStore(t, home)))
-
-	homeWithSameName := cluster.EnrollStudio("studio-a").Home
-	addDesigner(t, homeWithSameName)
-	for restoredHome, namePattern := range map[string]string{
-		filepath.Join(t.TempDir(), "home"): "^maria$", cluster.EnrollStudio("studio-a").Home: "^maria$",
-		homeWithSameName: "^maria-restored-",
-	} {
-		_, err := restoreArchive(bytes.NewReader(archive.Bytes()), restoredHome)
-		require.NoError(t, err)
-		accounts, workspaces := openWorkspaces(t, restoredHome)
-		restored := accounts.ListAccounts()[len(accounts.ListAccounts())-1]
-		require.Regexp(t, namePattern, restored.Name)
-		actual, err := workspaces.GetWorkspace(restored.GetID())
-		require.NoError(t, err)
-		require.Equal(t, expected.String(), actual.String())
-		_, err = workspaces.FindPath(restored.GetID(), file.GetId())
-		require.NoError(t, err)
-		path, err := workspaces.FindPath(restored.GetID(), file.GetId())
-		require.NoError(t, err)
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.Equal(t, photo.Bytes(), content)
+	for restoredHome, hasJoined := range map[string]bool{filepath.Join(t.TempDir(), "home"): false, cluster.EnrollStudio("studio-a").Home: true} {
+		restoreHome(t, archiveHome(t, home), restoredHome)
+		require.Equal(t, describeAccounts(t, home), describeAccounts(t, restoredHome))
+		require.Equal(t, !hasJoined, isTokenValid(t, restoredHome, token))
+		require.False(t, isTokenValid(t, restoredHome, ownerToken))
 	}
 }
 
-func TestRestoreReturnsNeitherARemovedAccountNorItsWorkspace(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1)
-	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
-	designer := addDesigner(t, home)
-	accounts, workspaces := openWorkspaces(t, home)
-	_, err := workspaces.SaveBlend(designer.GetID(),
-		&apiv1.SavedBlend{Mix: 7, Name: "bold", Weights: []*apiv1.StudioWeight{{Studio: "studio-b", Weight: 1}}})
-	require.NoError(t, err)
-	earlier := archiveHome(t, home)
-	require.NoError(t, removeAccount(accounts, workspaces, designer.Name))
-	restoreHome(t, archiveHome(t, home), rejoined)
-	for restoredHome, expectedCount := range map[string]int{home: 0, rejoined: 0, t.TempDir(): 1} {
-		restoreHome(t, earlier, restoredHome)
-		accounts, workspaces := openWorkspaces(t, restoredHome)
-		require.Len(t, accounts.ListAccounts()[1:], expectedCount)
-		index, _ := workspaces.GetWorkspace(designer.GetID())
-		require.Len(t, index.GetBlends(), expectedCount)
+func TestRestoresInAnyOrderGiveTheLatestAccounts(t *testing.T) {
+	t.Parallel()
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	removedToken, _ := addDesigner(t, home, "maria")
+	earlier, image := archiveHome(t, home), copyHome(t, home)
+	useWorkspaces(t, home, func(accounts *account.Registry, _ *workspace.Store) {
+		_, err := accounts.RemoveAccount("maria")
+		require.NoError(t, err)
+	})
+	token, _ := addDesigner(t, home, "maria")
+	later, expected := archiveHome(t, home), describeAccounts(t, home)
+	for restoredHome, archives := range map[string][][]byte{
+		home: {earlier}, image: {later}, t.TempDir(): {earlier, later}, t.TempDir(): {later, earlier},
+	} {
+		for _, archive := range archives {
+			restoreHome(t, archive, restoredHome)
+		}
+		require.Equal(t, expected, describeAccounts(t, restoredHome))
+		require.True(t, isTokenValid(t, restoredHome, token))
+		require.False(t, isTokenValid(t, restoredHome, removedToken))
+		accountIDs, err := workspace.ListAccountIDs(restoredHome)
+		require.NoError(t, err)
+		require.Len(t, accountIDs, 1)
 	}
+}
+
+func TestRestoreReturnsALostPathAndUndoesNoChange(t *testing.T) {
+	t.Parallel()
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	_, photoPath := addDesigner(t, home, "maria")
+	archive := archiveStore(t, home, func(database *store.Store) { putSealedMix(t, database, "spring") })
+	useStore(t, home, func(database *store.Store) { putSealedMix(t, database, "summer") })
+	useWorkspaces(t, home, func(accounts *account.Registry, _ *workspace.Store) {
+		_, err := accounts.SetDefaultStyle("maria", "")
+		require.NoError(t, err)
+	})
+	expected := describeAccounts(t, home)
+	writeFile(t, photoPath, "damaged")
+	useStore(t, home, func(database *store.Store) {
+		require.ErrorContains(t, writeArchive(t, io.Discard, home, database), "Été.png")
+	})
+	require.NoError(t, os.Mkdir(filepath.Join(home, stagingPrefix+"123"), 0o700))
+	for _, name := range []string{
+		"nothing", "workspaces", "identity", "state", "state/generators/7", "identity/authority.pem", "identity/" + keyFile, "identity/" + profileFile,
+	} {
+		require.NoError(t, os.RemoveAll(filepath.Join(home, name)))
+		restoreHome(t, archive, home)
+		require.Equal(t, expected, describeAccounts(t, home), name)
+		require.Equal(t, "summer", readMix(t, home, 7).GetName(), name)
+		require.FileExists(t, getGeneratorPath(home))
+		require.FileExists(t, getIdentityPath(home, "authority.pem"))
+	}
+	require.NoDirExists(t, filepath.Join(home, stagingPrefix+"123"))
 }

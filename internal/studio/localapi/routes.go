@@ -58,6 +58,7 @@ func (s *Server) Serve() {
 	s.config.Logger.Info("the local API and the designer's page are listening", "url", s.GetURL(), "lan_urls", s.endpoints.listLANURLs())
 	group.StartLoop(s.hook.Run)
 	group.StartLoop(s.runEventLoop)
+	group.StartLoop(s.backups.Run)
 	for _, listener := range s.endpoints.listeners {
 		group.StartLoop(func(context.Context) error { return server.Serve(listener) })
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lru"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
@@ -70,6 +71,7 @@ type Server struct {
 	mixes       *mixes.Runner
 	accounts    *account.Registry
 	workspaces  *workspace.Store
+	backups     *backup.Scheduler
 	events      *events.Log
 	hook        *events.Hook
 	calls       callRegistry
@@ -101,6 +103,7 @@ func Listen(config Config) (_ *Server, err error) {
 		statuses:   lru.NewCache[statusKey, *apiv1.MixStatus](maxCachedTimingCount),
 		bodyBudget: semaphore.NewWeighted(maxDrawRequestBytes), generatorSlots: semaphore.NewWeighted(generatorSlotCount),
 	}
+	server.backups = &backup.Scheduler{Home: config.Home, Studio: config.Studio, Records: config.Records, WriteArchive: server.writeArchive}
 	if server.accounts, err = openAccounts(config.Home, config.Records); err != nil {
 		return nil, err
 	}

@@ -52,7 +52,7 @@ func (s *Server) runEventLoop(ctx context.Context) error {
 		isRunning = clock.Sleep(ctx, eventInterval) == nil
 		session := s.mixes.GetSessionStatus()
 		condition := events.Condition{
-			Problems: s.listProblems(), IsConnected: session.IsConnected, Revisions: map[string]uint64{},
+			Problems: append(s.listProblems(), s.listBackupProblems()...), IsConnected: session.IsConnected, Revisions: map[string]uint64{},
 			IsReady: s.compute.IsReady() && session.HasSynchronized,
 		}
 		for _, style := range s.listStyleNames() {

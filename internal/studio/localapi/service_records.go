@@ -1,12 +1,10 @@
 package localapi
 
-// This file holds the owner's records: who has used the studio's pairs, the ledger and the backup.
+// This file holds the owner's records: who has used the studio's pairs, and the ledger.
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -15,7 +13,6 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -211,34 +208,4 @@ func (s *agentService) ReadLedger(
 		return err
 	}
 	return stream.Send(batch)
-}
-
-type backupWriter struct {
-	stream *connect.ServerStream[apiv1.BackupChunk]
-}
-
-func (b backupWriter) Write(data []byte) (int, error) {
-	for chunk := range slices.Chunk(data, streamChunkBytes) {
-		if err := b.stream.Send(&apiv1.BackupChunk{Data: chunk}); err != nil {
-			return 0, err
-		}
-	}
-	return len(data), nil
-}
-
-func (s *agentService) CreateBackup(
-	_ context.Context, _ *connect.Request[apiv1.CreateBackupRequest], stream *connect.ServerStream[apiv1.BackupChunk],
-) error {
-	output := bufio.NewWriterSize(backupWriter{stream}, streamChunkBytes)
-	// These files are optional, so only their readers can tell a lost one from one that never existed.
-	missingPaths := s.compute.ListMissingFiles()
-	err := backup.WriteArchive(output, s.config.Home, s.config.Records, s.store, "generation.json")
-	omissions, isValid := errors.AsType[backup.OmissionError](err)
-	if err != nil && !isValid {
-		return err
-	}
-	for _, path := range missingPaths {
-		omissions = append(omissions, strings.ToValidUTF8(path, "?")+" is missing")
-	}
-	return cmp.Or(output.Flush(), stream.Send(&apiv1.BackupChunk{Omissions: omissions}))
 }

@@ -25,6 +25,9 @@ func (s *agentService) GetStatus(
 		PageUrls: s.endpoints.listPageURLs(), PageCertificateFingerprint: s.endpoints.getLANFingerprint(),
 	}
 	s.compute.FillStatus(status)
+	if getCaller(ctx).IsOwner {
+		status.Backup = s.backups.GetStatus()
+	}
 	var messages []string
 	for _, problem := range s.listProblems() {
 		if problem.Message != "" {

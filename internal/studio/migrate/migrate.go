@@ -85,7 +85,7 @@ func runSteps(home string, batch *records.Batch) error {
 			continue
 		}
 		if err := next.run(home, batch); err != nil {
-			return fmt.Errorf("migrate the %s of %s: %w", next.name, home, err)
+			return fmt.Errorf("migrate the %s of %s (`sketchmix studio restore` repairs a damaged file): %w", next.name, home, err)
 		}
 		completedSteps.Put(batch, next.name, true)
 	}

@@ -98,14 +98,19 @@ func loadFile(path string) (loaded *file, records []Record, err error) {
 	return loaded, records, nil
 }
 
-// rewrite atomically replaces the file with one that holds records.
-func (f *file) rewrite(records []Record) error {
-	f.isOutdated = true
+// EncodeFile returns the contents of a file that holds records.
+func EncodeFile(records []Record) ([]byte, error) {
 	lines := []line{{FormatVersion: FormatVersion}}
 	for record := range slices.Chunk(records, 1) {
 		lines = append(lines, line{Records: record})
 	}
-	content, err := encodeLines(lines...)
+	return encodeLines(lines...)
+}
+
+// rewrite atomically replaces the file with one that holds records.
+func (f *file) rewrite(records []Record) error {
+	f.isOutdated = true
+	content, err := EncodeFile(records)
 	if err := errors.Join(err, atomicfile.CreateDirectory(filepath.Dir(f.path), 0o700)); err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,7 +35,7 @@ func (m *Mixes) FindMix(id string) (uint64, error) { return m.getNumber(makeText
 
 // getStudio inverts FormatOwner.
 func (d *database) getStudio() string {
-	studio, _, _ := strings.Cut(d.owner, " ")
+	studio, _ := ParseOwner(d.owner)
 	return studio
 }
 

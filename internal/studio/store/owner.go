@@ -13,7 +13,7 @@ import (
 func ReadConsortiumID(directory, studio string) (string, error) {
 	closed := &database{fileSystem: vfs.Default, directory: directory, logger: slog.New(slog.DiscardHandler)}
 	records, _, err := closed.readRawRecords(directory)
-	if id, isOfStudio := strings.CutPrefix(string(records[string(prefixOwner)].value), studio+" in consortium "); isOfStudio {
+	if id, isOfStudio := strings.CutPrefix(string(records[string(prefixOwner)].value), JoinOwner(studio, "")); isOfStudio {
 		return id, err
 	}
 	return "", err

@@ -32,6 +32,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -143,7 +144,18 @@ func GetDirectory(home string) string { return filepath.Join(pki.GetStateDirecto
 
 // FormatOwner returns the owner of the store of the studio that has credentials.
 func FormatOwner(credentials *pki.Credentials) string {
-	return fmt.Sprintf("%s in consortium %s", credentials.GetIdentity().Name, credentials.GetConsortiumID())
+	return JoinOwner(credentials.GetIdentity().Name, credentials.GetConsortiumID())
+}
+
+const ownerSeparator = " in consortium "
+
+// JoinOwner returns the owner of a studio's store.
+func JoinOwner(studio, consortiumID string) string { return studio + ownerSeparator + consortiumID }
+
+// ParseOwner inverts JoinOwner.
+func ParseOwner(owner string) (studio, consortiumID string) {
+	studio, consortiumID, _ = strings.Cut(owner, ownerSeparator)
+	return studio, consortiumID
 }
 
 // Sync makes all earlier writes durable.

@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"filippo.io/age"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+)
+
+var schedulePassphrase = Passphrase{Text: "a long passphrase"}
+
+func startScheduler(t *testing.T) *Scheduler {
+	scheduler := &Scheduler{Home: t.TempDir(), Studio: "a", Records: records.NewInMemory(), WriteArchive: func(output io.Writer) error {
+		_, err := io.WriteString(output, "archive")
+		return err
+	}}
+	go func() { _ = scheduler.Run(t.Context()) }()
+	return scheduler
+}
+
+func setSchedule(ctx context.Context, scheduler *Scheduler, directory string) error {
+	schedule := &apiv1.BackupSchedule{Directory: directory, KeptCount: 2, IntervalMs: uint64(time.Hour.Milliseconds())}
+	if err := schedulePassphrase.SetScheduleKey(schedule, 1); err != nil {
+		return err
+	}
+	return scheduler.SetSchedule(ctx, &apiv1.SetBackupScheduleRequest{Schedule: schedule})
+}
+
+func listBackupsAfter(t *testing.T, delay time.Duration, directory string) []string {
+	time.Sleep(delay)
+	synctest.Wait()
+	paths, err := filepath.Glob(filepath.Join(directory, "sketchmix-a", "*"))
+	require.NoError(t, err)
+	return paths
+}
+
+func TestOnlyThePassphraseDecryptsAScheduledBackup(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := startScheduler(t)
+		require.NoError(t, setSchedule(t.Context(), scheduler, t.TempDir()))
+		encrypted, err := os.ReadFile(scheduler.GetStatus().GetLatestPath())
+		require.NoError(t, err)
+		decryptBackup := func(passphrase Passphrase) (io.Reader, error) {
+			identities, err := passphrase.ListIdentities()
+			require.NoError(t, err)
+			return age.Decrypt(bytes.NewReader(encrypted), identities...)
+		}
+		_, err = decryptBackup(Passphrase{Text: "another passphrase"})
+		require.ErrorAs(t, err, new(*age.NoIdentityMatchError))
+		archive, err := decryptBackup(schedulePassphrase)
+		require.NoError(t, err)
+		content, err := io.ReadAll(archive)
+		require.NoError(t, err)
+		require.Equal(t, "archive", string(content))
+	})
+}
+
+func TestScheduleKeepsTheNewestAndACompleteBackup(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		lost, scheduler, directory := startScheduler(t), startScheduler(t), t.TempDir()
+		require.NoError(t, setSchedule(t.Context(), lost, directory))
+		foreignPath := lost.GetStatus().GetLatestPath()
+		require.NoError(t, lost.SetSchedule(t.Context(), &apiv1.SetBackupScheduleRequest{IsDisabled: true}))
+		require.NoError(t, setSchedule(t.Context(), scheduler, directory))
+		require.Len(t, listBackupsAfter(t, 59*time.Minute, directory), 2)
+		require.Len(t, listBackupsAfter(t, 3*time.Hour, directory), 3)
+
+		completePath := scheduler.GetStatus().GetLatestPath()
+		scheduler.WriteArchive = func(io.Writer) error { return OmissionError{"mix 7"} }
+		paths := listBackupsAfter(t, 4*time.Hour, directory)
+		require.Len(t, paths, 4)
+		require.Subset(t, paths, []string{foreignPath, completePath, scheduler.GetStatus().GetLatestPath()})
+		require.Contains(t, scheduler.GetStatus().GetProblem(), "mix 7")
+	})
+}
+
+func TestScheduleReportsAndOutlastsAnUnmountedDisk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, directory, unmounted := startScheduler(t), t.TempDir(), filepath.Join(t.TempDir(), "disk")
+		require.NoError(t, setSchedule(t.Context(), scheduler, directory))
+		require.ErrorContains(t, setSchedule(t.Context(), scheduler, unmounted), "must exist")
+		require.ErrorContains(t, setSchedule(t.Context(), scheduler, scheduler.Home), "is in the studio's home")
+		require.NoError(t, os.Rename(filepath.Join(directory, "sketchmix-a"), unmounted))
+		require.Empty(t, listBackupsAfter(t, time.Hour, directory))
+		require.Contains(t, scheduler.GetStatus().GetProblem(), "has failed")
+		require.NoError(t, os.Rename(unmounted, filepath.Join(directory, "sketchmix-a")))
+		require.Len(t, listBackupsAfter(t, retryInterval, directory), 2)
+		require.Empty(t, scheduler.GetStatus().GetProblem())
+	})
+}

@@ -1,0 +1,68 @@
+package localapi
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
+)
+
+func (s *Server) writeArchive(output io.Writer) error {
+	err := backup.WriteArchive(output, s.config.Home, s.config.Records, s.store)
+	omissions, isWritten := errors.AsType[backup.OmissionError](err)
+	for _, path := range s.compute.ListMissingFiles() {
+		omissions = append(omissions, strings.ToValidUTF8(path, "?")+" is missing")
+	}
+	if (err == nil || isWritten) && len(omissions) > 0 {
+		return omissions
+	}
+	return err
+}
+
+type backupWriter struct {
+	stream *connect.ServerStream[apiv1.BackupChunk]
+}
+
+func (b backupWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, streamChunkBytes) {
+		if err := b.stream.Send(&apiv1.BackupChunk{Data: chunk}); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func (s *agentService) CreateBackup(
+	_ context.Context, _ *connect.Request[apiv1.CreateBackupRequest], stream *connect.ServerStream[apiv1.BackupChunk],
+) error {
+	output := bufio.NewWriterSize(backupWriter{stream}, streamChunkBytes)
+	var omissions backup.OmissionError
+	if err := s.writeArchive(output); err != nil && !errors.As(err, &omissions) {
+		return err
+	}
+	return cmp.Or(output.Flush(), stream.Send(&apiv1.BackupChunk{Omissions: omissions}))
+}
+
+// listBackupProblems returns a problem that has events, but does not affect the designers.
+func (s *Server) listBackupProblems() []compute.Problem {
+	if message := s.backups.GetStatus().GetProblem(); message != "" {
+		return []compute.Problem{{Source: "backup", Message: message}}
+	}
+	return nil
+}
+
+func (s *agentService) SetBackupSchedule(
+	ctx context.Context, request *connect.Request[apiv1.SetBackupScheduleRequest],
+) (*connect.Response[apiv1.BackupStatus], error) {
+	err := s.backups.SetSchedule(ctx, request.Msg)
+	return buildResponse(s.backups.GetStatus(), err)
+}
