@@ -11,7 +11,11 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
 func newStudioShareCommand() *cobra.Command {
@@ -21,7 +25,7 @@ func newStudioShareCommand() *cobra.Command {
 		Use:   "share all|none|STUDIO,...",
 		Short: "Replace the list of studios that may use one of this studio's styles",
 		Long: "Replace the list of studios that may use a style. The agent stops uploading at once, and leaves each unfinished\n" +
-			"mix that the new list forbids.\n\n" + sharingNotice,
+			"mix that the new list forbids. Without a running agent, the command can only restrict.\n\n" + sharingNotice,
 		Example: "  sketchmix studio share studio-07,studio-19 --require-approval\n  sketchmix studio share none --style flats",
 		Args:    cobra.MinimumNArgs(1),
 	}, func(call agentCall) error {
@@ -60,12 +64,49 @@ func newStudioShareCommand() *cobra.Command {
 		}
 		return nil
 	})
+	runWithAgent := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		_, identityErr := pki.OpenRoleCredentials(getHome(command), pki.RoleStudio)
+		if isDryRun || identityErr != nil || command.Flag("agent").Value.String()+command.Flag("token").Value.String() != "" ||
+			store.CheckUnlocked(store.GetDirectory(getHome(command))) != nil {
+			return runWithAgent(command, arguments)
+		}
+		return restrictWithoutAgent(command, strings.Join(arguments, ","), style, requiresApproval)
+	}
 	flags := command.Flags()
 	flags.StringVar(&style, "style", "", "`name` of the style (default: the default style)")
 	flags.BoolVar(&requiresApproval, "require-approval", false,
 		"take part in another studio's mix only after approval; =false turns it off (default: unchanged)")
 	flags.BoolVar(&isDryRun, "dry-run", false, "change nothing, and list the mixes that the change would end")
 	return command
+}
+
+// restrictWithoutAgent fails unless the coordinator now has the stated consent, because no agent is there to send it later.
+func restrictWithoutAgent(command *cobra.Command, list, style string, requiresApproval bool) error {
+	stated, err := parseSharing(list)
+	if err != nil {
+		return err
+	}
+	stated.RequiresApproval = requiresApproval
+	result, isConfirmed, err := studio.RestrictSharing(command.Context(), getHome(command), style, stated)
+	if !command.Flag("require-approval").Changed {
+		stated.RequiresApproval = result.GetRequiresApproval()
+	}
+	switch {
+	case err != nil:
+		return err
+	case policy.AllowsMore(result, stated):
+		return fmt.Errorf("%w, and wider sharing needs one; any restriction is saved. Start it with `sketchmix studio run`",
+			agentclient.ErrNotRunning)
+	case !isConfirmed:
+		return fmt.Errorf("%w, and the coordinator has not confirmed the change, which is saved only in this home; "+
+			"repeat the command, or start the agent with `sketchmix studio run`", agentclient.ErrNotRunning)
+	}
+	response := connect.NewResponse(&apiv1.SetLocalSharingResponse{IsConfirmed: true})
+	return printResponse(agentCall{command: command, output: command.OutOrStdout()}, response, nil,
+		func(output io.Writer, response *apiv1.SetLocalSharingResponse) error {
+			return printSharingChange(output, &apiv1.SetLocalSharingRequest{Sharing: result, Style: style}, response)
+		})
 }
 
 func printSharingChange(output io.Writer, request *apiv1.SetLocalSharingRequest, response *apiv1.SetLocalSharingResponse) error {

@@ -24,7 +24,8 @@ func (d *database) openPebble(directory string, isReadOnly bool) (*pebble.DB, er
 	logger := pebblelog.New(d.logger)
 	options := &pebble.Options{
 		FS: vfs.OnDiskFull(d.fileSystem, func() {
-			logger.Fatalf("the disk of the state directory is full; free some space and start the agent again")
+			logger.Fatalf("the disk of the state directory is full; free some space and start the agent again. " +
+				"Until then, `sketchmix studio share` can still withdraw a style")
 		}),
 		// The default format takes damage to synced writes for the end of the log, and drops all later ones.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
