@@ -120,7 +120,7 @@ func printSharingChange(output io.Writer, request *apiv1.SetLocalSharingRequest,
 	} else if !response.GetIsConfirmed() {
 		lines = append(lines,
 			"The coordinator has not answered. The agent already enforces the change, and sends it when it reconnects.",
-			"Until then, the coordinator and any other copy of this home follow the previous consent.")
+			"Until then, the previous consent still applies to the style's deposits, and to any other home of this studio.")
 	}
 	for _, mix := range response.GetEndedMixes() {
 		lines = append(lines, fmt.Sprintf("%s mix %d (%s).", verb, mix.GetMix().GetSpec().GetNumber(), formatRequestedBlend(mix)))

@@ -166,7 +166,7 @@ var stateRecordTypes = map[byte]proto.Message{
 	'g': &statepb.Globals{}, 'o': &apiv1.Model{}, 'O': &apiv1.Model{},
 	's': &statepb.StudioRecord{}, 'l': &statepb.MixRecord{}, 'm': &statepb.MixRecord{},
 	'r': &apiv1.Receipt{}, 'v': &apiv1.Version{}, 'c': &apiv1.Checkpoint{}, 'a': &apiv1.AuditEvent{},
-	'p': &apiv1.StudioProfile{},
+	'p': &apiv1.StudioProfile{}, 'D': &apiv1.CommittedLog{},
 }
 
 // readState returns every record of the state store, which a backup copies whole. No round may be open.

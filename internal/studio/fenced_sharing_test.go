@@ -36,7 +36,7 @@ func TestChoiceOnAFencedAgentDoesNotUndoALaterWithdrawal(t *testing.T) {
 	callAgent(original, original.api.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}})
 	require.True(t, original.agent.decisions.WaitForConfirmation(original.ctx))
 	original.stopAgent()
-	require.True(t, clone.agent.decisions.WaitForConfirmation(clone.ctx))
+	coordinatortest.WaitUntil(t, "the clone has reported", clone.isSynchronized)
 	remote, err := clone.agent.client.GetSharing(clone.ctx)
 	require.NoError(t, err)
 	require.False(t, remote.GetSharing().GetIsSharedWithAll())

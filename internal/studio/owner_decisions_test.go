@@ -255,7 +255,7 @@ func TestOfflineChoiceOfACopyDoesNotUndoAnotherHomesWithdrawal(t *testing.T) {
 	cluster, studio := startOutdatedHome(t)
 	require.ErrorIs(t, studio.shareFlats(), policy.ErrOffline)
 	cluster.StartNode("node-1")
-	require.True(t, studio.agent.decisions.WaitForConfirmation(studio.ctx))
+	coordinatortest.WaitUntil(t, "the copy has reported", studio.isSynchronized)
 	sharing := callAgent(studio, studio.api.ListPartners, &apiv1.ListPartnersRequest{}).GetSharing()
 	require.True(t, policy.IsPrivate(sharing, ""))
 	require.True(t, sharing.GetRequiresApproval())
