@@ -80,8 +80,11 @@ func (f *fixture) installSecrets(sourceHome, name string) {
 // startAgent enrolls the studio again, and first assigns its store to the new authority.
 func (f *fixture) startAgent(running *runningNode, studioIndex int) *studiotest.Agent {
 	id, joined := studioIDs[studioIndex], f.t.TempDir()
-	owner := store.FormatOwner(running.enrollStudio(id, joined))
+	running.enrollStudio(id, joined)
 	f.installSecrets(joined, id)
+	credentials, err := pki.OpenCredentials(f.getPath(id))
+	require.NoError(f.t, err)
+	owner := store.FormatOwner(credentials)
 	database, err := pebble.Open(store.GetDirectory(f.getPath(id)), &pebble.Options{ErrorIfNotExists: true})
 	require.NoError(f.t, err)
 	require.NoError(f.t, database.Set([]byte("s"), []byte(owner), pebble.Sync))

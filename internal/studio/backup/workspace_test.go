@@ -16,6 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
@@ -129,4 +130,23 @@ func TestRestoreReturnsALostPathAndUndoesNoChange(t *testing.T) {
 		require.FileExists(t, getIdentityPath(home, "authority.pem"))
 	}
 	require.NoDirExists(t, filepath.Join(home, stagingPrefix+"123"))
+}
+
+func TestOldBackupWithoutAnAccountLeavesItItsMixes(t *testing.T) {
+	t.Parallel()
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	request := &apiv1.MixRequest{Id: "own", Designer: "maria", Cohort: []*apiv1.Share{{Studio: "studio-a"}}}
+	writeFile(t, getIdentityPath(home, "accounts.json"), `{"format_version": 2, "accounts": [{"id": "1", "name": "kenji"}]}`)
+	archive := archiveStore(t, home, func(database *store.Store) {
+		require.NoError(t, database.PutMix(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7, Request: request}}}))
+	})
+	writeFile(t, getIdentityPath(home, "accounts.json"), `{"format_version": 2, "accounts": [{"id": "2", "name": "maria"}]}`)
+	restoreHome(t, archive, home)
+	isOwnerByName := map[string]bool{}
+	useWorkspaces(t, home, func(accounts *account.Registry, _ *workspace.Store) {
+		for _, listed := range accounts.ListAccounts() {
+			isOwnerByName[listed.Name] = listed.HasRequested(request)
+		}
+	})
+	require.Equal(t, map[string]bool{"owner": false, "kenji": false, "maria": true}, isOwnerByName)
 }

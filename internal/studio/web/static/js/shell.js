@@ -83,6 +83,7 @@ export function showShell(root, initialStatus, signOut, signInNotice) {
   async function refreshStatus() {
     session.status = await callAgent("GetStatus");
     setMessage(shell.banner, describeCondition(session.status));
+    setMessage(shell.backupNotice, describeBackups(session.status));
     const approvalCount = hasOwnerRole ? await countApprovals() : 0;
     setMessage(shell.approvalCount, approvalCount ? `${approvalCount} to approve` : "");
   }
@@ -94,6 +95,7 @@ export function showShell(root, initialStatus, signOut, signInNotice) {
     link.hidden = link.dataset.section !== "mixes" && !sections.has(link.dataset.section);
   }
   setMessage(shell.signInNotice, signInNotice);
+  setMessage(shell.backupNotice, describeBackups(initialStatus));
   shell.sidebar.append(sidebar.element);
   shell.signOut.addEventListener("click", () => confirmDiscard(signOut));
   shell.skip.addEventListener("click", () => shell.content.focus());
