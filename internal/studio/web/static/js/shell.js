@@ -36,6 +36,15 @@ function describeCondition(status) {
   return `${preparation} ${outage}`.trim();
 }
 
+/** Only an owner’s status has `backup`. */
+function describeBackups({ backup }) {
+  if (backup && !backup.schedule) {
+    return "This studio has no automatic backup, so a lost disk would cost its mixes. On the agent’s machine, run: " +
+      "sketchmix studio backup-schedule DIR";
+  }
+  return backup?.problem ? `Check the automatic backups: ${backup.problem}` : "";
+}
+
 async function countApprovals() {
   const request = { includesForeign: true, scope: "MIX_SCOPE_NEEDS_APPROVAL", limit: MAX_APPROVAL_COUNT };
   const { mixes = [] } = await callAgent("ListMixes", request);
