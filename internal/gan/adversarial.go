@@ -37,14 +37,21 @@ type generatorTrainer struct {
 	hasWideStripes bool
 	// addLoss, if not nil, adds a further loss on the sketches of a step.
 	addLoss func(sketches *nn.Tensor)
+	// clipper may be nil.
+	clipper *outlierClipper
+}
+
+// newIdleGeneratorTrainer returns a trainer whose optimizer has no parameters yet.
+func newIdleGeneratorTrainer(generator *network.Generator, tuning generatorTuning) *generatorTrainer {
+	return &generatorTrainer{
+		generatorTuning: tuning, generator: generator, optimizer: newOptimizer(tuning.momentum),
+		channelMeans: nn.NewParameter("channel_means", nn.NewShape(1, 1, 2, network.EmbeddingSize)),
+	}
 }
 
 func newGeneratorTrainer(generator *network.Generator, rate float32, tuning generatorTuning) *generatorTrainer {
 	const biasRateFactor = 1.5 // Adam's steps are smaller than Muon's at one rate.
-	t := &generatorTrainer{
-		generatorTuning: tuning, generator: generator, optimizer: newOptimizer(tuning.momentum),
-		channelMeans: nn.NewParameter("channel_means", nn.NewShape(1, 1, 2, network.EmbeddingSize)),
-	}
+	t := newIdleGeneratorTrainer(generator, tuning)
 	layers := slices.DeleteFunc(generator.ListParameters(), func(p *nn.Parameter) bool { return p == generator.Planes })
 	t.optimizer.addParameters(layers, rate, biasRateFactor*rate)
 	t.optimizer.adam.AddAdam(tuning.planeRateFactor*rate, generator.Planes)
@@ -64,16 +71,27 @@ type objective struct {
 
 // runGeneratorStep updates t's generator once, and returns its sketches and their embeddings from before the update.
 func (w *workspace) runGeneratorStep(t *generatorTrainer, o objective, rateFactor float32) (sketches, embeddings *nn.Tensor) {
+	return w.updateGenerator(t, t.generator.Generate(w.tape, o.photos, w.random), nil, o, rateFactor)
+}
+
+// updateGenerator is runGeneratorStep after the generator has drawn sketches. If others, the same sketches with other noise,
+// is not nil, the distance is that of the mean of both embeddings. That halves its preference for gray over random strokes.
+func (w *workspace) updateGenerator(
+	t *generatorTrainer, sketches, others *nn.Tensor, o objective, rateFactor float32,
+) (_, _ *nn.Tensor) {
 	const maxCriticWeight, distanceMeanRate = 0.3, 0.02
 	// Styles that follow the photo have variances of 0.02 to 0.04, and dashes or stipple 0.06 to 0.14.
 	const maxExactVariance, minLocalWeight = 0.035, 0.1
 	tape := w.tape
-	sketches = t.generator.Generate(tape, o.photos, w.random)
-	embeddings = w.filters.EmbedSketches(tape, sketches)
+	embeddings := w.filters.EmbedSketches(tape, sketches)
 	if t.addLoss != nil {
 		t.addLoss(sketches)
 	}
 	residuals := tape.Combine(embeddings, 1, t.compensateTargets(tape, o.targets, embeddings), -1)
+	if others != nil {
+		offsets := tape.Combine(w.filters.EmbedSketches(tape, w.detachTensor(others)), 1, w.detachTensor(embeddings), -1)
+		residuals = tape.Combine(residuals, 1, offsets, 0.5)
+	}
 	localWeight := min(max(maxExactVariance*maxExactVariance/(o.variance*o.variance), minLocalWeight), 1)
 	if w.isColor() {
 		// Here the variance misleads. It is low for a hatch, whose period exceeds the filters and is set by the critic alone, and
@@ -83,6 +101,9 @@ func (w *workspace) runGeneratorStep(t *generatorTrainer, o objective, rateFacto
 	}
 	if t.hasWideStripes {
 		residuals = averageOverStripes(tape, residuals)
+	}
+	if t.clipper != nil {
+		residuals = t.clipper.clipResiduals(tape, residuals)
 	}
 	t.meanDistance += distanceMeanRate * (w.measureDistance(residuals, neighborTaps, localWeight) - t.meanDistance)
 	tape.AddSquaredError(residuals, nil, localWeight*t.exactWeight*network.EmbeddingSize)

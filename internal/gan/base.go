@@ -63,7 +63,9 @@ type base struct {
 	// generator is the start of the live generators, and critic that of the style's heads. Both saw only samples.
 	generator *network.Generator
 	critic    *network.Critic
-	samples   *sampleSet
+	// deposit replaces critic in a model with deposits. generator is then one that was trained against it.
+	deposit *network.Deposit
+	samples *sampleSet
 }
 
 type baseHeader struct {
@@ -76,8 +78,11 @@ type baseHeader struct {
 }
 
 func (b *base) listTensors() []model.NamedTensor {
-	return network.ListTensors(slices.Concat(
-		b.preparer.ListParameters(), b.teacher.ListParameters(), b.generator.ListParameters(), b.critic.ListParameters()))
+	parameters := slices.Concat(b.preparer.ListParameters(), b.teacher.ListParameters(), b.generator.ListParameters())
+	if b.deposit != nil {
+		return network.ListTensors(slices.Concat(parameters, b.deposit.ListTrunk(), b.deposit.ListHead()))
+	}
+	return network.ListTensors(append(parameters, b.critic.ListParameters()...))
 }
 
 func (b *base) encodeBase() ([]byte, error) {
@@ -105,6 +110,9 @@ func (c *Config) decodeBase(encoded []byte) (*base, error) {
 		return nil, fmt.Errorf("the base is of model %q, expected %q", b.Model, c.Name)
 	}
 	b.preparer, b.teacher = c.newTeacher()
+	if c.HasDeposits {
+		b.deposit, b.critic = c.newDeposit(), nil
+	}
 	if err := record.ScatterValues(b.listTensors(), values); err != nil {
 		return nil, fmt.Errorf("base: %w", err)
 	}

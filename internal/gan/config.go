@@ -54,6 +54,8 @@ type Config struct {
 	// head is final after HeadStepCount steps and LiveStepCount live ones. It takes those that it lacks on the final trunk.
 	RoundStepCount, HeadStepCount, LiveStepCount int
 	GeneratorStepCount                           int
+	// DepositStepCount replaces RoundStepCount and HeadStepCount in a model with deposits.
+	DepositStepCount int
 
 	// HasNoFakes is a control for `sketchmix ablate`: no uploaded weight is trained against a generator, and the requester
 	// uses the distance branch alone. Dashes and hatches then turn gray.
@@ -103,9 +105,14 @@ func listDepositConfigs() []*Config {
 	for _, config := range configs {
 		config.Name, config.HasDeposits = strings.Replace(config.Name, "-v2", "-v3", 1), true
 		if config.isColor() { // The gray models see whole images.
-			config.Generator.ChannelCount += layout.PlaneCount
 			config.Discriminator.ChannelCount += layout.PlaneCount
+			// The noise planes have the period of a teacher's tile, so they hold its hatches exactly.
+			config.PlaneSize, config.CropSize, config.GeneratorBatchSize = 48, 48, 2
 		}
+		config.Generator = config.Discriminator
+		config.RoundCount, config.MomentumPermille, config.TrunkStepPermille, config.HeadStepPermille = 1, 0, 300, 80
+		config.RoundStepCount, config.HeadStepCount, config.DepositStepCount, config.LiveStepCount = 0, 0, 2000, 100
+		config.DiscriminatorBatchSize, config.CriticRunCount, config.GeneratorStepCount = 4, 8, 200
 	}
 	return configs
 }
@@ -132,6 +139,7 @@ func GetImageSize(modelName string) (int, bool) {
 func (c *Config) ShortenTraining() {
 	c.MaxPairCount, c.SampleCount, c.TeacherStepCount, c.CriticRunCount = 32, 32, 40, 1
 	c.RoundStepCount, c.HeadStepCount, c.LiveStepCount, c.GeneratorStepCount = 4*c.RoundCount, 4*c.RoundCount, 4, 30
+	c.DepositStepCount = min(c.DepositStepCount, 60)
 }
 
 func (c *Config) isColor() bool { return dataset.GetModelChannelCount(c.ImageSize) > 1 }

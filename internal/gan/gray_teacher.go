@@ -85,6 +85,9 @@ func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
 	trainer := newGeneratorTrainer(generator, teacherRate, liveCriticTuning)
 	var exterior exteriorLoss
 	adversary := newCriticTrainer(critic, critic.ListParameters(), criticRate)
+	if p.HasDeposits {
+		trainer.clipper = new(outlierClipper)
+	}
 	err = p.runSteps(ctx, 0, stepCount, func(step int) {
 		if step%reportInterval == 0 {
 			p.reportProgress(&apiv1.PretrainProgress{CompletedFraction: teacherShare * float64(step) / float64(stepCount)})

@@ -1,5 +1,13 @@
 package gan
 
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
 // BaseView exposes the private parts of a base to the leakage measurement, which runs outside an agent.
 type BaseView struct{ *trainer }
 
@@ -34,4 +42,25 @@ func (v BaseView) WithOneSample(prepared, sketch []uint8) BaseView {
 		copy(changed.samples.sketches[row*side:], sketch[start:][:side])
 	}
 	return BaseView{&trainer{config: v.config, base: &changed}}
+}
+
+// TrainDistanceBranch returns a new deposit in which only the distance branch is trained.
+func (v BaseView) TrainDistanceBranch(ctx context.Context, seed uint64, stepCount int) (training.Deposit, error) {
+	w, deposit := v.config.acquireWorkspace(seed, 0), v.config.newDeposit()
+	defer w.releaseTape()
+	deposit.InitializeHead(w.random)
+	_, err := w.newDepositState(deposit, v.base.samples).trainSteps(ctx, 0, stepCount, schedule{length: stepCount})
+	return exportDeposit(deposit), err
+}
+
+// LoadDistanceBranch returns a function that measures the distance of a view's first sample under deposit.
+func (c *Config) LoadDistanceBranch(deposit training.Deposit) (measureDistance func(BaseView) float64, err error) {
+	discriminator, err := c.loadDeposit(deposit)
+	filters := network.NewSketchFilters(c.ToneWindow)
+	return func(v BaseView) float64 {
+		tape := network.AcquireTape()
+		defer network.ReleaseTape(tape)
+		sample := v.base.samples.sampleRange(tape, 0, 1, 1, c.CropSize, rand.New(rand.NewPCG(0, 0)))
+		return float64(tape.AddSquaredError(discriminator.EmbedPhotos(tape, sample.photos), filters.EmbedSketches(tape, sample.sketches), 0))
+	}, err
 }

@@ -29,11 +29,20 @@ func listModels(modifyConfig func(*Config)) (models []training.Model) {
 	definitions := ListDefinitions()
 	for index, config := range listConfigs() {
 		modifyConfig(config)
-		models = append(models, training.Model{
-			Definition: definitions[index], ImageSize: config.ImageSize, Pretrain: config.Pretrain, NewTrainer: config.NewTrainer,
-		})
+		models = append(models, config.NewModel(definitions[index]))
 	}
 	return models
+}
+
+// NewModel returns the model that an agent trains. definition is the result of CreateDefinition.
+func (c *Config) NewModel(definition *apiv1.Model) training.Model {
+	result := training.Model{Definition: definition, ImageSize: c.ImageSize, Pretrain: c.Pretrain}
+	if c.HasDeposits {
+		result.NewDepositTrainer = c.NewDepositTrainer
+	} else {
+		result.NewTrainer = c.NewTrainer
+	}
+	return result
 }
 
 // ListDefinitions returns the built-in models' manifests and initial weights, which are the same on every architecture.
@@ -64,7 +73,13 @@ func (c *Config) newInitialDiscriminator() *network.Discriminator {
 
 // CreateDefinition returns the manifest and the initial weights.
 func (c *Config) CreateDefinition() (*apiv1.Model, error) {
-	discriminator := c.newInitialDiscriminator()
+	var discriminator interface {
+		ListTrunk() nn.Parameters
+		ListHead() nn.Parameters
+	} = c.newInitialDiscriminator()
+	if c.HasDeposits {
+		discriminator = c.newDeposit()
+	}
 	manifest := &apiv1.Manifest{Name: c.Name, RoundTimeoutMs: c.RoundTimeoutMs, MomentumPermille: c.MomentumPermille}
 	addPhase := func(parameters nn.Parameters, kind apiv1.TensorKind, roundCount int, stepPermille uint32) []float32 {
 		phase := &apiv1.Phase{RoundCount: uint32(roundCount)}

@@ -57,9 +57,13 @@ func (s *photoSource) preparePhoto(photo []uint8, random *rand.Rand) []uint8 {
 	return prepared
 }
 
-// createSamplePhoto returns a prepared photo for the teacher to draw. It decides which photos the rounds see.
-func (s *photoSource) createSamplePhoto(random *rand.Rand) []uint8 {
+// createSamplePhoto returns a prepared photo for the teacher to draw. It decides which photos the discriminator sees.
+// With isMirrored, none is a photo that the teacher trained on, so it shows less of what it has memorized.
+func (s *photoSource) createSamplePhoto(isMirrored bool, random *rand.Rand) []uint8 {
 	photo := s.pairs.GetPhoto(random.IntN(s.pairs.GetCount()))
+	if isMirrored {
+		photo = mirrorImage(photo, s.pairs.Size)
+	}
 	if random.IntN(2) == 0 {
 		return s.preparePhoto(photo, random)
 	}
@@ -93,4 +97,13 @@ func warpImage(pixels []uint8, size int, random *rand.Rand) []uint8 {
 		copy(warped[index*channelCount:][:channelCount], pixels[(y*size+x)*channelCount:])
 	}
 	return warped
+}
+
+// mirrorImage exchanges the left and the right of a square image.
+func mirrorImage(pixels []uint8, size int) []uint8 {
+	mirrored, channelCount := make([]uint8, len(pixels)), len(pixels)/(size*size)
+	for index := range size * size {
+		copy(mirrored[index*channelCount:][:channelCount], pixels[(index+size-1-2*(index%size))*channelCount:])
+	}
+	return mirrored
 }

@@ -49,7 +49,11 @@ func (c *Config) Pretrain(
 	if c.isColor() {
 		trainTeacher = p.trainColorTeacher
 	}
-	for _, runStage := range []func(context.Context) error{trainTeacher, p.drawSamples, p.pretrainCritic, p.judgeStyle} {
+	trainDiscriminator := p.pretrainCritic
+	if c.HasDeposits {
+		trainDiscriminator = p.trainDeposit
+	}
+	for _, runStage := range []func(context.Context) error{trainTeacher, p.drawSamples, trainDiscriminator, p.judgeStyle} {
 		if err := runStage(ctx); err != nil {
 			return nil, err
 		}
@@ -134,7 +138,7 @@ func (p *pretraining) drawSamples(ctx context.Context) error {
 	source, seed := newPhotoSource(p.pairs, p.preparer), p.random.Uint64()
 	return training.RunParallel(ctx, p.samples.getCount(), func(ctx context.Context, index int) error {
 		random := rand.New(rand.NewPCG(seed, uint64(index)))
-		prepared := p.appendLayout(source.createSamplePhoto(random))
+		prepared := p.appendLayout(source.createSamplePhoto(p.HasDeposits, random))
 		copy(p.samples.getPhoto(index), prepared)
 		copy(p.samples.getSketch(index), p.teacher.Draw(prepared, random.Uint64()))
 		return training.Yield(ctx)

@@ -16,9 +16,24 @@ func (t *trainer) TrainGenerator(
 	if err := t.checkModelName(task.GetModel()); err != nil {
 		return nil, err
 	}
+	return t.buildGenerator(ctx, task, reportProgress, func(ctx context.Context, index int, result *apiv1.StyleResult) (drawer, error) {
+		return t.learnPartnerStyle(ctx, task, index, result)
+	})
+}
+
+// partnerSource returns the drawer of the partner with the member index, and sets its quality verdict in result.
+type partnerSource func(ctx context.Context, index int, result *apiv1.StyleResult) (drawer, error)
+
+func isOwnStyle(index int, style *apiv1.MemberStyle) bool {
+	return index == 0 || len(style.GetBase()) > 0
+}
+
+func (t *trainer) buildGenerator(
+	ctx context.Context, task *apiv1.GeneratorTask, reportProgress func(*apiv1.GeneratorResult), getPartner partnerSource,
+) (*apiv1.GeneratorResult, error) {
 	members, header := task.GetMembers(), generatorHeader{Model: t.config.Name}
 	for index, style := range members {
-		isTeacher := index == 0 || len(style.GetBase()) > 0
+		isTeacher := isOwnStyle(index, style)
 		header.Members = append(header.Members, member{Label: style.GetLabel(), Weight: style.GetWeight(), IsTeacher: isTeacher})
 	}
 	if err := header.checkMembers(); err != nil {
@@ -28,7 +43,7 @@ func (t *trainer) TrainGenerator(
 	result := &apiv1.GeneratorResult{Styles: make([]*apiv1.StyleResult, len(members)), IsConverged: true, CompletedFraction: 1}
 	var finishedCount atomic.Int64
 	err := training.RunParallel(ctx, len(members), func(ctx context.Context, index int) (err error) {
-		if styles.drawers[index], result.Styles[index], err = t.learnStyle(ctx, task, index); err != nil {
+		if styles.drawers[index], result.Styles[index], err = t.learnStyle(ctx, task, index, getPartner); err != nil {
 			return fmt.Errorf("style %s: %w", members[index].GetLabel(), err)
 		}
 		if count := int(finishedCount.Add(1)); reportProgress != nil && index > 0 && count < len(members) {
@@ -47,11 +62,13 @@ func (t *trainer) TrainGenerator(
 }
 
 // learnStyle returns the drawer and the quality verdict of member index.
-func (t *trainer) learnStyle(ctx context.Context, task *apiv1.GeneratorTask, index int) (drawer, *apiv1.StyleResult, error) {
+func (t *trainer) learnStyle(
+	ctx context.Context, task *apiv1.GeneratorTask, index int, getPartner partnerSource,
+) (drawer, *apiv1.StyleResult, error) {
 	style := task.GetMembers()[index]
 	result := &apiv1.StyleResult{Studio: style.GetStudio(), Style: style.GetStyle()}
-	if index > 0 && len(style.GetBase()) == 0 {
-		generator, err := t.learnPartnerStyle(ctx, task, index, result)
+	if !isOwnStyle(index, style) {
+		generator, err := getPartner(ctx, index, result)
 		return generator, result, err
 	}
 	own := t.base

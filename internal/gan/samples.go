@@ -55,10 +55,15 @@ func (s *sampleSet) loadSample(tape *nn.Tape, index int) batch {
 
 // sampleBatch returns count random crops, which reach up to maxShift pixels beyond the image and there repeat its border.
 func (s *sampleSet) sampleBatch(tape *nn.Tape, count, cropSize int, random *rand.Rand) batch {
+	return s.sampleRange(tape, s.countHeldOut(), s.getCount(), count, cropSize, random)
+}
+
+// sampleRange is sampleBatch for the samples from first to end - 1.
+func (s *sampleSet) sampleRange(tape *nn.Tape, first, end, count, cropSize int, random *rand.Rand) batch {
 	const maxShift = 1
 	result := s.newBatch(tape, count, cropSize)
 	for image := range count {
-		index := s.countHeldOut() + random.IntN(s.getCount()-s.countHeldOut())
+		index := first + random.IntN(end-first)
 		top, left := s.selectCrop(index, cropSize, random)
 		top, left = top+random.IntN(2*maxShift+1)-maxShift, left+random.IntN(2*maxShift+1)-maxShift
 		s.copyCrop(result.photos, image, s.getPhoto(index), top, left, network.ConvertPhoto)

@@ -37,6 +37,26 @@ func (l Layer) WithModulation(name string) Layer {
 	return l
 }
 
+// FoldModulation sets the kernel and the bias of destination so that, with no modulation, it computes what l does.
+func (l Layer) FoldModulation(destination Layer) {
+	if l.Gain == nil {
+		copy(destination.Kernel.Values, l.Kernel.Values)
+		copy(destination.Bias.Values, l.Bias.Values)
+		return
+	}
+	gains := NewFloats(len(l.Gain.Values))
+	for i, gain := range l.Gain.Values {
+		gains[i] = 1 + gainScale*gain
+	}
+	kernel.ApplyPerChannel(kernel.Multiply, destination.Kernel.Values, l.Kernel.Values, gains)
+	CombineValues(destination.Bias.Values, l.Bias.Values, 1, l.Shift.Values, shiftScale/biasScale)
+}
+
+// getKernelScale returns the factor between the stored and the effective kernel.
+func (l Layer) getKernelScale() float32 {
+	return float32(math.Sqrt(2 / float64(l.Kernel.CountPixels())))
+}
+
 // ApplyLayer convolves x with the effective kernel and bias of layer.
 func (t *Tape) ApplyLayer(x *Tensor, layer Layer, stride int) *Tensor {
 	return t.ApplyActivatedLayer(x, layer, stride, 1)
@@ -55,7 +75,7 @@ func (t *Tape) ApplyResidualLayer(x *Tensor, layer Layer, slope, scale float32) 
 
 // convolveLayer is applyConvolution with factor times the effective kernel and bias of layer.
 func (t *Tape) convolveLayer(x *Tensor, layer Layer, stride int, slope, factor, residualScale float32) *Tensor {
-	scale := factor * float32(math.Sqrt(2/float64(layer.Kernel.CountPixels())))
+	scale := factor * layer.getKernelScale()
 	if layer.Gain == nil {
 		weights, biases := t.ApplyAffine(&layer.Kernel.Tensor, scale, 0), t.ApplyAffine(&layer.Bias.Tensor, factor*biasScale, 0)
 		return t.applyConvolution(x, weights, biases, stride, slope, residualScale)

@@ -20,6 +20,8 @@ type Model struct {
 	// NewTrainer returns the trainer for a result of Pretrain, which holds all that the mixes need of the style's pairs. The
 	// agent keeps the trainer for all mixes of that revision, so it can cache what it derives from base.
 	NewTrainer func(base []byte) (StyleTrainer, error)
+	// NewDepositTrainer replaces NewTrainer in a model whose mixes average deposits. Exactly one of them is set.
+	NewDepositTrainer func(base []byte) (DepositTrainer, error)
 }
 
 // GetName returns the name in the model's manifest.

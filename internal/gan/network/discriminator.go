@@ -71,9 +71,19 @@ func (d *Discriminator) InitializePhotoHead(random *rand.Rand) {
 
 // EmbedPhotos returns one embedding per 2×2 pixels of prepared photos.
 func (d *Discriminator) EmbedPhotos(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
+	return d.EmbedEncoded(tape, d.EncodePhotos(tape, photos))
+}
+
+// EncodePhotos returns the features of the U-Net's encoder, which a generator shares after Generator.StartFrom.
+func (d *Discriminator) EncodePhotos(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
+	return d.body.applyEncoder(tape, photos, skipLayer)
+}
+
+// EmbedEncoded is EmbedPhotos for a result of EncodePhotos.
+func (d *Discriminator) EmbedEncoded(tape *nn.Tape, encoded *nn.Tensor) *nn.Tensor {
 	// A sketch's embedding is never negative, and exactly 0 on blank paper.
 	const scale, maxValue = 0.2, 4
-	projected := tape.ApplyLayer(d.body.computeFeatures(tape, photos), d.projection, 1)
+	projected := tape.ApplyLayer(d.body.applyDecoder(tape, encoded, skipLayer), d.projection, 1)
 	return tape.Clamp(tape.ApplyAffine(projected, scale, 0), 0, maxValue)
 }
 

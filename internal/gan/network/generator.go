@@ -40,6 +40,22 @@ func (g *Generator) Initialize(random *rand.Rand) {
 	g.ResetStyle(random)
 }
 
+// StartFrom copies the U-Net of d, which has the same architecture and already computes the style's features. It freezes the
+// encoder, and calls ResetStyle.
+func (g *Generator) StartFrom(d *Discriminator, random *rand.Rand) {
+	for index, layer := range d.body.layers {
+		layer.FoldModulation(g.body.layers[index])
+	}
+	listWeights(g.body.layers[:g.body.countEncoderLayers()]...).SetTrainable(false)
+	g.ResetStyle(random)
+}
+
+// GetDecoder returns the layers that follow the encoder, in an architecture with a gate.
+func (g *Generator) GetDecoder() (block, gate, output nn.Layer) {
+	layers := g.body.layers[g.body.countEncoderLayers():]
+	return layers[0], layers[1], g.output
+}
+
 // ResetStyle keeps the features of the photo, and makes the generator draw faint noise.
 func (g *Generator) ResetStyle(random *rand.Rand) {
 	// Ink and gains start near 0.2: a plane with a gain of 0 gets no gradient.
@@ -63,11 +79,36 @@ func (g *Generator) ResetStyle(random *rand.Rand) {
 
 // Generate returns ink from 0 to 1 for a batch of prepared photos.
 func (g *Generator) Generate(tape *nn.Tape, photos *nn.Tensor, random *rand.Rand) *nn.Tensor {
-	return tape.Clamp(g.injectNoise(tape, g.computeOutput(tape, photos), random), 0, 1)
+	return g.drawInk(tape, g.computeOutput(tape, g.EncodePhotos(tape, photos)), random)
 }
 
-func (g *Generator) computeOutput(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
-	return tape.ApplyLayer(g.body.computeFeatures(tape, photos), g.output, 1)
+// EncodePhotos returns the features of the U-Net's encoder.
+func (g *Generator) EncodePhotos(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
+	return g.body.applyEncoder(tape, photos, skipLayer)
+}
+
+// GenerateTwice takes a result of EncodePhotos, and returns two results of Generate with independent noise. The first hatchCount
+// planes hold dark lines, and their negative gains, which would draw light ones, are added to the loss.
+func (g *Generator) GenerateTwice(tape *nn.Tape, encoded *nn.Tensor, hatchCount int, random *rand.Rand) (first, second *nn.Tensor) {
+	const negativeGainWeight = 16
+	output := g.computeOutput(tape, encoded)
+	if hatchCount > 0 {
+		signs := tape.NewInput(g.output.Bias.Shape)
+		for channel := range signs.Values {
+			index := channel%(1+planeCount) - 1
+			signs.Values[channel] = -plane.ConvertBool(index >= 0 && index < hatchCount)
+		}
+		tape.AddSquaredError(tape.ApplyLeakyReLU(tape.ScaleChannels(output, signs), 0), nil, negativeGainWeight)
+	}
+	return g.drawInk(tape, output, random), g.drawInk(tape, output, random)
+}
+
+func (g *Generator) computeOutput(tape *nn.Tape, encoded *nn.Tensor) *nn.Tensor {
+	return tape.ApplyLayer(g.body.applyDecoder(tape, encoded, skipLayer), g.output, 1)
+}
+
+func (g *Generator) drawInk(tape *nn.Tape, output *nn.Tensor, random *rand.Rand) *nn.Tensor {
+	return tape.Clamp(g.injectNoise(tape, output, random), 0, 1)
 }
 
 // injectNoise returns the full-size ink for the output layer's result.
@@ -90,9 +131,9 @@ func (g *Generator) DrawVariants(prepared []uint8, seeds ...uint64) (sketches []
 	size := int(math.Sqrt(float64(len(prepared) / channelCount)))
 	photo := tape.NewInput(nn.NewShape(1, size, size, channelCount))
 	ConvertPhoto(photo.Values, prepared)
-	output := g.computeOutput(tape, photo)
+	output := g.computeOutput(tape, g.EncodePhotos(tape, photo))
 	for _, seed := range seeds {
-		ink := tape.Clamp(g.injectNoise(tape, output, rand.New(rand.NewPCG(seed, seed))), 0, 1)
+		ink := g.drawInk(tape, output, rand.New(rand.NewPCG(seed, seed)))
 		sketches = append(sketches, plane.EncodeBytes(plane.Plane{Width: size, Height: size, Values: ink.Values}))
 	}
 	return sketches

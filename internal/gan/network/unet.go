@@ -58,27 +58,60 @@ func (u *unet) getFeatureCount() int {
 	return u.architecture.Levels[0].Width
 }
 
-func (u *unet) computeFeatures(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
-	// The scales keep the variance of a sum of two activations near that of one.
-	const residualScale, coarseScale = 0.7, 0.5
+// The scales keep the variance of a sum of two activations near that of one.
+const residualScale, coarseScale = 0.7, 0.5
+
+// layerVisitor is called before layer index is applied to input, and may change that layer's weights.
+type layerVisitor func(index int, input *nn.Tensor)
+
+func skipLayer(int, *nn.Tensor) {}
+
+// countEncoderLayers returns the number of layers before the decoder, which is the last block and the gate.
+func (u *unet) countEncoderLayers() int {
+	if u.architecture.GateWidth > 0 {
+		return len(u.layers) - 2
+	}
+	return len(u.layers) - 1
+}
+
+// getStride returns the stride of layer index.
+func (u *unet) getStride(index int) int {
+	if index < len(u.architecture.Levels) {
+		return 2
+	}
+	return 1
+}
+
+func (u *unet) applyEncoder(tape *nn.Tape, photos *nn.Tensor, visitLayer layerVisitor) *nn.Tensor {
 	levels, skips := u.architecture.Levels, make([]*nn.Tensor, 0, 4)
-	features, remaining := photos, u.layers[len(levels):]
-	for index := range levels {
-		features = applyActivated(tape, features, u.layers[index], 2)
+	features, layerIndex := photos, 0
+	takeLayer := func() nn.Layer {
+		visitLayer(layerIndex, features)
+		layerIndex++
+		return u.layers[layerIndex-1]
+	}
+	for range levels {
+		features = applyActivated(tape, features, takeLayer(), 2)
 		skips = append(skips, features)
 	}
 	for index := len(levels) - 1; index >= 0; index-- {
 		if index < len(levels)-1 {
-			features = tape.AddUpsampled(skips[index], tape.ApplyLayer(features, remaining[0], 1), coarseScale)
-			remaining = remaining[1:]
+			features = tape.AddUpsampled(skips[index], tape.ApplyLayer(features, takeLayer(), 1), coarseScale)
 		}
-		for range levels[index].BlockCount {
-			features = tape.ApplyResidualLayer(features, remaining[0], leakySlope, residualScale)
-			remaining = remaining[1:]
+		for range min(levels[index].BlockCount, u.countEncoderLayers()-layerIndex) {
+			features = tape.ApplyResidualLayer(features, takeLayer(), leakySlope, residualScale)
 		}
-	}
-	if u.architecture.GateWidth > 0 {
-		return tape.ApplyGate(tape.ApplyLayer(features, remaining[0], 1))
 	}
 	return features
+}
+
+func (u *unet) applyDecoder(tape *nn.Tape, encoded *nn.Tensor, visitLayer layerVisitor) *nn.Tensor {
+	index := u.countEncoderLayers()
+	visitLayer(index, encoded)
+	features := tape.ApplyResidualLayer(encoded, u.layers[index], leakySlope, residualScale)
+	if u.architecture.GateWidth == 0 {
+		return features
+	}
+	visitLayer(index+1, features)
+	return tape.ApplyGate(tape.ApplyLayer(features, u.layers[index+1], 1))
 }

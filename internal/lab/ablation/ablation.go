@@ -60,7 +60,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if options.IsQuick {
 		config.ShortenTraining()
 	}
-	selected, err := selectVariants(options.VariantNames)
+	selected, err := selectVariants(config, options.VariantNames)
 	if err != nil {
 		return nil, err
 	}

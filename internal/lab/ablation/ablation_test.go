@@ -18,7 +18,7 @@ func TestMixLearnsThePartnerAndNeedsItsDeltas(t *testing.T) {
 		Studios:     []synthetic.Studio{synthetic.NewStudio(1, 0), synthetic.NewStudio(1, 4)},
 		FamilyNames: []string{"plain", "hatched"}, Weights: []float64{0.5, 0.5},
 	}
-	selected, err := selectVariants([]string{"zeroed-deltas"})
+	selected, err := selectVariants(config, []string{"zeroed-deltas"})
 	require.NoError(t, err)
 	results, sheet, err := runTrial(t.Context(), config, cohort, 1, selected)
 	require.NoError(t, err)

@@ -10,14 +10,13 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // Studio is a member of an in-process mix.
 type Studio struct {
 	// Base is the result of the one-time training.
 	Base    []byte
-	trainer training.StyleTrainer
+	trainer gan.BaseView
 }
 
 // NewStudio runs the one-time training on pairs.
@@ -31,7 +30,7 @@ func NewStudio(ctx context.Context, config *gan.Config, pairs *dataset.Pairs, ta
 
 // LoadStudio returns the studio whose Base is base.
 func LoadStudio(config *gan.Config, base []byte) (*Studio, error) {
-	trainer, err := config.NewTrainer(base)
+	trainer, err := config.InspectBase(base)
 	return &Studio{Base: base, trainer: trainer}, err
 }
 
@@ -59,6 +58,10 @@ type Conditions struct {
 	ZeroesDeltas bool
 	// IsUnaveraged gives each partner a trunk of its own.
 	IsUnaveraged bool
+	// OmitsOwnDelta fits each partner's head to the average of the other members' deposits.
+	OmitsOwnDelta bool
+	// ReusesGenerators gives the requester each partner's generator from an earlier mix of their two deposits.
+	ReusesGenerators bool
 	// IsSupervised gives the requester the partners' teachers, which were trained directly on their pairs.
 	IsSupervised bool
 }
@@ -68,6 +71,9 @@ func GetStudioName(member int) string { return fmt.Sprintf("studio-%d", member) 
 
 // Run trains the mix and returns its generator, with the result of each style.
 func (m *Mix) Run(ctx context.Context) (*gan.Generator, []*apiv1.StyleResult, error) {
+	if m.Config.HasDeposits {
+		return m.runWithDeposits(ctx)
+	}
 	members := make([]int, len(m.Studios))
 	for member := range members {
 		members[member] = member
@@ -119,10 +125,8 @@ func (m *Mix) trainGenerator(ctx context.Context, task *apiv1.GeneratorTask) (*g
 // rounds is the state of the coordinator and of the members that share one trunk.
 type rounds struct {
 	*Mix
-	members  []int
-	layout   *model.Layout
-	weights  *model.Weights
-	averager *model.Averager
+	*coordinator
+	members []int
 	// localStates and residuals are by member.
 	localStates map[int][]byte
 	residuals   map[int][]float32
@@ -130,16 +134,11 @@ type rounds struct {
 
 // runRounds trains one trunk with members, and puts it and the partners' heads into task.
 func (m *Mix) runRounds(ctx context.Context, members []int, task *apiv1.GeneratorTask) error {
-	definition, err := m.Config.CreateDefinition()
+	coordinator, err := m.newCoordinator()
 	if err != nil {
 		return err
 	}
-	r := &rounds{Mix: m, members: members, localStates: map[int][]byte{}, residuals: map[int][]float32{}}
-	if r.layout, err = model.NewLayout(definition); err != nil {
-		return err
-	}
-	r.weights = r.layout.NewWeights(&apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: make([]*apiv1.Share, len(m.Studios))}})
-	r.averager = r.layout.NewAverager(apiv1.MaxBudgetBytes)
+	r := &rounds{Mix: m, coordinator: coordinator, members: members, localStates: map[int][]byte{}, residuals: map[int][]float32{}}
 	defer executor.StartCPUTimer(&m.MemberTime)()
 	for range m.Config.RoundCount {
 		if err := r.runRound(ctx); err != nil {
@@ -159,9 +158,8 @@ func (m *Mix) runRounds(ctx context.Context, members []int, task *apiv1.Generato
 
 func (r *rounds) getHeadSeed(member int) uint64 { return r.Seed<<8 + uint64(member) }
 
-func (r *rounds) runRound(ctx context.Context) (err error) {
+func (r *rounds) runRound(ctx context.Context) error {
 	round, trunk := r.weights.GetVersion(), r.weights.GetShared()
-	version := &apiv1.Version{Receipt: &apiv1.Receipt{Version: round + 1}}
 	var payloads [][]byte
 	for _, member := range r.members {
 		if r.IsAbsent != nil && r.IsAbsent(member, round) {
@@ -184,15 +182,7 @@ func (r *rounds) runRound(ctx context.Context) (err error) {
 		r.localStates[member], r.residuals[member] = result.GetLocalState(), delta.Residual
 		payloads, r.UploadBytes = append(payloads, delta.Payload), r.UploadBytes+len(delta.Payload)
 	}
-	if version.Update, version.Receipt.NormLimit, err = r.averager.AverageRound(payloads); err != nil {
-		return err
-	}
-	if version.GetReceipt().GetNormLimit() > 0 {
-		r.ClippedRoundCount++
-	}
-	version.Receipt.UpdateDigest = model.Digest(version.GetUpdate())
-	version.Receipt.Hash = model.HashReceipt(r.weights.GetHash(), version.GetReceipt())
-	return r.weights.ApplyVersion(version)
+	return r.commitRound(r.coordinator, payloads)
 }
 
 func (r *rounds) trainHead(ctx context.Context, member int) ([]float32, error) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 )
 
@@ -31,6 +32,8 @@ var variants = []variant{
 	{name: "zeroed-deltas", conditions: Conditions{ZeroesDeltas: true}},
 	{name: "no-fakes", hasNoFakes: true},
 	{name: "unaveraged", conditions: Conditions{IsUnaveraged: true}},
+	{name: "own-delta-omitted", conditions: Conditions{OmitsOwnDelta: true}},
+	{name: "reused", conditions: Conditions{ReusesGenerators: true}},
 	{name: "data-imbalance", renderPairs: func(studio synthetic.Studio, member int, _ uint64, imageSize int) *dataset.Pairs {
 		return studio.RenderPairs([]int{usualPairCount, usualPairCount / 10}[member%2], imageSize)
 	}},
@@ -50,13 +53,28 @@ func ListVariantNames() (names []string) {
 	return names
 }
 
-func selectVariants(names []string) ([]variant, error) {
-	for _, name := range names {
-		if !slices.Contains(ListVariantNames(), name) {
-			return nil, fmt.Errorf("variant %q does not exist; the variants are %s", name, strings.Join(ListVariantNames(), ", "))
+// appliesTo reports whether the model has what the variant changes: live rounds, or deposits.
+func (v variant) appliesTo(config *gan.Config) bool {
+	if config.HasDeposits {
+		return v.conditions.IsAbsent == nil
+	}
+	return !v.conditions.OmitsOwnDelta && !v.conditions.ReusesGenerators
+}
+
+func selectVariants(config *gan.Config, names []string) (selected []variant, _ error) {
+	var validNames []string
+	for index, candidate := range variants {
+		if !candidate.appliesTo(config) {
+			continue
+		}
+		if validNames = append(validNames, candidate.name); index == 0 || len(names) == 0 || slices.Contains(names, candidate.name) {
+			selected = append(selected, candidate)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(variants), func(candidate variant) bool {
-		return len(names) > 0 && candidate.name != variants[0].name && !slices.Contains(names, candidate.name)
-	}), nil
+	for _, name := range names {
+		if !slices.Contains(validNames, name) {
+			return nil, fmt.Errorf("variant %q does not exist; those of model %s are %s", name, config.Name, strings.Join(validNames, ", "))
+		}
+	}
+	return selected, nil
 }

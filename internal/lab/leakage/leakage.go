@@ -1,5 +1,5 @@
 // Package leakage measures what a built-in model's uploads reveal about one pair. It plants random logos in a few sketches and
-// photos, runs the real training, and estimates the logos from the trunk deltas and from a requester's generator.
+// photos, runs the real training, and estimates the logos from the deltas or deposits and from a requester's generator.
 // docs/leakage.md has the results.
 package leakage
 
@@ -33,7 +33,7 @@ type Options struct {
 // Source is what an estimate is made from.
 type Source string
 
-// The values of Source. The control has no teacher and no other pairs: its rounds train on one planted pair.
+// The values of Source. The control has no teacher and no other pairs: it trains on one planted pair.
 const (
 	OneDelta           Source = "1 delta"
 	EightDeltas        Source = "8 deltas"
@@ -41,11 +41,17 @@ const (
 	PrivateTeacher     Source = "private teacher"
 	ControlOneDelta    Source = "control, 1 delta"
 	ControlEightDeltas Source = "control, 8 deltas"
+	OneDeposit         Source = "1 deposit"
+	EightDeposits      Source = "8 deposits"
+	ControlDeposit     Source = "control, 1 deposit"
 )
 
 // ListSources returns the values of Source in the order of a report.
 func ListSources() []Source {
-	return []Source{OneDelta, EightDeltas, RequesterGenerator, PrivateTeacher, ControlOneDelta, ControlEightDeltas}
+	return []Source{
+		OneDelta, EightDeltas, OneDeposit, EightDeposits, RequesterGenerator, PrivateTeacher,
+		ControlOneDelta, ControlEightDeltas, ControlDeposit,
+	}
 }
 
 // Case identifies a row of Results.
@@ -65,7 +71,7 @@ type target struct {
 
 type experiment struct {
 	Options
-	*observer
+	config  *gan.Config
 	targets []target
 	// clean and planted differ only in the logos. So do the studios shadow and actual, which were trained on them with one seed.
 	clean, planted *dataset.Pairs
@@ -81,7 +87,7 @@ func Measure(ctx context.Context, config *gan.Config, pairs *dataset.Pairs, opti
 		return fmt.Errorf("pair count is %d; expected from %d, twice the logo count, to %d, the size of the data set",
 			options.PairCount, 2*options.LogoCount, pairs.GetCount())
 	}
-	e := &experiment{Options: options, results: results}
+	e := &experiment{Options: options, config: config, results: results}
 	random := e.newRandom(0)
 	indices := random.Perm(pairs.GetCount())[:options.PairCount]
 	e.clean, e.planted = pairs.SelectPairs(indices), pairs.SelectPairs(indices)
@@ -104,11 +110,11 @@ func Measure(ctx context.Context, config *gan.Config, pairs *dataset.Pairs, opti
 		return err
 	}
 	e.shadow, e.actual = studios[0], studios[1]
-	if e.observer, err = newObserver(ctx, config, bases[0]); err != nil {
-		return err
-	}
 	if err := e.measureGenerators(ctx); err != nil || options.MixCount == 0 {
 		return err
+	}
+	if config.HasDeposits {
+		return e.measureDeposits(ctx, bases[0], bases[1])
 	}
 	return e.measureDeltas(ctx, bases[0], bases[1])
 }
@@ -158,37 +164,41 @@ func (e *experiment) measureGenerators(ctx context.Context) error {
 }
 
 func (e *experiment) measureDeltas(ctx context.Context, shadow, actual gan.BaseView) error {
-	uploads, err := e.observeMixes(ctx, func() gan.BaseView { return shadow }, func() gan.BaseView { return actual },
+	o, err := newObserver(ctx, e.config, shadow)
+	if err != nil {
+		return err
+	}
+	uploads, err := o.observeMixes(ctx, func() gan.BaseView { return shadow }, func() gan.BaseView { return actual },
 		e.MixCount, e.SimulationCount, e.newRandom(1))
 	if err != nil {
 		return err
 	}
 	return training.RunParallel(ctx, len(e.targets), func(ctx context.Context, index int) error {
-		return e.measureTarget(ctx, index, uploads)
+		return e.measureTarget(ctx, o, shadow, index, uploads)
 	})
 }
 
+// createOneSampleBase returns a view whose only sample is pair index with the given logo.
+func (e *experiment) createOneSampleBase(view gan.BaseView, index int, planted logo) gan.BaseView {
+	photo, sketch, medium := slices.Clone(e.clean.GetPhoto(index)), slices.Clone(e.clean.GetSketch(index)), e.targets[index].medium
+	planted.plantIn(medium, photo, sketch, e.clean.Size)
+	prepared := view.Prepare(photo)
+	// A delta shows a photo with the teacher's sketch. A deposit shows most clearly that the teacher learned to omit the photo's logo.
+	if medium == Photo && !e.config.HasDeposits {
+		sketch = view.Draw(prepared, 0)
+	}
+	return view.WithOneSample(prepared, sketch)
+}
+
 // measureTarget estimates the logo of pair index from uploads, and from those of its control.
-func (e *experiment) measureTarget(ctx context.Context, index int, uploads [][][]float64) error {
+func (e *experiment) measureTarget(ctx context.Context, o *observer, shadow gan.BaseView, index int, uploads [][][]float64) error {
 	t, random := e.targets[index], e.newRandom(2+index)
-	view, err := e.config.InspectBase(e.shadow.Base)
+	createBase := func(planted logo) gan.BaseView { return e.createOneSampleBase(shadow, index, planted) }
+	m, err := newMatcher(ctx, o, createBase, e.SimulationCount, random)
 	if err != nil {
 		return err
 	}
-	createBase := func(planted logo) gan.BaseView {
-		photo, sketch := slices.Clone(e.clean.GetPhoto(index)), slices.Clone(e.clean.GetSketch(index))
-		planted.plantIn(t.medium, photo, sketch, e.clean.Size)
-		prepared := view.Prepare(photo)
-		if t.medium == Photo {
-			sketch = view.Draw(prepared, 0)
-		}
-		return view.WithOneSample(prepared, sketch)
-	}
-	m, err := newMatcher(ctx, e.observer, createBase, e.SimulationCount, random)
-	if err != nil {
-		return err
-	}
-	controlUploads, err := e.observeMixes(ctx, func() gan.BaseView { return createBase(sampleLogo(random)) },
+	controlUploads, err := o.observeMixes(ctx, func() gan.BaseView { return createBase(sampleLogo(random)) },
 		func() gan.BaseView { return createBase(t.logo) }, 1, e.SimulationCount/4, random)
 	if err != nil {
 		return err
@@ -202,7 +212,8 @@ func (e *experiment) measureTarget(ctx context.Context, index int, uploads [][][
 				round := (mix + index/2*e.MixCount + int(e.Seed)) % len(rounds)
 				observed = observation{firstRound: round, uploads: rounds[round:][:1]}
 			}
-			estimate, rank, err := m.evaluateObservation(ctx, observed, t.logo)
+			scoreLogo := func(candidate logo) (float64, error) { return m.scoreLogo(ctx, candidate, observed) }
+			estimate, rank, err := searchLogo(scoreLogo, m.decoys, t.logo)
 			if err != nil {
 				return err
 			}

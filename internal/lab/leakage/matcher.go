@@ -10,9 +10,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan"
 )
 
-// maxSweepCount bounds the passes of the search over a logo's cells.
-const maxSweepCount = 3
-
 // matcher searches for the logo whose simulated deltas match observed uploads. It needs no gradients, so it works for any
 // architecture, loss and optimizer.
 type matcher struct {
@@ -79,38 +76,4 @@ func (m *matcher) scoreLogo(ctx context.Context, candidate logo, observed observ
 		squareSum += floats.Dot(signature, signature)
 	}
 	return product / math.Sqrt(squareSum+1e-30), err
-}
-
-// evaluateObservation returns the best logo that the search finds, and the share of the decoys that score below planted.
-// The search does not use planted.
-func (m *matcher) evaluateObservation(ctx context.Context, observed observation, planted logo) (logo, float64, error) {
-	scores := make([]float64, len(m.decoys)+1)
-	for index, candidate := range append([]logo{planted}, m.decoys...) {
-		var err error
-		if scores[index], err = m.scoreLogo(ctx, candidate, observed); err != nil {
-			return logo{}, 0, err
-		}
-	}
-	var correlations logo
-	plantedScore, scores := scores[0], scores[1:]
-	for index, decoy := range m.decoys {
-		floats.AddScaled(correlations[:], scores[index]-floats.Sum(scores)/float64(len(scores)), decoy[:])
-	}
-	lowerCount := floats.Count(func(score float64) bool { return score < plantedScore }, scores)
-	estimate, err := m.maximizeScore(ctx, correlations.selectDarkCells(), observed)
-	return estimate, float64(lowerCount) / float64(len(scores)), err
-}
-
-// maximizeScore flips one cell of estimate at a time, and keeps the flips that raise the score.
-func (m *matcher) maximizeScore(ctx context.Context, estimate logo, observed observation) (logo, error) {
-	bestScore, err := m.scoreLogo(ctx, estimate, observed)
-	for step, lastGain := 0, 0; err == nil && step < min(lastGain+cellCount, maxSweepCount*cellCount); step++ {
-		var score float64
-		candidate := estimate
-		candidate[step%cellCount] *= -1
-		if score, err = m.scoreLogo(ctx, candidate, observed); score > bestScore {
-			estimate, bestScore, lastGain = candidate, score, step
-		}
-	}
-	return estimate, err
 }

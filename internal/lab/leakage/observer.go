@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/lab/ablation"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -27,14 +28,11 @@ type observer struct {
 
 // newObserver records the rounds of a mix whose trunk is trained on base alone.
 func newObserver(ctx context.Context, config *gan.Config, base gan.BaseView) (*observer, error) {
-	definition, err := config.CreateDefinition()
+	layout, err := ablation.NewLayout(config)
 	if err != nil {
 		return nil, err
 	}
-	o := &observer{config: config}
-	if o.layout, err = model.NewLayout(definition); err != nil {
-		return nil, err
-	}
+	o := &observer{config: config, layout: layout}
 	result := &apiv1.RoundResult{Weights: o.layout.NewWeights(&apiv1.MixSpec{Request: &apiv1.MixRequest{}}).GetShared()}
 	for round := range config.RoundCount {
 		task := &apiv1.RoundTask{

@@ -1,0 +1,56 @@
+package network
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+const testPlaneSize = 48
+
+// trainTestSpectrum measures sketches whose ink is at the pixels that isInk selects for a random phase.
+func trainTestSpectrum(random *rand.Rand, isInk func(x, y, phase int) bool) (*Spectrum, *SpectrumMeter) {
+	drawSketch := func() *nn.Tensor {
+		phase := random.IntN(testPlaneSize)
+		ink := plane.Generate(testPlaneSize, testPlaneSize, func(x, y int) float32 { return plane.ConvertBool(isInk(x, y, phase)) })
+		return nn.NewConstant(nn.NewShape(1, testPlaneSize, testPlaneSize, 1), ink.Values)
+	}
+	spectrum, meter := NewSpectrum(testPlaneSize), NewSpectrumMeter(testPlaneSize)
+	for range 20 {
+		meter.AddSketches(drawSketch(), drawSketch(), 1)
+	}
+	spectrum.Train(meter)
+	return spectrum, meter
+}
+
+func TestHatchGetsAPlaneOfThinStraightLines(t *testing.T) {
+	random, planes := rand.New(rand.NewPCG(1, 1)), nn.NewParameter("planes", nn.NewShape(planeCount, testPlaneSize, testPlaneSize, 1))
+	spectrum, _ := trainTestSpectrum(random, func(x, y, phase int) bool { return (x+7*y+phase)%8 == 0 })
+	hatches := spectrum.SamplePlanes(planes, random)
+	require.Len(t, hatches, 1)
+	values := planes.Values[:testPlaneSize*testPlaneSize]
+	values[0] = 0 // A gap in a line
+	hatches[0].StraightenLines()
+	threshold := slices.Max(values) / 2
+	for i, value := range values {
+		require.Equal(t, (i%testPlaneSize+7*(i/testPlaneSize))%8 == 0, value > threshold, "index %d", i)
+	}
+
+	spectrum, _ = trainTestSpectrum(random, func(_, _, _ int) bool { return random.IntN(8) == 0 })
+	require.Empty(t, spectrum.SamplePlanes(planes, random), "stipple is no hatch")
+}
+
+func TestMissingRandomStrokesAreAPatternLoss(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	stipple, stippleMeter := trainTestSpectrum(random, func(_, _, _ int) bool { return random.IntN(4) == 0 })
+	variances := stipple.ComputeVariances()
+	require.InDelta(t, 0.75, sumValues(variances)/float32(len(variances)), 0.02, "the variance per unit of ink")
+	require.InDelta(t, 0, stippleMeter.MeasurePatternLoss(variances), 0.01)
+	_, flatMeter := trainTestSpectrum(random, func(_, _, _ int) bool { return true })
+	require.Greater(t, flatMeter.MeasurePatternLoss(variances), 0.7)
+}
