@@ -140,7 +140,11 @@ func (s *Sketches) blendInks(weights []float32) []uint8 {
 	case len(layers) == 1:
 		return plane.EncodeBytes(layers[0].Ink)
 	case config.ImageSize < minTransportSize:
-		return plane.EncodeBytes(blend.MatchFeatures(layers, s.guide, network.NewSketchFilters(config.ToneWindow)))
+		var minGuide float32
+		if config.HasDeposits { // The generators of the -v2 models keep their pixels.
+			minGuide = blend.ExteriorGuide
+		}
+		return plane.EncodeBytes(blend.MatchFeatures(layers, s.guide, minGuide, network.NewSketchFilters(config.ToneWindow)))
 	}
 	// A pen line is about one 64th of a drawing's width.
 	return plane.EncodeBytes(blend.TransportInk(layers, max(1, config.ImageSize/64)))

@@ -2,6 +2,7 @@ package blend
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,7 +42,9 @@ func TestMatchingFeaturesRestoresTheContrastOfStipple(t *testing.T) {
 	}
 	uniform := plane.New(16, 16).Invert()
 	fadedMean, fadedDeviation := CrossFade(layers).ComputeWeightedMoments(uniform)
-	mean, deviation := MatchFeatures(layers, uniform, network.NewSketchFilters(3)).ComputeWeightedMoments(uniform)
+	exterior := MatchFeatures(layers, uniform, 2, network.NewSketchFilters(3))
+	require.LessOrEqual(t, slices.Max(exterior.Values), slices.Max(CrossFade(layers).Values))
+	mean, deviation := MatchFeatures(layers, uniform, 0, network.NewSketchFilters(3)).ComputeWeightedMoments(uniform)
 	require.InDelta(t, fadedMean, mean, 0.07)
 	require.Greater(t, deviation, 1.4*fadedDeviation)
 }

@@ -11,10 +11,14 @@ import (
 // binCount overlapping ranges of the guide separate the backdrop, both sides of the outline and the interior.
 const binCount = 6
 
+// ExteriorGuide is the guide half a pixel outside the outline. Ink that is added beyond it only widens the line.
+const ExteriorGuide = 0.35
+
 // MatchFeatures changes the cross-fade by gradient descent until its filter responses are the weighted mean of the layers'.
 // That restores the textures that a cross-fade weakens. It is for images whose strokes are too narrow for TransportInk.
 // Responses are compared after averaging over a neighborhood, and over the pixels with similar values of guide, from 0 to 1.
-func MatchFeatures(layers []Layer, guide plane.Plane, filters *network.SketchFilters) plane.Plane {
+// A pixel whose guide is below minGuide gains no ink.
+func MatchFeatures(layers []Layer, guide plane.Plane, minGuide float32, filters *network.SketchFilters) plane.Plane {
 	const stepCount, momentum, rate = 16, 0.7, 0.12
 	// The weights are those of the neighborhoods and of the distance from the cross-fade. A weaker anchor adds noise.
 	const localWeight, anchorWeight = 0.2, 0.2
@@ -47,6 +51,9 @@ func MatchFeatures(layers []Layer, guide plane.Plane, filters *network.SketchFil
 		for i, gradient := range tape.GetGradients(sketch) {
 			velocity[i] = momentum*velocity[i] + gradient + anchorWeight*(ink[i]-mean.Values[i])
 			ink[i] = plane.Clamp(ink[i]-stepSize*velocity[i], 0, 1)
+			if guide.Values[i] < minGuide {
+				ink[i] = min(ink[i], mean.Values[i])
+			}
 		}
 	}
 	return plane.Plane{Width: mean.Width, Height: mean.Height, Values: ink}

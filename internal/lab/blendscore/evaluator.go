@@ -18,6 +18,9 @@ import (
 type Score struct {
 	// BlendError is 0 on the requested blend and 1 at the requester's own style.
 	BlendError float64 `json:"blend_error"`
+	// TolerantError is BlendError, except that it excuses what a photo cannot determine in a blend near the own style. It is
+	// still 1 at that style.
+	TolerantError float64 `json:"tolerant_error"`
 	// Retrieval is the fraction of sketches that match their own garment better than any other.
 	Retrieval float64 `json:"retrieval"`
 	// Shares are the member weights that explain the sketches best. They sum to 1.

@@ -28,6 +28,10 @@ func newPerSketchMetric(frames []*frame, newDescriber func(*frame) describer) me
 	}
 }
 
+// minOwnDistance is three times the distance of a teacher from its own style at 16 pixels, which is mostly the photo's noise. See
+// journal/blend-score.md.
+const minOwnDistance = 0.15
+
 // scorer applies one metric to one cohort.
 type scorer struct {
 	describeSketches metric
@@ -65,8 +69,10 @@ func (s *scorer) scorePlanes(sketches []sketch, weights []float64) Score {
 	for _, render := range s.own {
 		ownDistance += measureMeanDistance(render, target) / referenceRenderCount
 	}
+	distance := measureMeanDistance(pooled, target)
 	score := Score{
-		BlendError:      measureMeanDistance(pooled, target) / ownDistance,
+		BlendError:      distance / ownDistance,
+		TolerantError:   max(distance/max(ownDistance, minOwnDistance), s.measureMissingShift(pooled, target)),
 		Shares:          fitShares(s.pooled, pooled),
 		BlendedFraction: s.measureBlendedFraction(perSketch, weights),
 	}
@@ -74,6 +80,13 @@ func (s *scorer) scorePlanes(sketches []sketch, weights []float64) Score {
 		score.ShareError = max(score.ShareError, math.Abs(share-weights[index]))
 	}
 	return score
+}
+
+// measureMissingShift returns the fraction of the way from the own style to target by which actual falls short or overshoots.
+func (s *scorer) measureMissingShift(actual, target descriptorSet) float64 {
+	subtractFromTarget := func(set descriptorSet) descriptorSet { return mixSets([]descriptorSet{target, set}, []float64{1, -1}) }
+	shift := subtractFromTarget(s.pooled[0])
+	return math.Abs(multiplySets(subtractFromTarget(actual), shift)) / multiplySets(shift, shift)
 }
 
 func (s *scorer) measureBlendedFraction(descriptors descriptorSet, weights []float64) float64 {

@@ -133,6 +133,9 @@ func (s *Simulation) drawResults(ctx context.Context) {
 			if mix.BlendError < maxPassingBlendError {
 				s.report.PassingBlendCount++
 			}
+			if mix.TolerantError < maxPassingBlendError {
+				s.report.TolerantBlendCount++
+			}
 		}
 	}
 	s.report.MedianBlendError, s.report.MedianRetrieval = computePercentiles(blendErrors).P50, computePercentiles(retrievals).P50

@@ -37,6 +37,7 @@ type Report struct {
 	ElectionCount       uint64              `json:"elections"`
 	MedianBlendError    *float64            `json:"median_blend_error,omitempty"`
 	PassingBlendCount   int                 `json:"passing_blends,omitempty"`
+	TolerantBlendCount  int                 `json:"tolerant_passing_blends,omitempty"`
 	MedianRetrieval     *float64            `json:"median_retrieval,omitempty"`
 	Violations          []checker.Violation `json:"violations"`
 	Errors              []string            `json:"errors"`
@@ -189,8 +190,8 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 			workers.ProcessCount, workers.KilledCount, workers.CompletedTaskCount, workers.FailedTaskCount, workers.LostTaskCount)
 	}
 	if r.MedianBlendError != nil {
-		fmt.Fprintf(&text, "blend        median error %.3f, %d below %g, median retrieval %.3f\n",
-			*r.MedianBlendError, r.PassingBlendCount, maxPassingBlendError, *r.MedianRetrieval)
+		fmt.Fprintf(&text, "blend        median error %.3f, %d below %g (%d with tolerance), median retrieval %.3f\n",
+			*r.MedianBlendError, r.PassingBlendCount, maxPassingBlendError, r.TolerantBlendCount, *r.MedianRetrieval)
 	}
 	limit := r.LowerBound
 	fmt.Fprintf(&text, "lower bound  %.2f s (compute %.2f, uplink %.2f, downlink %.2f, round trips %.2f, host %.2f)\n",
