@@ -130,3 +130,21 @@ One run with twice the trials, a number that was fixed beforehand: `--model sket
 
 The photo control meets rule 3 by one logo. With the run above it has 12 of 24, exactly the required half, so the estimator is weak at
 this size. The AUC of 0.70 is higher than any in the documented table. The run predates the later changes to the garment finder and the import.
+
+## Deposits
+
+A deposit is a trained network, so its estimator compares losses instead of gradients. **The first deposits failed the rule** at 16 pixels:
+they copied what the teacher had memorized. Cells are the recovered logos and right cells from 1 deposit, and then from 8.
+
+| Variant | Sketch | Photo |
+|---|---|---|
+| The final trunk and head of live rounds, under this estimator | 0/64, 54%; 0/32, 56% | 0/64, 52%; 0/32, 53% |
+| First deposits | **1/64**, 60%; 0/32, 62% | 0/64, 57%; **1/32**, 58% |
+| The teacher draws only mirrored photos (kept) | 0/64, 58%; 0/32, 60% | 0/64, 52%; 0/32, 55% |
+| Mirrored, and always warped | 0/64, 60%; 0/32, 59% | 0/64, 55%; 0/32, 55% |
+| Mirrored, and half the teacher's epochs | 0/64, 55%; 0/32, 54% | 0/64, 53%; 0/32, 54% |
+| Mirrored, and the gray teacher clips outlying pairs (kept) | 0/64, 53%; 0/32, 52% | 0/64, 54%; 0/32, 52% |
+
+Both changes together cost no quality (style error 0.204 against 0.211). They were selected on the data sets that docs/leakage.md reports for
+16 pixels. The photo estimator first had an AUC of 0.3, which is a leak with the wrong sign: it assumed that the teacher draws a
+photo's logo, and the teacher had learned to omit it.

@@ -1,0 +1,72 @@
+# Training from deposits
+
+## Problem
+
+Every mix trained every partner again (3.1 CPU-seconds at 256 pixels) and a generator per partner (2.3). A prototype that averaged one
+long-trained delta per style, and refitted gains and shifts by gradient descent, had a detail error of 0.163 against 0.142, broke hatches
+into dashes, and still cost a third of a generator. docs/method.md has the result and defines the measures. All figures here are single
+runs on a shared Emerald Rapids, whose times vary by 20%. Both methods use the same teachers. Differences below 0.005 are noise.
+
+## Why averaging hurt
+
+Independent deltas are nearly orthogonal, so the mean holds 1/n of a member's delta, and a gain per channel cannot scale the delta without
+the initial kernel. The fitted head therefore treats both as separate filter banks. On 10 styles in cohorts of 3 to 6:
+
+| Filters that the head combines | Discriminator's error | Detail |
+|---|---|---|
+| Live rounds | | 0.135 |
+| The averaged kernel | 0.247 | |
+| The initial kernel and the averaged delta | 0.217 | 0.150 |
+| **Those and the layer's input** | 0.207 | 0.142 |
+| The same with the average of four other styles | 0.216 | 0.149 |
+| The same with the average zeroed | 0.265 | 0.192 |
+| The deposit itself | 0.196 | 0.134 |
+
+The fit takes 20 to 30 ms. **Most of the average's value is that its filters are trained at all:** other styles' deltas give six sevenths
+of the gain. No public trunk was needed, so none was tried. Low-rank deltas, which a cohort's mean would hold without loss, are untried.
+
+## Each change by itself
+
+Training only the decoder on cached features takes 0.22 seconds instead of 2.3. On 14 tuning styles, where live rounds score 0.173 and 0.115:
+
+| Without | Detail | Texture |
+|---|---|---|
+| Nothing | 0.160 | 0.072 |
+| Noise planes from the spectrum | 0.158 | 0.086 |
+| Straightening the hatch planes | 0.161 | 0.081 |
+| The spectral loss | 0.158 | 0.077 |
+| The mean of two draws in the distance | 0.156 | 0.077, and specks between wide stripes |
+| The critic | 0.154 | 0.091 |
+
+The blank paper loss lowers the backdrop's mean ink from 0.096 to 0.021 gray levels. At 16 pixels the spectrum gains nothing; it stays so
+that all sizes share one code path and verdict.
+
+## Failed, and wrong guesses
+
+| Attempt | Result |
+|---|---|
+| The critic's weight of the live rounds | Texture 0.118 against 0.080 at a quarter: a generator with good features exploits the critic at once |
+| Training the critic against generators that exploit its frozen copy | Texture 0.093 |
+| Freezing the last block too | 25% less time, texture 0.135 against 0.118 |
+| Twice the deposit's steps; a higher rate; weight decay | Nothing after the averaging; decay is worse |
+| A third level | Error 0.201 against 0.207, for 5 KB more |
+| Half the quantizer step | Detail 0.004 lower, for 4 KB more |
+| Twice the generator's steps | Texture about 0.01 lower |
+| Penalizing negative hatch gains | Kept, because a cross-hatch otherwise got light lines in one run; the scores are equal |
+
+The spectrum first lacked a factor of the plane's area, so its floor hid the hatches. The scores hardly showed that, and enlarged sheets did.
+
+## Prediction
+
+A model with one FIFO queue per studio's slots and links, at 0.30 seconds per new style and 0.05 per reused one, predicts a p99 of 12 s for
+`peak.json` at 256 pixels, or 16 s without reuse. **No peak was run.** The model omits the agent's other work and consent's limits on reuse.
+For 16 attended live rounds it gives 707 s, where 538 s was measured with skipped rounds.
+
+The held-out gain includes that of the layout planes. Without the two styles that need them most, detail is 0.126 against 0.141.
+
+## Open
+
+- Where two hatches cross, the noise plane adds specks, and the second direction is weaker than after live rounds.
+- A generator of the two-member mix, reused in a larger one, scores better than a new one (0.123 against 0.128), and passed 12 times of 12.
+- A color base holds 92 MB of samples with the layout planes, which could be computed on loading.
+- `ablate` covers the gray models. The color figures come from a throwaway driver of `ablation.Mix`.
