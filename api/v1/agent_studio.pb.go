@@ -565,8 +565,10 @@ type StudioPolicy struct {
 	Description *string `protobuf:"bytes,2,opt,name=description,proto3,oneof" json:"description,omitempty"`
 	// The catalogue's text by style name. In an update, a style that is absent keeps its text.
 	StyleDescriptions map[string]string `protobuf:"bytes,3,rep,name=style_descriptions,json=styleDescriptions,proto3" json:"style_descriptions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Hold every new drawing of a shared style until an owner releases it.
+	HoldsAdditions *bool `protobuf:"varint,10,opt,name=holds_additions,json=holdsAdditions,proto3,oneof" json:"holds_additions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StudioPolicy) Reset() {
@@ -618,6 +620,13 @@ func (x *StudioPolicy) GetStyleDescriptions() map[string]string {
 		return x.StyleDescriptions
 	}
 	return nil
+}
+
+func (x *StudioPolicy) GetHoldsAdditions() bool {
+	if x != nil && x.HoldsAdditions != nil {
+		return *x.HoldsAdditions
+	}
+	return false
 }
 
 // ComputeLimits restrict the agent's work. In an update, an absent field keeps its value.
@@ -942,16 +951,19 @@ const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\x11SplitStyleRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vgroup_names\x18\x02 \x03(\tR\n" +
-	"groupNames\"\xcc\x02\n" +
+	"groupNames\"\x8e\x03\n" +
 	"\fStudioPolicy\x12?\n" +
 	"\x19forbids_unshared_requests\x18\x01 \x01(\bH\x00R\x17forbidsUnsharedRequests\x88\x01\x01\x12%\n" +
 	"\vdescription\x18\x02 \x01(\tH\x01R\vdescription\x88\x01\x01\x12`\n" +
-	"\x12style_descriptions\x18\x03 \x03(\v21.sketchmix.v1.StudioPolicy.StyleDescriptionsEntryR\x11styleDescriptions\x1aD\n" +
+	"\x12style_descriptions\x18\x03 \x03(\v21.sketchmix.v1.StudioPolicy.StyleDescriptionsEntryR\x11styleDescriptions\x12,\n" +
+	"\x0fholds_additions\x18\n" +
+	" \x01(\bH\x02R\x0eholdsAdditions\x88\x01\x01\x1aD\n" +
 	"\x16StyleDescriptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x1c\n" +
 	"\x1a_forbids_unshared_requestsB\x0e\n" +
-	"\f_description\"\xec\x01\n" +
+	"\f_descriptionB\x12\n" +
+	"\x10_holds_additions\"\xec\x01\n" +
 	"\rComputeLimits\x12 \n" +
 	"\tis_paused\x18\x01 \x01(\bH\x00R\bisPaused\x88\x01\x01\x12\"\n" +
 	"\n" +

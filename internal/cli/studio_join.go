@@ -17,7 +17,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
-	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 type joinOptions struct {
@@ -68,9 +67,6 @@ func checkJoinRequest(request enrollment.JoinRequest, argumentCount int) error {
 		}
 	}
 	if err := backup.CheckTokensCanEnd(request.Home); err != nil {
-		return err
-	}
-	if err := styles.CheckRevisionFormats(request.Home); err != nil {
 		return err
 	}
 	if request.DataDirectory != "" {

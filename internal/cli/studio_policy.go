@@ -11,7 +11,7 @@ import (
 )
 
 func newStudioPolicyCommand() *cobra.Command {
-	var isForbidden bool
+	var holdsAdditions, isForbidden bool
 	command := attachAgentQuery(&cobra.Command{
 		Use:   "policy",
 		Short: "Show or change whether designers may mix a style with studios that it is not shared with",
@@ -21,13 +21,18 @@ func newStudioPolicyCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}, func(call agentCall) error {
 		change := &apiv1.StudioPolicy{ForbidsUnsharedRequests: getOptionalFlag(call.command, "forbid-unshared-requests", &isForbidden)}
+		change.HoldsAdditions = getOptionalFlag(call.command, "hold-additions", &holdsAdditions)
 		response, err := call.agent.UpdatePolicy(call.ctx, connect.NewRequest(change))
 		return printResponse(call, response, err, func(output io.Writer, policy *apiv1.StudioPolicy) error {
+			if policy.GetHoldsAdditions() {
+				fmt.Fprintln(output, "New drawings of a shared style need `sketchmix studio style release`.")
+			}
 			_, err := fmt.Fprintf(output, "Designers may mix a style %s.\n", describePolicy(policy))
 			return err
 		})
 	})
 	command.Flags().BoolVar(&isForbidden, "forbid-unshared-requests", false, "refuse such requests; =false allows them again")
+	command.Flags().BoolVar(&holdsAdditions, "hold-additions", false, "hold each new drawing of a shared style until it is released")
 	return command
 }
 

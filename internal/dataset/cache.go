@@ -41,7 +41,7 @@ type Cache struct {
 
 	mutex sync.Mutex // guards the fields below and the files' contents
 	files map[cacheFormat]*cacheFile
-	// retainedKeys is nil until RemoveDeletedImages is called. Afterwards no other key is stored.
+	// retainedKeys is nil until RetainImages is called. Afterwards no other key is stored.
 	retainedKeys map[versionKey]bool
 }
 
@@ -150,13 +150,19 @@ func (c *Cache) writeImage(format cacheFormat, key versionKey, loaded *loadedIma
 	_, _ = file.WriteAt(record, file.offsets[key]) // A failed write is a cache miss.
 }
 
-// RemoveDeletedImages overwrites, at every image size, the images that are in no pair of listing. It also removes the cache
-// files of other format versions.
-func (c *Cache) RemoveDeletedImages(listing *Listing) error {
+// RetainImages makes the cache store only the images of listing from now on.
+func (c *Cache) RetainImages(listing *Listing) {
 	keys := listing.listKeys()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.retainedKeys = keys
+}
+
+// RemoveDeletedImages overwrites, at every image size, the images that RetainImages has not named. It also removes the cache
+// files of other format versions.
+func (c *Cache) RemoveDeletedImages() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	entries, err := os.ReadDir(c.directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

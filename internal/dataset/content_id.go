@@ -5,82 +5,111 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
-	"maps"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
-	"strings"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/resemblance"
 )
 
 // contentSampleBytes is the length of the middle part of a file that its content digest covers. One short read per file lets a
 // scan identify a large archive without a compute slot. Stored content IDs depend on it.
 const contentSampleBytes = 32 << 10
 
-// IdentifiedPair is a pair of files that need not be usable.
+// IdentifiedStyle holds the pairs whose paths propose one style.
+type IdentifiedStyle struct {
+	*Style
+	Pairs []IdentifiedPair
+	// IsInvalid marks ConflictStyle, and a definition with an invalid name, which has the path of its file as its name.
+	IsDefinition, IsInvalid, HasUnmatchedLine bool
+	// Lines are those of a definition with a valid name.
+	Lines []string
+	// UnmatchedInnerStyles names the definitions that list a directory inside this style which has no pair. If that was renamed,
+	// its files are now among this style's.
+	UnmatchedInnerStyles []string
+	// UnreadableDirectory is one of the style's directories that could not be listed, or "".
+	UnreadableDirectory string
+}
+
+// IdentifiedPair is a pair of files that need not be decodable.
 type IdentifiedPair struct {
-	// ContentID is a hash of the size and the middle of both files. It survives a rename and a copy. Unlike Entry.ID, it needs
-	// no decoding.
+	// Path is that of the photo, or of the first file if the sides are not declared.
+	Path string
+	// ContentID is a hash of the size and the middle of both files, or 0 if one is unreadable. It survives a rename and a copy.
 	ContentID uint64
-	// SketchID is the part of ContentID that depends on the second file alone.
-	SketchID uint64
-	// Paths holds the photo's and the sketch's path. They may be swapped if the layout does not name the sides.
-	Paths [sideCount]string
+	// EntryID is Entry.ID, or 0 until both files are decoded. Each digest is a PixelDigest, or "" until its file is decoded.
+	EntryID                   uint64
+	SketchDigest, PhotoDigest string
+	Signature                 *resemblance.Signature
+	// IsUndecoded is set if the pair needs DecodeNewFiles. HasFailed is set if a file is damaged, or with HasReadError.
+	IsUndecoded, HasFailed, HasReadError bool
 }
 
-// GetPairingKey returns the part of a file's path that matches it with the other side, which a conversion to another format keeps.
-func GetPairingKey(filePath string) string {
-	return foldName(strings.TrimSuffix(filePath, path.Ext(filePath)))
-}
-
-// DigestCache holds the content digest of each version of a file.
-type DigestCache map[versionKey]uint64
-
-// IdentifyPairs returns the pairs by style, and the digests of their files. It reads only the files that previous lacks, and
-// turns a pair that it cannot read into a problem of its style. A definition with an invalid name is listed under its path.
-func (l *Listing) IdentifyPairs(ctx context.Context, previous DigestCache) (map[string][]IdentifiedPair, DigestCache, error) {
-	identified, current := map[string][]IdentifiedPair{}, make(DigestCache, len(previous))
+// IdentifyPairs returns every style's pairs without decoding them. It adds each failure to the style's problems, and omits the pairs
+// with an image that is intact but unusable. A read error from before retryTime makes its pair undecoded again.
+func (l *Listing) IdentifyPairs(ctx context.Context, fingerprints *Fingerprints, retryTime time.Time) (styles []IdentifiedStyle, err error) {
+	var allKeys []fingerprintKey
 	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
-		type fileDigest struct {
-			key     versionKey
-			digest  uint64
-			failure error
-		}
-		digests := make([][sideCount]fileDigest, len(style.pairs))
-		err := runOnAllCores(ctx, len(style.pairs), func(_ context.Context, index int) error {
+		keys, results := make([]fingerprintKey, sideCount*len(style.pairs)), make([][sideCount]fingerprint, len(style.pairs))
+		if err := runOnAllCores(ctx, len(style.pairs), func(_ context.Context, index int) error {
 			for side, file := range style.pairs[index] {
-				result, isCached := fileDigest{key: file.computeVersionKey()}, false
-				if result.digest, isCached = previous[result.key]; !isCached {
-					result.digest, result.failure = file.computeContentDigest(style.directory)
+				key := fingerprintKey{file.computeVersionKey(), side}
+				result := fingerprints.getFingerprint(key)
+				if result.ContentDigest == 0 {
+					if result.ContentDigest, result.failure = file.computeContentDigest(style.directory); result.failure == nil {
+						fingerprints.putFingerprint(key, result)
+					}
 				}
-				digests[index][side] = result
+				keys[sideCount*index+side], results[index][side] = key, result
 			}
 			return nil
-		})
-		if err != nil {
-			return nil, nil, err
+		}); err != nil {
+			return nil, err
 		}
-		var readablePairs []filePair
-		identified[style.Name] = nil
+		identified := IdentifiedStyle{
+			Style: style, IsDefinition: style.root == "", IsInvalid: slices.Contains(l.invalidStyles, style), Lines: style.lines,
+			HasUnmatchedLine: style.hasUnmatchedLine, UnmatchedInnerStyles: style.unmatchedInnerStyles,
+			UnreadableDirectory: style.unreadableDirectory, Pairs: make([]IdentifiedPair, 0, len(style.pairs)),
+		}
 		for index, files := range style.pairs {
-			pair, isReadable := IdentifiedPair{SketchID: digests[index][sketchSide].digest}, true
-			for side, result := range digests[index] {
-				if result.failure != nil {
-					style.problems, isReadable = append(style.problems, newProblem(files[side].path, result.failure)), false
-					continue
-				}
-				// The sum does not depend on the order of the sides.
-				pair.ContentID, pair.Paths[side], current[result.key] = pair.ContentID+result.digest, files[side].path, result.digest
-			}
-			if isReadable {
-				identified[style.Name], readablePairs = append(identified[style.Name], pair), append(readablePairs, files)
+			if pair, isUsable := l.identifyPair(style, files, results[index], retryTime); isUsable {
+				identified.Pairs = append(identified.Pairs, pair)
 			}
 		}
-		style.pairs = readablePairs
+		styles, allKeys = append(styles, identified), append(allKeys, keys...)
 	}
-	return identified, current, nil
+	fingerprints.retainKeys(allKeys)
+	return styles, nil
+}
+
+func (l *Listing) identifyPair(style *Style, files filePair, results [sideCount]fingerprint, retryTime time.Time) (_ IdentifiedPair, isUsable bool) {
+	photo, sketch := results[photoSide], results[sketchSide]
+	pair := IdentifiedPair{Path: files[photoSide].path, SketchDigest: sketch.PixelDigest, PhotoDigest: photo.PixelDigest, Signature: sketch.Signature}
+	if photo.ContentDigest != 0 && sketch.ContentDigest != 0 {
+		pair.ContentID = photo.ContentDigest + sketch.ContentDigest // The sum does not depend on the order of the sides.
+	}
+	if photo.PixelDigest != "" && sketch.PixelDigest != "" {
+		pair.EntryID = (&loadedPair{images: [sideCount]*loadedImage{{digest: photo.FileDigest}, {digest: sketch.FileDigest}}}).computeID()
+	}
+	isUsable = true
+	for side, result := range results {
+		isDue := result.failure == nil || (isReadError(result.failure) && !result.failureTime.After(retryTime))
+		if isDue && result.ContentDigest != 0 && result.PixelDigest == "" && !style.findLayout(files).isUndeclared {
+			pair.IsUndecoded = true
+		}
+		if result.failure == nil {
+			continue
+		}
+		problem := newProblem(files[side].path, result.failure)
+		if style.problems = append(style.problems, problem); isReadError(result.failure) || isDecodeError(result.failure) {
+			l.UnreadablePaths[pair.Path], pair.HasFailed, pair.HasReadError = problem, true, pair.HasReadError || isReadError(result.failure)
+		} else {
+			isUsable = false
+		}
+	}
+	return pair, isUsable
 }
 
 func (f imageFile) computeContentDigest(directory string) (uint64, error) {
@@ -99,23 +128,15 @@ func (f imageFile) computeContentDigest(directory string) (uint64, error) {
 	return binary.LittleEndian.Uint64(digest[:]), nil
 }
 
-// ExcludePairs removes the pairs whose IdentifiedPair.Paths begin with one of paths.
-func (s *Style) ExcludePairs(paths map[string]bool) {
+// SelectPairs keeps the pairs for whose IdentifiedPair.Path isSelected is true.
+func (s *Style) SelectPairs(isSelected func(photoPath string) bool) {
 	s.pairs = slices.DeleteFunc(s.pairs, func(pair filePair) bool {
-		if paths[pair[photoSide].path] {
+		isExcluded := !isSelected(pair[photoSide].path)
+		if isExcluded {
 			s.excludedPairs = append(s.excludedPairs, pair)
 		}
-		return paths[pair[photoSide].path]
+		return isExcluded
 	})
-}
-
-// ExcludeNewPairs is ExcludePairs for a style around an unmatched line. It reports each pair as a problem.
-func (s *Style) ExcludeNewPairs(paths map[string]bool) {
-	s.ExcludePairs(paths)
-	for _, name := range slices.Sorted(maps.Keys(paths)) {
-		s.problems = append(s.problems, Problem{name, fmt.Sprintf("the new pair may be a renamed one of %q, "+
-			"where a line matches no pair; correct or remove that line", s.unmatchedDefinition.path)})
-	}
 }
 
 // ComputeEntryIDs returns, by path, the Entry.ID that each selected photo's pair has with either order of its sides, without
@@ -162,12 +183,3 @@ func hashPair(directory string, files filePair) (pair loadedPair, err error) {
 	}
 	return pair, nil
 }
-
-// IsDefinition reports whether the style is a file styles/NAME.txt and not a directory.
-func (s *Style) IsDefinition() bool { return s.root == "" }
-
-// HasUnmatchedLine reports whether a line of the style's definition matches no pair.
-func (s *Style) HasUnmatchedLine() bool { return s.hasUnmatchedLine }
-
-// GetNestedUnmatchedStyle returns the name of a definition with a line inside the style that matches no pair, or "".
-func (s *Style) GetNestedUnmatchedStyle() string { return s.unmatchedDefinition.name }

@@ -136,17 +136,38 @@ func ResolvePaths(paths []string, filePaths iter.Seq[string]) (set PathSet, isMa
 	return set, isMatched
 }
 
-// listPaths returns the paths of the files of all pairs, including those of invalidStyles.
-func (l *Listing) listPaths() iter.Seq[string] {
-	return func(yield func(string) bool) {
+// listPairs returns all pairs, including the excluded ones and those of invalidStyles.
+func (l *Listing) listPairs() iter.Seq[filePair] {
+	return func(yield func(filePair) bool) {
 		for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
-			for _, pair := range style.pairs {
-				if !yield(pair[photoSide].path) || !yield(pair[sketchSide].path) {
+			for _, pair := range slices.Concat(style.pairs, style.excludedPairs) {
+				if !yield(pair) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// listPaths returns the paths of the files of listPairs.
+func (l *Listing) listPaths() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for pair := range l.listPairs() {
+			if !yield(pair[photoSide].path) || !yield(pair[sketchSide].path) {
+				return
+			}
+		}
+	}
+}
+
+// ListNamedPhotos returns the photos of the pairs of which a file is itself one of paths.
+func (l *Listing) ListNamedPhotos(paths PathSet) (photoPaths []string) {
+	for pair := range l.listPairs() {
+		if paths.HasPath(pair[photoSide].path) || paths.HasPath(pair[sketchSide].path) {
+			photoPaths = append(photoPaths, pair[photoSide].path)
+		}
+	}
+	return photoPaths
 }
 
 // HasPath reports whether name is itself one of the paths.
@@ -216,19 +237,26 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 		if !isMatched[line] {
 			problem := Problem{definitions[owner].path, fmt.Sprintf("line %q matches no pair; correct or remove it", lines[line])}
 			defined[owner].problems, defined[owner].hasUnmatchedLine = append(defined[owner].problems, problem), true
-			if enclosing := l.findEnclosingStyle(lines[line]); enclosing != nil {
-				enclosing.unmatchedDefinition = definitions[owner]
+			if hasImageExtension(normalizePath(lines[line])) {
+				continue
 			}
+			enclosing := []*Style{l.findEnclosingStyle(lines[line])}
 			for _, key := range append(listPathKeys(lines[line]), listNamedSideKeys(lines[line])...) {
 				for _, enclosingLine := range slices.Concat(unresolved.FindContaining(key)...) {
-					if other := owners[enclosingLine]; other != owner {
-						defined[other].unmatchedDefinition = definitions[owner]
-					}
+					enclosing = append(enclosing, defined[owners[enclosingLine]])
+				}
+			}
+			for _, style := range enclosing {
+				if name := definitions[owner].name; style != nil && !slices.Contains(style.unmatchedInnerStyles, name) {
+					style.unmatchedInnerStyles = append(style.unmatchedInnerStyles, name)
 				}
 			}
 		}
 	}
 	for index, entry := range definitions {
+		if ValidateStyleName(entry.name) == nil {
+			defined[index].lines = entry.prefixes
+		}
 		if entry.isValid {
 			l.Styles = append(l.Styles, defined[index])
 		} else {
@@ -251,23 +279,20 @@ func (l *Listing) findEnclosingStyle(line string) *Style {
 // of a photo or a directory of photos. It is absolute, or relative to directory or to its photos directory.
 // It counts every other style as private.
 func DefineStyle(ctx context.Context, directory, name string, paths []string) error {
-	_, err := DefineStyleWithDefinitions(ctx, directory, name, paths, nil, func(string) bool { return true })
+	listing, err := Scan(ctx, directory)
+	if err == nil {
+		_, err = listing.DefineStyle(directory, name, paths, func(string) bool { return true })
+	}
 	return err
 }
 
-// DefineStyleWithDefinitions is DefineStyle with previous as in ScanWithDefinitions. It takes the lines at and below paths from
-// the other definitions and returns them, except that a directory below paths stays in a style that isPrivate.
-func DefineStyleWithDefinitions(
-	ctx context.Context, directory, name string, paths []string, previous Definitions, isPrivate func(styleName string) bool,
-) (taken Definitions, err error) {
+// DefineStyle is the function DefineStyle for this listing of directory. It takes the lines at and below paths from the other
+// definitions and returns them, except that a directory below paths stays in a style that isPrivate.
+func (l *Listing) DefineStyle(directory, name string, paths []string, isPrivate func(styleName string) bool) (taken Definitions, err error) {
 	if err := ValidateStyleName(name); err != nil {
 		return nil, err
 	}
-	listing, err := ScanWithDefinitions(ctx, directory, previous, nil)
-	if err != nil {
-		return nil, err
-	}
-	plan, err := listing.planDefinition(directory, name, paths, isPrivate)
+	plan, err := l.planDefinition(directory, name, paths, isPrivate)
 	if err != nil {
 		return nil, err
 	}

@@ -7,18 +7,12 @@ import (
 	"strings"
 )
 
-// definitionPlan holds the changes of one DefineStyleWithDefinitions.
+// definitionPlan holds the changes of one DefineStyle.
 type definitionPlan struct {
 	lines      []string
 	takenLines Definitions
 	// otherDefinitions holds the other styles' definitions without takenLines.
 	otherDefinitions []definition
-}
-
-// CheckDefinitionPaths fails if DefineStyleWithDefinitions would refuse paths in this listing of directory.
-func (l *Listing) CheckDefinitionPaths(directory, name string, paths []string, isPrivate func(styleName string) bool) error {
-	_, err := l.planDefinition(directory, name, paths, isPrivate)
-	return err
 }
 
 func (l *Listing) planDefinition(directory, name string, paths []string, isPrivate func(styleName string) bool) (*definitionPlan, error) {
@@ -82,17 +76,15 @@ func (l *Listing) checkSharedLines(name string, plan *definitionPlan, isPrivate 
 	}
 	set, _ := ResolvePaths(lines, l.listPaths())
 	isNewLine := func(index int) bool { return index < len(plan.lines) }
-	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
-		for _, pair := range style.pairs {
-			groups := set.findContainingPair(pair)
-			if !slices.ContainsFunc(slices.Concat(groups...), isNewLine) {
-				continue
-			}
-			first, last := groups[0][0], groups[0][len(groups[0])-1]
-			if !isNewLine(first) && styleNames[first] == styleNames[last] && !isPrivate(styleNames[first]) {
-				return fmt.Errorf("style %q: %q would stay in the shared style %q, whose line %q also has pairs outside the given paths; "+
-					"add that line to the paths, or name single photos", name, pair[photoSide].path, styleNames[first], lines[first])
-			}
+	for pair := range l.listPairs() {
+		groups := set.findContainingPair(pair)
+		if !slices.ContainsFunc(slices.Concat(groups...), isNewLine) {
+			continue
+		}
+		first, last := groups[0][0], groups[0][len(groups[0])-1]
+		if !isNewLine(first) && styleNames[first] == styleNames[last] && !isPrivate(styleNames[first]) {
+			return fmt.Errorf("style %q: %q would stay in the shared style %q, whose line %q also has pairs outside the given paths; "+
+				"add that line to the paths, or name single photos", name, pair[photoSide].path, styleNames[first], lines[first])
 		}
 	}
 	return nil

@@ -2,18 +2,19 @@ package dataset
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 // countPairsByStyle omits the styles without a pair.
 func countPairsByStyle(t *testing.T, directory string) map[string]int {
-	pairsByStyle, _, err := scanListing(t, directory).IdentifyPairs(t.Context(), nil)
+	styles, err := scanListing(t, directory).IdentifyPairs(t.Context(), DecodeFingerprints(nil), time.Time{})
 	require.NoError(t, err)
 	counts := map[string]int{}
-	for name, pairs := range pairsByStyle {
-		if len(pairs) > 0 {
-			counts[name] = len(pairs)
+	for _, style := range styles {
+		if len(style.Pairs) > 0 {
+			counts[style.Name] = len(style.Pairs)
 		}
 	}
 	return counts
@@ -52,7 +53,7 @@ func TestNewDefinitionTakesTheLinesOfTheOtherSide(t *testing.T) {
 	} {
 		directory := writeMarkedPairs(t, map[string]uint8{"%s/s/c/a.png": 1})
 		writeFile(t, directory, "styles/old.txt", []byte(test.line))
-		_, err := DefineStyleWithDefinitions(t.Context(), directory, "new", []string{"s"}, nil, func(string) bool { return test.isPrivate })
+		_, err := scanListing(t, directory).DefineStyle(directory, "new", []string{"s"}, func(string) bool { return test.isPrivate })
 		require.NoError(t, err)
 		expectedStyle := map[bool]string{true: "new", false: "old"}[test.isTaken]
 		require.Equal(t, map[string]int{expectedStyle: 1}, countPairsByStyle(t, directory), test)
@@ -63,7 +64,7 @@ func TestUnmatchedLineIsInsideADefinitionOfTheOtherSide(t *testing.T) {
 	directory := writeMarkedFiles(t, map[string]uint8{"trainA/s/renamed/a.png": 1, "trainB/s/renamed/a.png": 1})
 	writeFile(t, directory, "styles/season.txt", []byte("trainA/s"))
 	writeFile(t, directory, "styles/client.txt", []byte("trainB/s/c"))
-	require.Equal(t, "client", scanListing(t, directory).FindStyle("season").GetNestedUnmatchedStyle())
+	require.Equal(t, []string{"client"}, scanListing(t, directory).FindStyle("season").unmatchedInnerStyles)
 }
 
 func TestNewDefinitionLeavesALineOfTheOtherSideThatHasFurtherPairs(t *testing.T) {
@@ -96,10 +97,8 @@ func TestNewDefinitionIsRefusedIfASharedLineWouldKeepItsPairs(t *testing.T) {
 		})
 		writeFile(t, directory, "styles/season.txt", []byte("photos/client/2026"))
 		isPrivate := func(string) bool { return test.isPrivate }
-		checkErr := scanListing(t, directory).CheckDefinitionPaths(directory, "secret", []string{test.line}, isPrivate)
-		_, err := DefineStyleWithDefinitions(t.Context(), directory, "secret", []string{test.line}, nil, isPrivate)
+		_, err := scanListing(t, directory).DefineStyle(directory, "secret", []string{test.line}, isPrivate)
 		require.Equal(t, test.isRefused, err != nil, "%v: %v", test, err)
-		require.Equal(t, err, checkErr)
 		require.Equal(t, test.expectedCounts, countPairsByStyle(t, directory), test)
 	}
 }
@@ -116,7 +115,7 @@ func TestNewDefinitionSeesLinesWhosePairsAllConflict(t *testing.T) {
 			})
 			writeFile(t, directory, "styles/season.txt", []byte("photos/client/2026"))
 			writeFile(t, directory, "styles/spring.txt", []byte("sketches/client/2026"))
-			_, err := DefineStyleWithDefinitions(t.Context(), directory, "secret", []string{line}, nil, func(string) bool { return false })
+			_, err := scanListing(t, directory).DefineStyle(directory, "secret", []string{line}, func(string) bool { return false })
 			require.NoError(t, err)
 			require.Equal(t, expectedCounts, countPairsByStyle(t, directory))
 		})

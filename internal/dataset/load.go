@@ -32,6 +32,8 @@ type Entry struct {
 	Path string
 	// FileDigests holds the hashes of the photo's and the sketch's file. It is zero for a pair without files.
 	FileDigests [2]uint64
+	// PixelDigests is in the same order.
+	PixelDigests [2]PixelDigest
 
 	files filePair
 }
@@ -50,8 +52,8 @@ type Index struct {
 	Warnings []Problem
 	// ReadErrorCount is the number of Problems that are file system errors. Another Import may read those files.
 	ReadErrorCount int
-	// DamagedPaths holds both paths of each pair with a file that does not decode. It may be half-written, so the pair is not deleted.
-	DamagedPaths []string
+	// UnreadablePaths holds, by photo, the problem of each pair with a file that is unreadable or may be half-written.
+	UnreadablePaths map[string]Problem
 	// DecodedFileCount is the number of files that were decoded and not taken from the cache.
 	DecodedFileCount int
 }
@@ -88,7 +90,7 @@ func (p *loadedPair) computeID() uint64 {
 // Import decodes the pairs that options.Cache lacks. An unusable file is a Problem and not an error.
 func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error) {
 	files, layoutProblems := s.listDeclaredPairs()
-	index := &Index{Problems: append(layoutProblems, s.problems...)}
+	index := &Index{UnreadablePaths: map[string]Problem{}, Problems: append(layoutProblems, s.problems...)}
 	if len(layoutProblems) > 0 {
 		index.SidesProblem = layoutProblems[0].Reason
 	}
@@ -133,9 +135,9 @@ func (i *Index) addPair(files filePair, pair loadedPair) {
 		if isReadError(failure) {
 			i.ReadErrorCount++
 		}
-	}
-	if slices.ContainsFunc(pair.failures[:], isDecodeError) {
-		i.DamagedPaths = append(i.DamagedPaths, files[photoSide].path, files[sketchSide].path)
+		if isReadError(failure) || isDecodeError(failure) {
+			i.UnreadablePaths[files[photoSide].path] = newProblem(files[side].path, failure)
+		}
 	}
 	if !pair.isComplete() {
 		return
@@ -143,6 +145,7 @@ func (i *Index) addPair(files filePair, pair loadedPair) {
 	photo, sketch, sketchPath := pair.images[photoSide], pair.images[sketchSide], files[sketchSide].path
 	i.Entries = append(i.Entries, Entry{
 		ID: pair.computeID(), Path: files[photoSide].path, FileDigests: [...]uint64{photo.digest, sketch.digest}, files: files,
+		PixelDigests: [...]PixelDigest{photo.pixelDigest, sketch.pixelDigest},
 	})
 	photoRatio, sketchRatio := float64(photo.width)/float64(photo.height), float64(sketch.width)/float64(sketch.height)
 	if photo.digest == sketch.digest {

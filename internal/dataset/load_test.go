@@ -49,7 +49,8 @@ func loadContents(t testing.TB, directory string, size int, cacheDirectory strin
 	if cacheDirectory != "" {
 		options.Cache = NewCache(cacheDirectory)
 		defer options.Cache.Close()
-		_ = options.Cache.RemoveDeletedImages(listing) // One test's cache is unwritable.
+		options.Cache.RetainImages(listing)
+		_ = options.Cache.RemoveDeletedImages() // One test's cache is unwritable.
 	}
 	index, err := listing.Styles[0].Import(t.Context(), options)
 	require.NoError(t, err)

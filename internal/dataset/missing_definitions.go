@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 )
 
 // UnlistedStylePrefix and a number form the name of a private style that keeps the lines of another definition in force.
@@ -13,11 +14,11 @@ const UnlistedStylePrefix = "unlisted-"
 // Definitions holds the lines of style definitions, by style name.
 type Definitions map[string][]string
 
-// ListDefinitions returns the definitions that the scan applied, except those with an invalid name.
-func (l *Listing) ListDefinitions() Definitions {
+// ListDefinitionFiles returns the definitions that have a file, except those with an invalid name.
+func (l *Listing) ListDefinitionFiles() Definitions {
 	definitions := Definitions{}
 	for _, entry := range l.definitions {
-		if ValidateStyleName(entry.name) == nil {
+		if ValidateStyleName(entry.name) == nil && !entry.isMissing {
 			definitions[entry.name] = entry.prefixes
 		}
 	}
@@ -43,6 +44,9 @@ func (l *Listing) addMissingDefinitions(definitions []definition, roots []styleR
 	}
 	for _, name := range slices.Sorted(maps.Keys(previous)) {
 		unlisted := slices.DeleteFunc(slices.Clone(previous[name]), listed.HasPath)
+		if path.Dir(name) != "." { // Another style has had the definition's name, so it was listed under its path.
+			name = strings.TrimSuffix(path.Base(name), path.Ext(name))
+		}
 		if remaining := linesByName[foldName(name)]; remaining != nil && len(unlisted) > 0 {
 			unlisted = l.selectEffectiveLines(unlisted, remaining, lines)
 			for number := 1; previous[name] != nil || linesByName[name] != nil || hasDirectory(name); number++ {

@@ -39,6 +39,9 @@ func (s *Style) SelectImageSize(sizes []int) int {
 
 // measureNativeSize returns the median over pairs of the longer side of the smaller image, or 0 if no header can be read.
 func (s *Style) measureNativeSize() float64 {
+	if len(s.pairs) == 0 { // A new style's pairs are assigned only after they have been decoded at this size.
+		s = &Style{directory: s.directory, pairs: s.excludedPairs}
+	}
 	var sizes []float64
 	for _, pair := range s.samplePairs(sizeSampleCount) {
 		var sidePixels [sideCount]int

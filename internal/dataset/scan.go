@@ -35,7 +35,7 @@ type Listing struct {
 	definitions                       []definition
 	layouts                           []*sourceLayout
 	// invalidStyles holds the pairs of the definitions with an invalid name. Each has the name of its file's path. It also
-	// holds ConflictStyle.
+	// holds ConflictStyle, and the directories that could not be read.
 	invalidStyles []*Style
 }
 
@@ -48,17 +48,16 @@ type Style struct {
 	root     string
 	pairs    []filePair
 	problems []Problem
-	// excludedPairs holds those that ExcludePairs has removed.
+	// excludedPairs holds those that SelectPairs has removed.
 	excludedPairs []filePair
 	// layouts holds those that the pairs come from, in the order of the pairs. Only a definition has several.
 	layouts []*sourceLayout
 	// releasedPaths is Sides.ReleasedPaths.
 	releasedPaths []string
-	// unmatchedDefinition has a line inside this style that matches no pair, or is the zero value. If that line's files were
-	// renamed, they are now among this style's pairs.
-	unmatchedDefinition definition
-	// hasUnmatchedLine is set if the style's own definition has such a line.
-	hasUnmatchedLine bool
+	// The remaining fields are as in IdentifiedStyle.
+	lines, unmatchedInnerStyles []string
+	hasUnmatchedLine            bool
+	unreadableDirectory         string
 }
 
 // styleRoot is a directory with one of the layouts.
@@ -92,15 +91,17 @@ func ScanWithDefinitions(ctx context.Context, directory string, previous Definit
 	for _, root := range roots {
 		style, err := images.scanStyle(ctx, root.name, root.path, root.subdirectories)
 		listing.addUnreadablePaths(root, images.unreadable)
+		unreadable := slices.DeleteFunc(images.unreadable, func(problem Problem) bool { return hasImageExtension(problem.Path) })
 		images.unreadable = nil
 		switch {
 		case err == nil:
-			style.root = root.path
+			style.root, style.unreadableDirectory = root.path, append(unreadable, Problem{})[0].Path
 			listing.Styles, listing.layouts = append(listing.Styles, style), append(listing.layouts, style.layouts...)
 		case root.name == DefaultStyle || ctx.Err() != nil:
 			return nil, err
 		default:
 			listing.Problems, images.files, images.problems = append(listing.Problems, newProblem(root.path, err)), nil, nil
+			listing.addUnreadableStyle(root.name, root.path, err)
 		}
 	}
 	definitions = listing.addMissingDefinitions(definitions, roots, previous)
@@ -108,6 +109,11 @@ func ScanWithDefinitions(ctx context.Context, directory string, previous Definit
 	listing.visited, listing.definitions, listing.IsWatched = images.visited, definitions, !images.hasUnwatchedFile
 	slices.SortFunc(listing.Styles, func(left, right *Style) int { return strings.Compare(left.Name, right.Name) })
 	return listing, nil
+}
+
+func (l *Listing) addUnreadableStyle(name, root string, cause error) {
+	l.invalidStyles = append(l.invalidStyles, &Style{Name: name, root: root, unreadableDirectory: root})
+	l.UnreadablePaths[root] = newProblem(root, cause)
 }
 
 func (l *Listing) addUnreadablePaths(root styleRoot, problems []Problem) {
@@ -160,6 +166,8 @@ func (l *Listing) findStyles(directory string) (roots []styleRoot, definitions [
 		} else if err == nil {
 			if subdirectories, err = findLayout(filepath.Join(directory, entryPath)); err == nil {
 				roots = append(roots, styleRoot{name, entryPath, subdirectories})
+			} else if isReadError(err) && !entry.Type().IsRegular() {
+				l.addUnreadableStyle(name, entryPath, err)
 			}
 		}
 		if err != nil {
@@ -186,7 +194,7 @@ func readStylesDirectory(directory string) (name string, entries []os.DirEntry, 
 
 // CheckLayout returns an error unless directory has the subdirectories of at least one style. It reads no image.
 func CheckLayout(directory string) error {
-	_, _, err := (&Listing{layoutStatuses: directoryStatuses{}}).findStyles(directory)
+	_, _, err := (&Listing{layoutStatuses: directoryStatuses{}, UnreadablePaths: map[string]Problem{}}).findStyles(directory)
 	return err
 }
 
@@ -196,11 +204,6 @@ func (l *Listing) FindStyle(name string) *Style {
 		return l.Styles[index]
 	}
 	return nil
-}
-
-// HasNamedStyle reports whether the data set has a named style or a definition.
-func (l *Listing) HasNamedStyle() bool {
-	return len(l.definitions) > 0 || slices.ContainsFunc(l.Styles, func(style *Style) bool { return style.Name != DefaultStyle })
 }
 
 // ContainsPath reports whether the existing path is a directory that Scan read, or a file directly in one.
@@ -238,7 +241,7 @@ func (s *Style) HasChangedFile(ctx context.Context) bool {
 func (l *Listing) listKeys() map[versionKey]bool {
 	keys := map[versionKey]bool{}
 	for _, style := range l.Styles {
-		for _, pair := range style.pairs {
+		for _, pair := range slices.Concat(style.pairs, style.excludedPairs) {
 			keys[pair[photoSide].computeVersionKey()], keys[pair[sketchSide].computeVersionKey()] = true, true
 		}
 	}

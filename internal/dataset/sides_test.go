@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"bytes"
+	"maps"
 	"path"
 	"slices"
 	"testing"
@@ -109,5 +110,5 @@ func TestHalfWrittenFileIsNamedAsDamaged(t *testing.T) {
 	writeFile(t, directory, "photos/b.png", nil)
 	index := importStyle(t, scanListing(t, directory).Styles[0], 4)
 	require.Len(t, index.Problems, 3)
-	require.Equal(t, []string{"photos/a.png", "sketches/a.png", "photos/b.png", "sketches/b.png"}, index.DamagedPaths)
+	require.Equal(t, []string{"photos/a.png", "photos/b.png"}, slices.Sorted(maps.Keys(index.UnreadablePaths)))
 }

@@ -63,7 +63,7 @@ func TestKnownBugNewHomeShowsAnotherFinalStateThanTheRemovedOne(t *testing.T) {
 	knownbug.ExpectFailure(t, "failed-then-partial", violation)
 }
 
-func TestKnownBugStyleThatIsSharedAfterARestartWithoutDataHasNoImageSize(t *testing.T) {
+func TestStyleSharedWithoutItsFilesHasItsImageSize(t *testing.T) {
 	_, studios := enrollStudios(t, 1)
 	studio := studios[0]
 	directory := studio.useDefaultAndNamedStyle()
@@ -78,11 +78,7 @@ func TestKnownBugStyleThatIsSharedAfterARestartWithoutDataHasNoImageSize(t *test
 	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return studio.agent.decisions.GetPolicy().IsConfirmed() })
 	imageSizes := studio.listPublishedImageSizes("missing directory")
 	require.Contains(t, imageSizes, "anna")
-	var violation error
-	if imageSizes["anna"] != testImageSize {
-		violation = fmt.Errorf("the published image size is %d instead of %d", imageSizes["anna"], testImageSize)
-	}
-	knownbug.ExpectFailure(t, "unmeasured-style", violation)
+	require.EqualValues(t, testImageSize, imageSizes["anna"])
 }
 
 func TestKnownBugWithdrawalOnAReplacedHomeSucceedsBeforeItsFirstRefusal(t *testing.T) {

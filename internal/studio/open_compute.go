@@ -1,7 +1,6 @@
 package studio
 
 import (
-	"errors"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -17,11 +16,8 @@ func (a *Agent) openCompute() (err error) {
 		Data: a.config.Data, MaxScanInterval: dataScanInterval, Limits: &apiv1.ComputeLimits{},
 		WorkerListenAddress: a.config.WorkerListenAddress, KeyFingerprint: a.credentials.GetIdentity().KeyFingerprint, Records: a.records,
 		Group: a.group, Observer: a.config.Observer, Logger: a.logger,
-		GetSharing: func() *apiv1.Sharing { return a.decisions.GetPolicy().Sharing },
-		WithdrawStyle: func(name string) error {
-			return errors.Join(a.decisions.WithdrawStyle("", name), a.catalog.DeleteDescription(name))
-		},
-		IsConnected:   func() bool { return a.mixes.GetSessionStatus().IsConnected },
+		Decisions: a.decisions, OnStyleEnded: a.catalog.DeleteDescription,
+		ReportEvent:   func(kind, message string) { a.detector.ReportEvent(kind, message) },
 		ReportBacklog: a.client.SetBacklog, SetUplinkLimit: a.client.SetUplinkLimit,
 		OnChange: func() {
 			a.mixes.ReconcileMixes()

@@ -1,7 +1,6 @@
 package studio
 
 import (
-	"maps"
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -19,7 +18,6 @@ func (a *Agent) openDecisions() (err error) {
 		ListLiveMixes: func() []policy.LiveMix { return a.mixes.ListActiveMixes() },
 		EndAccess:     func(kind policypb.AccessKind) error { return a.localAPI.EndAccess(kind) },
 		OnChange: func() {
-			a.compute.Styles.HandleSharingChange()
 			a.mixes.EnforceOwnerDecisions()
 		},
 	}, a.credentials, a.client, func(style string, revision uint64) bool {
@@ -39,8 +37,6 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 	for _, enabled := range a.compute.ListModels() {
 		profile.Models = append(profile.Models, enabled.GetManifest().GetName())
 	}
-	// It is read first, so that no revision that is read below precedes the import that has matched the expected one.
-	unmatchedRevisions := a.compute.Styles.ListUnmatchedRevisions()
 	statuses := a.compute.Styles.ListStyles()
 	for _, style := range statuses {
 		published := &apiv1.StyleProfile{
@@ -61,21 +57,5 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 			profile.Styles = append(profile.Styles, &apiv1.StyleProfile{Style: name, UndersizedRevision: revision})
 		}
 	}
-	keepExpectedRevisions(profile, unmatchedRevisions)
 	return profile
-}
-
-// keepExpectedRevisions replaces revisions in profile, and makes no style selectable that was not.
-func keepExpectedRevisions(profile *apiv1.StudioProfile, revisions map[string]uint64) {
-	for _, name := range slices.Sorted(maps.Keys(revisions)) {
-		index := slices.IndexFunc(profile.GetStyles(), func(style *apiv1.StyleProfile) bool { return style.GetStyle() == name })
-		switch expected := revisions[name]; {
-		case index >= 0 && profile.Styles[index].GetRevision() != 0:
-			profile.Styles[index].Revision = expected
-		case index >= 0:
-			profile.Styles[index].UndersizedRevision = expected
-		case expected != 0:
-			profile.Styles = append(profile.Styles, &apiv1.StyleProfile{Style: name, UndersizedRevision: expected})
-		}
-	}
 }

@@ -93,16 +93,3 @@ func TestProblemOfAStyleIsUnknownWhileItsImportIsPending(t *testing.T) {
 	coordinatortest.WaitUntil(t, "the first scan has ended", func() bool { return !studio.agent.compute.Styles.IsRestarting() })
 	require.Equal(t, []compute.Problem{{Source: "data/draft"}}, studio.agent.compute.ListProblems(nil, nil))
 }
-
-func TestFailedFirstImportOfTheDefaultStyleIsAProblemBesideANamedStyle(t *testing.T) {
-	studio := startWithUndersizedStyles(t, map[string]int{"draft": 2})
-	studio.stopAgent()
-	require.NoError(t, styles.StoreExpectedRevisions(studio.config.Home, &apiv1.Sharing{IsSharedWithAll: true}, nil))
-	studio.config.Data.(styles.RenderedSource)[""] = simdata.NewDrawnSource(1, 3, 3)[""]
-	studio.startAgent()
-	coordinatortest.WaitUntil(t, "the status has the problem between two attempts", func() bool {
-		status := studio.agent.compute.Styles.ListStyles()[0]
-		return status.PairCount == 0 && status.Progress.Stage == "" &&
-			strings.Contains(studio.getStatus().GetProblem(), "earlier home")
-	})
-}

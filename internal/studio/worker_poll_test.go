@@ -16,7 +16,7 @@ func TestWorkerPollOutlastsChangesThatLeaveTheBasesUnchanged(t *testing.T) {
 	polling.startWorker()
 	polling.waitUntilOnline()
 	for range 200 {
-		studio.agent.compute.Styles.HandleSharingChange()
+		_ = studio.agent.compute.Styles.WaitForNewScan(studio.ctx)
 		if slotCount := polling.getStatus().GetSlotCount(); time.Since(startTime) < lease.PollTimeout {
 			require.EqualValues(t, 1, slotCount)
 		}

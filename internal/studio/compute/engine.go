@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
@@ -54,11 +55,10 @@ type Config struct {
 	Group    *lifecycle.Group
 	Observer client.Observer
 	Logger   *slog.Logger
-	// GetSharing returns the owner's current consent. It must not block.
-	GetSharing func() *apiv1.Sharing
-	// WithdrawStyle and IsConnected are as in styles.Config.
-	WithdrawStyle func(name string) error
-	IsConnected   func() bool
+	// Decisions, OnStyleEnded and ReportEvent are as in styles.Config.
+	Decisions    *decisions.Log
+	OnStyleEnded func(name string) error
+	ReportEvent  func(kind, message string)
 	// ReportBacklog and SetUplinkLimit configure the connection to the coordinator. They must not block.
 	ReportBacklog  func(time.Duration)
 	SetUplinkLimit func(bytesPerSecond int) error
@@ -130,8 +130,8 @@ func (e *Engine) openStyles() (err error) {
 	}
 	e.Styles, err = styles.Open(styles.Config{
 		Home: e.config.Home, Records: e.config.Records, Data: data, MaxScanInterval: e.config.MaxScanInterval,
-		Models: e.config.Models, PreparedModels: e.config.PreparedModels, GetSharing: e.config.GetSharing,
-		WithdrawStyle: e.config.WithdrawStyle, IsConnected: e.config.IsConnected,
+		Models: e.config.Models, PreparedModels: e.config.PreparedModels, Decisions: e.config.Decisions,
+		OnStyleEnded: e.config.OnStyleEnded, ReportEvent: e.config.ReportEvent,
 		RunInSlot: e.runBackgroundWork, OnChange: e.notifyChange, Group: e.config.Group, Logger: e.logger,
 	})
 	return err

@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions/decisionstest"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
@@ -53,7 +54,8 @@ func startEngine(t *testing.T, home string, limits *apiv1.ComputeLimits, runTask
 	tables, err := records.Open(home, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	f.Engine, err = Open(Config{
-		Home: home, Records: tables, Limits: limits, MaxScanInterval: time.Minute,
+		Decisions: decisionstest.NewCoordinator().OpenLog(t, records.NewInMemory()),
+		Home:      home, Records: tables, Limits: limits, MaxScanInterval: time.Minute,
 		Group: group, Observer: client.NopObserver{}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		FindExtraModel: func(string) (training.Model, bool) { return extra, true },
 		ReportBacklog:  func(time.Duration) {}, OnChange: func() {},

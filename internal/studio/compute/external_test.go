@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions/decisionstest"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
@@ -44,12 +45,12 @@ func testWithExternalHead(t *testing.T, test func(*testing.T, *externalFixture))
 		home, group := t.TempDir(), lifecycle.NewGroup()
 		require.NoError(t, os.MkdirAll(pki.GetIdentityDirectory(home), 0o700))
 		engine, err := Open(Config{
-			Home: home, Records: records.NewInMemory(), MaxScanInterval: time.Hour, Models: gan.ListTestModels()[:1], PreparedModels: []string{},
+			Decisions: decisionstest.NewCoordinator().OpenLog(t, records.NewInMemory()),
+			Home:      home, Records: records.NewInMemory(), MaxScanInterval: time.Hour, Models: gan.ListTestModels()[:1], PreparedModels: []string{},
 			Data: styles.RenderedSource{dataset.DefaultStyle: {PairCount: pairCount, RenderPairs: func(size int) *dataset.Pairs {
 				return synthetic.NewStudio(1, 0).RenderPairs(pairCount, size)
 			}}},
 			Group: group, Observer: client.NopObserver{}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-			GetSharing:    func() *apiv1.Sharing { return &apiv1.Sharing{} },
 			ReportBacklog: func(time.Duration) {}, OnChange: func() {}, SetUplinkLimit: func(int) error { return nil },
 		})
 		require.NoError(t, err)

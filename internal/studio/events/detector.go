@@ -60,6 +60,8 @@ type Detector struct {
 
 	mutex   sync.Mutex
 	waiting map[uint64]waitingMix
+	// queued holds the events of ReportEvent that RecordCondition has not stored yet.
+	queued []*storepb.Event
 	// reported is the stored value.
 	reported *storepb.ReportedCondition
 	// inheritedProblems holds the entries of reported.Problems that only an earlier process has found.
@@ -178,13 +180,21 @@ func (d *Detector) RecordMixChange(previous, current *storepb.MixRecord, isHisto
 	return events
 }
 
+// ReportEvent adds an event that concerns no mix to the next RecordCondition.
+func (d *Detector) ReportEvent(kind, message string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.queued = append(d.queued, &storepb.Event{Event: &apiv1.StudioEvent{Kind: kind, Message: message}})
+}
+
 // RecordCondition stores the events by which condition and the long waits differ from what has been reported. Calls must not
 // overlap.
 func (d *Detector) RecordCondition(now time.Time, condition Condition) error {
 	d.mutex.Lock()
 	previous := d.reported
 	d.reported = proto.CloneOf(previous)
-	events := append(d.compareCondition(now, condition), d.findLongWaits(now)...)
+	events := slices.Concat(d.queued, d.compareCondition(now, condition), d.findLongWaits(now))
+	d.queued = nil
 	current := d.reported
 	d.mutex.Unlock()
 	if len(events) == 0 && proto.Equal(previous, current) {

@@ -98,6 +98,11 @@ func (s *agentService) SetSharing(
 	if err := s.decisions.SetSharing(ctx, command); err != nil {
 		return nil, s.explainWideningError(ctx, err)
 	}
+	if style == "" && !change.GetSharing().IsShared() {
+		if err := s.compute.Styles.DismissMissingDefaultStyle(); err != nil {
+			return nil, fmt.Errorf("the sharing is saved and in force, but the absent default style stays listed: %w", err)
+		}
+	}
 	if change.Description != nil {
 		if err := s.config.Catalog.UpdateDescriptions(nil, map[string]string{style: change.GetDescription()}); err != nil {
 			return nil, fmt.Errorf("the sharing is saved and in force, but the description is not: %w", err)
@@ -116,12 +121,8 @@ func (s *Server) getStudioPolicy() *apiv1.StudioPolicy {
 	texts := s.config.Catalog.GetDescriptions()
 	return &apiv1.StudioPolicy{
 		ForbidsUnsharedRequests: new(s.getSharing().GetForbidsPrivateRequests()), Description: &texts.Studio, StyleDescriptions: texts.Styles,
+		HoldsAdditions: new(s.decisions.GetPolicy().Membership.HoldsAdditions()),
 	}
-}
-
-// withdrawStyle ends the consent and the description of a style that is removed or replaced.
-func (s *Server) withdrawStyle(ctx context.Context, style string) error {
-	return errors.Join(s.decisions.WithdrawStyle(getCaller(ctx).Name, style), s.config.Catalog.DeleteDescription(style))
 }
 
 // explainWideningError gives an error of decisions.Log.Widen its code, and names a refusal of the session as its cause.
@@ -164,6 +165,11 @@ func (s *agentService) UpdatePolicy(
 			return nil, err
 		}
 		descriptions[style] = text
+	}
+	if request.Msg.HoldsAdditions != nil {
+		if err := s.compute.Styles.SetHoldsAdditions(ctx, getCaller(ctx).Name, request.Msg.GetHoldsAdditions()); err != nil {
+			return nil, s.explainWideningError(ctx, err)
+		}
 	}
 	err := s.config.Catalog.UpdateDescriptions(request.Msg.Description, descriptions)
 	switch {

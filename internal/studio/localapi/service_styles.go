@@ -90,7 +90,7 @@ func (s *Server) listStyles() (listed []*apiv1.LocalStyle) {
 	sharing, descriptions := s.getSharing(), s.config.Catalog.GetDescriptions().Styles
 	statuses, names := s.compute.Styles.ListStyles(), s.listStyleNames()
 	for _, name := range policy.ListStyleNames(sharing) {
-		if !slices.Contains(names, name) && !policy.IsPrivate(sharing, name) && (name != "" || s.compute.Styles.IsDefaultStyleMissing()) {
+		if !slices.Contains(names, name) && ((name != "" && !policy.IsPrivate(sharing, name)) || (name == "" && s.compute.Styles.IsDefaultStyleMissing())) {
 			statuses = append(statuses, styles.Status{Name: name, Problem: "it is not in the data directory"})
 		}
 	}
@@ -182,12 +182,7 @@ func (s *Server) definePrivateStyle(ctx context.Context, name string, paths []st
 	if err := apiv1.CheckStyleName(name); err != nil {
 		return err
 	}
-	return s.compute.Styles.DefineNewStyle(ctx, name, paths, func(usedNames []string) error {
-		if err := checkNewStyleName(name, usedNames); err != nil {
-			return err
-		}
-		return s.withdrawStyle(ctx, name)
-	})
+	return s.compute.Styles.DefineStyle(ctx, getCaller(ctx).Name, name, paths)
 }
 
 func (s *agentService) DefineStyle(
@@ -287,7 +282,7 @@ func (s *agentService) ReleasePairs(
 	if len(request.Msg.GetPaths()) == 0 {
 		return nil, apiv1.NewInvalidRequest("paths is empty, expected at least one photo or directory of photos")
 	}
-	return s.buildStylesResponse(ctx, s.compute.Styles.ReleasePairs(ctx, request.Msg.GetPaths()))
+	return s.buildStylesResponse(ctx, s.compute.Styles.ReleasePairs(ctx, getCaller(ctx).Name, request.Msg.GetPaths()))
 }
 
 func (s *agentService) RemoveStyle(
@@ -304,8 +299,5 @@ func (s *agentService) RemoveStyle(
 				"the pairs of style %q would return to their earlier style, which may be shared more widely", style)
 		}
 	}
-	if err := s.compute.Styles.RemoveStyle(ctx, style); err != nil {
-		return nil, err
-	}
-	return s.buildStylesResponse(ctx, s.withdrawStyle(ctx, style))
+	return s.buildStylesResponse(ctx, s.compute.Styles.RemoveStyle(ctx, getCaller(ctx).Name, style))
 }

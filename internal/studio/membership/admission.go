@@ -46,7 +46,7 @@ func newAdmission(d *decider, style *scannedStyle, verdicts []Verdict) *admissio
 	}
 	for _, sketch := range style.sketches {
 		if verdict, last := verdicts[sketch.pairIndexes[0]], d.findLastAssignment(sketch.key); verdict.Outcome == Held && last != nil && !d.isScanned(last) {
-			a.movedHolds[path.Dir(sketch.Path)] = Verdict{Held, pb.Reason_REASON_HELD_DIRECTORY, verdict.OtherStyleID, sketch.Path}
+			a.movedHolds[path.Dir(sketch.Path)] = newVerdict(Held, pb.Reason_REASON_HELD_DIRECTORY, verdict.OtherStyleID, sketch.Path)
 		}
 	}
 	return a
@@ -96,7 +96,7 @@ func (a *admission) judgeAddition(sketch *scannedSketch) Verdict {
 	}
 	hasWaited := own != nil && !own.GetIsAbsent() && a.scan.Time.Sub(time.Unix(0, own.GetChangeTimeNs())).Abs() >= NewDirectoryDelay
 	switch {
-	case a.style.hadSketch && a.scan.HoldsAdditions:
+	case a.style.hadSketch && a.state.holdsAdditions:
 		return Verdict{Outcome: Held, Reason: pb.Reason_REASON_POLICY}
 	case a.style.hadSketch && !a.hasAssignedPair[path.Dir(sketch.Path)] && !hasWaited:
 		return Verdict{Reason: pb.Reason_REASON_NEW_DIRECTORY}
@@ -106,7 +106,8 @@ func (a *admission) judgeAddition(sketch *scannedSketch) Verdict {
 
 // findBlocker looks for a less shared sketch with which a new one cannot be compared yet.
 func (a *admission) findBlocker() Verdict {
-	if a.style.mayBeReplaced {
+	// A style's first pairs enter together, so that none counts as an addition.
+	if a.style.mayBeReplaced || (!a.style.hadSketch && slices.ContainsFunc(a.style.Pairs, func(pair Pair) bool { return pair.IsPending })) {
 		return Verdict{Reason: pb.Reason_REASON_NOT_DECODED}
 	}
 	for _, styleID := range slices.Sorted(maps.Keys(a.stylesByID)) {
@@ -115,11 +116,16 @@ func (a *admission) findBlocker() Verdict {
 			continue
 		}
 		if other.UnreadableDirectory != "" {
-			return Verdict{Waiting, pb.Reason_REASON_UNREADABLE_STYLE, styleID, other.UnreadableDirectory}
+			return newVerdict(Waiting, pb.Reason_REASON_UNREADABLE_STYLE, styleID, other.UnreadableDirectory)
 		}
 		for index := range other.Pairs {
-			if pair := &other.Pairs[index]; pair.IsPending && pair.SketchDigest == "" && !a.hasDecodedVersion(pair) {
-				return Verdict{Waiting, pb.Reason_REASON_UNREADABLE_STYLE, styleID, pair.Path}
+			pair := &other.Pairs[index]
+			switch {
+			case pair.SketchDigest != "" || a.hasDecodedVersion(pair):
+			case pair.IsUnreadable:
+				return newVerdict(Waiting, pb.Reason_REASON_UNREADABLE_STYLE, styleID, pair.Path)
+			case pair.IsPending:
+				return newVerdict(Waiting, pb.Reason_REASON_UNDECODED_STYLE, styleID, pair.Path)
 			}
 		}
 	}

@@ -20,7 +20,7 @@ func Decide(state *State, scan *Scan) *Decision {
 	d := &decider{
 		scan: scan, builder: NewBuilder(state), stylesByID: map[string]*scannedStyle{},
 		decision: Decision{
-			Restriction: &pb.Change{}, Widening: &pb.Change{}, Verdicts: map[string][]Verdict{}, UnverifiedPaths: map[string][]string{},
+			Restriction: &pb.Change{}, Widenings: map[string]*pb.Change{}, Verdicts: map[string][]Verdict{},
 		},
 	}
 	d.state = &d.builder.state
@@ -41,10 +41,8 @@ func Decide(state *State, scan *Scan) *Decision {
 		d.decideStyle(style)
 	}
 	d.recordAbsences()
-	for _, change := range []**pb.Change{&d.decision.Restriction, &d.decision.Widening} {
-		if len((*change).GetStyles())+len((*change).GetSketches())+len((*change).GetAssignments()) == 0 {
-			*change = nil
-		}
+	if change := d.decision.Restriction; len(change.GetStyles())+len(change.GetSketches())+len(change.GetAssignments()) == 0 {
+		d.decision.Restriction = nil
 	}
 	return &d.decision
 }
@@ -105,7 +103,7 @@ func (d *decider) identifySketches() (styles []*scannedStyle) {
 	}
 	for _, style := range d.scan.Styles {
 		for index := range style.Pairs {
-			if pair := &style.Pairs[index]; pair.SketchDigest != "" {
+			if pair := &style.Pairs[index]; pair.SketchDigest != "" && pair.ContentID != 0 {
 				keysByContentID[pair.ContentID] = sketchKey(pair.SketchDigest)
 				d.recordSketch(pair)
 			}
@@ -149,7 +147,7 @@ func (d *decider) decideStyle(style *scannedStyle) {
 	verdicts := slices.Repeat([]Verdict{{Reason: pb.Reason_REASON_NOT_DECODED}}, len(style.Pairs))
 	d.decision.Verdicts[style.Name] = verdicts
 	applyVerdict := func(sketch *scannedSketch, verdict Verdict) {
-		verdict.Outcome = d.recordVerdict(style, sketch, verdict)
+		d.recordVerdict(style, sketch, &verdict)
 		for _, index := range sketch.pairIndexes {
 			verdicts[index] = verdict
 		}
@@ -173,14 +171,15 @@ func (d *decider) decideStyle(style *scannedStyle) {
 	}
 }
 
-// recordVerdict returns Admitted for an assignment that needs a widening, and otherwise the verdict's outcome.
-func (d *decider) recordVerdict(style *scannedStyle, sketch *scannedSketch, verdict Verdict) Outcome {
+// recordVerdict records the assignment that verdict implies, and completes verdict.
+func (d *decider) recordVerdict(style *scannedStyle, sketch *scannedSketch, verdict *Verdict) {
 	previous := d.state.findAssignment(sketch.key, style.id)
-	status := map[Outcome]pb.Status{Waiting: statusWaiting, Held: statusHeld, Assigned: statusAssigned}[verdict.Outcome]
+	status := [...]pb.Status{Waiting: statusWaiting, Held: statusHeld, Assigned: statusAssigned}[verdict.Outcome]
 	locations, isReleased := listLocations(style, sketch, previous), d.isReleased(style, sketch)
-	isPresent := previous != nil && !previous.GetIsAbsent()
-	if isPresent && status == previous.GetStatus() && !isReleased && slices.Equal(locations, previous.GetLocations()) {
-		return verdict.Outcome
+	isPresent, isDelayed := previous != nil && !previous.GetIsAbsent(), verdict.Reason == pb.Reason_REASON_NEW_DIRECTORY
+	verdict.IsNew = !isPresent || status != previous.GetStatus() || (isDelayed && previous.GetReason() != verdict.Reason)
+	if !verdict.IsNew && !isReleased && slices.Equal(locations, previous.GetLocations()) {
+		return
 	}
 	next := &pb.Assignment{
 		Sketch: []byte(sketch.key), StyleId: style.id, Status: status, Locations: locations, ChangeTimeNs: d.scan.Time.UnixNano(),
@@ -189,29 +188,37 @@ func (d *decider) recordVerdict(style *scannedStyle, sketch *scannedSketch, verd
 	if isPresent {
 		next.ChangeTimeNs = previous.GetChangeTimeNs()
 	}
-	if status == statusHeld {
+	if status == statusHeld || isDelayed {
 		next.Reason, next.OriginStyleId, next.RelatedPath = verdict.Reason, verdict.OtherStyleID, verdict.RelatedPath
 	}
-	if status != statusAssigned || isInUse(previous) {
+	if status == statusAssigned && verdict.IsNew {
+		d.recordEntry(style, next, verdict)
+		verdict.IsCommanded = isReleased || slices.ContainsFunc(d.state.assignments[sketch.key], d.isRemoved)
+	} else {
 		d.recordAssignment(d.decision.Restriction, next)
-		return verdict.Outcome
 	}
-	change, outcome := d.decision.Restriction, Assigned
+}
+
+// recordEntry records that a sketch enters a style.
+func (d *decider) recordEntry(style *scannedStyle, next *pb.Assignment, verdict *Verdict) {
+	change, key := d.decision.Restriction, sketchKey(next.GetSketch())
 	if style.sharing.IsShared() {
-		if change, outcome = d.decision.Widening, Admitted; previous == nil {
-			// The sketch counts as this style's even if the widening fails.
+		if d.state.findAssignment(key, style.id) == nil { // The sketch counts as this style's even if the widening fails.
 			waiting := proto.CloneOf(next)
 			waiting.Status = statusWaiting
-			d.recordAssignment(d.decision.Restriction, waiting)
+			d.recordAssignment(change, waiting)
 		}
+		change = cmp.Or(d.decision.Widenings[style.Name], &pb.Change{})
+		d.decision.Widenings[style.Name], verdict.Outcome = change, Admitted
 	}
 	d.recordAssignment(change, next)
-	for _, other := range d.state.assignments[sketch.key] { // The sketch has been moved out of the styles that held it.
-		if other.GetStatus() == statusHeld && !d.isScanned(other) {
+	for _, other := range d.state.assignments[key] {
+		if other.GetStatus() == statusHeld && !d.isScanned(other) { // The sketch has been moved out of the style that held it.
 			d.recordAssignment(change, &pb.Assignment{Sketch: other.GetSketch(), StyleId: other.GetStyleId()})
+		} else if verdict.Outcome == Assigned && isInUse(other) && d.isScanned(other) && d.getSharing(other.GetStyleId()).IsShared() {
+			verdict.Reason, verdict.OtherStyleID = pb.Reason_REASON_OTHER_STYLE, other.GetStyleId()
 		}
 	}
-	return outcome
 }
 
 // listLocations reuses those of previous that are unchanged.
@@ -234,6 +241,16 @@ func listLocations(style *scannedStyle, sketch *scannedSketch, previous *pb.Assi
 }
 
 func (d *decider) recordAssignment(change *pb.Change, assignment *pb.Assignment) {
+	previous := d.state.findAssignment(sketchKey(assignment.GetSketch()), assignment.GetStyleId())
+	isLost := func(earlier *pb.Location) bool {
+		return !isInUse(assignment) || !slices.ContainsFunc(assignment.GetLocations(), func(location *pb.Location) bool {
+			return location.GetContentId() == earlier.GetContentId()
+		})
+	}
+	if name, _ := d.state.GetStyleName(assignment.GetStyleId()); isInUse(previous) && d.getSharing(previous.GetStyleId()).IsShared() &&
+		!slices.Contains(d.decision.ReducedStyles, name) && slices.ContainsFunc(previous.GetLocations(), isLost) {
+		d.decision.ReducedStyles = append(d.decision.ReducedStyles, name)
+	}
 	change.Assignments = append(change.Assignments, assignment)
 	d.builder.putAssignment(assignment)
 }
@@ -260,37 +277,25 @@ func (d *decider) recordAbsences() {
 	}
 	for _, key := range slices.Sorted(maps.Keys(missing)) {
 		for _, assignment := range missing[key] {
-			if photoPath := d.findUnverifiedPath(assignment); photoPath == "" {
+			if !d.mayBePresent(assignment) {
 				assignment = proto.CloneOf(assignment)
 				assignment.IsAbsent, assignment.ChangeTimeNs = true, d.scan.Time.UnixNano()
 				d.recordAssignment(d.decision.Restriction, assignment)
-			} else if name := d.stylesByID[assignment.GetStyleId()].Name; isInUse(assignment) {
-				d.decision.UnverifiedPaths[name] = append(d.decision.UnverifiedPaths[name], photoPath)
 			}
 		}
-	}
-	for _, paths := range d.decision.UnverifiedPaths {
-		slices.Sort(paths)
 	}
 }
 
-// findUnverifiedPath returns a photo whose pair may still have the sketch of assignment, or "".
-func (d *decider) findUnverifiedPath(assignment *pb.Assignment) string {
-	if d.stylesByID[assignment.GetStyleId()] == nil {
-		return ""
-	}
-	for _, location := range assignment.GetLocations() {
+// mayBePresent reports whether a pair that is unreadable or not decoded may still have the sketch of assignment.
+func (d *decider) mayBePresent(assignment *pb.Assignment) bool {
+	return slices.ContainsFunc(assignment.GetLocations(), func(location *pb.Location) bool {
 		if present := d.getPathIndex().presentPairs[foldPath(location.GetPhotoPath())]; present.pair != nil {
-			if present.styleID == assignment.GetStyleId() && (!present.pair.isDecoded() || present.pair.ContentID == 0) {
-				return present.pair.Path
-			}
-			continue
+			return present.styleID == assignment.GetStyleId() && !present.pair.isDecoded()
 		}
-		for name := location.GetPhotoPath(); name != "." && name != "/"; name = path.Dir(name) {
-			if d.scan.UnreadablePaths[name] {
-				return name
-			}
+		name := location.GetPhotoPath()
+		for name != path.Dir(name) && !d.scan.UnreadablePaths[name] {
+			name = path.Dir(name)
 		}
-	}
-	return ""
+		return d.scan.UnreadablePaths[name]
+	})
 }

@@ -27,17 +27,25 @@ func (d *decider) judgeKnownSketch(style *scannedStyle, sketch *scannedSketch) (
 	}
 	// A sketch that disappeared in the scan in which it appeared here has been moved.
 	isDeleted := last != own && last.GetIsAbsent() && (own == nil || last.GetChangeTimeNs() < own.GetChangeTimeNs())
-	if (isDeleted && style.sharing.IsShared()) || d.hasLeftDefinition(last, style, sketch) || d.hasWidenedSinceTaken(style, sketch.key) ||
+	hasLeftDefinition := slices.ContainsFunc(d.state.assignments[sketch.key], func(other *pb.Assignment) bool {
+		holder := d.stylesByID[other.GetStyleId()]
+		return (other == last || (other.GetStatus() == statusHeld && holder != nil && holder.HasUnmatchedLine)) && d.hasLeftDefinition(other, style, sketch)
+	})
+	if (isDeleted && style.sharing.IsShared()) || hasLeftDefinition || d.hasWidenedSinceTaken(style, sketch.key) ||
 		d.scan.Command.HeldPaths[sketch.Path] {
 		return newHold(last), true
 	}
 	return assigned, true
 }
 
+func newVerdict(outcome Outcome, reason pb.Reason, otherStyleID, relatedPath string) Verdict {
+	return Verdict{Outcome: outcome, Reason: reason, OtherStyleID: otherStyleID, RelatedPath: relatedPath}
+}
+
 // newHold returns the verdict for a sketch that origin keeps out of a style.
 func newHold(origin *pb.Assignment) Verdict {
 	if origin.GetStatus() == statusHeld {
-		return Verdict{Held, origin.GetReason(), origin.GetOriginStyleId(), origin.GetRelatedPath()}
+		return newVerdict(Held, origin.GetReason(), origin.GetOriginStyleId(), origin.GetRelatedPath())
 	}
 	return Verdict{Outcome: Held, Reason: pb.Reason_REASON_OTHER_STYLE, OtherStyleID: origin.GetStyleId()}
 }
@@ -58,10 +66,21 @@ func (d *decider) getRemovedStyle() *pb.Style {
 	return nil
 }
 
-// isRemoved reports whether assignment is one of the style that the scan's command removes, or a hold on account of that style.
+// isRemoved reports whether assignment is one of the style that the scan's command removes, a hold on account of that style, or one
+// of a private definition whose line the owner has passed to that style without `style add`.
 func (d *decider) isRemoved(assignment *pb.Assignment) bool {
 	removed := d.getRemovedStyle()
-	return removed != nil && slices.Contains([]string{assignment.GetStyleId(), assignment.GetOriginStyleId()}, FormatStyleID(removed))
+	if removed == nil {
+		return false
+	}
+	removedID, styleID := FormatStyleID(removed), assignment.GetStyleId()
+	if styleID == removedID || assignment.GetOriginStyleId() == removedID {
+		return true
+	}
+	hasSamePath := func(first, second *pb.Location) bool { return first.GetPhotoPath() == second.GetPhotoPath() }
+	successor := d.state.findAssignment(sketchKey(assignment.GetSketch()), removedID)
+	return removed.GetTakenLines() == nil && d.state.stylesByID[styleID].GetIsDefinition() && !d.getSharing(styleID).IsShared() &&
+		successor != nil && slices.EqualFunc(assignment.GetLocations(), successor.GetLocations(), hasSamePath)
 }
 
 // findLastAssignment returns that of the style which the sketch has entered last, or nil.

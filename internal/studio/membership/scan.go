@@ -15,9 +15,7 @@ type Scan struct {
 	Time    time.Time
 	// UnreadablePaths is the set of the files and directories of photos that could not be listed. Their pairs are not deleted.
 	UnreadablePaths map[string]bool
-	// HoldsAdditions makes every new drawing of a shared style need a release.
-	HoldsAdditions bool
-	Command        Command
+	Command         Command
 }
 
 // Style holds the pairs whose paths propose one style.
@@ -49,8 +47,8 @@ type Pair struct {
 	SketchDigest, PhotoDigest string
 	// Signature is nil unless the sketch is decoded and large enough.
 	Signature *resemblance.Signature
-	// IsPending is set if the pair is neither decoded nor known to be undecodable.
-	IsPending bool
+	// IsPending is set until the pair's decoding has ended. IsUnreadable is set if the file system has failed.
+	IsPending, IsUnreadable bool
 }
 
 func (p *Pair) isDecoded() bool { return p.SketchDigest != "" && p.PhotoDigest != "" }
@@ -84,19 +82,23 @@ const (
 // Verdict is the result for one pair.
 type Verdict struct {
 	Outcome Outcome
-	// The remaining fields explain Waiting and Held. OtherStyleID and RelatedPath may be empty.
+	// The next fields explain Waiting and Held. For a new assignment, they name a more widely shared style that keeps a copy.
 	Reason                    pb.Reason
 	OtherStyleID, RelatedPath string
+	// IsNew is set unless the previous scan had the same result. IsCommanded is set for an admission that Scan.Command has caused.
+	IsNew, IsCommanded bool
 }
 
 // Decision is the result of Decide.
 type Decision struct {
-	// Restriction applies first, together with the withdrawal of WithdrawnStyles. A change is nil if it would be empty.
-	Restriction, Widening *pb.Change
+	// Restriction applies first, together with the withdrawal of WithdrawnStyles. It is nil if it would be empty.
+	Restriction *pb.Change
+	// Widenings is by style name. Any of them may fail.
+	Widenings map[string]*pb.Change
+	// ReducedStyles lists the shared styles that have lost a pair.
+	ReducedStyles []string
 	// WithdrawnStyles lists the names whose style has ended, so that no later style inherits its sharing.
 	WithdrawnStyles []string
 	// Verdicts holds, by style name, one for each of Style.Pairs.
 	Verdicts map[string][]Verdict
-	// UnverifiedPaths holds, by style name, the sorted photos of the assigned pairs whose present files are unreadable or not decoded.
-	UnverifiedPaths map[string][]string
 }

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -46,8 +47,19 @@ type State struct {
 	// stylesByName holds the highest generation of each name.
 	stylesByName map[string]*pb.Style
 	// assignments holds at most one per style, in the order in which the sketch last entered the styles.
-	assignments map[sketchKey][]*pb.Assignment
-	signatures  map[sketchKey]*resemblance.Signature
+	assignments    map[sketchKey][]*pb.Assignment
+	signatures     map[sketchKey]*resemblance.Signature
+	holdsAdditions bool
+	// digests caches the results of ComputeDigest by style name.
+	digests sync.Map
+}
+
+// HoldsAdditions reports whether every new drawing of a shared style needs a release.
+func (s *State) HoldsAdditions() bool { return s.holdsAdditions }
+
+// GetStyleName returns the name of a style, and whether it is the present one of that name.
+func (s *State) GetStyleName(styleID string) (name string, isLive bool) {
+	return s.stylesByID[styleID].GetName(), s.findLiveStyle(styleID) != nil
 }
 
 // findLiveStyle returns nil if the style has ended, or a later one has its name.
@@ -93,20 +105,39 @@ func (s *State) listKeysInUse(styleName string) (keys []sketchKey) {
 // CountSketches returns the number of sketches that a style may use.
 func (s *State) CountSketches(styleName string) int { return len(s.listKeysInUse(styleName)) }
 
+// IsEmptied reports whether a scan has found a style of this name, and the latest one has found no pair of it.
+func (s *State) IsEmptied(styleName string) bool {
+	styleID := s.findStyleID(styleName)
+	for key := range s.assignments {
+		if assignment := s.findAssignment(key, styleID); assignment != nil && !assignment.GetIsAbsent() {
+			return false
+		}
+	}
+	return s.stylesByName[styleName] != nil
+}
+
 // ComputeDigest returns a hash of the set of sketches that a style may use.
 func (s *State) ComputeDigest(styleName string) [sha256.Size]byte {
+	if cached, isCached := s.digests.Load(styleName); isCached {
+		digest, _ := cached.([sha256.Size]byte)
+		return digest
+	}
 	var encoded []byte
 	for _, key := range slices.Sorted(slices.Values(s.listKeysInUse(styleName))) {
 		encoded = append(append(encoded, byte(len(key))), key...)
 	}
-	return sha256.Sum256(encoded)
+	digest := sha256.Sum256(encoded)
+	s.digests.Store(styleName, digest)
+	return digest
 }
 
 // CountUnmovedSketches returns the number of a style's sketches, present or deleted, that have entered no other style since.
-func (s *State) CountUnmovedSketches(styleName string) (count int) {
+// It counts only those that have appeared or disappeared after startTimeNs.
+func (s *State) CountUnmovedSketches(styleName string, startTimeNs int64) (count int) {
 	styleID := s.findStyleID(styleName)
 	for _, assignments := range s.assignments {
-		if last := assignments[len(assignments)-1]; last.GetStyleId() == styleID && last.GetStatus() != statusHeld {
+		if last := assignments[len(assignments)-1]; last.GetStyleId() == styleID && last.GetStatus() != statusHeld &&
+			last.GetChangeTimeNs() >= startTimeNs {
 			count++
 		}
 	}
@@ -150,6 +181,7 @@ func NewBuilder(previous *State) *Builder {
 	previous = cmp.Or(previous, &State{})
 	return &Builder{State{
 		cloneMap(previous.stylesByID), cloneMap(previous.stylesByName), cloneMap(previous.assignments), cloneMap(previous.signatures),
+		previous.holdsAdditions, sync.Map{},
 	}}
 }
 
@@ -167,6 +199,9 @@ func (b *Builder) Build() *State { return &b.state }
 // Apply adds a change, which it retains. isShared reports the consent at the change's position in the log. Unless isWidening is
 // set, the change neither admits a sketch to a shared style nor ends a hold there, even if its author took that style for private.
 func (b *Builder) Apply(change *pb.Change, isWidening bool, isShared func(styleName string) bool) {
+	if change != nil && change.HoldsAdditions != nil && (isWidening || change.GetHoldsAdditions()) {
+		b.state.holdsAdditions = change.GetHoldsAdditions()
+	}
 	for _, style := range change.GetStyles() {
 		b.putStyle(style)
 	}

@@ -91,6 +91,6 @@ func (d *decider) isReplaced(record *pb.Style, style *scannedStyle) bool {
 		return false
 	}
 	style.mayBeReplaced = d.getSharing(styleID).IsShared() &&
-		(style.UnreadableDirectory != "" || slices.ContainsFunc(style.Pairs, func(pair Pair) bool { return pair.IsPending }))
+		(style.UnreadableDirectory != "" || slices.ContainsFunc(style.Pairs, func(pair Pair) bool { return pair.IsPending || pair.IsUnreadable }))
 	return !style.mayBeReplaced
 }

@@ -52,22 +52,24 @@ func (s *Scheduler) compareJobs(first, second *Job) int {
 	)
 }
 
-// getRank puts an import first, because the mixes of a style with changed files wait for it. Fair shares take precedence over
-// ranks, so only an optional job and a one-time training that no mix waits for can be postponed without a bound.
+// getRank puts an import for which a mix waits first. Fair shares take precedence over ranks, so only an optional job, and an import
+// or a one-time training that no mix waits for, can be postponed without a bound.
 func getRank(job *Job) int {
 	switch {
-	case job.Kind == KindImport:
+	case job.Kind == KindImport && (job.IsAwaited == nil || job.IsAwaited()):
 		return 0
 	case job.Kind == KindPretrain && job.IsAwaited != nil && job.IsAwaited():
 		return 2
-	case job.Kind == KindPretrain:
+	case job.Kind == KindImport:
 		return 3
-	case job.Kind == KindRecovery:
+	case job.Kind == KindPretrain:
 		return 4
-	case job.isSpeculative:
+	case job.Kind == KindRecovery:
 		return 5
-	case job.Kind == KindPreview:
+	case job.isSpeculative:
 		return 6
+	case job.Kind == KindPreview:
+		return 7
 	default:
 		return 1
 	}

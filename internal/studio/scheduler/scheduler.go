@@ -70,7 +70,7 @@ type Job struct {
 	IsSkippable bool
 	// EstimatedDeltaBytes is 0 for a job that uploads nothing.
 	EstimatedDeltaBytes int
-	// IsAwaited, if set, reports whether a mix waits for a one-time training. Its result may change at any time.
+	// IsAwaited, if set, reports whether a mix waits for an import or a one-time training. Its result may change at any time.
 	IsAwaited func() bool
 
 	// uploadBytes is EstimatedDeltaBytes until QueueUpload supplies the actual size.

@@ -40,7 +40,7 @@ func TestUnreadableSubdirectoryPausesItsStyleUntilItIsRestoredOrRemoved(t *testi
 func TestUndersizedStyleHasANewRevisionAndNoStoredBase(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
-		revision, basePath := f.GetLatestRevision(""), f.getBasePath("", smallModel, baseExtension)
+		revision, basePath := f.GetLatestRevision(""), f.state.config.getBasePath("", smallModel, baseExtension)
 		require.FileExists(t, basePath)
 		f.removeFiles("photos")
 		f.writePairs(".", smallPairCount)

@@ -2,6 +2,7 @@ package styles
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,84 +41,110 @@ type Progress struct {
 // activity is background work that runs at most once at a time.
 type activity struct {
 	// cancel is nil unless the work runs. It stays set until cancelled work has returned.
-	cancel   context.CancelFunc
-	progress Progress
-	// The rate of progress is measured from startFraction at startTime.
-	startTime     time.Time
-	startFraction float64
+	cancel context.CancelFunc
 	// problem is the error of the latest run, which is not repeated before retryTime.
 	problem   string
 	retryTime time.Time
-	// isAwaited is set while a mix waits for the work. The scheduler reads it without the library's mutex.
-	isAwaited atomic.Bool
+	// meter and isAwaited are common to all views. isAwaited is set while a mix waits for the work.
+	meter     *progressMeter
+	isAwaited *atomic.Bool
 }
+
+func newActivity() activity { return activity{meter: &progressMeter{}, isAwaited: &atomic.Bool{}} }
 
 func (a *activity) canStart() bool { return a.cancel == nil && !time.Now().Before(a.retryTime) }
 
-// startActivity runs work in a slot. If it succeeds, finish is called with the mutex held. It requires the mutex.
-func (l *Library) startActivity(target *activity, stage Stage, kind string, work func(context.Context) error, finish func()) {
-	if l.config.Group.GetContext().Err() != nil {
+func (a *activity) getProgress() Progress {
+	if a.cancel == nil {
+		return Progress{}
+	}
+	a.meter.mutex.Lock()
+	defer a.meter.mutex.Unlock()
+	return a.meter.progress
+}
+
+// startActivity runs work in a slot. target is part of a view that is not published yet. finish applies the result to a later one,
+// and returns that view's copy of target.
+func (s *state) startActivity(
+	target *activity, stage Stage, kind string, work func(context.Context) error, finish func(next *view, hasSucceeded bool) *activity,
+) {
+	if s.config.Group.GetContext().Err() != nil {
 		return
 	}
-	ctx, cancel := context.WithCancel(l.config.Group.GetContext())
-	target.cancel, target.progress, target.startTime = cancel, Progress{Stage: stage}, time.Time{}
-	l.config.Group.StartGoroutine(func() {
+	ctx, cancel := context.WithCancel(s.config.Group.GetContext())
+	target.cancel = cancel
+	target.meter.resetProgress(stage)
+	isAwaited := target.isAwaited.Load
+	s.config.Group.StartGoroutine(func() {
 		defer cancel()
 		start := time.Now()
-		err := l.config.RunInSlot(ctx, kind, target.isAwaited.Load, func(ctx context.Context) error {
+		err := s.config.RunInSlot(ctx, kind, isAwaited, func(ctx context.Context) error {
 			start = time.Now()
 			return work(ctx)
 		})
-		l.applyUpdate(func() {
-			target.cancel, target.progress = nil, Progress{}
-			switch {
-			case ctx.Err() != nil:
+		s.updateView(func(next *view) {
+			isCancelled := ctx.Err() != nil
+			target := finish(next, !isCancelled && err == nil)
+			switch target.cancel = nil; {
+			case isCancelled:
 			case err != nil:
 				if target.problem != err.Error() {
-					l.config.Logger.Error("background work failed and will be retried", "stage", stage, "error", err)
+					s.config.Logger.Error("background work failed and will be retried", "stage", stage, "error", err)
 				}
-				target.problem = err.Error()
-				target.retryTime = time.Now().Add(max(l.getMinScanInterval(),
-					min(maxRetryDelay, retryDelayFactor*time.Since(start))))
-				l.RequestScan()
+				delay := max(min(minScanInterval, s.config.MaxScanInterval), min(maxRetryDelay, retryDelayFactor*time.Since(start)))
+				target.problem, target.retryTime = err.Error(), time.Now().Add(delay)
+				s.requestScan()
 			default:
 				target.problem = ""
-				finish()
 			}
 		})
 	})
 }
 
-func (l *Library) reportProgress(target *activity, stage Stage, fraction float64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	elapsed := time.Since(target.startTime)
-	if stage != target.progress.Stage || target.startTime.IsZero() {
-		target.startTime, elapsed = time.Now(), 0
+// progressMeter estimates the remaining time of an activity.
+type progressMeter struct {
+	mutex    sync.Mutex // guards the fields below
+	progress Progress
+	// The rate of progress is measured from startFraction at startTime.
+	startTime     time.Time
+	startFraction float64
+}
+
+func (m *progressMeter) resetProgress(stage Stage) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.progress, m.startTime = Progress{Stage: stage}, time.Time{}
+}
+
+func (m *progressMeter) reportProgress(stage Stage, fraction float64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	elapsed := time.Since(m.startTime)
+	if stage != m.progress.Stage || m.startTime.IsZero() {
+		m.startTime, elapsed = time.Now(), 0
 	}
-	target.progress = Progress{Stage: stage, CompletedFraction: min(1, max(0, fraction))}
+	m.progress = Progress{Stage: stage, CompletedFraction: min(1, max(0, fraction))}
 	// Resumed work passes its cached part at once, so the first interval does not count toward the rate.
 	if elapsed < minEstimateDuration {
-		target.startFraction = fraction
-	} else if elapsed >= 2*minEstimateDuration && fraction > target.startFraction {
-		target.progress.Remaining = time.Duration(float64(elapsed-minEstimateDuration) *
-			(1 - fraction) / (fraction - target.startFraction))
+		m.startFraction = fraction
+	} else if elapsed >= 2*minEstimateDuration && fraction > m.startFraction {
+		m.progress.Remaining = time.Duration(float64(elapsed-minEstimateDuration) * (1 - fraction) / (fraction - m.startFraction))
 	}
 }
 
-// buildLoadOptions returns options that decode in the caller's slot and in idle ones. target, if not nil, shows the progress.
-func (l *Library) buildLoadOptions(size, channelCount int, target *activity, stage Stage) dataset.LoadOptions {
+// buildLoadOptions returns options that decode in the caller's slot and in idle ones. meter, if not nil, shows the progress.
+func (s *state) buildLoadOptions(size int, meter *progressMeter, stage Stage) dataset.LoadOptions {
 	runParallel := func(ctx context.Context, count int, process func(context.Context, int) error) error {
 		var completedCount atomic.Int64
 		return training.RunParallel(ctx, count, func(ctx context.Context, index int) error {
 			if err := process(ctx, index); err != nil {
 				return err
 			}
-			if target != nil {
-				l.reportProgress(target, stage, float64(completedCount.Add(1))/float64(count))
+			if meter != nil {
+				meter.reportProgress(stage, float64(completedCount.Add(1))/float64(count))
 			}
 			return training.Yield(ctx)
 		})
 	}
-	return dataset.LoadOptions{Size: size, ChannelCount: channelCount, Cache: l.cache, RunParallel: runParallel}
+	return dataset.LoadOptions{Size: size, ChannelCount: dataset.GetModelChannelCount(size), Cache: s.cache, RunParallel: runParallel}
 }

@@ -1,198 +1,177 @@
 package styles
 
-// This file decides to which styles the pairs of a scan belong.
+// This file connects a scan of the data directory with package membership and the decision log.
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/membership"
+	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
 
-// assignment holds the inputs and results of one assignPairs.
+var errDecisionsChanged = errors.New("the owner's decisions have changed during the scan")
+
+// assignment describes the pairs of one style that a scan could not assign. It is immutable.
 type assignment struct {
-	// found has the styles and holds of the scanned pairs only.
-	previous, found, next *membership
-	scanned               map[string]scannedStyle
-	sharing               *apiv1.Sharing
-	// hasPairs is the result of previous.listStyleNames.
-	hasPairs map[string]bool
-	// heldIDs maps the pairing key of a location to the pair that was held there.
-	heldIDs map[hold]uint64
-	// scannedIDs is the cache of isScannedIn.
-	scannedIDs map[string]map[uint64]bool
+	// listed has all of the style's files.
+	listed *dataset.Style
+	// isInvalid marks the pairs of a definition that gives no style. They are decoded, but not imported.
+	isInvalid bool
+	// pendingPairCount is the number of pairs that wait or cannot be read.
+	pendingPairCount                                   int
+	hasUndecodedFile, hasUndecodedSketch, hasReadError bool
+	// awaitsOtherStyle is set while new pairs wait for the decoding of a less widely shared style.
+	awaitsOtherStyle bool
+	// admissionErr is set if the style uses pairs whose admission is not committed. It does so only while it has no others, so
+	// that the studio's own mixes need no coordinator. Nothing that is learned from it may be uploaded then.
+	admissionErr error
+	// holds is as in Status.
+	holds []dataset.Problem
 }
 
-// assignPairs returns the membership after a scan. A pair that is found outside its styles moves to the new one only if that
-// cannot widen its sharing, now or when the owner later shares a style into which it has merely fallen. Otherwise it is held.
-// A style around an unmatched line takes no unknown pair, because any may be an edited and renamed one of that line.
-func (m *membership) assignPairs(scanned map[string]scannedStyle, sharing *apiv1.Sharing) *membership {
-	a := &assignment{
-		m, newMembership(), m.cloneMembership(), scanned, sharing, m.listStyleNames(), map[hold]uint64{}, map[string]map[uint64]bool{},
-	}
-	for _, holdsByID := range []map[uint64][]hold{m.HeldCopies, m.Holds} {
-		for id, holds := range holdsByID {
-			for _, held := range holds {
-				a.heldIDs[held.getPairingKey()] = id
-			}
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(scanned)) {
-		for _, pair := range scanned[name].pairs {
-			a.assignPair(name, pair)
-			delete(a.next.AbsentStyles, name)
-		}
-	}
-	a.recordFoundPairs()
-	for name := range a.hasPairs {
-		if _, isPresent := scanned[name]; !isPresent {
-			a.next.AbsentStyles[name] = true
-		}
-	}
-	return a.next
+// ownerCommand is the zero value for a periodic scan.
+type ownerCommand struct {
+	membership.Command
+	author, summary string
 }
 
-func (a *assignment) assignPair(name string, pair dataset.IdentifiedPair) {
-	previous, id, location := a.previous, pair.ContentID, newHold(name, pair)
-	editedID, isHeldPath := a.heldIDs[location.getPairingKey()]
-	frozen, isFrozen := previous.FrozenPairs[id]
-	isKnown, isHeld := previous.Styles[id] != nil, false
-	sketchStyles := previous.Styles[previous.PairsBySketch[pair.SketchID]]
-	switch {
-	case name == dataset.ConflictStyle && slices.ContainsFunc(previous.Styles[id], a.isDefinition):
-		return // The pair keeps its definition until one of the two lines is removed.
-	case !isKnown && isHeldPath:
-		a.next.Styles[id], isHeld = previous.Styles[editedID], true
-		addValues(a.next.HoldingStyles, id, previous.HoldingStyles[editedID]...)
-	case !isKnown && isFrozen && name != frozen.Style && a.isUnsafeMove(frozen.Style, name):
-		a.next.Styles[id], isHeld = []string{frozen.Style + earlierStyleSuffix}, true
-	case !isKnown && a.scanned[name].nestedUnmatchedStyle != "":
-		a.next.FrozenPairs[id] = frozenPair{name, a.scanned[name].nestedUnmatchedStyle}
-		return
-	case !isKnown && !slices.Contains(sketchStyles, name) &&
-		slices.ContainsFunc(sketchStyles, func(originName string) bool { return consent.IsWider(a.sharing, name, originName) }):
-		a.next.Styles[id], isHeld = sketchStyles, true
-	case previous.hasPair(name, id):
-		var holdingName string
-		if holdingName, isHeld = a.findBlockingStyle(location, id); isHeld {
-			a.next.Styles[id] = []string{holdingName + earlierStyleSuffix}
+// listDefinitions returns the definitions of the latest scan, which stay in force if their files are deleted.
+func (s *scanner) listDefinitions() dataset.Definitions {
+	return s.config.Decisions.GetPolicy().Membership.ListDefinitions()
+}
+
+// assignPairs scans the data directory, records the styles of its pairs, and returns those that the styles may use. It requires
+// decisionMutex.
+func (s *scanner) assignPairs(ctx context.Context, definitions dataset.Definitions, command ownerCommand) (*Snapshot, error) {
+	listing, err := dataset.ScanWithDefinitions(ctx, s.directory, definitions, s.watcher)
+	if err == nil {
+		err = s.declareSides(listing)
+	}
+	if err != nil {
+		return nil, err
+	}
+	identified, err := listing.IdentifyPairs(ctx, s.fingerprints, time.Now().Add(-s.config.MaxScanInterval))
+	if err != nil {
+		return nil, err
+	}
+	base := s.config.Decisions.GetPolicy()
+	scan := buildScan(listing, identified)
+	scan.Sharing, scan.Command = base.Sharing, command.Command
+	decision := membership.Decide(base.Membership, scan)
+	restriction := &policypb.Record{
+		Author: command.author, Summary: cmp.Or(command.summary, summarizeRestriction(decision)), Membership: decision.Restriction,
+		Sharing: policy.ListStyleSharing(nil, decision.WithdrawnStyles...), WithdrawnStyles: decision.ReducedStyles,
+	}
+	for _, name := range decision.WithdrawnStyles {
+		if !policy.IsPrivate(base.Sharing, name) && command.summary == "" {
+			s.config.Logger.Warn("a style has none of its earlier pairs, so it is private until it is shared again", "style", name)
 		}
-	case previous.Holds[id] != nil:
-		isHeld = true
-	case slices.Contains(previous.EmptiedStyles[id], name):
-		// The style has returned, unless the pair has only fallen out of a definition, or is a copy from a less widely shared
-		// style that it has entered since.
-		isHeld = slices.ContainsFunc(previous.Styles[id], func(originName string) bool {
-			isDefinition := a.isDefinition(originName) || originName == dataset.ConflictStyle
-			if !a.isScannedIn(originName, id) {
-				return isDefinition
-			}
-			return (isDefinition || previous.MovedPairs[id]) && consent.IsWider(a.sharing, name, originName)
-		})
-	default:
-		isHeld = slices.ContainsFunc(previous.Styles[id], func(originName string) bool { return a.isUnsafeMove(originName, name) })
-	}
-	if isHeld {
-		a.found.Holds[id] = append(a.found.Holds[id], location)
-	} else {
-		a.found.addPair(name, id)
-		a.next.PairsBySketch[pair.SketchID] = id
-	}
-}
-
-func (a *assignment) isDefinition(name string) bool { return a.scanned[name].isDefinition }
-
-// isUnsafeMove reports whether a pair of the style originName needs a release to enter the style name.
-func (a *assignment) isUnsafeMove(originName, name string) bool {
-	// A definition's pairs fall into the enclosing style at a rename. Only a new style takes them on purpose.
-	origin, target := a.scanned[originName], a.scanned[name]
-	if originName == dataset.ConflictStyle && (!target.isDefinition || target.nestedUnmatchedStyle != "") {
-		return true
-	}
-	return consent.IsWider(a.sharing, name, originName) || (origin.isDefinition && (a.hasPairs[name] || origin.hasUnmatchedLine))
-}
-
-// findBlockingStyle returns a style that has held the pair, and from which it must not return to its own style at location: the
-// owner had moved it to a less widely shared style, or a rename has made it fall out of that style.
-func (a *assignment) findBlockingStyle(location hold, id uint64) (holdingName string, isFound bool) {
-	name := location.Style
-	for _, holding := range a.previous.HoldingStyles[id] {
-		hasFallen := a.scanned[holding.Style].hasUnmatchedLine && a.scanned[name].nestedUnmatchedStyle != ""
-		isCorrected := holding.IsCorrectable && holding.Path == location.Path
-		if hasFallen || (!holding.IsEnclosing && !isCorrected && consent.IsWider(a.sharing, name, holding.Style)) {
-			return holding.Style, true
+		if err := s.config.OnStyleEnded(name); err != nil {
+			return nil, err
 		}
 	}
-	return "", false
-}
-
-func (a *assignment) isScannedIn(name string, id uint64) bool {
-	if a.scannedIDs[name] == nil {
-		a.scannedIDs[name] = map[uint64]bool{}
-		for _, pair := range a.scanned[name].pairs {
-			a.scannedIDs[name][pair.ContentID] = true
+	if decision.Restriction != nil {
+		if err := s.config.Decisions.Restrict(restriction); err != nil {
+			return nil, err
 		}
 	}
-	return a.scannedIDs[name][id]
+	snapshot := &Snapshot{
+		Styles: map[string]StyleSnapshot{}, Problems: listing.Problems, listing: listing,
+		assignments: map[string]assignment{}, unreadablePaths: listing.UnreadablePaths,
+	}
+	for index, style := range identified {
+		var admissionErr error
+		if change := decision.Widenings[style.Name]; change != nil {
+			admissionErr = s.commitAdmission(ctx, base, restriction, &policypb.Record{
+				Kind: policypb.Kind_KIND_WIDENING, Author: command.author, Membership: change,
+				Summary: "added " + formatPairCount(countOutcomes(decision.Verdicts[style.Name], membership.Admitted)) + " to " + policy.DescribeStyle(style.Name),
+			})
+		}
+		report := styleReport{&scan.Styles[index], decision.Verdicts[style.Name], s.config.Decisions.GetPolicy().Membership, admissionErr}
+		report.reportEvents(s.config.ReportEvent)
+		snapshot.Styles[style.Name], snapshot.assignments[style.Name] = style.Style, applyVerdicts(style, report)
+		snapshot.reports = append(snapshot.reports, report)
+	}
+	snapshot.membership = s.config.Decisions.GetPolicy().Membership
+	return snapshot, nil
 }
 
-// isEnclosingStyle reports whether a pair can be in the style name merely because a line of its own style matches nothing.
-func (a *assignment) isEnclosingStyle(name string, id uint64) bool {
-	current := a.scanned[name]
-	return current.nestedUnmatchedStyle != "" && slices.ContainsFunc(a.previous.Styles[id], func(originName string) bool {
-		return a.scanned[originName].hasUnmatchedLine && (!current.isDefinition || current.nestedUnmatchedStyle == originName)
+// commitAdmission commits widening unless the consent differs from that of base after restriction, for which it was decided.
+func (s *scanner) commitAdmission(ctx context.Context, base *policy.Policy, restriction, widening *policypb.Record) error {
+	decided := s.config.Decisions.GetPolicy()
+	if !decided.IsSynchronized {
+		return policy.ErrOffline
+	} else if !decided.IsCurrent() {
+		if _, err := decided.CheckWidening(widening); errors.Is(err, policy.ErrStale) {
+			return err
+		}
+	}
+	return s.config.Decisions.Widen(ctx, func(current *policy.Policy) (*policypb.Record, error) {
+		if !proto.Equal(current.Sharing, policy.ApplySharing(base.Sharing, restriction)) {
+			s.requestScan()
+			return nil, errDecisionsChanged
+		}
+		return widening, nil
 	})
 }
 
-// recordHoldingStyle adds held to the pair's HoldingStyles in next.
-func (a *assignment) recordHoldingStyle(id uint64, held hold) {
-	isEnclosing, holdings := a.isEnclosingStyle(held.Style, id), slices.Clone(a.next.HoldingStyles[id])
-	isCorrectable := isEnclosing || slices.ContainsFunc(holdings, func(holding holdingStyle) bool {
-		return holding.IsCorrectable && holding.Path == held.Path
-	})
-	// A later change of the lines does not change why the pair came to this location.
-	if !slices.Contains(a.previous.Holds[id], held) || holdings == nil {
-		addValues(a.next.HoldingStyles, id, holdingStyle{held.Style, held.Path, isEnclosing, isCorrectable})
-		return
+func buildScan(listing *dataset.Listing, identified []dataset.IdentifiedStyle) *membership.Scan {
+	scan := &membership.Scan{Time: time.Now(), UnreadablePaths: map[string]bool{}}
+	for name := range maps.Keys(listing.UnreadablePaths) {
+		scan.UnreadablePaths[formatPath(name)] = true
 	}
-	for index, holding := range holdings {
-		if isEnclosing && holding.Style == held.Style && holding.Path == held.Path {
-			holdings[index].IsCorrectable = true
+	for _, source := range identified {
+		style := membership.Style{
+			Name: formatPath(source.Name), IsDefinition: source.IsDefinition, Lines: source.Lines, IsConflict: source.Name == dataset.ConflictStyle,
+			HasUnmatchedLine: source.HasUnmatchedLine, UnmatchedInnerStyles: source.UnmatchedInnerStyles,
+			UnreadableDirectory: formatPath(source.UnreadableDirectory), Pairs: make([]membership.Pair, len(source.Pairs)),
 		}
-	}
-	a.next.HoldingStyles[id] = holdings
-}
-
-// recordFoundPairs applies found to next.
-func (a *assignment) recordFoundPairs() {
-	next := a.next
-	deleteValues(next.EmptiedStyles, func(_ uint64, name string) bool { return len(a.scanned[name].pairs) > 0 })
-	deleteValues(next.HeldCopies, func(id uint64, held hold) bool { return a.found.hasPair(held.Style, id) })
-	for id, names := range a.found.Styles {
-		for _, name := range a.previous.Styles[id] {
-			if name != dataset.DefaultStyle && len(a.scanned[name].pairs) == 0 && !strings.HasSuffix(name, earlierStyleSuffix) {
-				addValues(next.EmptiedStyles, id, name)
+		for index, pair := range source.Pairs {
+			style.Pairs[index] = membership.Pair{
+				Path: formatPath(pair.Path), ContentID: pair.ContentID, ImportID: pair.EntryID, SketchDigest: pair.SketchDigest,
+				PhotoDigest: pair.PhotoDigest, Signature: pair.Signature, IsPending: pair.IsUndecoded, IsUnreadable: pair.HasReadError,
 			}
 		}
-		if slices.ContainsFunc(names, func(name string) bool { return !a.previous.hasPair(name, id) }) {
-			next.MovedPairs[id] = true
-		}
-		next.Styles[id] = names
-		delete(next.Holds, id)
-		delete(next.HoldingStyles, id)
+		scan.Styles = append(scan.Styles, style)
 	}
-	for id, holds := range a.found.Holds {
-		if next.Holds[id] = holds; a.found.Styles[id] != nil {
-			addValues(next.HeldCopies, id, holds...)
-			continue
-		}
-		for _, held := range holds {
-			a.recordHoldingStyle(id, held)
-		}
+	return scan
+}
+
+// formatPath makes a path valid UTF-8, which the log and the local API require.
+func formatPath(name string) string { return strings.ToValidUTF8(name, "?") }
+
+// applyVerdicts removes from the style the pairs that it may not use.
+func applyVerdicts(style dataset.IdentifiedStyle, report styleReport) assignment {
+	result := assignment{listed: style.Style, isInvalid: style.IsInvalid, holds: report.describeHolds()}
+	if countOutcomes(report.verdicts, membership.Assigned) == 0 {
+		result.admissionErr = report.admissionErr
 	}
-	maps.DeleteFunc(next.MovedPairs, func(id uint64, _ bool) bool { return next.EmptiedStyles[id] == nil })
-	maps.DeleteFunc(next.FrozenPairs, func(id uint64, _ frozenPair) bool { return next.Styles[id] != nil })
+	isUsed := make(map[string]bool, len(style.Pairs))
+	for index, pair := range style.Pairs {
+		verdict := report.verdicts[index]
+		isUsed[pair.Path] = !pair.HasFailed &&
+			(verdict.Outcome == membership.Assigned || (verdict.Outcome == membership.Admitted && errors.Is(result.admissionErr, report.admissionErr)))
+		if !isUsed[pair.Path] && verdict.Outcome != membership.Held {
+			result.pendingPairCount++
+		}
+		result.hasReadError = result.hasReadError || pair.HasReadError || verdict.Reason == membershippb.Reason_REASON_UNREADABLE_STYLE
+		result.hasUndecodedFile = result.hasUndecodedFile || pair.IsUndecoded
+		result.hasUndecodedSketch = result.hasUndecodedSketch || (pair.IsUndecoded && pair.SketchDigest == "")
+	}
+	result.awaitsOtherStyle = slices.ContainsFunc(report.verdicts, func(verdict membership.Verdict) bool {
+		return verdict.Reason == membershippb.Reason_REASON_UNDECODED_STYLE
+	})
+	style.SelectPairs(func(photoPath string) bool { return isUsed[photoPath] })
+	return result
 }

@@ -15,13 +15,13 @@ func TestCopyOfPrivatePairsDoesNotEnterTheStyleThatTheyEmptied(t *testing.T) {
 			f.shareStyles("work")
 			f.restartLibrary()
 			if isDefinition {
-				require.NoError(t, f.DefineStyle(t.Context(), "client", []string{"work/client"}))
+				require.NoError(t, f.DefineStyle(t.Context(), "owner", "client", []string{"work/client"}))
 			} else {
 				for _, side := range []string{"photos", "sketches"} {
 					f.renameFile(side+"/work/client", "styles/closed/"+side+"/client")
 				}
 				f.advanceToNextScan()
-				require.NoError(t, f.ReleasePairs(t.Context(), []string{"styles/closed/photos/client"}))
+				require.NoError(t, f.ReleasePairs(t.Context(), "owner", []string{"styles/closed/photos/client"}))
 			}
 			f.requireSeeds("work")
 			f.writeDirectory(".", "work/copy", "secret")
@@ -42,7 +42,7 @@ func TestFrozenPairsDoNotFallIntoTheStyleOfTheUnmatchedLine(t *testing.T) {
 		f.removeFiles("photos/work/client/released")
 		f.removeFiles("sketches/work/client/released")
 		f.writeDirectory(".", "work/client/later", "later")
-		f.requireSeeds("client", "secret")
+		f.requireSeeds("client", "later", "secret")
 		f.renamePair("work/client", "work/client-2026")
 		f.requireSeeds("work", "public")
 		f.writeDirectory(".", "work/client/next", "next")
@@ -83,7 +83,7 @@ func TestCorrectedLineRegainsOnlyThePairsThatHaveNotMovedAgain(t *testing.T) {
 		}
 		f.renamePair("withdrawn", "work-2026/withdrawn")
 		f.writeDefinition("work.txt", "work-2026")
-		f.requireSeeds("work", "spring", "summer")
+		f.requireSeeds("work", "summer") // The others were moved to a private style while the line matched.
 	})
 }
 
@@ -99,14 +99,14 @@ func TestFrozenPairsAreHeldIfTheirDirectoryIsReplacedBetweenScans(t *testing.T) 
 		f.removeFiles("photos/work/client/released")
 		f.removeFiles("sketches/work/client/released")
 		f.writeDirectory(".", "work/client/later", "later")
-		f.requireSeeds("client", "secret")
+		f.requireSeeds("client", "later", "secret")
 		f.stopLibrary()
 		f.renamePair("work/client", "work/client-2026")
 		f.writeDirectory(".", "work/client/next", "next")
 		f.writeDirectory(".", "work/client/released", "released")
 		f.restartLibrary()
 		f.requireSeeds("work", "public", "released")
-		require.NoError(t, f.ReleasePairs(t.Context(), []string{"photos/work/client-2026/later"}))
+		require.NoError(t, f.ReleasePairs(t.Context(), "owner", []string{"photos/work/client-2026/later"}))
 		f.requireSeeds("work", "later", "public", "released")
 	})
 }

@@ -41,7 +41,7 @@ func TestRenamedDirectoryOfAPrivateStyleDoesNotJoinTheEnclosingStyle(t *testing.
 				require.Equal(t, pairCount, page.TotalCount)
 			}
 
-			require.NoError(t, f.RemoveStyle(t.Context(), "client"))
+			require.NoError(t, f.RemoveStyle(t.Context(), "owner", "client"))
 			f.advanceToNextScan()
 			page, err := f.ReadPage(t.Context(), PageRequest{Style: enclosingStyle, Size: 16, ChannelCount: 1, Count: 1})
 			require.NoError(t, err)
@@ -90,7 +90,7 @@ func TestDeletedDefinitionStaysInForceUntilTheStyleIsRemoved(t *testing.T) {
 				require.Equal(t, pairCount+1, f.countPairs("client"))
 				require.Contains(t, f.ListStyles()[0].FileProblems[0].Reason, "studio style remove client")
 			}
-			require.NoError(t, f.RemoveStyle(t.Context(), "client"))
+			require.NoError(t, f.RemoveStyle(t.Context(), "owner", "client"))
 			f.restartLibrary()
 			require.Equal(t, 2*pairCount+1, f.countPairs(dataset.DefaultStyle))
 		})
@@ -105,16 +105,16 @@ func TestDefinitionEndsWhenAnotherHasAllItsLines(t *testing.T) {
 		require.Len(t, f.ListStyles(), 2)
 		require.Equal(t, pairCount+1, f.countPairs("renamed"))
 
-		require.NoError(t, f.DefineStyle(t.Context(), "split", []string{"client"}))
+		require.NoError(t, f.DefineStyle(t.Context(), "owner", "split", []string{"client"}))
 		require.Len(t, f.ListStyles(), 2)
 		require.Equal(t, pairCount+1, f.countPairs("split"))
 	})
 }
 
 func TestUploadIsAbortedWhenItsPairsChange(t *testing.T) {
-	for name, changeFile := range map[string]func(path string) error{
-		"deleted":     os.Remove,
-		"overwritten": func(path string) error { return os.WriteFile(path, []byte("other content"), 0o600) },
+	for name, changeFile := range map[string]func(f *fixture, path string) error{
+		"deleted":     func(_ *fixture, path string) error { return os.Remove(path) },
+		"overwritten": (*fixture).overwriteSketch,
 	} {
 		for _, isQueued := range []bool{true, false} {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -122,12 +122,12 @@ func TestUploadIsAbortedWhenItsPairsChange(t *testing.T) {
 				sources, path := f.FindBase(smallModel, "").Sources, filepath.Join(f.directory, "sketches/000003.png")
 				require.NoError(t, f.RunWhileValid(t.Context(), "", sources, context.Context.Err))
 				if isQueued {
-					require.NoError(t, changeFile(path))
+					require.NoError(t, changeFile(f, path))
 				}
 				start := time.Now()
 				err := f.RunWhileValid(t.Context(), "", sources, func(ctx context.Context) error {
 					require.False(t, isQueued, "the upload started after a file was %s", name)
-					require.NoError(t, changeFile(path))
+					require.NoError(t, changeFile(f, path))
 					<-ctx.Done()
 					return ctx.Err()
 				})
@@ -144,7 +144,7 @@ func TestOneTimeTrainingIsAwaitedWhileAMixNeedsItAsAParent(t *testing.T) {
 		f.writePairs("styles/anna", pairCount)
 		defer f.blockPretraining()()
 		f.restartLibrary()
-		isAwaited := f.styles[""].preparations[f.ListStyles()[0].DefaultModel].isAwaited.Load
+		isAwaited := f.state.getView().styles[""].preparations[f.ListStyles()[0].DefaultModel].isAwaited.Load
 		require.False(t, isAwaited())
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() { _, _ = f.WaitForBase(ctx, f.ListStyles()[0].DefaultModel, "anna") }()
@@ -157,26 +157,19 @@ func TestOneTimeTrainingIsAwaitedWhileAMixNeedsItAsAParent(t *testing.T) {
 }
 
 func TestRemovedLineOfADefinitionStaysPrivateUntilItsStyleIsRemoved(t *testing.T) {
-	for _, usesCommand := range []bool{true, false} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
-			f.defineClientStyle()
-			const remainingLine = "client/000000.png"
-			if usesCommand {
-				require.NoError(t, f.DefineStyle(t.Context(), "client", []string{remainingLine}))
-			} else {
-				require.NoError(t, os.WriteFile(filepath.Join(f.directory, "styles/client.txt"), []byte(remainingLine), 0o600))
-			}
-			for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
-				observeChange()
-				require.Equal(t, pairCount, f.countPairs(dataset.DefaultStyle))
-				require.Equal(t, pairCount, f.countPairs("unlisted-1"))
-				require.Contains(t, f.ListStyles()[0].FileProblems[0].Reason, "studio style remove unlisted-1")
-			}
-			require.NoError(t, f.RemoveStyle(t.Context(), "unlisted-1"))
-			f.restartLibrary()
-			require.Equal(t, 2*pairCount, f.countPairs(dataset.DefaultStyle))
-		})
-	}
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.defineClientStyle()
+		f.writeDefinition("client.txt", "client/000000.png")
+		for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
+			observeChange()
+			require.Equal(t, pairCount, f.countPairs(dataset.DefaultStyle))
+			require.Equal(t, pairCount, f.countPairs("unlisted-1"))
+			require.Contains(t, f.ListStyles()[0].FileProblems[0].Reason, "studio style remove unlisted-1")
+		}
+		require.NoError(t, f.RemoveStyle(t.Context(), "owner", "unlisted-1"))
+		f.restartLibrary()
+		require.Equal(t, 2*pairCount, f.countPairs(dataset.DefaultStyle))
+	})
 }
 
 func TestCorrectedOrWidenedLineLeavesNoStyle(t *testing.T) {
@@ -187,7 +180,8 @@ func TestCorrectedOrWidenedLineLeavesNoStyle(t *testing.T) {
 			f.renameFile(side+"/client", side+"/clients/first")
 		}
 		for _, line := range []string{"clients/first", "clients"} {
-			require.NoError(t, f.DefineStyle(t.Context(), "client", []string{line}))
+			f.writeDefinition("client.txt", line)
+			f.advanceToNextScan()
 			require.Len(t, f.ListStyles(), 2)
 		}
 	})
@@ -204,7 +198,7 @@ func TestOverwrittenFileIsSeenBeforeTheNextCheckIsDue(t *testing.T) {
 			f.restartLibrary()
 			sources := f.FindBase(smallModel, "").Sources
 			f.nextDirectoryCheckTime = time.Now().Add(time.Hour)
-			require.NoError(t, os.WriteFile(path, []byte("other content"), 0o600))
+			require.NoError(t, f.overwriteSketch(path))
 			require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "", sources), ErrInvalidSources)
 		})
 	}

@@ -1,305 +1,169 @@
 package styles
 
+// This file has the owner's commands. Each returns once the library has applied it.
+
 import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"path/filepath"
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/jsonfile"
-	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/membership"
+	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
 
-const definitionsFormatVersion = 2
-
-// storedDefinitions is the agent's copy of the data set's definitions. It keeps a definition in force if its file is deleted
-// by anything but RemoveStyle, whose caller obtains the owner's consent.
-type storedDefinitions struct {
-	FormatVersion int                 `json:"format_version"`
-	Definitions   dataset.Definitions `json:"definitions"`
-}
-
-func (l *Library) getDefinitionsPath() string {
-	return filepath.Join(pki.GetIdentityDirectory(l.config.Home), DefinitionsFile)
-}
-
-// readDefinitions and writeDefinitions require definitionMutex.
-func (l *Library) readDefinitions() (dataset.Definitions, error) {
-	if err := adoptRecordCopy(l.config.Home, DefinitionsFile); err != nil {
-		return nil, err
-	}
-	var stored storedDefinitions
-	if err := jsonfile.ReadAndMigrateFile(l.getDefinitionsPath(), definitionsFormatVersion, &stored); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, addRepairAdvice(err, "no file styles/NAME.txt is missing", l.getDefinitionsPath())
-	}
-	return stored.Definitions, updateRecordCopy(l.config.Home, DefinitionsFile)
-}
-
-func (l *Library) writeDefinitions(definitions dataset.Definitions) error {
-	if err := jsonfile.WriteFile(l.getDefinitionsPath(), &storedDefinitions{definitionsFormatVersion, definitions}); err != nil {
-		return err
-	}
-	return updateRecordCopy(l.config.Home, DefinitionsFile)
-}
-
-// scanStyles scans the data set, and updates the stored definitions and membership.
-func (l *Library) scanStyles(ctx context.Context) (*Snapshot, error) {
-	directory, isDirectory := l.config.Data.(DirectorySource)
-	if !isDirectory {
-		return l.config.Data.ScanStyles(ctx)
-	}
-	l.definitionMutex.Lock()
-	defer l.definitionMutex.Unlock()
-	previous, err := l.readDefinitions()
-	if err != nil {
-		return nil, err
-	}
-	snapshot, err := directory.scanWithDefinitions(ctx, previous, l.watcher)
-	if err != nil {
-		return nil, err
-	}
-	if err := l.declareSides(snapshot.listing); err != nil {
-		return nil, err
-	}
-	if err := l.storeScannedDefinitions(previous, snapshot.listing.ListDefinitions()); err != nil {
-		return nil, err
-	}
-	if err := l.applyMembership(ctx, snapshot); err != nil {
-		return nil, err
-	}
-	return snapshot, nil
-}
-
-// storeScannedDefinitions requires definitionMutex.
-func (l *Library) storeScannedDefinitions(previous, current dataset.Definitions) error {
-	if maps.EqualFunc(current, previous, slices.Equal) {
-		return nil
-	}
-	// This write comes first, because a stored definition no longer counts as new.
-	if err := l.updateMembership(func(next *membership) error {
-		next.invalidateOrigins(previous, current)
-		return nil
-	}); err != nil {
-		return err
-	}
-	return l.writeDefinitions(current)
-}
-
-// DefineStyle is dataset.DefineStyleWithDefinitions for the studio's data directory. It returns once the library has the style.
-func (l *Library) DefineStyle(ctx context.Context, name string, paths []string) error {
-	return l.DefineNewStyle(ctx, name, paths, func([]string) error { return nil })
-}
-
-// DefineNewStyle is DefineStyle that calls reserveName with the names of the data set's styles, once paths are known to be valid.
-// It changes nothing if reserveName fails.
-func (l *Library) DefineNewStyle(ctx context.Context, name string, paths []string, reserveName func(usedNames []string) error) error {
-	var isPostponed bool
-	define := func(directory string) error {
-		definitions, err := l.readDefinitions()
+// DefineStyle makes the pairs at paths a new, private style, as in dataset.Listing.DefineStyle.
+func (s *scanner) DefineStyle(ctx context.Context, author, name string, paths []string) error {
+	return s.runCommand(ctx, func(current *Snapshot) error {
+		if existing, isFound := apiv1.MatchName(slices.Sorted(maps.Keys(current.Styles)), name); isFound {
+			return fmt.Errorf("style %q exists; choose another name", existing)
+		}
+		sharing, definitions := s.getView().getSharing(), s.listDefinitions()
+		isPrivate := func(styleName string) bool { return policy.IsPrivate(sharing, styleName) }
+		taken, err := current.listing.DefineStyle(s.directory, name, paths, isPrivate)
 		if err != nil {
 			return err
 		}
-		listing, err := dataset.ScanWithDefinitions(ctx, directory, definitions, nil)
-		if err != nil {
-			return err
-		}
-		if err := l.loadMembership(); err != nil {
-			return err
-		}
-		// Only a scan creates the membership, which must record the lines taken from these definitions.
-		if isPostponed = l.membership == nil && listing.HasNamedStyle(); isPostponed {
-			return nil
-		}
-		isPrivate := func(styleName string) bool { return consent.IsPrivate(l.config.GetSharing(), styleName) }
-		if err := listing.CheckDefinitionPaths(directory, name, paths, isPrivate); err != nil {
-			return err
-		}
-		var usedNames []string
-		for _, listed := range listing.Styles {
-			usedNames = append(usedNames, listed.Name)
-		}
-		if err := reserveName(usedNames); err != nil {
-			return err
-		}
-		// The next scan must not count an origin as a new definition.
-		if err := l.storeScannedDefinitions(definitions, listing.ListDefinitions()); err != nil {
-			return err
-		}
-		definitions = listing.ListDefinitions()
-		taken, err := dataset.DefineStyleWithDefinitions(ctx, directory, name, paths, definitions, isPrivate)
-		if err != nil {
-			return err
-		}
-		named := dataset.NewPathSet(dataset.MakePathsRelative(directory, paths))
-		var scannedPairs []dataset.IdentifiedPair // Those of a conflicting or invalid definition are not under its name.
-		for _, scanned := range l.scanned {
-			scannedPairs = append(scannedPairs, scanned.pairs...)
-		}
-		err = l.updateMembership(func(next *membership) error {
-			next.invalidateOrigins(nil, dataset.Definitions{name: paths})
-			next.recordTakenLines(name, taken, definitions, next.collectOriginPairs(l.scanned, named, taken))
-			for originName, lines := range taken {
-				// The owner may not know that her directory has photos of another private style, and may share the new one.
-				implied := dataset.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath))
-				for _, pair := range scannedPairs {
-					if isPrivate(originName) && (implied.HasPath(pair.Paths[0]) || implied.HasPath(pair.Paths[1])) {
-						next.Holds[pair.ContentID] = []hold{newHold(name, pair)}
-					}
-				}
-			}
-			return nil
-		})
-		if err != nil || len(definitions) == 0 {
-			return err
-		}
+		named := dataset.NewPathSet(dataset.MakePathsRelative(s.directory, paths))
+		command := membership.Command{AddedStyle: name, TakenLines: taken, HeldPaths: map[string]bool{}}
 		for originName, lines := range taken {
 			// A scan drops the lines that the new file lists. It would keep those below them in force.
-			isImplied := dataset.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath)).HasPath
-			if definitions[originName] = slices.DeleteFunc(definitions[originName], isImplied); len(definitions[originName]) == 0 {
+			implied := dataset.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath))
+			if definitions[originName] = slices.DeleteFunc(definitions[originName], implied.HasPath); len(definitions[originName]) == 0 {
 				delete(definitions, originName)
 			}
+			if isPrivate(originName) { // The owner may not know that her directory has these photos, and may share the new style.
+				for _, photoPath := range current.listing.ListNamedPhotos(implied) {
+					command.HeldPaths[formatPath(photoPath)] = true
+				}
+			}
 		}
-		return l.writeDefinitions(definitions)
-	}
-	for range 2 { // changeDefinition ends with a scan.
-		if err := l.changeDefinition(ctx, define); err != nil || !isPostponed {
-			return err
-		}
-	}
-	return apiv1.NewInvalidRequest("style %q is not added, because no scan of the named styles has succeeded: see `sketchmix studio status`", name)
+		_, err = s.assignPairs(ctx, definitions, ownerCommand{command, author, "added style " + name})
+		return err
+	})
 }
 
 // RemoveStyle reverts DefineStyle. The pairs return to the definition from which it took them, or else to the style in whose
 // directories they are, and take its sharing. See selectReturnStyle for a definition that cannot take them back.
-func (l *Library) RemoveStyle(ctx context.Context, name string) error {
-	return l.changeDefinition(ctx, func(directory string) error {
-		definitions, err := l.readDefinitions()
+func (s *scanner) RemoveStyle(ctx context.Context, author, name string) error {
+	return s.runCommand(ctx, func(current *Snapshot) error {
+		definitions, files := s.listDefinitions(), current.listing.ListDefinitionFiles()
+		lines := current.listing.AddCounterparts(dataset.NewPathSet(definitions[name]))
+		taken := current.membership.ListTakenLines(name)
+		command := membership.Command{RemovedStyle: name}
+		var err error
+		for _, originName := range slices.Sorted(maps.Keys(taken)) {
+			returned := slices.DeleteFunc(taken[originName], func(line string) bool { return !lines.ContainsLine(line) })
+			if len(returned) == 0 {
+				continue
+			}
+			originName = s.selectReturnStyle(originName, current)
+			// Lines without a file stay in force too.
+			if files[originName] != nil || definitions[originName] == nil {
+				err = errors.Join(err, dataset.WriteStyleDefinition(s.directory, originName, slices.Concat(files[originName], returned)))
+			}
+			definitions[originName] = slices.Concat(definitions[originName], returned)
+		}
+		if isFileMissing := definitions[name] != nil && files[name] == nil; err == nil && !isFileMissing {
+			err = dataset.RemoveStyleDefinition(s.directory, name)
+		}
 		if err != nil {
 			return err
 		}
-		var listed dataset.Definitions
-		current := dataset.NewPathSet(definitions[name])
-		listing, scanErr := dataset.Scan(ctx, directory)
-		if scanErr == nil {
-			listed, current = listing.ListDefinitions(), listing.AddCounterparts(current)
-		}
-		return l.updateMembership(func(next *membership) error {
-			var scanned map[string]scannedStyle
-			if scanErr == nil && len(next.OriginPairs[name]) > 0 {
-				if scanned, err = l.identifyPairs(ctx, listing); err != nil {
-					return err
-				}
-			}
-			next.invalidateOrigins(definitions, listed)
-			next.invalidateReplacedOrigins(name, definitions, listed, func(originName string, lines []string) bool {
-				// A replacement can look like an edit, so it must not widen the sharing of the returned pairs.
-				return consent.IsPrivate(l.config.GetSharing(), originName) &&
-					next.isEditedOrigin(name, originName, lines, scanned[originName].pairs)
-			})
-			next.invalidateAmbiguousOrigins(name, listed)
-			earlierNames := next.findUnmovedPairs(name, scanned)
-			originNames, err := l.returnTakenLines(directory, name, current, next.TakenLines[name], definitions, listed)
-			if err != nil {
-				return err
-			}
-			if isFileMissing := scanErr == nil && listed[name] == nil; !isFileMissing || definitions[name] == nil {
-				if err := dataset.RemoveStyleDefinition(directory, name); err != nil {
-					return err
-				}
-			}
-			delete(definitions, name)
-			delete(next.TakenLines, name)
-			delete(next.OriginLines, name)
-			delete(next.OriginPairs, name)
-			for _, id := range next.removeStyle(name) {
-				for _, originName := range originNames {
-					if earlierName, isUnmoved := earlierNames[id]; isUnmoved && !slices.Contains(originNames, earlierName) {
-						originName = earlierName
-					}
-					next.addPair(originName, id)
-				}
-				if next.Styles[id] == nil {
-					delete(next.Holds, id)
-					delete(next.HeldCopies, id)
-					delete(next.HoldingStyles, id)
-				}
-			}
-			deleteValues(next.HoldingStyles, func(_ uint64, holding holdingStyle) bool { return holding.Style == name })
-			maps.DeleteFunc(next.FrozenPairs, func(_ uint64, frozen frozenPair) bool { return frozen.Style == name })
-			return l.writeDefinitions(definitions)
-		})
+		delete(definitions, name)
+		return s.admitPairs(ctx, definitions, ownerCommand{command, author, "removed style " + name},
+			"the style is removed, but its pairs are held back until you run `sketchmix studio style release`")
 	})
 }
 
-// returnTakenLines gives the taken lines that the style still has, in current, back to their definitions, in stored and in their files,
-// whose lines are listed. It returns the styles with a line that has been edited since, and whose pairs the style may still have.
-func (l *Library) returnTakenLines(
-	directory, name string, current dataset.PathSet, taken, stored, listed dataset.Definitions,
-) (originNames []string, err error) {
-	if stored[name] == nil {
-		return nil, nil
-	}
-	for _, originName := range slices.Sorted(maps.Keys(taken)) {
-		lines := taken[originName]
-		returned := slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return !current.ContainsLine(line) })
-		if len(returned) < len(lines) {
-			originNames = append(originNames, originName)
-		}
-		if len(returned) == 0 {
-			continue
-		}
-		originName = l.selectReturnStyle(originName, stored, listed)
-		// If no file can be written, as after a directory has taken the name, the stored lines stay in force.
-		if listed[originName] != nil {
-			err = errors.Join(err, dataset.WriteStyleDefinition(directory, originName, slices.Concat(listed[originName], returned)))
-		} else if listed != nil && stored[originName] == nil {
-			_ = dataset.WriteStyleDefinition(directory, originName, returned)
-		}
-		stored[originName] = slices.Concat(stored[originName], returned)
-	}
-	return originNames, err
-}
-
 // selectReturnStyle returns the style that receives the lines that were taken from originName. They must neither be dropped nor
-// enter another existing style, because either can widen their sharing. So if originName is invalid, as after invalidateOrigins,
-// or selects the file of another definition, the result is an unused private name. It requires a loaded membership.
-func (l *Library) selectReturnStyle(originName string, stored, listed dataset.Definitions) string {
-	usedNames := slices.AppendSeq(slices.Collect(maps.Keys(stored)), maps.Keys(listed))
-	usedNames = slices.DeleteFunc(usedNames, func(name string) bool { return name == originName })
-	if dataset.ValidateStyleName(originName) == nil && !containsStyleName(usedNames, originName) {
-		return originName
+// enter another style, because either can widen their sharing. So if that definition has ended or its name is invalid or in use,
+// the result is an unused private name.
+func (s *scanner) selectReturnStyle(originName string, current *Snapshot) string {
+	definitions := s.listDefinitions()
+	isUsed := func(name string) bool {
+		return slices.ContainsFunc(current.listing.Styles, func(other *dataset.Style) bool { return dataset.IsSameStyleName(other.Name, name) })
 	}
-	usedNames = slices.AppendSeq(usedNames, maps.Keys(l.scanned))
-	for styleName, taken := range l.membership.TakenLines {
-		usedNames = slices.AppendSeq(append(usedNames, styleName), maps.Keys(taken))
+	if dataset.ValidateStyleName(originName) == nil && (definitions[originName] != nil || !isUsed(originName)) {
+		return originName
 	}
 	for number := 1; ; number++ {
 		name := fmt.Sprint(dataset.UnlistedStylePrefix, number)
-		if !containsStyleName(usedNames, name) && consent.IsPrivate(l.config.GetSharing(), name) {
+		if !isUsed(name) && !current.membership.IsEmptied(name) && policy.IsPrivate(s.getView().getSharing(), name) {
 			return name
 		}
 	}
 }
 
-func (l *Library) changeDefinition(ctx context.Context, change func(directory string) error) error {
-	directory, isDirectory := l.config.Data.(DirectorySource)
-	if !isDirectory {
+// ReleasePairs lets the held or delayed pairs at or below paths join the styles in which they are, and take their sharing. paths are
+// as in dataset.DefineStyle.
+func (s *scanner) ReleasePairs(ctx context.Context, author string, paths []string) error {
+	return s.runCommand(ctx, func(current *Snapshot) error {
+		isUnused := map[string]bool{}
+		for _, report := range current.reports {
+			for index, verdict := range report.verdicts {
+				if verdict.Outcome < membership.Admitted {
+					isUnused[report.style.Pairs[index].Path] = true
+				}
+			}
+		}
+		paths := dataset.MakePathsRelative(s.directory, paths)
+		set, isMatched := dataset.ResolvePaths(paths, maps.Keys(isUnused))
+		if index := slices.Index(isMatched, false); index >= 0 {
+			return fmt.Errorf("no pair at %q is held back; expected a photo or a directory of photos that "+
+				"`sketchmix studio style list` names", paths[index])
+		}
+		maps.DeleteFunc(isUnused, func(photoPath string, _ bool) bool { return len(set.FindContaining(photoPath)) == 0 })
+		command := ownerCommand{membership.Command{ReleasedPaths: isUnused}, author, "released " + formatPairCount(len(isUnused))}
+		return s.admitPairs(ctx, s.listDefinitions(), command, "the pairs of a shared style are not released; repeat the command later")
+	})
+}
+
+// SetHoldsAdditions changes whether every new drawing of a shared style needs a release.
+func (s *scanner) SetHoldsAdditions(ctx context.Context, author string, isHeld bool) error {
+	s.decisionMutex.Lock()
+	defer s.decisionMutex.Unlock()
+	record := &policypb.Record{Author: author, Summary: "required a release for new pairs", Membership: &membershippb.Change{HoldsAdditions: &isHeld}}
+	if isHeld {
+		return s.config.Decisions.Restrict(record)
+	}
+	record.Summary = "allowed new pairs without a release"
+	return s.config.Decisions.Widen(ctx, func(*policy.Policy) (*policypb.Record, error) { return record, nil })
+}
+
+// admitPairs is assignPairs, and fails with consequence if an admission is not committed.
+func (s *scanner) admitPairs(ctx context.Context, definitions dataset.Definitions, command ownerCommand, consequence string) error {
+	snapshot, err := s.assignPairs(ctx, definitions, command)
+	if err != nil {
+		return err
+	}
+	for _, report := range snapshot.reports {
+		if report.admissionErr != nil && slices.ContainsFunc(report.verdicts, func(verdict membership.Verdict) bool { return verdict.IsCommanded }) {
+			return fmt.Errorf("%s: %w", consequence, report.admissionErr)
+		}
+	}
+	return nil
+}
+
+// runCommand calls command with the result of a new scan, so that the log knows every definition and pair that it affects.
+func (s *scanner) runCommand(ctx context.Context, command func(current *Snapshot) error) error {
+	if s.directory == "" {
 		return apiv1.NewInvalidRequest("the studio's pairs are not in a directory")
 	}
-	l.definitionMutex.Lock()
-	err := change(string(directory))
-	l.definitionMutex.Unlock()
+	s.decisionMutex.Lock()
+	current, err := s.assignPairs(ctx, s.listDefinitions(), ownerCommand{})
+	if err == nil {
+		err = command(current)
+	}
+	scanNumber := s.requireScan()
+	s.decisionMutex.Unlock()
 	if err != nil {
 		return apiv1.NewInvalidRequest("%v", err)
 	}
-	l.requireNewScan()
-	return l.waitForRequiredScan(ctx)
+	return s.waitForScan(ctx, scanNumber)
 }

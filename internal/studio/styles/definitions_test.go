@@ -13,21 +13,21 @@ func TestNewStyleTakesThePhotosThatAnotherListsBelowItsDirectory(t *testing.T) {
 			f.writeDirectory(".", "client", "secret")
 			f.writeDirectory(".", "client", "listed")
 			f.restartLibrary()
-			require.NoError(t, f.DefineStyle(t.Context(), "flats",
+			require.NoError(t, f.DefineStyle(t.Context(), "owner", "flats",
 				[]string{"archive", "client/listed-0.png", "client/listed-1.png", "client/listed-2.png"}))
 			if isShared {
 				f.shareStyles("flats")
 			}
-			require.NoError(t, f.DefineStyle(t.Context(), "client", []string{"client"}))
+			require.NoError(t, f.DefineStyle(t.Context(), "owner", "client", []string{"client"}))
 			f.requireSeeds("flats", "public")
 			require.Len(t, f.ListStyles(), 3)
 			if !isShared {
 				f.requireSeeds("client", "secret")
-				require.NoError(t, f.ReleasePairs(t.Context(), []string{"client"}))
+				require.NoError(t, f.ReleasePairs(t.Context(), "owner", []string{"client"}))
 			}
 			f.requireSeeds("client", "listed", "secret")
 
-			require.NoError(t, f.RemoveStyle(t.Context(), "client"))
+			require.NoError(t, f.RemoveStyle(t.Context(), "owner", "client"))
 			f.requireSeeds("flats", "listed", "public")
 			f.requireSeeds("", "secret")
 		})
@@ -42,13 +42,13 @@ func TestRemovedStyleReturnsItsPairsToTheDefinitionThatHadThem(t *testing.T) {
 				f.writeDirectory(".", "client", "secret")
 				f.writeDefinition("archive.txt", lines...)
 				f.restartLibrary()
-				require.NoError(t, f.DefineStyle(t.Context(), "campaign", []string{"client"}))
+				require.NoError(t, f.DefineStyle(t.Context(), "owner", "campaign", []string{"client"}))
 				if isRenamed {
 					f.renamePair("client", "client-2026")
 					f.writeDefinition("campaign.txt", "client-2026")
 				}
 				f.requireSeeds("campaign", "secret")
-				require.NoError(t, f.RemoveStyle(t.Context(), "campaign"))
+				require.NoError(t, f.RemoveStyle(t.Context(), "owner", "campaign"))
 				f.restartLibrary()
 				require.NotContains(t, f.listSeeds(""), "secret")
 				if isRenamed {
@@ -65,14 +65,14 @@ func TestRemovedStyleReturnsItsPairsToTheDefinitionThatHadThem(t *testing.T) {
 func TestStyleAroundAnUnmatchedLineKeepsItsPairsThroughAnOutageAndTakesNoNewOnes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithClient()
-		f.writeDefinition("client.txt", "client", "deleted.png")
+		f.writeDefinition("client.txt", "client", "deleted")
 		f.advanceToNextScan()
 		f.writeDirectory(".", "main", "new")
 		f.renameFile("photos/main", "unmounted")
 		f.requireSeeds("")
 		f.renameFile("unmounted", "photos/main")
 		f.requireSeeds("", "public")
-		require.Contains(t, f.ListStyles()[0].FileProblems[0].Reason, `may be a renamed one of "styles/client.txt"`)
+		require.Contains(t, f.ListStyles()[0].Holds[0].Reason, `may be from a renamed directory of "styles/client.txt"`)
 		f.writeDefinition("client.txt", "client")
 		f.requireSeeds("", "new", "public")
 	})
@@ -87,9 +87,9 @@ func TestNewStyleHoldsThePhotosOfConflictingOrInvalidPrivateDefinitions(t *testi
 				f.writeDefinition(fileName, "client/listed-0.png", "client/listed-1.png", "client/listed-2.png")
 			}
 			f.restartLibrary()
-			require.NoError(t, f.DefineStyle(t.Context(), "client", []string{"client"}))
+			require.NoError(t, f.DefineStyle(t.Context(), "owner", "client", []string{"client"}))
 			f.requireSeeds("client", "public")
-			require.NoError(t, f.RemoveStyle(t.Context(), "client"))
+			require.NoError(t, f.RemoveStyle(t.Context(), "owner", "client"))
 			f.requireSeeds("", "public")
 		})
 	}
@@ -107,13 +107,13 @@ func TestRemovedStyleReturnsNoLineToANewStyleWithTheNameOfItsOrigin(t *testing.T
 						f.writeDefinition("client.txt", "nda", "catalog")
 					}
 					f.restartLibrary()
-					require.NoError(t, f.DefineStyle(t.Context(), "trial", []string{"nda"}))
+					require.NoError(t, f.DefineStyle(t.Context(), "owner", "trial", []string{"nda"}))
 					switch creation {
 					case "command after removal":
-						require.NoError(t, f.RemoveStyle(t.Context(), "client"))
+						require.NoError(t, f.RemoveStyle(t.Context(), "owner", "client"))
 						fallthrough
 					case "command":
-						require.NoError(t, f.DefineStyle(t.Context(), newName, []string{"catalog"}))
+						require.NoError(t, f.DefineStyle(t.Context(), "owner", newName, []string{"catalog"}))
 					case "scanned file":
 						f.writeDefinition(newName+".txt", "catalog")
 						f.restartLibrary()
@@ -121,7 +121,7 @@ func TestRemovedStyleReturnsNoLineToANewStyleWithTheNameOfItsOrigin(t *testing.T
 						f.writeDefinition(newName+".txt", "catalog")
 					}
 					f.shareStyles("", newName)
-					require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
+					require.NoError(t, f.RemoveStyle(t.Context(), "owner", "trial"))
 					f.requireSeeds("")
 					require.NotContains(t, f.listSeeds(newName), "secret")
 					f.requireSeeds(newName, "public")
@@ -144,8 +144,8 @@ func TestRemovedStyleKeepsTheLinesOfAnInvalidDefinitionPrivate(t *testing.T) {
 				}
 				f.restartLibrary()
 				f.shareStyles("", "season", "unlisted-1")
-				require.NoError(t, f.DefineStyle(t.Context(), "trial", []string{"nda"}))
-				require.NoError(t, f.RemoveStyle(t.Context(), "trial"))
+				require.NoError(t, f.DefineStyle(t.Context(), "owner", "trial", []string{"nda"}))
+				require.NoError(t, f.RemoveStyle(t.Context(), "owner", "trial"))
 				f.writeDirectory(".", "nda", "added")
 				f.requireSeeds("", "public")
 				f.requireSeeds("season")

@@ -86,7 +86,7 @@ func TestNewPairsOfTwoDefinitionsDoNotFallIntoThePrivateDefaultStyle(t *testing.
 		f.requireSeeds("", "public")
 		f.writeDefinition("anna.txt", "client-2026")
 		f.advanceToNextScan()
-		require.NoError(t, f.ReleasePairs(t.Context(), []string{"client-2026"}))
+		require.NoError(t, f.ReleasePairs(t.Context(), "owner", []string{"client-2026"}))
 		f.requireSeeds("anna", "secret")
 	})
 }
@@ -95,7 +95,7 @@ func TestWaitForUpdateCoversPairsThatNoScanHasSeen(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		previous := f.getBaseText(smallModel, "")
-		f.writeDirectory(".", "added", "added")
+		f.writeDirectory(".", "", "added")
 		require.NoError(t, f.WaitForUpdate(t.Context(), smallModel, ""))
 		require.NotEqual(t, previous, f.getBaseText(smallModel, ""))
 	})
@@ -106,7 +106,7 @@ func TestWaitForUpdateCoversAStoredBaseThatIsNotLoaded(t *testing.T) {
 		f.restartLibrary()
 		_, err := f.WaitForBase(t.Context(), largeModel, "")
 		require.NoError(t, err)
-		f.writeDirectory(".", "added", "added")
+		f.writeDirectory(".", "", "added")
 		f.restartLibrary()
 		f.setPretrainHook(func(context.Context, func(*apiv1.PretrainProgress)) error {
 			time.Sleep(time.Minute)

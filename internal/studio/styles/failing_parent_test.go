@@ -6,19 +6,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 func TestFailingImportOfAParentDelaysNoOtherStyle(t *testing.T) {
 	for name, breakImport := range map[string]func(*fixture){
-		"added pairs after a join": func(f *fixture) {
-			published := &apiv1.StudioProfile{Styles: []*apiv1.StyleProfile{{Revision: f.GetRevision("")}}}
-			f.stopLibrary()
-			require.NoError(f.t, StoreExpectedRevisions(f.home, f.getSharing(), published))
-			f.writeDirectory(".", "added", "next")
-			f.restartLibrary()
-		},
 		"unreadable directory": func(f *fixture) {
 			f.renameFile("server", "unmounted")
 			f.advanceToNextScan()

@@ -2,6 +2,7 @@ package styles
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -9,20 +10,20 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions/decisionstest"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -43,10 +44,12 @@ type fixture struct {
 	home, directory string
 	group           *lifecycle.Group
 	records         *records.Store
-	isOffline       atomic.Bool
+	coordinator     *decisionstest.Coordinator
+	decisions       *decisions.Log
+	isOffline       bool
 
 	stateMutex sync.Mutex // guards the fields below
-	sharing    *apiv1.Sharing
+	events     []string
 	tasks      []*apiv1.PretrainTask
 	// resumed, if not nil, is closed when the slots are no longer paused.
 	resumed chan struct{}
@@ -59,9 +62,9 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{
 			t: t, home: t.TempDir(), directory: filepath.Join(t.TempDir(), "pairs"),
-			sharing: &apiv1.Sharing{IsSharedWithAll: true}, records: records.NewInMemory(),
+			coordinator: decisionstest.NewCoordinator(), records: records.NewInMemory(),
 		}
-		require.NoError(t, os.Mkdir(pki.GetIdentityDirectory(f.home), 0o700))
+		f.openHome(f.records)
 		f.writePairs(".", pairCount)
 		defer f.stopLibrary()
 		test(t, f)
@@ -118,20 +121,47 @@ func (f *fixture) listTasks() []*apiv1.PretrainTask {
 	return slices.Clone(f.tasks)
 }
 
-func (f *fixture) getSharing() *apiv1.Sharing {
-	f.stateMutex.Lock()
-	defer f.stateMutex.Unlock()
-	return f.sharing
+// openHome stops the library, and continues with the records in store.
+func (f *fixture) openHome(store *records.Store) {
+	f.stopLibrary()
+	f.records, f.decisions = store, f.coordinator.OpenLog(f.t, store)
+	f.setOffline(f.isOffline)
 }
 
-func (f *fixture) setSharing(sharing *apiv1.Sharing) {
-	f.stateMutex.Lock()
-	f.sharing = sharing
-	f.stateMutex.Unlock()
-	if f.Library != nil {
-		f.HandleSharingChange()
-		synctest.Wait()
+func (f *fixture) copyHome() *records.Store {
+	store := records.NewInMemory()
+	require.NoError(f.t, store.Update(func(batch *records.Batch) error {
+		batch.Merge(f.records.ListRecords()...)
+		return nil
+	}))
+	return store
+}
+
+func (f *fixture) setOffline(isOffline bool) {
+	if f.isOffline = isOffline; isOffline {
+		f.decisions.EndSession()
+	} else {
+		f.decisions.BeginSession()
+		require.NoError(f.t, f.decisions.Synchronize(f.t.Context()))
 	}
+}
+
+func (f *fixture) getSharing() *apiv1.Sharing { return f.decisions.GetPolicy().Sharing }
+
+func (f *fixture) setSharing(sharing *apiv1.Sharing) {
+	names := slices.Concat(policy.ListStyleNames(sharing), policy.ListStyleNames(f.getSharing()))
+	require.NoError(f.t, f.decisions.Widen(f.t.Context(), func(*policy.Policy) (*policypb.Record, error) {
+		return &policypb.Record{Sharing: policy.ListStyleSharing(sharing, names...)}, nil
+	}))
+	synctest.Wait()
+}
+
+// takeEvents returns the events since its previous call.
+func (f *fixture) takeEvents() (events []string) {
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
+	events, f.events = f.events, nil
+	return events
 }
 
 func (f *fixture) setPaused(isPaused bool) {
@@ -150,7 +180,7 @@ func (f *fixture) restartLibrary() {
 	f.stopLibrary()
 	f.group = lifecycle.NewGroup()
 	config := Config{
-		Home: f.home, Records: f.records, Data: DirectorySource(f.directory), MaxScanInterval: scanInterval, GetSharing: f.getSharing,
+		Home: f.home, Records: f.records, Data: DirectorySource(f.directory), MaxScanInterval: scanInterval, Decisions: f.decisions,
 		RunInSlot: func(ctx context.Context, _ string, _ func() bool, work func(context.Context) error) error {
 			f.stateMutex.Lock()
 			resumed := f.resumed
@@ -160,15 +190,13 @@ func (f *fixture) restartLibrary() {
 			}
 			return work(ctx)
 		},
-		IsConnected: func() bool { return !f.isOffline.Load() },
-		WithdrawStyle: func(name string) error {
+		ReportEvent: func(kind, message string) {
 			f.stateMutex.Lock()
 			defer f.stateMutex.Unlock()
-			f.sharing = proto.CloneOf(f.sharing)
-			consent.WithdrawStyle(f.sharing, name)
-			return nil
+			f.events = append(f.events, kind+" "+message)
 		},
-		OnChange: func() {}, Group: f.group, Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
+		OnStyleEnded: func(string) error { return nil },
+		OnChange:     func() {}, Group: f.group, Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 	}
 	for index, name := range []string{smallModel, largeModel} {
 		config.Models = append(config.Models, training.Model{
@@ -181,6 +209,7 @@ func (f *fixture) restartLibrary() {
 	f.Library, err = Open(config)
 	require.NoError(f.t, err)
 	f.group.StartLoop(f.Run)
+	f.group.StartLoop(f.decisions.RunSynchronizationLoop)
 	synctest.Wait()
 }
 
@@ -208,6 +237,12 @@ func (f *fixture) getBaseText(modelName, styleName string) string {
 
 func (f *fixture) renameFile(oldPath, newPath string) {
 	require.NoError(f.t, os.Rename(filepath.Join(f.directory, oldPath), filepath.Join(f.directory, newPath)))
+}
+
+// overwriteSketch gives the file at the absolute path the content of another sketch.
+func (f *fixture) overwriteSketch(path string) error {
+	content, err := os.ReadFile(filepath.Join(f.directory, "sketches/000000.png"))
+	return errors.Join(err, os.WriteFile(path, content, 0o600))
 }
 
 // checkSources returns context.DeadlineExceeded if the library does not know.

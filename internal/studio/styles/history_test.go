@@ -1,35 +1,36 @@
 package styles
 
 import (
-	"log/slog"
-	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
-func TestPairDeletedBetweenTwoConcatenatedHistoriesStaysDeleted(t *testing.T) {
-	pairs := []dataset.Entry{{ID: 1, Path: "kept.png"}, {ID: 2, Path: "deleted.png"}}
-	archived, rejoined := new(history).addRevision(pairs), new(history).addRevision(pairs[:1])
-	archived.Changes = append(archived.Changes, rejoined.Changes...)
-	home := t.TempDir()
-	require.NoError(t, os.MkdirAll(pki.GetIdentityDirectory(home), 0o700))
-	require.NoError(t, writeHistory(home, "flats", archived))
-	histories, err := readHistories(home, slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	require.Equal(t, map[uint64]bool{archived.Changes[0].Revision: false, rejoined.Changes[0].Revision: true},
-		histories["flats"].listIntactRevisions())
-}
-
-func TestHistoryOfANewerFormatIsRefusedAndKept(t *testing.T) {
-	home := t.TempDir()
-	require.NoError(t, os.MkdirAll(pki.GetIdentityDirectory(home), 0o700))
-	require.NoError(t, writeHistory(home, "flats", &history{FormatVersion: 99}))
-	for range 2 {
-		_, err := readHistories(home, slog.New(slog.DiscardHandler))
-		require.ErrorContains(t, err, "format_version 99")
+func TestMergedHistoriesKeepThePairsOfEveryRevision(t *testing.T) {
+	store := records.NewInMemory()
+	addRevision := func(parent *history, ids ...uint64) *history {
+		var entries []dataset.Entry
+		for _, id := range ids {
+			entries = append(entries, dataset.Entry{ID: id})
+		}
+		time.Sleep(time.Second)
+		next := parent.addRevision(entries, nil)
+		require.NoError(t, next.storeLatestChange(store, "flats"))
+		return next
 	}
+	synctest.Test(t, func(*testing.T) {
+		common := addRevision(&history{}, 1, 2)
+		addRevision(common, 1, 3)
+		addRevision(common, 1, 2, 4)
+	})
+	histories, err := readHistories(store)
+	require.NoError(t, err)
+	require.Equal(t, map[uint64]bool{
+		ComputeRevision([]uint64{1, 2}): true, ComputeRevision([]uint64{1, 3}): false, ComputeRevision([]uint64{1, 2, 4}): true,
+	}, histories["flats"].listIntactRevisions())
 }

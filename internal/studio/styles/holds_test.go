@@ -8,14 +8,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/membership"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
 // smallPairCount is too few pairs to train on, and enough to import.
@@ -45,16 +45,14 @@ func (f *fixture) removeFiles(name string) {
 func (f *fixture) shareStyles(names ...string) {
 	sharing := &apiv1.Sharing{}
 	for _, name := range names {
-		consent.ReplaceStyle(sharing, name, &apiv1.Sharing{IsSharedWithAll: true})
+		policy.ReplaceStyle(sharing, name, &apiv1.Sharing{IsSharedWithAll: true})
 	}
 	f.setSharing(sharing)
 }
 
 // listSeeds returns the seeds of writeDirectory of which the style's current revision has a pair.
 func (f *fixture) listSeeds(styleName string) (seeds []string) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if target := f.styles[styleName]; target != nil && target.isVerified {
+	if target := f.state.getView().styles[styleName]; target != nil && target.isVerified {
 		for _, entry := range target.revision.index.Entries {
 			if seed, _, hasSeed := strings.Cut(filepath.Base(entry.Path), "-"); hasSeed {
 				seeds = append(seeds, seed)
@@ -66,10 +64,16 @@ func (f *fixture) listSeeds(styleName string) (seeds []string) {
 
 func (f *fixture) requireSeeds(styleName string, expected ...string) {
 	f.t.Helper()
-	for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
-		observeChange()
-		require.Equal(f.t, expected, f.listSeeds(styleName))
-	}
+	f.advancePastDirectoryDelay()
+	require.Equal(f.t, expected, f.listSeeds(styleName))
+}
+
+// advancePastDirectoryDelay scans, and restarts the library when the new directories need no longer wait.
+func (f *fixture) advancePastDirectoryDelay() {
+	f.advanceToNextScan()
+	f.stopLibrary()
+	time.Sleep(membership.NewDirectoryDelay)
+	f.restartLibrary()
 }
 
 // startWithClient starts the library with the shared default style, and in it the private style "client".
@@ -77,7 +81,7 @@ func (f *fixture) startWithClient() {
 	f.writeDirectory(".", "main", "public")
 	f.writeDirectory(".", "client", "secret")
 	f.restartLibrary()
-	require.NoError(f.t, f.DefineStyle(f.t.Context(), "client", []string{"client"}))
+	require.NoError(f.t, f.DefineStyle(f.t.Context(), "owner", "client", []string{"client"}))
 }
 
 func TestHeldPairsAreListedUntilTheyAreReleased(t *testing.T) {
@@ -92,12 +96,12 @@ func TestHeldPairsAreListedUntilTheyAreReleased(t *testing.T) {
 
 		// Neither an edit nor the sharing of their earlier style releases them.
 		f.shareStyles("", "client")
-		f.renameFile("sketches/000000.png", "sketches/client-2026/secret-0.png")
+		f.replaceFiles("sketches", "client-2026", ".png")
 		f.requireSeeds("", "public")
 
-		require.ErrorContains(t, f.ReleasePairs(t.Context(), []string{"client-2026", "main"}), `no pair at "main" is held back`)
+		require.ErrorContains(t, f.ReleasePairs(t.Context(), "owner", []string{"client-2026", "main"}), `no pair at "main" is held back`)
 		f.requireSeeds("", "public")
-		require.NoError(t, f.ReleasePairs(t.Context(), []string{"client-2026"}))
+		require.NoError(t, f.ReleasePairs(t.Context(), "owner", []string{"client-2026"}))
 		f.requireSeeds("", "public", "secret")
 		require.Empty(t, f.ListStyles()[0].Holds)
 	})
@@ -108,7 +112,7 @@ func TestPairsThatWereMadePrivateDuringAPauseStayPrivate(t *testing.T) {
 		f.writeDirectory(".", "client", "secret")
 		f.restartLibrary()
 		f.setPaused(true)
-		require.NoError(f.t, f.DefineStyle(f.t.Context(), "client", []string{"client"}))
+		require.NoError(f.t, f.DefineStyle(f.t.Context(), "owner", "client", []string{"client"}))
 		f.renamePair("client", "client-2026")
 		f.restartLibrary()
 		f.setPaused(false)
@@ -148,7 +152,7 @@ func TestStyleWithNoneOfItsEarlierPairsIsPrivate(t *testing.T) {
 				}
 				f.writeDirectory("styles/guest", "", seed)
 				f.requireSeeds("guest", seed)
-				require.Equal(t, seed != "first", consent.IsPrivate(f.getSharing(), "guest"))
+				require.Equal(t, seed != "first", policy.IsPrivate(f.getSharing(), "guest"))
 			})
 		}
 	}
@@ -196,63 +200,6 @@ func TestDeletedDefinitionWithAnInvalidNameReleasesNoPair(t *testing.T) {
 	})
 }
 
-func TestFirstMembershipHoldsThePairsThatAnEarlierReleaseHadFrozen(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.startWithClient()
-		f.requireSeeds("client", "secret")
-		f.stopLibrary()
-		f.renamePair("client", "client-2026")
-		require.NoError(t, os.Remove(getMembershipPath(f.home)))
-		require.NoError(t, os.Remove(getRecordCopyPath(f.home, MembershipFile)))
-		f.restartLibrary()
-		f.writeDirectory(".", "client", "next")
-		f.requireSeeds("", "public")
-	})
-}
-
-func TestRestoredMembershipHoldsThePairsOnWhichTheRecordsDisagree(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.writeDirectory(".", "main", "public")
-		f.writeDirectory("styles/anna", "client", "secret")
-		f.restartLibrary()
-		f.stopLibrary()
-		for _, side := range []string{"photos", "sketches"} {
-			f.renameFile("styles/anna/"+side+"/client", side+"/client")
-		}
-		backupHome := f.home
-		f.home = t.TempDir()
-		require.NoError(t, os.Mkdir(pki.GetIdentityDirectory(f.home), 0o700))
-		f.restartLibrary()
-		require.Equal(t, []string{"public", "secret"}, f.listSeeds(""))
-		f.stopLibrary()
-		require.NoError(t, MergeMemberships(backupHome, f.home))
-		f.restartLibrary()
-		f.requireSeeds("", "public")
-	})
-}
-
-// copyIdentityDirectory waits until the library is idle, because os.CopyFS fails if an import renames a temporary file meanwhile.
-func (f *fixture) copyIdentityDirectory(destination string) {
-	synctest.Wait()
-	require.NoError(f.t, os.CopyFS(destination, os.DirFS(pki.GetIdentityDirectory(f.home))))
-}
-
-func TestRestoredEarlierMembershipHoldsNoPair(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.writeDirectory(".", "flats", "flat")
-		f.startWithClient()
-		backupHome := t.TempDir()
-		f.copyIdentityDirectory(pki.GetIdentityDirectory(backupHome))
-		require.NoError(t, f.DefineStyle(t.Context(), "flats", []string{"flats"}))
-		f.shareStyles("", "flats")
-		f.requireSeeds("flats", "flat")
-		f.stopLibrary()
-		require.NoError(t, MergeMemberships(backupHome, f.home))
-		f.restartLibrary()
-		f.requireSeeds("flats", "flat")
-	})
-}
-
 func TestPairsThatWereMovedToAPrivateStyleDoNotReturnAtItsRename(t *testing.T) {
 	for _, isSharedLater := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -272,7 +219,7 @@ func TestPairsThatWereMovedToAPrivateStyleDoNotReturnAtItsRename(t *testing.T) {
 			f.shareStyles("work")
 			f.writeDirectory(".", "work/client", "next")
 			f.requireSeeds("work", "public")
-			require.NoError(t, f.ReleasePairs(t.Context(), []string{"work/client-2026/moved"}))
+			require.NoError(t, f.ReleasePairs(t.Context(), "owner", []string{"work/client-2026/moved"}))
 			f.requireSeeds("work", "moved", "public")
 		})
 	}
@@ -287,9 +234,9 @@ func TestPairsOfAPrivateStyleAroundAnUnmatchedLineStayPrivate(t *testing.T) {
 		f.restartLibrary()
 		f.removeFiles("photos/client/2025")
 		f.removeFiles("sketches/client/2025")
-		require.NoError(t, f.DefineStyle(t.Context(), "client", []string{"client"}))
+		require.NoError(t, f.DefineStyle(t.Context(), "owner", "client", []string{"client"}))
 		f.writeDirectory(".", "client/later", "later")
-		f.requireSeeds("client", "secret")
+		f.requireSeeds("client", "later", "secret")
 		f.renamePair("client", "client-2026")
 		f.requireSeeds("", "public")
 		f.writeDirectory(".", "client/2025", "next")
@@ -302,16 +249,13 @@ func TestStyleThatReturnsWithItsPairsStaysShared(t *testing.T) {
 	for _, temporaryPath := range []string{"styles/anna-old", "../unmounted"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writeDirectory("styles/anna", "", "first")
-			if temporaryPath == "../unmounted" {
-				f.writeDirectory(".", "main", "first")
-			}
 			f.shareStyles("anna")
 			f.restartLibrary()
 			f.renameFile("styles/anna", temporaryPath)
 			f.requireSeeds("anna")
 			f.renameFile(temporaryPath, "styles/anna")
 			f.requireSeeds("anna", "first")
-			require.False(t, consent.IsPrivate(f.getSharing(), "anna"))
+			require.False(t, policy.IsPrivate(f.getSharing(), "anna"))
 		})
 	}
 }
@@ -323,26 +267,9 @@ func TestHeldCopyThatReturnsEditedStaysHeld(t *testing.T) {
 		f.requireSeeds("", "public")
 		f.renameFile("photos/copy", "../absent")
 		f.requireSeeds("", "public")
-		f.renameFile("sketches/000000.png", "sketches/copy/secret-0.png")
+		f.replaceFiles("sketches", "copy", ".png")
 		f.renameFile("../absent", "photos/copy")
 		f.requireSeeds("", "public")
-	})
-}
-
-func TestFilesThatAreRenamedBeforeTheFirstMembershipKeepTheirStyleShared(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.writeDirectory("styles/anna", "spring", "first")
-		f.shareStyles("anna")
-		f.restartLibrary()
-		f.stopLibrary()
-		require.NoError(t, os.Remove(getMembershipPath(f.home)))
-		require.NoError(t, os.Remove(getRecordCopyPath(f.home, MembershipFile)))
-		for _, side := range []string{"styles/anna/photos", "styles/anna/sketches"} {
-			f.renameFile(side+"/spring", side+"/summer")
-		}
-		f.restartLibrary()
-		f.requireSeeds("anna", "first")
-		require.False(t, consent.IsPrivate(f.getSharing(), "anna"))
 	})
 }
 
@@ -405,16 +332,6 @@ func TestPairsThatBecamePrivateNeverReturnToASharedStyle(t *testing.T) {
 	}
 }
 
-func TestDamagedMembershipPausesTraining(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.startWithClient()
-		require.NoError(t, os.WriteFile(getMembershipPath(f.home), []byte("{"), 0o600))
-		f.restartLibrary()
-		require.Zero(t, f.GetRevision(""))
-		require.Contains(t, f.ListStyles()[0].Problem, "style-membership.json")
-	})
-}
-
 // Without a release, a removal or new sharing, no sequence of changes may put a pair of a private style in a shared one.
 func TestPrivatePairsNeverEnterASharedStyle(t *testing.T) {
 	const sequenceCount, stepCount = 8, 25
@@ -465,7 +382,7 @@ func TestPrivatePairsNeverEnterASharedStyle(t *testing.T) {
 				func() {
 					_ = os.Rename(getPath("styles", selectName(fileNames)), getPath("styles", selectName(fileNames)))
 				},
-				func() { _ = f.DefineStyle(t.Context(), "fourth", []string{selectLine()}) },
+				func() { _ = f.DefineStyle(t.Context(), "owner", "fourth", []string{selectLine()}) },
 				func() { f.setPaused(random.IntN(2) == 0) },
 				f.restartLibrary,
 			}
@@ -478,7 +395,7 @@ func TestPrivatePairsNeverEnterASharedStyle(t *testing.T) {
 				}
 				f.advanceToNextScan()
 				for _, name := range []string{"", "open", "season"} {
-					if !consent.IsPrivate(f.getSharing(), name) {
+					if !policy.IsPrivate(f.getSharing(), name) {
 						require.NotContains(t, fmt.Sprint(f.listSeeds(name)), "secret", "seed %d, step %d, style %q", seed, step, name)
 					}
 				}

@@ -36,7 +36,7 @@ func TestEmptyDirectoriesLeaveTheImageSizeUnchanged(t *testing.T) {
 		require.Equal(t, 2*smallSize, f.ListStyles()[0].ImageSize)
 		require.Equal(t, largeModel, modelName)
 		f.restartLibrary()
-		require.Zero(t, f.ListStyles()[0].ImageSize)
+		require.Equal(t, 2*smallSize, f.ListStyles()[0].ImageSize)
 	})
 }
 
@@ -56,9 +56,10 @@ func TestOutageDuringTheFirstMeasurementDoesNotSelectTheModel(t *testing.T) {
 		f.writeLargePairs()
 		f.restartLibrary()
 		endOutage := sync.OnceFunc(func() { f.renameFile("unmounted", "photos") })
-		next := &revision{snapshot: outageSnapshot{f.getListing().FindStyle(""), endOutage}}
+		source := f.state.getView().findStyle("unmeasured")
+		source.snapshot = outageSnapshot{f.state.getView().getListing().FindStyle(""), endOutage}
 		f.renameFile("photos", "unmounted")
-		_, err := f.importRevision(t.Context(), &style{}, next, f.listHistories()[""])
+		next, _, err := importer{f.state}.importRevision(t.Context(), source)
 		require.NoError(t, err)
 		require.Equal(t, largeModel, next.defaultModel)
 	})

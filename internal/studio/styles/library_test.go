@@ -28,7 +28,7 @@ func TestSuitableModelIsTrainedAtStartAndOthersOnDemandAndBothSurviveARestart(t 
 			require.NoError(t, err)
 			require.Equal(t, "base 2", string(base.Result.GetBase()))
 		}
-		require.NoError(t, os.WriteFile(f.getBasePath("", smallModel, baseExtension), []byte("damaged"), 0o600))
+		require.NoError(t, os.WriteFile(f.state.config.getBasePath("", smallModel, baseExtension), []byte("damaged"), 0o600))
 		f.restartLibrary()
 		require.Equal(t, "base 3", f.getBaseText(smallModel, ""))
 	})
@@ -103,7 +103,7 @@ func TestNothingLearnedFromADeletedPairIsUsedByItsStyleOrAChild(t *testing.T) {
 			require.Empty(t, task.GetPreviousBase())
 			require.NotEqual(t, "base 1", string(task.GetParentBase()))
 		}
-		require.NoFileExists(t, f.getBasePath("", largeModel, baseExtension))
+		require.NoFileExists(t, f.state.config.getBasePath("", largeModel, baseExtension))
 		require.Equal(t, map[string][]uint64{"": {parent.GetRevision()}}, f.listRevisions("photos/000003.png"))
 		require.Len(t, f.listRevisions(filepath.Join(f.directory, "photos", "000004.png"))[""], 2)
 	})
@@ -213,8 +213,8 @@ func TestRevisionIsIntactExactlyIfItsPairsAreInTheLatest(t *testing.T) {
 					entries = append(entries, dataset.Entry{ID: id, Path: fmt.Sprint(id, rapid.Bool().Draw(t, "isRenamed"))})
 				}
 			}
-			content = content.addRevision(entries)
-			setsByRevision[computeRevision(dataset.ListIDs(entries))] = set
+			content = content.addRevision(entries, nil)
+			setsByRevision[ComputeRevision(dataset.ListIDs(entries))] = set
 			for revision, earlierSet := range setsByRevision {
 				require.Equal(t, earlierSet&^set == 0, content.listIntactRevisions()[revision])
 			}

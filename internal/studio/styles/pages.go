@@ -1,7 +1,6 @@
 package styles
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -47,11 +46,11 @@ type pageOrder struct {
 // ReadPage returns pairs for an external trainer. It waits for a pending import, but fails while the style's files have a problem,
 // because the trainer also serves other styles. The first call for a revision and an
 // image size reads the whole style, and fails unless every file can be read.
-func (l *Library) ReadPage(ctx context.Context, request PageRequest) (*Page, error) {
+func (r *pairReader) ReadPage(ctx context.Context, request PageRequest) (*Page, error) {
 	var current *revision
 	var problem string
-	err := l.waitUntil(ctx, func() bool {
-		current, problem = l.findRevision(request.Style), l.findDataProblem(cmp.Or(l.styles[request.Style], &style{name: request.Style}))
+	_, err := r.waitForWork(ctx, baseKey{styleName: request.Style}, func(latest *view) bool {
+		current, problem = latest.findRevision(request.Style), latest.findDataProblem(latest.findStyle(request.Style))
 		return current != nil || problem != ""
 	})
 	if err != nil {
@@ -59,9 +58,10 @@ func (l *Library) ReadPage(ctx context.Context, request PageRequest) (*Page, err
 	} else if current == nil {
 		return nil, fmt.Errorf("the data set cannot be read now: %s", problem)
 	}
-	order, page := l.findPageOrder(request, current), &Page{}
-	options := l.buildLoadOptions(request.Size, request.ChannelCount, nil, "")
-	err = l.config.RunInSlot(ctx, apiv1.TaskReadPairs, nil, func(ctx context.Context) (err error) {
+	order, page := r.findPageOrder(request, current), &Page{}
+	options := r.buildLoadOptions(request.Size, nil, "")
+	options.ChannelCount = request.ChannelCount
+	err = r.config.RunInSlot(ctx, apiv1.TaskReadPairs, nil, func(ctx context.Context) (err error) {
 		if order == nil {
 			if order, err = current.buildPageOrder(ctx, options); err != nil {
 				return err
@@ -75,23 +75,22 @@ func (l *Library) ReadPage(ctx context.Context, request PageRequest) (*Page, err
 		return err
 	})
 	if err != nil {
-		l.RequestScan()
+		r.requestScan()
 		return nil, err
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	target := l.styles[request.Style]
-	orders := slices.DeleteFunc(target.pageOrders, func(other *pageOrder) bool { return other == order })
-	target.pageOrders = append(orders[max(0, len(orders)+1-maxPageOrderCount):], order)
+	r.pageMutex.Lock()
+	defer r.pageMutex.Unlock()
+	orders := slices.DeleteFunc(r.pageOrders[request.Style], func(other *pageOrder) bool { return other == order })
+	r.pageOrders[request.Style] = append(orders[max(0, len(orders)+1-maxPageOrderCount):], order)
 	return page, nil
 }
 
 // findPageOrder returns the order of request.Revision if current has all its pairs, and otherwise that of current, or nil.
-func (l *Library) findPageOrder(request PageRequest, current *revision) *pageOrder {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+func (r *pairReader) findPageOrder(request PageRequest, current *revision) *pageOrder {
+	r.pageMutex.Lock()
+	defer r.pageMutex.Unlock()
 	for _, number := range []uint64{request.Revision, current.number} {
-		for _, order := range l.styles[request.Style].pageOrders {
+		for _, order := range r.pageOrders[request.Style] {
 			if order.revision == number && order.size == request.Size && current.isIntact[number] {
 				return order
 			}

@@ -25,7 +25,7 @@ func TestPausedLibraryDescribesItsStylesAsBeforeARestartOrARename(t *testing.T) 
 			require.Equal(t, expected, describeStyle())
 		}
 		require.False(t, f.IsRestarting())
-		unscanned, err := Open(f.config)
+		unscanned, err := Open(*f.state.config)
 		require.NoError(t, err)
 		defer unscanned.Close()
 		require.True(t, unscanned.IsRestarting())

@@ -24,7 +24,7 @@ func findPredecessors(histories map[string]*history, isPresent map[uint64][]stri
 	for name, content := range histories {
 		firstIDs[name], lastIDs[name] = map[string]uint64{}, map[string]uint64{}
 		pairs := map[uint64][]string{}
-		for _, step := range content.Changes {
+		for _, step := range content.changes {
 			maps.Copy(pairs, step.Added)
 			for _, id := range step.Removed {
 				delete(pairs, id)
@@ -61,12 +61,18 @@ func (p predecessors) linkCommonFiles(histories map[string]*history, isPresent m
 	seed := maphash.MakeSeed()
 	for name, content := range histories {
 		styleKey := maphash.String(seed, name)
-		for id, digests := range content.FileDigests {
-			for _, key := range []uint64{digests[0] ^ styleKey, digests[1]} {
-				if p[id] = append(p[id], key); isPresent[id] == nil {
-					p[key] = append(p[key], id)
+		addLinks := func(keysByID map[uint64][]uint64, scope uint64) {
+			for id, keys := range keysByID {
+				for _, key := range keys {
+					if p[id] = append(p[id], key^scope); isPresent[id] == nil {
+						p[key^scope] = append(p[key^scope], id)
+					}
 				}
 			}
+		}
+		for _, step := range content.changes {
+			addLinks(step.PhotoKeys, styleKey)
+			addLinks(step.SketchKeys, 0)
 		}
 	}
 }

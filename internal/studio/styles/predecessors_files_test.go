@@ -5,17 +5,16 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
 // editAndMovePairs replaces the files of sides in the directory client, and renames it before the next scan. It returns the
-// earlier revision, whose history has no digests before a restart, as after an upgrade.
+// earlier revision.
 func (f *fixture) editAndMovePairs(sides ...string) uint64 {
 	f.writeDirectory(".", "client", "secret")
 	f.restartLibrary()
-	revision, changes := f.GetRevision(""), f.listHistories()[""].Changes
-	f.stopLibrary()
-	require.NoError(f.t, writeHistory(f.home, "", &history{FormatVersion: historyFormatVersion, Changes: changes}))
-	f.restartLibrary()
+	revision := f.GetRevision("")
 	f.stopLibrary()
 	f.writePairs("edit", smallPairCount)
 	for _, side := range sides {
@@ -27,6 +26,7 @@ func (f *fixture) editAndMovePairs(sides ...string) uint64 {
 	f.renamePair("client", "renamed")
 	f.writeDirectory(".", "unrelated", "next")
 	f.restartLibrary()
+	f.advancePastDirectoryDelay()
 	require.Contains(f.t, f.listRevisions("client")[""], revision)
 	return revision
 }
@@ -45,8 +45,8 @@ func TestOnlyACommonSketchLinksPairsOfTwoStyles(t *testing.T) {
 	const deletedID, otherID, photoDigest, sketchDigest, otherDigest = 1, 2, 10, 11, 12
 	for otherDigests, expected := range map[[2]uint64]bool{{photoDigest, otherDigest}: false, {otherDigest, sketchDigest}: true} {
 		links := findPredecessors(map[string]*history{
-			"":    {FileDigests: map[uint64][2]uint64{deletedID: {photoDigest, sketchDigest}}},
-			"ben": {FileDigests: map[uint64][2]uint64{otherID: otherDigests}},
+			"":    new(history).addRevision([]dataset.Entry{{ID: deletedID, FileDigests: [2]uint64{photoDigest, sketchDigest}}}, nil),
+			"ben": new(history).addRevision([]dataset.Entry{{ID: otherID, Path: "coat.png", FileDigests: otherDigests}}, nil),
 		}, map[uint64][]string{otherID: {"styles/ben/photos/coat.png"}})
 		require.Equal(t, expected, links.expandIDs([]uint64{otherID})[deletedID], "digests %v", otherDigests)
 	}

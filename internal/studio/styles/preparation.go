@@ -3,6 +3,7 @@ package styles
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/training"
@@ -24,10 +25,12 @@ type Base struct {
 // GetRevision returns the revision of the style's pairs on which the base was trained.
 func (b *Base) GetRevision() uint64 { return b.Sources[0].GetRevision() }
 
-// preparation keeps the base of one style and model current.
+// preparer keeps the bases of all styles current.
+type preparer struct{ *state }
+
+// preparation is the state of the base of one style and model.
 type preparation struct {
-	style *style
-	model training.Model
+	baseKey
 	// base may be of an earlier revision, and its sources may have become invalid. Use findBase.
 	base *Base
 	activity
@@ -38,120 +41,90 @@ type preparation struct {
 	hasReadStore  bool
 }
 
-type baseKey struct{ modelName, styleName string }
-
 // WaitForBase returns the newest valid base of a built-in model, and starts its one-time training if there is none.
-func (l *Library) WaitForBase(ctx context.Context, modelName, styleName string) (base *Base, err error) {
-	if base = l.FindBase(modelName, styleName); base != nil {
-		return base, nil
-	}
-	l.addWaiters(baseKey{modelName, styleName}, 1)
-	defer l.addWaiters(baseKey{modelName, styleName}, -1)
-	err = l.waitUntil(ctx, func() bool {
-		base = l.requestBase(modelName, styleName)
+func (p *preparer) WaitForBase(ctx context.Context, modelName, styleName string) (base *Base, err error) {
+	_, err = p.waitForWork(ctx, baseKey{modelName, styleName}, func(current *view) bool {
+		base = current.findBase(modelName, styleName)
 		return base != nil
 	})
 	return base, err
 }
 
-// requestBase is findBase, and first starts the preparation if there is none. It requires the mutex.
-func (l *Library) requestBase(modelName, styleName string) *Base {
-	if target := l.styles[styleName]; target != nil && target.preparations[modelName] == nil {
-		l.getPreparation(target, modelName)
-		l.reconcileWork()
-	}
-	return l.findBase(modelName, styleName)
-}
-
-func (l *Library) addWaiters(key baseKey, count int) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.waiterCounts[key] += count; l.waiterCounts[key] == 0 {
-		delete(l.waiterCounts, key)
-	}
-	l.markAwaitedPreparations()
-}
-
 // FindBase is WaitForBase without the wait. It returns nil if no base is valid now.
-func (l *Library) FindBase(modelName, styleName string) *Base {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.findBase(modelName, styleName)
+func (p *preparer) FindBase(modelName, styleName string) *Base {
+	return p.getView().findBase(modelName, styleName)
 }
 
 // ListBases returns the valid bases, the default style's first, and a channel that is closed when they may have changed.
-func (l *Library) ListBases() (bases []*Base, changed <-chan struct{}) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, target := range l.listStyles() {
-		for _, candidate := range l.config.Models {
-			if base := l.findBase(candidate.GetName(), target.name); base != nil {
+func (p *preparer) ListBases() (bases []*Base, changed <-chan struct{}) {
+	current := p.getView()
+	for _, target := range current.listStyles() {
+		for _, candidate := range p.config.Models {
+			if base := current.findBase(candidate.GetName(), target.name); base != nil {
 				bases = append(bases, base)
 			}
 		}
 	}
-	return bases, l.changed
+	return bases, current.changed
 }
 
-// findBase and the functions below require the mutex.
-func (l *Library) findBase(modelName, styleName string) *Base {
-	target := l.styles[styleName]
-	if target == nil || target.preparations[modelName] == nil {
+func (v *view) findBase(modelName, styleName string) *Base {
+	prepared := v.findStyle(styleName).preparations[modelName]
+	if prepared == nil || prepared.base == nil || v.validateSources(styleName, prepared.base.Sources) != sourcesValid {
 		return nil
 	}
-	if base := target.preparations[modelName].base; base != nil && l.validateSources(styleName, base.Sources) == sourcesValid {
-		return base
-	}
-	return nil
+	return prepared.base
 }
 
-func (l *Library) getPreparation(target *style, modelName string) *preparation {
-	if target.preparations[modelName] == nil {
-		target.preparations[modelName] = &preparation{style: target, model: l.findModel(modelName)}
-	}
-	return target.preparations[modelName]
-}
-
-// markAwaitedPreparations marks those for which WaitForBase waits, and the possible parents of those that have not started.
-func (l *Library) markAwaitedPreparations() {
-	for _, target := range l.styles {
-		for modelName, prepared := range target.preparations {
-			isAwaited := l.waiterCounts[baseKey{modelName, target.name}] > 0
-			for key := range l.waiterCounts {
-				if child := l.styles[key.styleName]; child != nil && key.modelName == modelName && prepared.base == nil {
-					pending := child.preparations[modelName]
-					isAwaited = isAwaited ||
-						(pending != nil && pending.cancel == nil && canInherit(l.config.GetSharing(), target.name, child.name))
-				}
-			}
-			prepared.isAwaited.Store(isAwaited)
-		}
-	}
-}
-
-func (l *Library) listPreparedModels(target *style) []string {
-	if len(l.config.PreparedModels) > 0 || !target.isUsable() {
-		return l.config.PreparedModels
+func (v *view) listPreparedModels(target *style) []string {
+	if len(v.config.PreparedModels) > 0 || !target.isUsable() {
+		return v.config.PreparedModels
 	}
 	return []string{target.revision.defaultModel}
 }
 
+func (p *preparer) reconcilePreparations(next *view) {
+	for _, target := range next.listStyles() {
+		for _, model := range p.config.Models {
+			key := baseKey{model.GetName(), target.name}
+			if target.preparations[key.modelName] == nil && (next.waiterCounts[key] > 0 || slices.Contains(next.listPreparedModels(target), key.modelName)) {
+				target.preparations[key.modelName] = &preparation{baseKey: key, activity: newActivity()}
+			}
+			if prepared := target.preparations[key.modelName]; prepared != nil {
+				prepared.isAwaited.Store(next.isAwaited(prepared))
+				p.reconcilePreparation(next, target, prepared)
+			}
+		}
+	}
+}
+
+// isAwaited reports whether a call waits for the base, or for one that has not started and may start from it.
+func (v *view) isAwaited(prepared *preparation) bool {
+	for key := range v.waiterCounts {
+		child := v.findStyle(key.styleName).preparations[key.modelName]
+		if key == prepared.baseKey || (key.modelName == prepared.modelName && prepared.base == nil && (child == nil || child.cancel == nil) &&
+			canInherit(v.getSharing(), prepared.styleName, key.styleName)) {
+			return true
+		}
+	}
+	return false
+}
+
 // reconcilePreparation takes the next step toward a base of the current revision: it reads the stored base's sources, loads
 // that base if they are valid, and then trains.
-func (l *Library) reconcilePreparation(prepared *preparation) {
-	target := prepared.style
-	if prepared.base != nil && l.validateSources(target.name, prepared.base.Sources) == sourcesInvalid {
+func (p *preparer) reconcilePreparation(next *view, target *style, prepared *preparation) {
+	if prepared.base != nil && next.validateSources(target.name, prepared.base.Sources) == sourcesInvalid {
 		prepared.base = nil
 	}
 	storedValidity := sourcesInvalid
 	if prepared.storedSources != nil {
-		storedValidity = l.validateSources(target.name, prepared.storedSources)
+		storedValidity = next.validateSources(target.name, prepared.storedSources)
 	}
 	if prepared.cancel != nil {
 		// The second case arises when files were absent for a while and have returned.
 		isRedundant := prepared.base == nil && storedValidity == sourcesValid &&
 			!isSameSource(prepared.runSources[0], prepared.storedSources[0])
-		if l.validateSources(target.name, prepared.runSources) == sourcesInvalid || isRedundant {
+		if next.validateSources(target.name, prepared.runSources) == sourcesInvalid || isRedundant {
 			prepared.cancel()
 		}
 		return
@@ -159,45 +132,56 @@ func (l *Library) reconcilePreparation(prepared *preparation) {
 	switch {
 	case !target.isUsable() || !prepared.canStart() || storedValidity == sourcesUnknown:
 	case !prepared.hasReadStore:
-		l.startStoreRead(prepared)
+		p.startStoreRead(prepared)
 	case prepared.base == nil && storedValidity == sourcesValid:
-		l.startRun(prepared, prepared.storedSources, l.loadBase)
+		p.startRun(target, prepared, prepared.storedSources, p.loadBase)
 	case prepared.base == nil:
-		if parent, mustWait := l.selectParent(prepared); !mustWait {
-			l.startTraining(prepared, nil, parent)
+		if parent, mustWait := next.selectParent(prepared.baseKey); !mustWait {
+			p.startTraining(target, prepared, nil, parent)
 		}
 	case prepared.base.GetRevision() != target.revision.number:
-		l.startTraining(prepared, prepared.base, nil)
+		p.startTraining(target, prepared, prepared.base, nil)
 	}
 }
 
-func (l *Library) startStoreRead(prepared *preparation) {
-	var sources []*apiv1.PairSource
-	l.startActivity(&prepared.activity, StageLoad, apiv1.TaskImport, func(context.Context) error {
-		stored, err := l.readStoredBase(prepared, baseExtension)
-		sources = stored.GetSources()
-		return err
-	}, func() { prepared.storedSources, prepared.hasReadStore = sources, true })
+func (p *preparer) startPreparationActivity(prepared *preparation, kind string, work func(context.Context) error, finish func(*preparation)) {
+	key := prepared.baseKey
+	p.startActivity(&prepared.activity, StageLoad, kind, work, func(next *view, hasSucceeded bool) *activity {
+		prepared := next.styles[key.styleName].preparations[key.modelName]
+		if hasSucceeded {
+			finish(prepared)
+		}
+		return &prepared.activity
+	})
 }
 
-// run is one attempt to obtain a base. Its goroutine reads no field that the mutex guards.
+func (p *preparer) startStoreRead(prepared *preparation) {
+	var stored *apiv1.StoredBase
+	key := prepared.baseKey
+	p.startPreparationActivity(prepared, apiv1.TaskImport, func(context.Context) (err error) {
+		stored, err = p.config.readStoredBase(key, baseExtension)
+		return err
+	}, func(prepared *preparation) { prepared.storedSources, prepared.hasReadStore = stored.GetSources(), true })
+}
+
+// run is one attempt to obtain a base.
 type run struct {
-	*preparation
+	baseKey
+	model    training.Model
 	revision *revision
 	sources  []*apiv1.PairSource
+	meter    *progressMeter
 }
 
 // startRun calls obtainBase, which returns nil if the stored base is unusable.
-func (l *Library) startRun(
-	prepared *preparation, sources []*apiv1.PairSource, obtainBase func(context.Context, run) (*Base, error),
-) {
+func (p *preparer) startRun(target *style, prepared *preparation, sources []*apiv1.PairSource, obtainBase func(context.Context, run) (*Base, error)) {
 	var base *Base
-	current := run{prepared, prepared.style.revision, sources}
+	current := run{prepared.baseKey, p.config.findModel(prepared.modelName), target.revision, sources, prepared.meter}
 	prepared.runSources = sources
-	l.startActivity(&prepared.activity, StageLoad, apiv1.TaskPretrain, func(ctx context.Context) (err error) {
+	p.startPreparationActivity(prepared, apiv1.TaskPretrain, func(ctx context.Context) (err error) {
 		base, err = obtainBase(ctx, current)
 		return err
-	}, func() {
+	}, func(prepared *preparation) {
 		if prepared.base, prepared.storedSources = base, nil; base != nil {
 			prepared.storedSources = base.Sources
 		}
@@ -205,40 +189,40 @@ func (l *Library) startRun(
 }
 
 // startTraining starts from previous or from parent. Each may be nil.
-func (l *Library) startTraining(prepared *preparation, previous, parent *Base) {
-	sources := []*apiv1.PairSource{{Style: prepared.style.name, Revision: prepared.style.revision.number}}
+func (p *preparer) startTraining(target *style, prepared *preparation, previous, parent *Base) {
+	sources := []*apiv1.PairSource{{Style: target.name, Revision: target.revision.number}}
 	if origin := cmp.Or(previous, parent); origin != nil {
 		for _, source := range origin.Sources {
 			// The new revision has every pair of the style's earlier one.
-			if source.GetStyle() != prepared.style.name {
+			if source.GetStyle() != target.name {
 				sources = append(sources, source)
 			}
 		}
 	}
-	l.startRun(prepared, sources, func(ctx context.Context, current run) (*Base, error) {
-		return l.trainBase(ctx, current, previous, parent)
+	p.startRun(target, prepared, sources, func(ctx context.Context, current run) (*Base, error) {
+		return p.trainBase(ctx, current, previous, parent)
 	})
 }
 
-// selectParent returns the base of the largest style from which prepared may inherit. If there is none yet, mustWait says
-// whether one is coming, so that of several styles only the first trains from scratch.
-func (l *Library) selectParent(prepared *preparation) (parent *Base, mustWait bool) {
-	child, modelName, sharing := prepared.style, prepared.model.GetName(), l.config.GetSharing()
+// selectParent returns the base of the largest style from which key may inherit. If there is none yet, mustWait says whether one is
+// coming, so that of several styles only the first trains from scratch. A base for which a mix waits does not wait for an import.
+func (v *view) selectParent(key baseKey) (parent *Base, mustWait bool) {
+	child, sharing := v.styles[key.styleName], v.getSharing()
 	first := child
-	for _, candidate := range l.listStyles() {
+	for _, candidate := range v.listStyles() {
 		if candidate == child || !canInherit(sharing, candidate.name, child.name) {
 			continue
 		}
-		base := l.findBase(modelName, candidate.name)
-		switch pending := candidate.preparations[modelName]; {
+		base := v.findBase(key.modelName, candidate.name)
+		switch pending := candidate.preparations[key.modelName]; {
 		case base != nil:
 			isLarger := parent == nil || len(base.PairIDs) > len(parent.PairIDs)
-			if isLarger && l.validateSources(child.name, base.Sources) == sourcesValid {
+			if isLarger && v.validateSources(child.name, base.Sources) == sourcesValid {
 				parent = base
 			}
 		case candidate.revision == nil:
-			mustWait = mustWait || (candidate.snapshot != nil && candidate.importing.problem == "")
-		case candidate.isUsable() && candidate.revision.defaultModel == modelName && (pending == nil || pending.problem == ""):
+			mustWait = mustWait || (candidate.isImportPending() && v.waiterCounts[key] == 0)
+		case candidate.isUsable() && candidate.revision.defaultModel == key.modelName && (pending == nil || pending.problem == ""):
 			if isTrainedEarlier(sharing, candidate, first) {
 				first = candidate
 			}

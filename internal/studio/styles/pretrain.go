@@ -16,9 +16,9 @@ import (
 // samples than that.
 const maxPairBytes = 256 << 20
 
-func (l *Library) readPairs(ctx context.Context, current run) (pairs *dataset.Pairs, ids []uint64, err error) {
+func (p *preparer) readPairs(ctx context.Context, current run) (pairs *dataset.Pairs, ids []uint64, err error) {
 	size := current.model.ImageSize
-	options := l.buildLoadOptions(size, dataset.GetModelChannelCount(size), &current.activity, StageLoad)
+	options := p.buildLoadOptions(size, current.meter, StageLoad)
 	entries := current.revision.index.SelectEntries(maxPairBytes / (size * size * (options.ChannelCount + 1)))
 	if pairs, _, err = current.revision.snapshot.ReadPairs(ctx, entries, options); err != nil {
 		return nil, nil, err
@@ -30,14 +30,14 @@ func (l *Library) readPairs(ctx context.Context, current run) (pairs *dataset.Pa
 }
 
 // loadBase returns nil if the stored base cannot be used.
-func (l *Library) loadBase(_ context.Context, current run) (*Base, error) {
-	stored, err := l.readStoredBase(current.preparation, baseExtension)
+func (p *preparer) loadBase(_ context.Context, current run) (*Base, error) {
+	stored, err := p.config.readStoredBase(current.baseKey, baseExtension)
 	if stored == nil {
 		return nil, err
 	}
 	base, err := newBase(current, stored)
 	if err != nil {
-		l.config.Logger.Warn("a stored one-time training is unusable and runs again", "style", current.style.name, "error", err)
+		p.config.Logger.Warn("a stored one-time training is unusable and runs again", "style", current.styleName, "error", err)
 	}
 	return base, nil
 }
@@ -48,14 +48,14 @@ func newBase(current run, stored *apiv1.StoredBase) (*Base, error) {
 		return nil, err
 	}
 	return &Base{
-		Model: current.model.GetName(), Style: current.style.name, Version: stored.GetVersion(),
+		Model: current.model.GetName(), Style: current.styleName, Version: stored.GetVersion(),
 		Sources: stored.GetSources(), PairIDs: stored.GetPairIds(), Result: stored.GetResult(), Trainer: trainer,
 	}, nil
 }
 
 // trainBase runs the one-time training, from its checkpoint if that has the same inputs, and stores the result.
-func (l *Library) trainBase(ctx context.Context, current run, previous, parent *Base) (*Base, error) {
-	pairs, ids, err := l.readPairs(ctx, current)
+func (p *preparer) trainBase(ctx context.Context, current run, previous, parent *Base) (*Base, error) {
+	pairs, ids, err := p.readPairs(ctx, current)
 	if err != nil {
 		return nil, err
 	}
@@ -66,23 +66,23 @@ func (l *Library) trainBase(ctx context.Context, current run, previous, parent *
 	} else if parent != nil {
 		task.ParentBase, stored.OriginVersion = parent.Result.GetBase(), parent.Version
 	}
-	checkpoint, _ := l.readStoredBase(current.preparation, checkpointExtension) // Without it, the training starts again.
+	checkpoint, _ := p.config.readStoredBase(current.baseKey, checkpointExtension) // Without it, the training starts again.
 	if checkpoint != nil && checkpoint.GetOriginVersion() == stored.GetOriginVersion() &&
 		slices.Equal(checkpoint.GetPairIds(), ids) {
 		task.Seed, task.Checkpoint = checkpoint.GetSeed(), checkpoint.GetCheckpoint()
 	}
-	l.reportProgress(&current.activity, StageTraining, 0)
+	current.meter.reportProgress(StageTraining, 0)
 	stored.Result, err = current.model.Pretrain(ctx, pairs, task, func(progress *apiv1.PretrainProgress) {
-		l.reportProgress(&current.activity, StageTraining, progress.GetCompletedFraction())
+		current.meter.reportProgress(StageTraining, progress.GetCompletedFraction())
 		if len(progress.GetCheckpoint()) == 0 || ctx.Err() != nil {
 			return
 		}
-		err := l.writeStoredBase(current.preparation, checkpointExtension, &apiv1.StoredBase{
+		err := p.config.writeStoredBase(current.baseKey, checkpointExtension, &apiv1.StoredBase{
 			Sources: current.sources, PairIds: ids, OriginVersion: stored.GetOriginVersion(),
 			Seed: task.GetSeed(), Checkpoint: progress.GetCheckpoint(),
 		})
 		if err != nil {
-			l.config.Logger.Warn("cannot store a checkpoint of the one-time training", "error", err)
+			p.config.Logger.Warn("cannot store a checkpoint of the one-time training", "error", err)
 		}
 	})
 	if err = errors.Join(err, ctx.Err()); err != nil {
@@ -93,9 +93,9 @@ func (l *Library) trainBase(ctx context.Context, current run, previous, parent *
 	if err != nil {
 		return nil, err
 	}
-	if err := l.writeStoredBase(current.preparation, baseExtension, stored); err != nil {
-		l.config.Logger.Warn("cannot store the one-time training; it runs again after a restart", "error", err)
+	if err := p.config.writeStoredBase(current.baseKey, baseExtension, stored); err != nil {
+		p.config.Logger.Warn("cannot store the one-time training; it runs again after a restart", "error", err)
 	}
-	l.config.Logger.Info("one-time training finished", "style", base.Style, "model", base.Model, "revision", base.GetRevision())
-	return base, removeFile(l.getBasePath(base.Style, base.Model, checkpointExtension))
+	p.config.Logger.Info("one-time training finished", "style", base.Style, "model", base.Model, "revision", base.GetRevision())
+	return base, removeFile(p.config.getBasePath(base.Style, base.Model, checkpointExtension))
 }

@@ -21,15 +21,16 @@ var (
 )
 
 // GetSides returns the owner's declarations.
-func (l *Library) GetSides() (dataset.Sides, error) {
-	photoSides, sidesErr := PhotoSides.List(l.config.Records)
-	released, pathsErr := releasedSidePaths.List(l.config.Records)
+func (s *scanner) GetSides() (dataset.Sides, error) {
+	photoSides, sidesErr := PhotoSides.List(s.config.Records)
+	released, pathsErr := releasedSidePaths.List(s.config.Records)
 	return dataset.Sides{PhotoSides: photoSides, ReleasedPaths: slices.Sorted(maps.Keys(released))}, errors.Join(sidesErr, pathsErr)
 }
 
 // UpdateSides stores all changes of request or none, and returns once a scan has applied them.
-func (l *Library) UpdateSides(ctx context.Context, request *apiv1.UpdateSidesRequest) error {
-	return l.changeDefinition(ctx, func(directory string) error {
+func (s *scanner) UpdateSides(ctx context.Context, request *apiv1.UpdateSidesRequest) error {
+	return s.runCommand(ctx, func(*Snapshot) error {
+		directory := s.directory
 		listing, err := dataset.Scan(ctx, directory)
 		if err != nil {
 			return err
@@ -38,7 +39,7 @@ func (l *Library) UpdateSides(ctx context.Context, request *apiv1.UpdateSidesReq
 		if err != nil {
 			return err
 		}
-		return l.config.Records.Update(func(batch *records.Batch) error {
+		return s.config.Records.Update(func(batch *records.Batch) error {
 			for styleName, side := range added.PhotoSides {
 				PhotoSides.Put(batch, styleName, side)
 			}
@@ -57,8 +58,8 @@ func (l *Library) UpdateSides(ctx context.Context, request *apiv1.UpdateSidesReq
 }
 
 // declareSides applies the stored declarations to a new listing.
-func (l *Library) declareSides(listing *dataset.Listing) error {
-	sides, err := l.GetSides()
+func (s *scanner) declareSides(listing *dataset.Listing) error {
+	sides, err := s.GetSides()
 	listing.DeclareSides(sides)
 	return err
 }

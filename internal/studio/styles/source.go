@@ -7,9 +7,10 @@ import (
 	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/membership"
 )
 
-// DataSource provides a studio's pairs.
+// DataSource is a DirectorySource or a RenderedSource.
 type DataSource interface {
 	// ScanStyles returns the current state of the pairs without decoding them.
 	ScanStyles(ctx context.Context) (*Snapshot, error)
@@ -20,16 +21,26 @@ type Snapshot struct {
 	Styles map[string]StyleSnapshot
 	// Problems lists the files that belong to no style.
 	Problems []dataset.Problem
-	// RemoveDeletedImages, if set, removes from cache every image that is not in this snapshot.
-	RemoveDeletedImages func(cache *dataset.Cache) error
-	// listing is nil unless the pairs are in a directory.
-	listing *dataset.Listing
-	// hasChangedFile is the set of styles in which a later check has found a changed file. The library's mutex guards it.
-	hasChangedFile map[string]bool
-	// holds describes the pairs that are held back, by style.
-	holds map[string][]dataset.Problem
-	// defaultPairCount is the result of countDefaultPairs after the scan, or 0 without a membership.
-	defaultPairCount int
+	// The remaining fields are zero unless the pairs are in a directory.
+	listing     *dataset.Listing
+	assignments map[string]assignment
+	reports     []styleReport
+	// unreadablePaths is that of listing.
+	unreadablePaths map[string]dataset.Problem
+	// membership is that of the decision log after the scan.
+	membership *membership.State
+}
+
+// summarizeStyles returns each style's fingerprint and the number of all pairs. s may be nil.
+func (s *Snapshot) summarizeStyles() (fingerprints map[string]string, pairCount int) {
+	if s == nil {
+		return nil, 0
+	}
+	fingerprints = map[string]string{}
+	for name, scanned := range s.Styles {
+		fingerprints[name], pairCount = scanned.GetFingerprint(), pairCount+scanned.GetPairCount()+s.assignments[name].pendingPairCount
+	}
+	return fingerprints, pairCount
 }
 
 // StyleSnapshot is one style of a Snapshot. Its methods are those of dataset.Style.
@@ -45,22 +56,13 @@ type StyleSnapshot interface {
 // DirectorySource is the DataSource of the data directory at this path.
 type DirectorySource string
 
-// ScanStyles implements DataSource.
+// ScanStyles implements DataSource. It returns the pairs that the paths propose, of which a Library uses only the assigned ones.
 func (d DirectorySource) ScanStyles(ctx context.Context) (*Snapshot, error) {
-	return d.scanWithDefinitions(ctx, nil, nil)
-}
-
-func (d DirectorySource) scanWithDefinitions(
-	ctx context.Context, previous dataset.Definitions, watcher *dataset.Watcher,
-) (*Snapshot, error) {
-	listing, err := dataset.ScanWithDefinitions(ctx, string(d), previous, watcher)
+	listing, err := dataset.Scan(ctx, string(d))
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{
-		Styles: map[string]StyleSnapshot{}, Problems: listing.Problems, listing: listing,
-		RemoveDeletedImages: func(cache *dataset.Cache) error { return cache.RemoveDeletedImages(listing) },
-	}
+	snapshot := &Snapshot{Styles: map[string]StyleSnapshot{}, Problems: listing.Problems}
 	for _, style := range listing.Styles {
 		snapshot.Styles[style.Name] = style
 	}

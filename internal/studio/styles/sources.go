@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
 // ErrInvalidSources means that something was learned from pairs that may no longer shape the style's uploads.
@@ -23,12 +24,20 @@ const (
 
 // CheckSources returns nil if what was learned from sources may be uploaded for the style, and otherwise ErrInvalidSources.
 // It waits while the data set is unreadable or its changed files have not been imported.
-func (l *Library) CheckSources(ctx context.Context, styleName string, sources []*apiv1.PairSource) error {
-	var result validity
-	err := l.waitUntil(ctx, func() bool {
-		result = l.validateSources(styleName, sources)
-		return result != sourcesUnknown
-	})
+func (g *uploadGuard) CheckSources(ctx context.Context, styleName string, sources []*apiv1.PairSource) error {
+	return g.waitForValidity(ctx, styleName, sources, (*view).validateSources)
+}
+
+func (g *uploadGuard) waitForValidity(
+	ctx context.Context, styleName string, sources []*apiv1.PairSource, validate func(*view, string, []*apiv1.PairSource) validity,
+) (err error) {
+	result := validate(g.getView(), styleName, sources)
+	for index := 0; result == sourcesUnknown && err == nil; index = (index + 1) % len(sources) {
+		_, err = g.waitForWork(ctx, baseKey{styleName: sources[index].GetStyle()}, func(current *view) bool {
+			result = validate(current, styleName, sources)
+			return result != sourcesUnknown || validate(current, styleName, sources[index:index+1]) != sourcesUnknown
+		})
+	}
 	if result == sourcesInvalid {
 		return ErrInvalidSources
 	}
@@ -36,15 +45,8 @@ func (l *Library) CheckSources(ctx context.Context, styleName string, sources []
 }
 
 // TrackRevisions returns a function that lists revisions which together have every pair that the style has had since this call.
-func (l *Library) TrackRevisions(styleName string) (listSources func() []*apiv1.PairSource) {
-	getChanges := func() []change {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if target := l.styles[styleName]; target != nil {
-			return target.history.Changes
-		}
-		return nil
-	}
+func (l lineage) TrackRevisions(styleName string) (listSources func() []*apiv1.PairSource) {
+	getChanges := func() []Change { return l.getView().findStyle(styleName).history.changes }
 	firstIndex := max(0, len(getChanges())-1)
 	return func() (sources []*apiv1.PairSource) {
 		changes := getChanges()[firstIndex:]
@@ -58,18 +60,17 @@ func (l *Library) TrackRevisions(styleName string) (listSources func() []*apiv1.
 	}
 }
 
-// validateSources requires the mutex.
-func (l *Library) validateSources(styleName string, sources []*apiv1.PairSource) (result validity) {
+func (v *view) validateSources(styleName string, sources []*apiv1.PairSource) (result validity) {
 	for _, source := range sources {
-		switch origin := l.styles[source.GetStyle()]; {
-		case source.GetStyle() != styleName && !canInherit(l.config.GetSharing(), source.GetStyle(), styleName):
+		switch origin := v.styles[source.GetStyle()]; {
+		case source.GetStyle() != styleName && !canInherit(v.getSharing(), source.GetStyle(), styleName):
 			return sourcesInvalid
-		case l.snapshot == nil:
+		case v.snapshot == nil:
 			result = sourcesUnknown
 		case origin == nil || origin.snapshot == nil:
 			return sourcesInvalid
-		case !origin.isVerified && origin.name != styleName && origin.importing.problem != "":
-			// The parent's import may fail until the owner acts, so the style is trained again without that parent.
+		case origin.name != styleName && ((!origin.isVerified && origin.importing.problem != "") || errors.Is(origin.admissionErr, policy.ErrStale)):
+			// The parent's pairs may be unconfirmed until the owner acts, so the style is trained again without that parent.
 			return sourcesInvalid
 		case !origin.isVerified:
 			result = sourcesUnknown
@@ -80,16 +81,22 @@ func (l *Library) validateSources(styleName string, sources []*apiv1.PairSource)
 	return result
 }
 
+// validateUpload is validateSources, and also requires that the admission of every source's pairs is committed.
+func (v *view) validateUpload(styleName string, sources []*apiv1.PairSource) validity {
+	result := v.validateSources(styleName, sources)
+	for _, source := range sources {
+		if v.findStyle(source.GetStyle()).admissionErr != nil || v.changedStyles[source.GetStyle()] {
+			result = max(result, sourcesUnknown)
+		}
+	}
+	return result
+}
+
 // canInherit reports whether the pairs of parentName may shape the uploads of childName. A private style is no parent even
 // of another private one, because a designer's own mixes upload what her private style has learned.
 func canInherit(sharing *apiv1.Sharing, parentName, childName string) bool {
 	parent, child := sharing.FindStyle(parentName), sharing.FindStyle(childName)
-	isShared := func(style *apiv1.Sharing) bool { return style.GetIsSharedWithAll() || len(style.GetStudios()) > 0 }
-	if !isShared(parent) || (parent.GetRequiresApproval() && isShared(child) && !child.GetRequiresApproval()) {
-		return false
-	}
-	isExcluded := func(studio string) bool { return !slices.Contains(parent.GetStudios(), studio) }
-	return parent.GetIsSharedWithAll() || (!child.GetIsSharedWithAll() && !slices.ContainsFunc(child.GetStudios(), isExcluded))
+	return parent.IsShared() && !child.IsWiderThan(parent)
 }
 
 // MergeSources returns the sources of all lists, each once, in order of first appearance.

@@ -3,6 +3,7 @@ package styles
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,11 +11,32 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+)
+
+// catalog answers questions about the styles.
+type catalog struct{ *state }
+
+// State says whether a partner can request a style.
+type State int
+
+// The states of a style.
+const (
+	// StateAbsent means that the data set has no such style.
+	StateAbsent State = iota
+	// StateImporting means that the style has enough files, and no usable revision of them yet.
+	StateImporting
+	StateReady
+	// StateUnreadable means that the style's pairs cannot be read at present. Its mixes wait.
+	StateUnreadable
+	// StateUndersized means that the style has fewer than dataset.MinPairCount sketches.
+	StateUndersized
 )
 
 // Status describes one style.
 type Status struct {
+	State                          State
 	Name                           string
 	PairCount, DistinctSketchCount int
 	// HasFiles is whether the latest scan found a pair, which an import may have skipped or not reached.
@@ -48,34 +70,37 @@ func (p Progress) Describe() string {
 
 // ListStyles returns the styles of the latest successful scan by name. Before the first one, those are the imported styles of the
 // earlier process. If there are none, it returns the default style with the cause.
-func (l *Library) ListStyles() (statuses []Status) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, target := range l.listStyles() {
+func (c catalog) ListStyles() (statuses []Status) {
+	current := c.getView()
+	for _, target := range current.listStyles() {
 		if target.isListed {
-			statuses = append(statuses, l.describeStyle(target))
+			statuses = append(statuses, current.describeStyle(target))
 		}
 	}
 	if len(statuses) == 0 {
-		statuses = append(statuses, l.describeStyle(&style{}))
+		statuses = append(statuses, current.describeStyle(&style{}))
 	}
-	if l.snapshot != nil {
-		statuses[0].FileProblems = slices.Concat(l.snapshot.Problems, statuses[0].FileProblems)
+	if current.snapshot != nil {
+		statuses[0].FileProblems = slices.Concat(current.snapshot.Problems, statuses[0].FileProblems)
 	}
 	return statuses
 }
 
-func (l *Library) describeStyle(target *style) Status {
-	status := Status{Name: target.name, Problem: l.findDataProblem(target), Progress: target.importing.progress}
-	status.ImageSize, status.DefaultModel = target.imageSize, target.defaultModel
-	status.HasFiles = target.snapshot != nil && target.snapshot.GetPairCount() > 0
-	if l.snapshot != nil {
-		status.Holds = l.snapshot.holds[target.name]
+func (v *view) describeStyle(target *style) Status {
+	status := Status{
+		State: v.getState(target), Name: target.name, HasFiles: target.countProposedPairs() > 0, ImageSize: target.imageSize,
+		Problem: v.findDataProblem(target), Progress: target.importing.getProgress(), Holds: target.holds,
+	}
+	if target.imageSize != 0 {
+		status.DefaultModel = v.config.selectDefaultModel(target.imageSize).GetName()
+	}
+	if target.isImportPending() {
+		status.Progress.Stage = StageImport
 	}
 	if imported := target.revision; imported != nil {
 		status.PairCount, status.DistinctSketchCount = len(imported.index.Entries), imported.index.DistinctSketchCount
 		status.DefaultModel = imported.defaultModel
-		if base := l.findBase(imported.defaultModel, target.name); base != nil {
+		if base := v.findBase(imported.defaultModel, target.name); base != nil {
 			status.Revision = base.GetRevision()
 			for _, warning := range base.Result.GetWarnings() {
 				status.FileProblems = append(status.FileProblems,
@@ -86,28 +111,48 @@ func (l *Library) describeStyle(target *style) Status {
 	} else if target.snapshot != nil {
 		status.PairCount = cmp.Or(target.historyPairCount, int(status.Progress.CompletedFraction*float64(target.snapshot.GetPairCount())))
 	}
-	for _, candidate := range l.config.Models {
+	for _, candidate := range v.config.Models {
 		if prepared := target.preparations[candidate.GetName()]; prepared != nil {
-			status.Problem, status.Progress = cmp.Or(status.Problem, prepared.problem),
-				cmp.Or(status.Progress, l.getProgress(prepared))
+			progress := prepared.getProgress()
+			if prepared.cancel == nil && prepared.base == nil && prepared.problem == "" && target.isUsable() {
+				progress.Stage = StageTraining // It waits for a parent.
+			}
+			status.Problem, status.Progress = cmp.Or(status.Problem, prepared.problem), cmp.Or(status.Progress, progress)
 		}
+	}
+	if errors.Is(target.admissionErr, policy.ErrStale) {
+		status.Problem = cmp.Or(status.Problem, target.admissionErr.Error())
+	} else if err := v.config.Decisions.GetPolicy().CheckPairs(target.name); err != nil && target.isUsable() {
+		status.Problem = cmp.Or(status.Problem, err.Error())
 	}
 	return status
 }
 
-// getProgress also covers the wait for a parent.
-func (l *Library) getProgress(prepared *preparation) Progress {
-	if prepared.cancel == nil && prepared.base == nil && prepared.problem == "" && prepared.style.isUsable() {
-		return Progress{Stage: StageTraining}
+func (v *view) getState(target *style) State {
+	switch {
+	case v.finishedScanCount == 0:
+		return StateImporting
+	case target.isUsable():
+		return StateReady
+	case v.snapshot == nil || (target.hasChanged() && target.importing.problem != ""):
+		return StateUnreadable
+	case target.snapshot == nil:
+		return StateAbsent
+	case target.countProposedPairs() < dataset.MinPairCount && !(target.hasChanged() && len(v.snapshot.unreadablePaths) > 0):
+		return StateUndersized
+	case target.hasChanged():
+		return StateImporting
+	case target.hasReadError:
+		return StateUnreadable
 	}
-	return prepared.progress
+	return StateUndersized
 }
 
 // findDataProblem returns why a style's files give no usable revision, or "" if they do or are still being imported.
-func (l *Library) findDataProblem(target *style) string {
+func (v *view) findDataProblem(target *style) string {
 	switch {
-	case l.snapshot == nil:
-		return l.scanProblem
+	case v.snapshot == nil:
+		return v.scanProblem
 	case target.snapshot == nil && target.name == dataset.DefaultStyle:
 		return "the data set has no default style; it needs the directories photos and sketches"
 	case target.snapshot == nil:
@@ -122,59 +167,70 @@ func (l *Library) findDataProblem(target *style) string {
 
 // ExplainDelay returns why WaitForBase would wait: a problem that needs the owner, or work in progress. Both are zero if it
 // would not. For an external model, modelName is empty and only the pairs count.
-func (l *Library) ExplainDelay(modelName, styleName string) (problem string, progress Progress) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	target := cmp.Or(l.styles[styleName], &style{name: styleName})
+func (c catalog) ExplainDelay(modelName, styleName string) (problem string, progress Progress) {
+	current := c.getView()
+	target := current.findStyle(styleName)
 	switch prepared := target.preparations[modelName]; {
 	case !target.isUsable():
-		return l.findDataProblem(target), cmp.Or(target.importing.progress, Progress{Stage: StageImport})
-	case modelName == "" || l.findBase(modelName, styleName) != nil:
+		return current.findDataProblem(target), cmp.Or(target.importing.getProgress(), Progress{Stage: StageImport})
+	case modelName == "" || current.findBase(modelName, styleName) != nil:
 		return "", Progress{}
 	case prepared == nil:
 		return "", Progress{Stage: StageTraining}
 	default:
-		return prepared.problem, cmp.Or(prepared.progress, Progress{Stage: StageTraining})
+		return prepared.problem, cmp.Or(prepared.getProgress(), Progress{Stage: StageTraining})
 	}
 }
 
 // GetScanProblem returns why the latest scan of the data set failed, or "".
-func (l *Library) GetScanProblem() string {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.scanProblem
+func (c catalog) GetScanProblem() string {
+	return c.getView().scanProblem
 }
 
 // ListAbsentSharedStyles returns the named styles that are shared and that the latest scan did not find.
-func (l *Library) ListAbsentSharedStyles() (names []string) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.snapshot == nil {
+func (c catalog) ListAbsentSharedStyles() (names []string) {
+	current := c.getView()
+	if current.snapshot == nil {
 		return nil
 	}
-	sharing := l.config.GetSharing()
+	sharing := current.getSharing()
 	for _, named := range sharing.GetStyles() {
-		if l.snapshot.Styles[named.GetStyle()] == nil && !consent.IsPrivate(sharing, named.GetStyle()) {
+		if current.snapshot.Styles[named.GetStyle()] == nil && !policy.IsPrivate(sharing, named.GetStyle()) {
 			names = append(names, named.GetStyle())
 		}
 	}
 	return names
 }
 
+// dismissalTable holds the Unix time of the latest DismissMissingDefaultStyle, in nanoseconds.
+var dismissalTable = records.NewTable[int64]("dismissed-styles")
+
+// DismissMissingDefaultStyle records that the present absence of the default style is intended.
+func (c catalog) DismissMissingDefaultStyle() error {
+	if !c.IsDefaultStyleMissing() {
+		return nil
+	}
+	return c.config.Records.Update(func(batch *records.Batch) error {
+		dismissalTable.Put(batch, dataset.DefaultStyle, time.Now().UnixNano())
+		return nil
+	})
+}
+
 // IsDefaultStyleMissing reports whether the default style is absent, together with enough pairs to train that have not moved to
 // a named style. The membership shows a move before its import, and the history excludes the pairs that were deleted earlier.
-func (l *Library) IsDefaultStyleMissing() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	target := l.styles[dataset.DefaultStyle]
-	if l.defaultPairCount < dataset.MinPairCount || (target != nil && target.isListed) {
+func (c catalog) IsDefaultStyleMissing() bool {
+	current := c.getView()
+	target := current.styles[dataset.DefaultStyle]
+	dismissedTimeNs, _, _ := dismissalTable.Get(c.config.Records, dataset.DefaultStyle) // After an error, the style counts as missing.
+	if (target != nil && target.isListed) ||
+		c.config.Decisions.GetPolicy().Membership.CountUnmovedSketches(dataset.DefaultStyle, dismissedTimeNs) < dataset.MinPairCount {
 		return false
 	}
-	if target == nil || len(target.history.Changes) == 0 {
+	if target == nil || len(target.history.changes) == 0 {
 		return true
 	}
 	missingPairs := target.history.listPairsSinceTrainable()
-	for _, other := range l.styles {
+	for _, other := range current.styles {
 		if other.isListed {
 			for id := range other.history.listLatestPairs() {
 				delete(missingPairs, id)
@@ -188,7 +244,7 @@ func (l *Library) IsDefaultStyleMissing() bool {
 func (h *history) listPairsSinceTrainable() map[uint64][]string {
 	current, removed := map[uint64][]string{}, map[uint64][]string{}
 	wasTrainable := false
-	for _, step := range h.Changes {
+	for _, step := range h.changes {
 		maps.Copy(current, step.Added)
 		for _, id := range step.Removed {
 			removed[id] = current[id]
@@ -206,25 +262,23 @@ func (h *history) listPairsSinceTrainable() map[uint64][]string {
 }
 
 // IsRestarting reports whether an earlier run has imported a style, and the first scan of this one has not ended.
-func (l *Library) IsRestarting() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.finishedScanCount == 0 && slices.ContainsFunc(l.listStyles(), func(target *style) bool { return target.historyPairCount > 0 })
+func (c catalog) IsRestarting() bool {
+	current := c.getView()
+	return current.finishedScanCount == 0 && slices.ContainsFunc(current.listStyles(), func(target *style) bool { return target.historyPairCount > 0 })
 }
 
 // IsReady reports whether at least one style is usable, and every usable one has the bases of its prepared models.
-func (l *Library) IsReady() (isReady bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, target := range l.styles {
+func (c catalog) IsReady() (isReady bool) {
+	current := c.getView()
+	for _, target := range current.styles {
 		if !target.isUsable() {
 			if target.hasChanged() && target.importing.problem == "" {
 				return false
 			}
 			continue
 		}
-		if slices.ContainsFunc(l.listPreparedModels(target), func(name string) bool {
-			return l.findBase(name, target.name) == nil
+		if slices.ContainsFunc(current.listPreparedModels(target), func(name string) bool {
+			return current.findBase(name, target.name) == nil
 		}) {
 			return false
 		}
@@ -234,23 +288,40 @@ func (l *Library) IsReady() (isReady bool) {
 }
 
 // SelectModel returns the built-in model that suits a style, or why the style cannot train. It waits only for the first scan.
-func (l *Library) SelectModel(ctx context.Context, styleName string) (string, error) {
-	var modelName, problem string
-	var snapshot StyleSnapshot
-	var lastImageSize int
-	err := l.waitUntil(ctx, func() bool {
-		target := cmp.Or(l.styles[styleName], &style{name: styleName})
-		lastImageSize = target.imageSize
-		if snapshot, problem = target.snapshot, l.findDataProblem(target); target.isUsable() {
-			modelName = target.revision.defaultModel
-		}
-		return l.snapshot != nil || problem != ""
-	})
-	switch {
-	case err != nil || modelName != "":
-		return modelName, err
-	case problem != "":
+func (c catalog) SelectModel(ctx context.Context, styleName string) (string, error) {
+	current, err := c.waitUntil(ctx, func(current *view) bool { return current.finishedScanCount > 0 })
+	target := current.findStyle(styleName)
+	if err != nil {
+		return "", err
+	} else if target.isUsable() {
+		return target.revision.defaultModel, nil
+	} else if problem := current.findDataProblem(target); problem != "" {
 		return "", apiv1.NewInvalidRequest("this studio cannot train: %s", problem)
 	}
-	return l.selectDefaultModel(cmp.Or(l.measureImageSize(snapshot), lastImageSize)).GetName(), nil
+	return c.measureStyle(styleName, target.snapshot).GetName(), nil
+}
+
+// GetRevision returns the revision of the style's current pairs, or 0 if the style is not usable.
+func (c catalog) GetRevision(styleName string) uint64 {
+	return cmp.Or(c.getView().findRevision(styleName), &revision{}).number
+}
+
+// GetLatestRevision returns the revision of the style's last import, or 0 if that had no pair or the style is absent. Unlike
+// GetRevision, it stays while the next import is pending, as throughout a pause, and while there are too few pairs.
+func (c catalog) GetLatestRevision(styleName string) uint64 {
+	if target := c.getView().findStyle(styleName); target.snapshot != nil && target.historyPairCount > 0 {
+		return target.history.getLatestChange().Revision
+	}
+	return 0
+}
+
+// GetLastKnownRevision is GetLatestRevision for the comparison with a mix's revision. A style whose pairs are all gone has the
+// revision of the empty set, and one in a data set that cannot be scanned keeps its last. It is 0 if no pair has been imported.
+func (c catalog) GetLastKnownRevision(styleName string) uint64 {
+	current := c.getView()
+	target := current.findStyle(styleName)
+	if len(target.history.changes) > 0 && target.snapshot == nil && current.snapshot != nil {
+		return ComputeRevision(nil)
+	}
+	return target.history.getLatestChange().Revision
 }

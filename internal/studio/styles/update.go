@@ -13,72 +13,64 @@ import (
 const maxRunCount = 2
 
 // waitForImport returns once the style's revision has every pair that its directory has now, or the import has failed.
-func (l *Library) waitForImport(ctx context.Context, styleName string) error {
-	l.requireNewScan()
-	if err := l.waitForRequiredScan(ctx); err != nil {
+func (p *preparer) waitForImport(ctx context.Context, styleName string) error {
+	if err := p.waitForScan(ctx, p.requireScan()); err != nil {
 		return err
 	}
 	var latest *revision
 	runCount := -1
-	return l.waitUntil(ctx, func() bool {
-		if current := l.findRevision(styleName); current != latest {
-			latest, runCount = current, runCount+1
+	_, err := p.waitForWork(ctx, baseKey{styleName: styleName}, func(current *view) bool {
+		if imported := current.findRevision(styleName); imported != latest {
+			latest, runCount = imported, runCount+1
 		}
-		return runCount >= maxRunCount || !l.isImportPending(styleName)
+		return runCount >= maxRunCount || !current.findStyle(styleName).isImportPending()
 	})
-}
-
-// isImportPending requires the mutex.
-func (l *Library) isImportPending(styleName string) bool {
-	target := l.styles[styleName]
-	return target != nil && target.hasChanged() && target.importing.problem == ""
+	return err
 }
 
 // WaitForUpdate returns once the style's base has every pair that the style has now, or its update has failed.
-func (l *Library) WaitForUpdate(ctx context.Context, modelName, styleName string) error {
-	key := baseKey{modelName, styleName}
-	l.addWaiters(key, 1)
-	defer l.addWaiters(key, -1)
-	if err := l.waitForImport(ctx, styleName); err != nil {
+func (p *preparer) WaitForUpdate(ctx context.Context, modelName, styleName string) error {
+	if err := p.waitForImport(ctx, styleName); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(l.config.Models, func(builtIn training.Model) bool { return builtIn.GetName() == modelName }) {
+	if !slices.ContainsFunc(p.config.Models, func(builtIn training.Model) bool { return builtIn.GetName() == modelName }) {
 		return nil
 	}
 	var latest *Base
 	runCount := -1
-	return l.waitUntil(ctx, func() bool {
-		// After a restart, the stored base is not in memory, and it may lack pairs too.
-		if l.requestBase(modelName, styleName) == nil {
-			return l.findRevision(styleName) == nil || l.styles[styleName].preparations[modelName].problem != ""
+	_, err := p.waitForWork(ctx, baseKey{modelName, styleName}, func(current *view) bool {
+		base := current.findBase(modelName, styleName)
+		if base == nil { // After a restart, the stored base is not in memory, and it may lack pairs too.
+			prepared := current.findStyle(styleName).preparations[modelName]
+			return current.findRevision(styleName) == nil || (prepared != nil && prepared.problem != "")
 		}
-		if base := l.findBase(modelName, styleName); base != latest {
+		if base != latest {
 			latest, runCount = base, runCount+1
 		}
-		return runCount >= maxRunCount || l.findUpdate(modelName, styleName) == nil
+		return runCount >= maxRunCount || current.findUpdate(modelName, styleName) == nil
 	})
+	return err
 }
 
 // ExplainUpdate returns the progress for which WaitForUpdate waits, or the zero value.
-func (l *Library) ExplainUpdate(modelName, styleName string) Progress {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.isImportPending(styleName) {
-		return cmp.Or(l.styles[styleName].importing.progress, Progress{Stage: StageImport})
+func (p *preparer) ExplainUpdate(modelName, styleName string) Progress {
+	current := p.getView()
+	if target := current.findStyle(styleName); target.isImportPending() {
+		return cmp.Or(target.importing.getProgress(), Progress{Stage: StageImport})
 	}
-	if prepared := l.findUpdate(modelName, styleName); prepared != nil {
-		return cmp.Or(prepared.progress, Progress{Stage: StageTraining})
+	if prepared := current.findUpdate(modelName, styleName); prepared != nil {
+		return cmp.Or(prepared.getProgress(), Progress{Stage: StageTraining})
 	}
 	return Progress{}
 }
 
-// findUpdate returns the preparation of a valid base that lacks added pairs, unless its update has failed. It requires the mutex.
-func (l *Library) findUpdate(modelName, styleName string) *preparation {
-	base, current := l.findBase(modelName, styleName), l.findRevision(styleName)
+// findUpdate returns the preparation of a valid base that lacks added pairs, unless its update has failed.
+func (v *view) findUpdate(modelName, styleName string) *preparation {
+	base, current := v.findBase(modelName, styleName), v.findRevision(styleName)
 	if base == nil || current == nil || base.GetRevision() == current.number {
 		return nil
 	}
-	if prepared := l.styles[styleName].preparations[modelName]; prepared.problem == "" {
+	if prepared := v.styles[styleName].preparations[modelName]; prepared.problem == "" {
 		return prepared
 	}
 	return nil

@@ -2,12 +2,12 @@ package styles
 
 import (
 	"context"
-	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/clock"
-	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
 const (
@@ -19,64 +19,66 @@ const (
 	uploadCheckInterval = 100 * time.Millisecond
 )
 
+// uploadGuard decides whether what was learned may still be uploaded.
+type uploadGuard struct {
+	*state
+	// fullCheckMutex is held during checkUnwatchedFiles.
+	fullCheckMutex        sync.Mutex
+	startedFullCheckCount atomic.Uint64
+	fullCheckEndTime      atomic.Pointer[time.Time]
+	// changeCheckMutex makes concurrent uploads share one check for changes, and guards nextDirectoryCheckTime.
+	changeCheckMutex       sync.Mutex
+	nextDirectoryCheckTime time.Time
+}
+
 // CheckSourcesOnDisk is CheckSources, but it also sees the changes since the latest periodic scan. If some files are not
 // watched, it first waits for the coordinator.
-func (l *Library) CheckSourcesOnDisk(ctx context.Context, styleName string, sources []*apiv1.PairSource) error {
-	for l.isUnwatchedAndOffline() {
+func (g *uploadGuard) CheckSourcesOnDisk(ctx context.Context, styleName string, sources []*apiv1.PairSource) error {
+	for g.isUnwatchedAndOffline() {
 		if err := clock.Sleep(ctx, uploadCheckInterval); err != nil {
 			return err
 		}
 	}
-	l.checkUnwatchedFiles()
-	if err := l.waitForCurrentScan(ctx); err != nil {
+	g.checkUnwatchedFiles()
+	if err := g.waitForCurrentScan(ctx); err != nil {
 		return err
 	}
-	return l.CheckSources(ctx, styleName, sources)
+	return g.waitForValidity(ctx, styleName, sources, (*view).validateUpload)
 }
 
 // RunWhileValid calls upload if sources are valid, and cancels it as soon as they are no longer known to be. It does not wait
 // for the import that decides whether they are invalid, so the error is then context.Canceled. If some files are not watched,
 // it also cancels upload in an outage, so that the check of all files precedes the next attempt.
-func (l *Library) RunWhileValid(
+func (g *uploadGuard) RunWhileValid(
 	ctx context.Context, styleName string, sources []*apiv1.PairSource, upload func(context.Context) error,
 ) error {
 	// The caller's CheckSourcesOnDisk is still current unless the upload had to wait for the uplink.
-	if endTime := l.fullCheckEndTime.Load(); endTime == nil || time.Since(*endTime) > uploadCheckInterval {
-		l.checkUnwatchedFiles()
+	if endTime := g.fullCheckEndTime.Load(); endTime == nil || time.Since(*endTime) > uploadCheckInterval {
+		g.checkUnwatchedFiles()
 	}
-	if err := l.waitForCurrentScan(ctx); err != nil {
+	if err := g.waitForCurrentScan(ctx); err != nil {
 		return err
 	}
-	mustAbort := func() bool {
-		return l.validateSources(styleName, sources) != sourcesValid || slices.ContainsFunc(sources, func(source *apiv1.PairSource) bool {
-			return l.snapshot.hasChangedFile[source.GetStyle()]
-		})
-	}
-	l.mutex.Lock()
-	isAborted := mustAbort()
-	l.mutex.Unlock()
-	if isAborted {
+	mustAbort := func(current *view) bool { return current.validateUpload(styleName, sources) != sourcesValid }
+	if mustAbort(g.getView()) {
 		return context.Canceled
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	l.config.Group.StartGoroutine(func() {
+	g.config.Group.StartGoroutine(func() {
 		defer cancel()
 		for onlineTime := time.Now(); time.Since(onlineTime) < maxUnwatchedOutage; {
 			intervalCtx, cancelInterval := context.WithTimeout(ctx, uploadCheckInterval)
-			err := l.waitUntil(intervalCtx, mustAbort)
+			_, err := g.waitUntil(intervalCtx, mustAbort)
 			cancelInterval()
 			if err == nil || ctx.Err() != nil {
 				return
 			}
-			l.checkUnwatchedFiles()
-			l.mutex.Lock()
-			isAborted := mustAbort()
-			l.mutex.Unlock()
-			if isAborted || l.waitForCurrentScan(ctx) != nil {
+			g.checkUnwatchedFiles()
+			if mustAbort(g.getView()) || g.waitForCurrentScan(ctx) != nil {
 				return
 			}
-			if !l.isUnwatchedAndOffline() {
+			if !g.isUnwatchedAndOffline() {
 				onlineTime = time.Now()
 			}
 		}
@@ -84,58 +86,48 @@ func (l *Library) RunWhileValid(
 	return upload(ctx)
 }
 
-// getListing returns nil unless the latest scan has read a directory.
-func (l *Library) getListing() *dataset.Listing {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.snapshot == nil {
-		return nil
-	}
-	return l.snapshot.listing
-}
-
-func (l *Library) isUnwatchedAndOffline() bool {
-	listing := l.getListing()
-	return listing != nil && !listing.IsWatched && !l.config.IsConnected()
+func (g *uploadGuard) isUnwatchedAndOffline() bool {
+	listing := g.getView().getListing()
+	return listing != nil && !listing.IsWatched && !g.config.Decisions.GetPolicy().IsSynchronized
 }
 
 // checkUnwatchedFiles returns after a check of all files that began during the call. Concurrent calls share one.
-func (l *Library) checkUnwatchedFiles() {
-	earlierCount := l.startedFullCheckCount.Load()
-	l.fullCheckMutex.Lock()
-	defer l.fullCheckMutex.Unlock()
-	listing := l.getListing()
-	if listing == nil || listing.IsWatched || !l.startedFullCheckCount.CompareAndSwap(earlierCount, earlierCount+1) {
+func (g *uploadGuard) checkUnwatchedFiles() {
+	earlierCount := g.startedFullCheckCount.Load()
+	g.fullCheckMutex.Lock()
+	defer g.fullCheckMutex.Unlock()
+	listing := g.getView().getListing()
+	if listing == nil || listing.IsWatched || !g.startedFullCheckCount.CompareAndSwap(earlierCount, earlierCount+1) {
 		return
 	}
 	hasChangedFile := map[string]bool{}
 	for _, listed := range listing.Styles {
 		// Other uploads rely on this check, so it ends only with the agent.
-		if listed.HasChangedFile(l.config.Group.GetContext()) {
+		if listed.HasChangedFile(g.config.Group.GetContext()) {
 			hasChangedFile[listed.Name] = true
 		}
 	}
 	if len(hasChangedFile) > 0 || listing.HasChangedDirectory() {
-		l.requireNewScan()
-		l.mutex.Lock()
-		if l.snapshot != nil && l.snapshot.listing == listing {
-			l.snapshot.hasChangedFile = hasChangedFile
-		}
-		l.mutex.Unlock()
+		g.updateView(func(next *view) {
+			if next.requiredScanCount = g.requestScan(); next.getListing() == listing {
+				next.changedStyles = hasChangedFile
+			}
+		})
 	}
-	l.fullCheckEndTime.Store(new(time.Now()))
+	g.fullCheckEndTime.Store(new(time.Now()))
 }
 
-// waitForCurrentScan returns after a new scan if the watcher or a directory shows a change since the latest one, and otherwise at once.
-func (l *Library) waitForCurrentScan(ctx context.Context) error {
-	l.changeCheckMutex.Lock()
-	listing := l.getListing()
-	if listing != nil && (l.watcher.DrainEvents() || listing.HasChangedLayout() ||
-		runCheckIfDue(&l.nextDirectoryCheckTime, listing.HasChangedDirectory)) {
-		l.requireNewScan()
+// waitForCurrentScan returns after a new scan if the watcher, a directory or the log shows a change since the latest one, and otherwise at once.
+func (g *uploadGuard) waitForCurrentScan(ctx context.Context) error {
+	g.changeCheckMutex.Lock()
+	current := g.getView()
+	if listing := current.getListing(); listing != nil && (g.watcher.DrainEvents() || listing.HasChangedLayout() ||
+		current.snapshot.membership != g.config.Decisions.GetPolicy().Membership ||
+		runCheckIfDue(&g.nextDirectoryCheckTime, listing.HasChangedDirectory)) {
+		g.requireScan()
 	}
-	l.changeCheckMutex.Unlock()
-	return l.waitForRequiredScan(ctx)
+	g.changeCheckMutex.Unlock()
+	return g.waitForScan(ctx, g.getView().requiredScanCount)
 }
 
 // runCheckIfDue returns false before nextTime.
@@ -146,19 +138,4 @@ func runCheckIfDue(nextTime *time.Time, hasChanged func() bool) bool {
 	}
 	defer func() { *nextTime = start.Add(changeCheckIntervalFactor * time.Since(start)) }()
 	return hasChanged()
-}
-
-// requireNewScan makes waitForRequiredScan wait for a scan that starts after this call.
-func (l *Library) requireNewScan() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.requiredScanCount = l.startedScanCount.Load() + 1
-	l.RequestScan()
-}
-
-func (l *Library) waitForRequiredScan(ctx context.Context) error {
-	l.mutex.Lock()
-	requiredScanCount := l.requiredScanCount
-	l.mutex.Unlock()
-	return l.waitUntil(ctx, func() bool { return l.finishedScanCount >= requiredScanCount })
 }

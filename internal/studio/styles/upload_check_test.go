@@ -18,14 +18,14 @@ func (f *fixture) startWithUnwatchedFile() (sources []*apiv1.PairSource, overwri
 	path, target := filepath.Join(f.directory, "sketches/000003.png"), filepath.Join(f.t.TempDir(), "sketch.png")
 	require.NoError(f.t, errors.Join(os.Rename(path, target), os.Symlink(target, path)))
 	f.restartLibrary()
-	return f.FindBase(smallModel, "").Sources, func() { require.NoError(f.t, os.WriteFile(target, []byte("other content"), 0o600)) }
+	return f.FindBase(smallModel, "").Sources, func() { require.NoError(f.t, f.overwriteSketch(target)) }
 }
 
 func TestUploadEndsAtTheFirstCheckAfterAnUnwatchedFileHasChanged(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		sources, overwriteFile := f.startWithUnwatchedFile()
 		// The pending scan must not delay the abort, as it would on a slow file system.
-		f.scanTrigger = nil
+		f.state.scanTrigger = nil
 		start := time.Now()
 		require.ErrorIs(t, f.RunWhileValid(t.Context(), "", sources, func(ctx context.Context) error {
 			overwriteFile()
@@ -39,7 +39,7 @@ func TestUploadEndsAtTheFirstCheckAfterAnUnwatchedFileHasChanged(t *testing.T) {
 func TestUploadOfUnwatchedFilesIsCheckedAgainAfterAnOutage(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		sources, overwriteFile := f.startWithUnwatchedFile()
-		f.isOffline.Store(true)
+		f.setOffline(true)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*maxUnwatchedOutage)
 		defer cancel()
 		require.ErrorIs(t, f.RunWhileValid(ctx, "", sources, func(ctx context.Context) error {
@@ -48,7 +48,7 @@ func TestUploadOfUnwatchedFilesIsCheckedAgainAfterAnOutage(t *testing.T) {
 		}), context.Canceled)
 		time.AfterFunc(maxUnwatchedOutage+uploadCheckInterval/2, func() {
 			overwriteFile()
-			f.isOffline.Store(false)
+			f.setOffline(false)
 		})
 		require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "", sources), ErrInvalidSources)
 	})

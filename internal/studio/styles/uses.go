@@ -9,18 +9,30 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
+// lineage answers which revisions had a pair, and which styles have the pairs of a revision now.
+type lineage struct{ *state }
+
+// listHistories returns the histories by style.
+func (v *view) listHistories() map[string]*history {
+	histories := map[string]*history{}
+	for name, target := range v.styles {
+		histories[name] = target.history
+	}
+	return histories
+}
+
 // ListRevisionsWithPairs returns, by style, the revisions that had a pair which is or was at or below one of paths, wherever it
 // was then, or an earlier version of such a pair. paths are as in dataset.NewPathSet.
 // It fails if one of them has never had a photo.
-func (l *Library) ListRevisionsWithPairs(ctx context.Context, paths []string) (map[string][]uint64, error) {
+func (l lineage) ListRevisionsWithPairs(ctx context.Context, paths []string) (map[string][]uint64, error) {
 	relativePaths := paths
 	if directory, isDirectory := l.config.Data.(DirectorySource); isDirectory {
 		relativePaths = dataset.MakePathsRelative(string(directory), paths)
 	}
-	histories, set := l.listHistories(), dataset.NewPathSet(relativePaths)
+	histories, set := l.getView().listHistories(), dataset.NewPathSet(relativePaths)
 	idsByPath := map[string][]uint64{}
 	for _, content := range histories {
-		for _, step := range content.Changes {
+		for _, step := range content.changes {
 			for id, photoPaths := range step.Added {
 				for _, photoPath := range photoPaths {
 					idsByPath[photoPath] = append(idsByPath[photoPath], id)
@@ -29,7 +41,7 @@ func (l *Library) ListRevisionsWithPairs(ctx context.Context, paths []string) (m
 		}
 	}
 	// A pair that is held back, or that was moved during a pause, has not been imported at its present path.
-	if listing := l.getListing(); listing != nil {
+	if listing := l.getView().getListing(); listing != nil {
 		computed, err := listing.ComputeEntryIDs(ctx, func(photoPath string) bool {
 			return idsByPath[photoPath] == nil && len(set.FindContaining(photoPath)) > 0
 		})
@@ -87,22 +99,19 @@ func (s Successors) ListSourceStyles() (names []string) {
 }
 
 // HasRevision reports whether the style's history knows the pairs of a revision. It does not after the loss of its file.
-func (l *Library) HasRevision(styleName string, revision uint64) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	target := l.styles[styleName]
-	return target != nil && slices.ContainsFunc(target.history.Changes, func(step change) bool { return step.Revision == revision })
+func (l lineage) HasRevision(styleName string, revision uint64) bool {
+	return slices.ContainsFunc(l.getView().findStyle(styleName).history.changes, func(step Change) bool { return step.Revision == revision })
 }
 
 // listPresentPairs returns the latest pairs of each style that is in the data set, and their union.
-func (l *Library) listPresentPairs(
+func (l lineage) listPresentPairs(
 	histories map[string]*history,
 ) (presentPairs map[string]map[uint64][]string, isPresent map[uint64][]string) {
 	presentPairs, isPresent = map[string]map[uint64][]string{}, map[uint64][]string{}
-	for _, status := range l.ListStyles() {
-		if content := histories[status.Name]; content != nil {
-			presentPairs[status.Name] = content.listLatestPairs()
-			maps.Copy(isPresent, presentPairs[status.Name])
+	for name, target := range l.getView().styles {
+		if content := histories[name]; content != nil && target.isListed {
+			presentPairs[name] = content.listLatestPairs()
+			maps.Copy(isPresent, presentPairs[name])
 		}
 	}
 	return presentPairs, isPresent
@@ -110,41 +119,33 @@ func (l *Library) listPresentPairs(
 
 // ListUncertainRevisions returns, by style, the revisions with a pair that is in no style now, or that may be gone because its
 // style awaits an import. An edit of both files with a move leaves nothing of a pair, so any present one may be its new version.
-func (l *Library) ListUncertainRevisions() map[string][]uint64 {
-	histories, isVerified := map[string]*history{}, map[string]bool{}
-	l.mutex.Lock()
-	for name, target := range l.styles {
-		histories[name], isVerified[name] = target.history, target.isVerified
-	}
-	l.mutex.Unlock()
-	presentPairs, revisions := map[uint64][]string{}, map[string][]uint64{}
-	for name, content := range histories {
-		if isVerified[name] {
-			maps.Copy(presentPairs, content.listLatestPairs())
+func (l lineage) ListUncertainRevisions() map[string][]uint64 {
+	styles, presentPairs, revisions := l.getView().styles, map[uint64][]string{}, map[string][]uint64{}
+	for _, target := range styles {
+		if target.isVerified {
+			maps.Copy(presentPairs, target.history.listLatestPairs())
 		}
 	}
-	for name, content := range histories {
-		revisions[name] = content.listRevisions(func(id uint64) bool { return presentPairs[id] == nil })
+	for name, target := range styles {
+		revisions[name] = target.history.listRevisions(func(id uint64) bool { return presentPairs[id] == nil })
 	}
 	return revisions
 }
 
 // FindSuccessors compares every revision with the latest one of each style that is in the data set. An edited pair also
 // stands for its earlier versions.
-func (l *Library) FindSuccessors() Successors { return l.computeSuccessors(l.listHistories()) }
+func (l lineage) FindSuccessors() Successors { return l.computeSuccessors(l.getView().listHistories()) }
 
 // FindExpectedSuccessors is FindSuccessors with the pairs that await an import, which a pause can delay for days. It identifies
 // them by their paths. Only for hashedStyle, which may be nil, does it also read the files at new paths, as that can take minutes.
-func (l *Library) FindExpectedSuccessors(ctx context.Context, hashedStyle *string) (Successors, error) {
+func (l lineage) FindExpectedSuccessors(ctx context.Context, hashedStyle *string) (Successors, error) {
 	histories, pendingStyles := map[string]*history{}, map[string]*dataset.Style{}
-	l.mutex.Lock()
-	for name, target := range l.styles {
+	for name, target := range l.getView().styles {
 		histories[name] = target.history
 		if listed, isListed := target.snapshot.(*dataset.Style); isListed && target.hasChanged() {
 			pendingStyles[name] = listed
 		}
 	}
-	l.mutex.Unlock()
 	idsByPath, latestEntries := map[string][]uint64{}, map[string][]dataset.Entry{}
 	for name, content := range histories {
 		for id, photoPaths := range content.listLatestPairs() {
@@ -163,12 +164,12 @@ func (l *Library) FindExpectedSuccessors(ctx context.Context, hashedStyle *strin
 		if !isHashed {
 			entries = append(entries, latestEntries[name]...) // They may only have been renamed.
 		}
-		histories[name] = histories[name].addRevision(entries).addFileDigests(entries)
+		histories[name] = histories[name].addRevision(entries, nil)
 	}
 	return l.computeSuccessors(histories), nil
 }
 
-func (l *Library) computeSuccessors(histories map[string]*history) Successors {
+func (l lineage) computeSuccessors(histories map[string]*history) Successors {
 	successors := Successors{}
 	presentPairs, isPresent := l.listPresentPairs(histories)
 	links, idsByStyle := findPredecessors(histories, isPresent), map[string]map[uint64]bool{}

@@ -82,7 +82,7 @@ func TestUsesFollowAPairThatWasEditedAndThenMoved(t *testing.T) {
 }
 
 func TestPairIsNoEditOfOneThatHasMovedFromItsPath(t *testing.T) {
-	moved := &history{Changes: []change{
+	moved := &history{changes: []Change{
 		{Added: map[uint64][]string{1: {"a"}}}, {Added: map[uint64][]string{1: {"b"}, 2: {"a"}}}, {Removed: []uint64{1}},
 	}}
 	require.Empty(t, findPredecessors(map[string]*history{"": moved}, map[uint64][]string{2: {"a"}}))
@@ -111,6 +111,7 @@ func TestRevisionOfAPairThatIsEditedAndMovedBetweenTwoImportsIsUncertain(t *test
 			require.Equal(t, revisions, f.listRevisions("client")[""])
 			require.Equal(t, revisions, f.ListUncertainRevisions()[""])
 		}
+		f.advancePastDirectoryDelay()
 		require.Subset(t, f.listRevisions("renamed")[""], revisions)
 	})
 }
@@ -154,7 +155,7 @@ func TestStylesAndSuccessorsSurviveARestartWithoutTheDataDirectory(t *testing.T)
 		f.writeDefinition("anna.txt", "client")
 		f.writeDefinition("removed.txt", "season")
 		f.advanceToNextScan()
-		require.NoError(t, f.RemoveStyle(t.Context(), "removed"))
+		require.NoError(t, f.RemoveStyle(t.Context(), "owner", "removed"))
 		f.advanceToNextScan()
 		f.removeFiles(".")
 		for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {

@@ -12,7 +12,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
@@ -153,7 +152,7 @@ func TestSharingFormKeepsItsStyleWhileThatIsAbsent(t *testing.T) {
 	require.Empty(t, paris.getStatus().GetSharing().GetStyles())
 }
 
-func TestKnownBugAbsentPrivateDefaultStyleIsNotTheStartingStyle(t *testing.T) {
+func TestAbsentPrivateDefaultStyleIsTheStartingStyle(t *testing.T) {
 	t.Parallel()
 	page, paris := browsertest.OpenPage(t), startStudioWithNamedStyle(t)
 	studiotest.CallMethod(t, paris.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}})
@@ -162,11 +161,7 @@ func TestKnownBugAbsentPrivateDefaultStyleIsNotTheStartingStyle(t *testing.T) {
 	page.WaitForText(".account", "owner")
 	page.Navigate(paris.URL + "/#/new")
 	page.WaitForText("button", "Start mixing")
-	var violation error
-	if style := browsertest.Evaluate[string](page, `document.querySelector("form.new-mix select:has([value=maria])").value`); style != "" {
-		violation = fmt.Errorf("the mix starts from style %q, expected the default style", style)
-	}
-	knownbug.ExpectFailure(t, "absent-private-default", violation)
+	require.Empty(t, browsertest.Evaluate[string](page, `document.querySelector("form.new-mix select:has([value=maria])").value`))
 }
 
 func TestSharingFormFollowsARenameThatChangesOnlyTheCase(t *testing.T) {

@@ -93,6 +93,7 @@ const (
 	Reason_REASON_UNREADABLE_STYLE Reason = 8
 	Reason_REASON_UNMATCHED_LINE   Reason = 9
 	Reason_REASON_NEW_DIRECTORY    Reason = 10
+	Reason_REASON_UNDECODED_STYLE  Reason = 11
 )
 
 // Enum value maps for Reason.
@@ -109,6 +110,7 @@ var (
 		8:  "REASON_UNREADABLE_STYLE",
 		9:  "REASON_UNMATCHED_LINE",
 		10: "REASON_NEW_DIRECTORY",
+		11: "REASON_UNDECODED_STYLE",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":      0,
@@ -122,6 +124,7 @@ var (
 		"REASON_UNREADABLE_STYLE": 8,
 		"REASON_UNMATCHED_LINE":   9,
 		"REASON_NEW_DIRECTORY":    10,
+		"REASON_UNDECODED_STYLE":  11,
 	}
 )
 
@@ -154,12 +157,14 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 
 // Change is the payload of one record of the decision log. Its fields apply in their order.
 type Change struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Styles        []*Style               `protobuf:"bytes,1,rep,name=styles,proto3" json:"styles,omitempty"`
-	Sketches      []*Sketch              `protobuf:"bytes,2,rep,name=sketches,proto3" json:"sketches,omitempty"`
-	Assignments   []*Assignment          `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Styles      []*Style               `protobuf:"bytes,1,rep,name=styles,proto3" json:"styles,omitempty"`
+	Sketches    []*Sketch              `protobuf:"bytes,2,rep,name=sketches,proto3" json:"sketches,omitempty"`
+	Assignments []*Assignment          `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	// Whether every new drawing of a shared style needs a release. Only a widening clears it.
+	HoldsAdditions *bool `protobuf:"varint,4,opt,name=holds_additions,json=holdsAdditions,proto3,oneof" json:"holds_additions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -211,6 +216,13 @@ func (x *Change) GetAssignments() []*Assignment {
 		return x.Assignments
 	}
 	return nil
+}
+
+func (x *Change) GetHoldsAdditions() bool {
+	if x != nil && x.HoldsAdditions != nil {
+		return *x.HoldsAdditions
+	}
+	return false
 }
 
 // Style replaces the record with the same name and generation, which together are the style's permanent ID.
@@ -440,7 +452,7 @@ type Assignment struct {
 	ChangeTimeNs int64 `protobuf:"varint,6,opt,name=change_time_ns,json=changeTimeNs,proto3" json:"change_time_ns,omitempty"`
 	// is_released is set once the owner has ended a hold or a delay.
 	IsReleased bool `protobuf:"varint,7,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
-	// The remaining fields explain a hold.
+	// The remaining fields explain a hold or a delay.
 	Reason        Reason `protobuf:"varint,8,opt,name=reason,proto3,enum=sketchmix.studio.membership.Reason" json:"reason,omitempty"`
 	OriginStyleId string `protobuf:"bytes,9,opt,name=origin_style_id,json=originStyleId,proto3" json:"origin_style_id,omitempty"`
 	RelatedPath   string `protobuf:"bytes,10,opt,name=related_path,json=relatedPath,proto3" json:"related_path,omitempty"`
@@ -614,11 +626,13 @@ var File_internal_studio_membership_membershippb_membership_proto protoreflect.F
 
 const file_internal_studio_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"8internal/studio/membership/membershippb/membership.proto\x12\x1bsketchmix.studio.membership\x1a\x13api/v1/studio.proto\"\xd0\x01\n" +
+	"8internal/studio/membership/membershippb/membership.proto\x12\x1bsketchmix.studio.membership\x1a\x13api/v1/studio.proto\"\x92\x02\n" +
 	"\x06Change\x12:\n" +
 	"\x06styles\x18\x01 \x03(\v2\".sketchmix.studio.membership.StyleR\x06styles\x12?\n" +
 	"\bsketches\x18\x02 \x03(\v2#.sketchmix.studio.membership.SketchR\bsketches\x12I\n" +
-	"\vassignments\x18\x03 \x03(\v2'.sketchmix.studio.membership.AssignmentR\vassignments\"\x9b\x02\n" +
+	"\vassignments\x18\x03 \x03(\v2'.sketchmix.studio.membership.AssignmentR\vassignments\x12,\n" +
+	"\x0fholds_additions\x18\x04 \x01(\bH\x00R\x0eholdsAdditions\x88\x01\x01B\x12\n" +
+	"\x10_holds_additions\"\x9b\x02\n" +
 	"\x05Style\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -663,7 +677,7 @@ const file_internal_studio_membership_membershippb_membership_proto_rawDesc = ""
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATUS_WAITING\x10\x01\x12\x13\n" +
 	"\x0fSTATUS_ASSIGNED\x10\x02\x12\x0f\n" +
-	"\vSTATUS_HELD\x10\x03*\x9a\x02\n" +
+	"\vSTATUS_HELD\x10\x03*\xb6\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_OTHER_STYLE\x10\x01\x12\x15\n" +
@@ -676,7 +690,8 @@ const file_internal_studio_membership_membershippb_membership_proto_rawDesc = ""
 	"\x17REASON_UNREADABLE_STYLE\x10\b\x12\x19\n" +
 	"\x15REASON_UNMATCHED_LINE\x10\t\x12\x18\n" +
 	"\x14REASON_NEW_DIRECTORY\x10\n" +
-	"BHZFgithub.com/sketchmix/sketchmix/internal/studio/membership/membershippbb\x06proto3"
+	"\x12\x1a\n" +
+	"\x16REASON_UNDECODED_STYLE\x10\vBHZFgithub.com/sketchmix/sketchmix/internal/studio/membership/membershippbb\x06proto3"
 
 var (
 	file_internal_studio_membership_membershippb_membership_proto_rawDescOnce sync.Once
@@ -724,6 +739,7 @@ func file_internal_studio_membership_membershippb_membership_proto_init() {
 	if File_internal_studio_membership_membershippb_membership_proto != nil {
 		return
 	}
+	file_internal_studio_membership_membershippb_membership_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

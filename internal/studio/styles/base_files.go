@@ -1,0 +1,66 @@
+package styles
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
+)
+
+// File names hold a style's name in hexadecimal, because many file systems ignore case or change Unicode normalization.
+const (
+	baseExtension, checkpointExtension = ".base", ".checkpoint"
+	baseFormatVersion                  = 2
+)
+
+func (c *Config) getBasePath(styleName, modelName, extension string) string {
+	return filepath.Join(pki.GetStateDirectory(c.Home), "bases", fmt.Sprintf("%s-%x%s", modelName, styleName, extension))
+}
+
+// readStoredBase returns nil if the file is absent, damaged or of another format version.
+func (c *Config) readStoredBase(key baseKey, extension string) (*apiv1.StoredBase, error) {
+	encoded, err := blobfile.Read(c.getBasePath(key.styleName, key.modelName, extension))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blobfile.ErrDamaged) {
+		return nil, err
+	}
+	stored := &apiv1.StoredBase{}
+	if proto.Unmarshal(encoded, stored) != nil || stored.GetFormatVersion() != baseFormatVersion {
+		return nil, nil
+	}
+	return stored, nil
+}
+
+func (c *Config) writeStoredBase(key baseKey, extension string, stored *apiv1.StoredBase) error {
+	stored.FormatVersion = baseFormatVersion
+	encoded, err := proto.Marshal(stored)
+	path := c.getBasePath(key.styleName, key.modelName, extension)
+	if err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
+		return err
+	}
+	return blobfile.Write(path, encoded)
+}
+
+// removeBases removes a style's bases and checkpoints, except those of retainedModel.
+func (c *Config) removeBases(styleName, retainedModel string) (err error) {
+	for _, candidate := range c.Models {
+		if name := candidate.GetName(); name != retainedModel {
+			err = errors.Join(err, removeFile(c.getBasePath(styleName, name, baseExtension)),
+				removeFile(c.getBasePath(styleName, name, checkpointExtension)))
+		}
+	}
+	return err
+}
+
+func removeFile(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

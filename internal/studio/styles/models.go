@@ -1,0 +1,76 @@
+package styles
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+// imageSizeTable holds Status.ImageSize by style, so that it is known while the files are absent.
+var imageSizeTable = records.NewTable[int]("style-image-sizes")
+
+// measureStyle sets the style's image size, unless no file can be read, and returns its default model.
+func (s *state) measureStyle(styleName string, snapshot StyleSnapshot) training.Model {
+	previousSize := s.getView().findStyle(styleName).imageSize
+	imageSize := cmp.Or(snapshot.SelectImageSize(listImageSizes(s.config.Models)), previousSize)
+	if imageSize != previousSize {
+		s.updateView(func(next *view) { next.getStyle(styleName).imageSize = imageSize })
+		if err := s.config.Records.Update(func(batch *records.Batch) error {
+			imageSizeTable.Put(batch, styleName, imageSize)
+			return nil
+		}); err != nil {
+			s.config.Logger.Warn("cannot store a style's image size", "error", err)
+		}
+	}
+	return s.config.selectDefaultModel(imageSize)
+}
+
+func (c *Config) selectDefaultModel(imageSize int) training.Model {
+	if len(c.PreparedModels) > 0 {
+		return c.findModel(c.PreparedModels[0])
+	}
+	return findModelBySize(c.Models, imageSize)
+}
+
+// findModel takes the name of one of Models.
+func (c *Config) findModel(name string) training.Model {
+	return c.Models[slices.IndexFunc(c.Models, func(candidate training.Model) bool { return candidate.GetName() == name })]
+}
+
+// LimitModel returns the default model name, or the largest smaller one that does not exceed maxImageSize. It leaves a default
+// that the owner has chosen.
+func (c catalog) LimitModel(name string, maxImageSize int) string {
+	limited := training.Model{}
+	for _, candidate := range c.config.Models {
+		if candidate.ImageSize <= maxImageSize && candidate.ImageSize > limited.ImageSize {
+			limited = candidate
+		}
+	}
+	if len(c.config.PreparedModels) > 0 || limited.ImageSize == 0 || limited.ImageSize >= c.config.findModel(name).ImageSize {
+		return name
+	}
+	return limited.GetName()
+}
+
+// SelectModelBySize returns the model whose image size suits a style's files.
+func SelectModelBySize(models []training.Model, snapshot StyleSnapshot) training.Model {
+	return findModelBySize(models, snapshot.SelectImageSize(listImageSizes(models)))
+}
+
+// findModelBySize returns the smallest model if none has imageSize.
+func findModelBySize(models []training.Model, imageSize int) training.Model {
+	sizes := listImageSizes(models)
+	if !slices.Contains(sizes, imageSize) {
+		imageSize = slices.Min(sizes)
+	}
+	return models[slices.Index(sizes, imageSize)]
+}
+
+func listImageSizes(models []training.Model) (sizes []int) {
+	for _, candidate := range models {
+		sizes = append(sizes, candidate.ImageSize)
+	}
+	return sizes
+}

@@ -1,0 +1,156 @@
+package styles
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+)
+
+const (
+	// minScanInterval is the time within which a change of a small data set is seen.
+	minScanInterval = time.Second
+	// scanIntervalFactor keeps the scans of a large data set below 0.5% of the time.
+	scanIntervalFactor = 200
+	// emptyDataRetention is how long images and bases outlive a data set with no pairs at all, which is usually an unmounted
+	// share. Nothing is trained from them in that time.
+	emptyDataRetention = time.Hour
+)
+
+// scanner follows the data set, and records the styles of its pairs in the decision log.
+type scanner struct {
+	*state
+	// directory is empty unless Config.Data is a DirectorySource.
+	directory string
+	// decisionMutex orders the scans and the commands that write to the decision log.
+	decisionMutex sync.Mutex
+}
+
+// WaitForNewScan returns once a scan that starts after the call has ended. It delays no upload.
+func (s *scanner) WaitForNewScan(ctx context.Context) error {
+	return s.waitForScan(ctx, s.requestScan())
+}
+
+// WaitForFirstScan returns once the first scan of this process has ended.
+func (s *scanner) WaitForFirstScan(ctx context.Context) error { return s.waitForScan(ctx, 1) }
+
+// followPolicy replaces the bases whose parent is no longer shared as widely, and repeats the admissions that may now succeed.
+func (s *scanner) followPolicy(ctx context.Context) {
+	for previous := ""; ; {
+		current, changed := s.config.Decisions.WatchPolicy()
+		if inputs := fmt.Sprint(current.Sharing, current.IsSynchronized, current.IsCurrent(), len(current.ListUnconfirmedStyles())); inputs != previous {
+			previous = inputs
+			s.updateView(func(*view) { s.requestScan() })
+		}
+		if lifecycle.WaitForTrigger(ctx, changed) != nil {
+			return
+		}
+	}
+}
+
+func (s *scanner) runScanLoop(ctx context.Context) {
+	var purgedFingerprints map[string]string
+	var previousDuration time.Duration
+	lastNonEmptyTime := time.Now()
+	for {
+		start, scanNumber := time.Now(), s.startedScanCount.Add(1)
+		snapshot, err := s.scanStyles(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		fingerprints, pairCount := snapshot.summarizeStyles()
+		// One scan that has read new files and stored their styles must not delay the next.
+		duration := time.Since(start)
+		interval := min(s.config.MaxScanInterval, max(minScanInterval, scanIntervalFactor*min(duration, previousDuration)))
+		previousDuration = duration
+		if pairCount > 0 {
+			lastNonEmptyTime = time.Now()
+			s.measureNewStyles(snapshot)
+		}
+		isTrusted := pairCount > 0 || (err == nil && time.Since(lastNonEmptyTime) > emptyDataRetention)
+		mustPurge := isTrusted && !maps.Equal(fingerprints, purgedFingerprints)
+		if mustPurge && snapshot.listing != nil {
+			s.cache.RetainImages(snapshot.listing) // An import may start with the next view.
+		}
+		s.updateView(func(next *view) {
+			next.applyScan(snapshot, fingerprints, err)
+			next.finishedScanCount = scanNumber
+		})
+		if mustPurge {
+			if err := s.removeDeletedData(); err != nil {
+				s.config.Logger.Warn("cannot remove the cached images of deleted pairs", "error", err)
+			}
+			purgedFingerprints = fingerprints
+		}
+		select {
+		case <-time.After(interval):
+		case <-s.scanTrigger:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *scanner) scanStyles(ctx context.Context) (*Snapshot, error) {
+	if s.directory == "" {
+		return s.config.Data.ScanStyles(ctx)
+	}
+	s.decisionMutex.Lock()
+	defer s.decisionMutex.Unlock()
+	return s.assignPairs(ctx, s.listDefinitions(), ownerCommand{})
+}
+
+// measureNewStyles reads a few headers of each style that has no image size yet, because a pause can delay its import for days.
+func (s *scanner) measureNewStyles(snapshot *Snapshot) {
+	for name, scanned := range snapshot.Styles {
+		if s.getView().findStyle(name).imageSize == 0 {
+			s.measureStyle(name, scanned)
+		}
+	}
+}
+
+func (v *view) applyScan(snapshot *Snapshot, fingerprints map[string]string, err error) {
+	if v.snapshot, v.changedStyles = snapshot, nil; err == nil {
+		v.scanProblem = ""
+	} else if snapshot = (&Snapshot{}); v.scanProblem != err.Error() {
+		v.scanProblem = err.Error()
+		v.config.Logger.Error("training is paused", "reason", v.scanProblem)
+	}
+	for name := range snapshot.Styles {
+		v.getStyle(name)
+	}
+	for name, target := range v.styles {
+		if target.assignment = snapshot.assignments[name]; err == nil {
+			target.isListed = snapshot.Styles[name] != nil && !target.isInvalid
+		}
+		if target.fingerprint != fingerprints[name] {
+			target.snapshot, target.fingerprint, target.importing.retryTime = snapshot.Styles[name], fingerprints[name], time.Time{}
+			target.verifyRevision()
+		}
+	}
+}
+
+// removeDeletedData removes the cached images that the latest scan lacks, and the bases of the styles that it lacks or that
+// are too small for a training to replace them.
+func (s *scanner) removeDeletedData() (err error) {
+	current := s.getView()
+	for _, target := range current.styles {
+		if target.countProposedPairs() < dataset.MinPairCount && len(current.snapshot.unreadablePaths) == 0 {
+			err = errors.Join(err, s.config.removeBases(target.name, ""))
+		}
+	}
+	return errors.Join(err, s.cache.RemoveDeletedImages())
+}
+
+// countProposedPairs includes the pairs that are not assigned or not readable.
+func (s *style) countProposedPairs() int {
+	if s.snapshot == nil {
+		return 0
+	}
+	return s.snapshot.GetPairCount() + s.pendingPairCount
+}
