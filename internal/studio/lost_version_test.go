@@ -54,3 +54,14 @@ func TestAgentLeavesAMixWhoseVersionTheClusterHasLost(t *testing.T) {
 		})
 	}
 }
+
+func TestAgentLeavesAFinishedMixThatAnOldDiskRevives(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	rollBackNode := createMixAndCopyNode(t, cluster, studios[0], studios[1])
+	startAgents(studios...)
+	studios[0].requireFinalState("lost", apiv1.MixState_MIX_STATE_COMPLETE)
+	studios[1].stopAgent()
+	rollBackNode()
+	waitForReportedLoss(t, cluster)
+	studios[0].requireFinalState("lost", apiv1.MixState_MIX_STATE_COMPLETE)
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
 )
 
 func describeLostVersion(version uint32) string {
@@ -26,4 +27,13 @@ func (m *liveMix) abandonLostVersion() {
 			r.group.StopOnError(r.endLocally(m, apiv1.MixState_MIX_STATE_FAILED, reason))
 		}
 	})
+}
+
+// leaveRevivedMix leaves a live mix that has ended here at a later version. The caller holds the mutex.
+func (r *Runner) leaveRevivedMix(event client.Event) error {
+	stored, err := r.store.GetMix(event.Spec.GetNumber())
+	if version := stored.GetMix().GetStatus().GetVersion(); version > event.Status.GetVersion() {
+		r.group.StartGoroutine(func() { r.leaveUnrecordedMix(event, describeLostVersion(version)) })
+	}
+	return err
 }

@@ -93,8 +93,10 @@ func (r *Runner) HandleEvent(event client.Event) {
 	if mix != nil && err == nil {
 		err = mix.applyEvent(event)
 	} else if errors.Is(err, errNumberReused) {
-		r.group.StartGoroutine(func() { r.leaveUnrecordedMix(event) })
+		r.group.StartGoroutine(func() { r.leaveUnrecordedMix(event, errNumberReused.Error()) })
 		return
+	} else if err == nil && !event.Status.GetState().IsFinal() {
+		err = r.leaveRevivedMix(event)
 	} else if errors.Is(err, errMalformedMix) {
 		r.logger.Error("an event is ignored", "error", err)
 		return
@@ -103,7 +105,7 @@ func (r *Runner) HandleEvent(event client.Event) {
 }
 
 // leaveUnrecordedMix is repeated for each event of the mix until the studio is no member.
-func (r *Runner) leaveUnrecordedMix(event client.Event) {
+func (r *Runner) leaveUnrecordedMix(event client.Event, reason string) {
 	members, index := event.Status.GetMembers(), event.Spec.FindMember(r.studio)
 	if event.Status.GetState().IsFinal() || index < 0 || index >= len(members) || !members[index].IsActive() {
 		return
@@ -111,10 +113,10 @@ func (r *Runner) leaveUnrecordedMix(event client.Event) {
 	request := &apiv1.DropMembersRequest{
 		Mix:     event.Spec.GetNumber(),
 		Studios: []string{r.studio},
-		Reason:  errNumberReused.Error(),
+		Reason:  reason,
 	}
 	_, err := r.client.DropMembers(r.group.GetContext(), request)
-	r.logger.Warn("leaving a mix whose number belongs to an earlier one", "mix", request.GetMix(), "error", err)
+	r.logger.Warn("leaving a mix", "mix", request.GetMix(), "reason", reason, "error", err)
 }
 
 // HandleSynchronized implements client.SessionHandler.
