@@ -30,6 +30,8 @@ Three further choices were reasoned, and their alternatives were not built:
 - We assumed that a node needs no witness if every member answers. But a node that had joined only the lost history could recover the
   cluster a second time. The first survivor did not know it, saw no silent member, and served. Neither model has such a node, and the
   first 6,000 seeds missed it.
+- A restarted survivor ranked another history against the membership that it had replayed so far. In 1 of 500 seeds, the survivor of an
+  earlier recovery thus made it set the only current data aside. A node now ignores every epoch below one that it knows.
 - A pin of a later promotion must stop only serving, not voting. Otherwise agents could fence both followers just after the leader's
   crash, and no election could commit the promotion on them.
 - A sealed suspended node stays sealed while the others serve, so `cluster recover` must also run beside a leader. It seals, and then

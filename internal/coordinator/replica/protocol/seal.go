@@ -143,9 +143,17 @@ func (c *Core) HandlePin(pinned Generation, signerName string) {
 	c.storeSeal(seal)
 }
 
-// learnPeerMembership ignores an epoch that this node is sealed against, which could otherwise make it discard its data.
+// learnPeerMembership ignores an epoch that this node has left, even if it is still replaying its log. Such a membership could
+// otherwise make it discard its data.
 func (c *Core) learnPeerMembership(membership Membership) {
-	if !c.isSealed() || getEpoch(membership.Position.Term) >= c.seal.Epoch {
+	minEpoch := getEpoch(c.latestMembership.Position.Term)
+	for _, unapplied := range c.members.unapplied {
+		minEpoch = max(minEpoch, getEpoch(unapplied.Position.Term))
+	}
+	if c.isSealed() {
+		minEpoch = max(minEpoch, c.seal.Epoch)
+	}
+	if getEpoch(membership.Position.Term) >= minEpoch {
 		c.learnMembership(membership)
 	}
 }

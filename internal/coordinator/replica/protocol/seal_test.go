@@ -101,3 +101,14 @@ func TestPromotionsAreCountedOnlyOnceAllMembersDoSo(t *testing.T) {
 		require.Equal(t, expectedCount, next.PromotionCount)
 	}
 }
+
+func TestReplayingSurvivorIgnoresAnEarlierRecovery(t *testing.T) {
+	later, earlier := buildMembership(Position{2 * termsPerEpoch, 9}, "a"), buildMembership(Position{termsPerEpoch, 1}, "abc")
+	earlier.Members[0].ID = 0
+	informed, replaying := newInformedNode(t, "abc", later), newRestartedNode(t, "abc")
+	replaying.members.unapplied = []Membership{later}
+	for name, node := range map[string]restartedNode{"known to the home": informed, "only in the log": replaying} {
+		node.receiveMembership(earlier)
+		require.NoError(t, node.TakeEffects().Err, name)
+	}
+}
