@@ -1,0 +1,91 @@
+package styles
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (f *fixture) rewriteFile(source, target string, change func([]byte) []byte) (original []byte) {
+	original, err := os.ReadFile(filepath.Join(f.directory, source))
+	require.NoError(f.t, err)
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.directory, target), change(original), 0o600))
+	return original
+}
+
+func TestPrivatePairWithOtherMetadataIsHeld(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.startWithClient()
+		for _, side := range []string{"photos", "sketches"} {
+			f.rewriteFile(side+"/client/secret-0.png", side+"/main/secret-9.png", func(content []byte) []byte { return append(content, 0) })
+		}
+		f.requireSeeds("", "public")
+		require.Contains(t, strings.Join(f.takeEvents(), "\n"), "pairs_held photos/main: 1 pair is from style client")
+	})
+}
+
+func TestOlderHomeAdmitsNoPair(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "main", "public")
+		f.restartLibrary()
+		olderHome := f.copyHome()
+		f.writeDirectory("styles/client", "", "secret")
+		f.advanceToNextScan()
+		f.openHome(olderHome)
+		f.removeFiles("styles")
+		f.writeDirectory(".", "main", "secret")
+		f.restartLibrary()
+		f.requireSeeds("", "public")
+		require.Contains(t, f.ListStyles()[0].Holds[0].Reason, "sketchmix studio share")
+	})
+}
+
+func TestOfflineFirstImportTrainsButUploadsNothing(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.setOffline(true)
+		f.restartLibrary()
+		sources := f.FindBase(smallModel, "").Sources
+		require.ErrorIs(t, f.RunWhileValid(t.Context(), "", sources, context.Context.Err), context.Canceled)
+		f.setOffline(false)
+		synctest.Wait()
+		require.NoError(t, f.RunWhileValid(t.Context(), "", sources, context.Context.Err))
+	})
+}
+
+func TestHalfWrittenFileIsNotDeleted(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const name = "sketches/000003.png"
+		f.restartLibrary()
+		base := f.FindBase(smallModel, "")
+		original := f.rewriteFile(name, name, func(content []byte) []byte { return content[:len(content)/2] })
+		f.advanceToNextScan()
+		require.Contains(t, f.ListStyles()[0].Problem, name)
+		require.Equal(t, StateUnreadable, f.ListStyles()[0].State)
+		require.Equal(t, base.GetRevision(), f.GetLatestRevision(""))
+		require.ErrorIs(t, f.checkSources("", base.Sources), context.DeadlineExceeded)
+		f.rewriteFile(name, name, func([]byte) []byte { return original })
+		f.advanceToNextScan()
+		require.Same(t, base, f.FindBase(smallModel, ""))
+	})
+}
+
+func TestOnlyTheImportsThatAMixNeedsAreAwaited(t *testing.T) {
+	for awaitedName, expected := range map[string][]bool{"anna": {false, true, false}, "": {true, true, true}} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.writePairs("styles/anna", smallPairCount)
+			f.writePairs("styles/ben", smallPairCount)
+			f.setPaused(true)
+			f.restartLibrary()
+			go func(library *Library) { _, _ = library.WaitForBase(t.Context(), smallModel, awaitedName) }(f.Library)
+			synctest.Wait()
+			for index, target := range f.state.getView().listStyles() {
+				require.Equal(t, expected[index], target.importing.isAwaited.Load(), target.name)
+			}
+		})
+	}
+}
