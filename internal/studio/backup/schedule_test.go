@@ -78,7 +78,9 @@ func TestScheduleKeepsTheNewestAndACompleteBackup(t *testing.T) {
 		require.Len(t, listBackupsAfter(t, 3*time.Hour, directory), 3)
 
 		completePath := scheduler.GetStatus().GetLatestPath()
+		scheduler.mutex.Lock()
 		scheduler.WriteArchive = func(io.Writer) error { return OmissionError{"mix 7"} }
+		scheduler.mutex.Unlock()
 		paths := listBackupsAfter(t, 4*time.Hour, directory)
 		require.Len(t, paths, 4)
 		require.Subset(t, paths, []string{foreignPath, completePath, scheduler.GetStatus().GetLatestPath()})
