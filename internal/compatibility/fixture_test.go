@@ -82,6 +82,12 @@ func (f *fixture) startAgent(running *runningNode, studioIndex int) *studiotest.
 	id, joined := studioIDs[studioIndex], f.t.TempDir()
 	running.enrollStudio(id, joined)
 	f.installSecrets(joined, id)
+	return f.startEnrolledAgent(running, studioIndex)
+}
+
+// startEnrolledAgent keeps the studio's key, with which its tokens and workers would end.
+func (f *fixture) startEnrolledAgent(running *runningNode, studioIndex int) *studiotest.Agent {
+	id := studioIDs[studioIndex]
 	credentials, err := pki.OpenCredentials(f.getPath(id))
 	require.NoError(f.t, err)
 	owner := store.FormatOwner(credentials)
@@ -227,7 +233,7 @@ func TestBackupsRestore(t *testing.T) {
 		require.NoError(t, os.RemoveAll(f.getPath(studioIDs[0])))
 		_, err = backup.RestoreArchive(archive, f.getPath(studioIDs[0]))
 		require.NoError(t, err)
-		f.requireRequesterData(f.startAgent(running, 0))
+		f.requireRequesterData(f.startEnrolledAgent(running, 0))
 	})
 }
 

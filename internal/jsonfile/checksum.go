@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"os"
 )
 
 // ChecksumField is the first field of a stored object. Its value is the CRC-32 of the other fields as an object without whitespace.
@@ -24,18 +23,6 @@ func formatChecksumField(checksum string) []byte {
 // addChecksum requires that compact is an object without whitespace that has a field.
 func addChecksum(compact []byte) json.RawMessage {
 	return fmt.Appendf(nil, "{%s%s", formatChecksumField(computeChecksum(compact)), compact[1:])
-}
-
-// HasDamagedVersion reports whether the checksum of path proves that it was written with formatVersion, although it states another.
-func HasDamagedVersion(path string, formatVersion int) bool {
-	encoded, err := os.ReadFile(path)
-	var stored header
-	if err != nil || json.Unmarshal(encoded, &stored) != nil || stored.FormatVersion == formatVersion {
-		return false
-	}
-	const fieldFormat = `"format_version": %d`
-	original := bytes.Replace(encoded, fmt.Appendf(nil, fieldFormat, stored.FormatVersion), fmt.Appendf(nil, fieldFormat, formatVersion), 1)
-	return verifyChecksum(original, stored.Checksum) == nil
 }
 
 func verifyChecksum(encoded []byte, checksum string) error {

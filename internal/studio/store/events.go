@@ -17,7 +17,6 @@ var (
 	reportedConditionKey = makeTextKey(prefixEventState, "condition")
 	hookStateKey         = makeTextKey(prefixEventState, "hook")
 	historyCopiedKey     = makeTextKey(prefixEventState, "history")
-	approvalsImportedKey = makeTextKey(prefixEventState, "approvals")
 )
 
 // Events stores the events and the state from which they continue.
@@ -155,20 +154,6 @@ func (e *Events) PutHookState(state *storepb.HookState) error {
 func (e *Events) HasCopiedHistory() (bool, error) {
 	value, err := e.getNumber(historyCopiedKey)
 	return value != 0, err
-}
-
-// HasImportedApprovals returns the value of the latest PutApprovalsImported, and false for a store of an earlier release.
-func (e *Events) HasImportedApprovals() (bool, error) {
-	value, err := e.getNumber(approvalsImportedKey)
-	return value != 0, err
-}
-
-// PutApprovalsImported records whether the owner's approvals are in the identity directory, so that the events are no evidence of them.
-func (e *Events) PutApprovalsImported(isImported bool) error {
-	if isImported {
-		return e.putNumber(approvalsImportedKey, 1)
-	}
-	return e.putNumber(approvalsImportedKey, 0)
 }
 
 // MarkHistoryCopied records that the store has held every mix of the coordinator's list. A mix that it lacks is then a new one.
