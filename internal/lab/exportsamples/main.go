@@ -6,15 +6,16 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"image"
 	"log"
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/gan/blend"
@@ -22,10 +23,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/gan/phototest"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/lab/ablation"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
-	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 const pairCount, photoCount, drawingSeed = 8, 3, 7
@@ -35,8 +35,13 @@ func main() {
 		log.Fatal("usage: exportsamples OUTPUT_DIRECTORY")
 	}
 	var group errgroup.Group
-	for _, builtIn := range gan.ListTestModels() {
-		group.Go(func() error { return writeSamples(builtIn, filepath.Join(os.Args[1], builtIn.GetName())) })
+	for _, size := range []int{16, 32, 128, 256} {
+		for _, version := range []int{2, 3} {
+			name := fmt.Sprintf("sketch%d-v%d", size, version)
+			config, _ := gan.GetConfig(name)
+			config.ShortenTraining()
+			group.Go(func() error { return writeSamples(config, filepath.Join(os.Args[1], name)) })
+		}
 	}
 	group.Go(func() error {
 		return writeFinderSample(filepath.Join(os.Args[1], "finder"), renderPairs(finder.Size).GetPhoto(0))
@@ -59,31 +64,26 @@ func renderPairs(size int) *dataset.Pairs {
 	return pairs
 }
 
-// trainGenerator trains a mix whose partner has the requester's pairs and has missed every round.
-func trainGenerator(ctx context.Context, builtIn training.Model, pairs *dataset.Pairs) (*gan.Generator, error) {
-	pretrained, err := builtIn.Pretrain(ctx, pairs, &apiv1.PretrainTask{}, func(*apiv1.PretrainProgress) {})
+// trainGenerator trains a mix whose partner has the requester's pairs. Its members are labelled a and b/flats.
+func trainGenerator(ctx context.Context, config *gan.Config, pairs *dataset.Pairs) (*gan.Generator, error) {
+	studio, err := ablation.NewStudio(ctx, config, pairs, nil)
 	if err != nil {
 		return nil, err
 	}
-	trainer, trainerErr := builtIn.NewTrainer(pretrained.GetBase())
-	layout, err := model.NewLayout(builtIn.Definition)
-	if err := errors.Join(trainerErr, err); err != nil {
-		return nil, err
-	}
-	trunk := layout.NewWeights(&apiv1.MixSpec{}).GetShared()
-	head, err := trainer.TrainHead(ctx, &apiv1.HeadTask{Model: builtIn.GetName(), Shared: trunk})
+	mix := &ablation.Mix{Config: config, Studios: []*ablation.Studio{studio, studio}, Weights: []float64{0.3, 0.7}}
+	generator, _, err := mix.Run(ctx)
 	if err != nil {
 		return nil, err
 	}
-	members := []*apiv1.MemberStyle{
-		{Studio: "a", Weight: 0.3}, {Studio: "b", Style: "flats", Weight: 0.7, Row: head.GetWeights()},
+	labels := strings.NewReplacer(ablation.GetStudioName(0), "a", ablation.GetStudioName(1), "b/flats")
+	tensors, metadata := generator.GetTensors(), generator.GetMetadata()
+	for index := range tensors {
+		tensors[index].Name = labels.Replace(tensors[index].Name)
 	}
-	result, err := trainer.TrainGenerator(ctx, &apiv1.GeneratorTask{Model: builtIn.GetName(), Shared: trunk, Members: members},
-		nil)
-	if err != nil {
-		return nil, err
+	for key, value := range metadata {
+		metadata[key] = labels.Replace(value)
 	}
-	return gan.LoadGenerator(result.GetGenerator())
+	return gan.LoadGeneratorFromTensors(tensors, metadata)
 }
 
 // drawPhotoWithMargin returns a photo with a white margin of another width on each side.
@@ -128,9 +128,9 @@ func blendLines(size int) (sketches, blended []uint8) {
 	return sketches, plane.EncodeBytes(blend.TransportInk(layers, strokeScale))
 }
 
-func writeSamples(builtIn training.Model, pathPrefix string) error {
-	pairs := renderPairs(builtIn.ImageSize)
-	generator, err := trainGenerator(context.Background(), builtIn, pairs)
+func writeSamples(config *gan.Config, pathPrefix string) error {
+	pairs := renderPairs(config.ImageSize)
+	generator, err := trainGenerator(context.Background(), config, pairs)
 	if err != nil {
 		return err
 	}
@@ -143,8 +143,8 @@ func writeSamples(builtIn training.Model, pathPrefix string) error {
 			return err
 		}
 	}
-	files["lines"], files["lines-blend"] = blendLines(builtIn.ImageSize)
-	blurred := plane.DecodeBytes(files["lines-blend"], builtIn.ImageSize)[0].Blur(float64(builtIn.ImageSize) / 180)
+	files["lines"], files["lines-blend"] = blendLines(config.ImageSize)
+	blurred := plane.DecodeBytes(files["lines-blend"], config.ImageSize)[0].Blur(float64(config.ImageSize) / 180)
 	files["lines-blurred"], err = binary.Append(nil, binary.LittleEndian, blurred.Values)
 	for extension, content := range files {
 		err = errors.Join(err, os.WriteFile(pathPrefix+"."+extension, content, 0o600))

@@ -18,7 +18,7 @@ def compute_weighted_mean(values: Tensor, weights: Tensor) -> Tensor:
 
 
 @torch.enable_grad()
-def match_features(inks: Tensor, weights: Tensor, guide: Tensor) -> Tensor:
+def match_features(inks: Tensor, weights: Tensor, guide: Tensor, min_guide: float) -> Tensor:
     """Changes the cross-fade until its filter responses, averaged over pixels of a similar guide, are the styles' mean."""
     mean, target = compute_weighted_mean(inks, weights), compute_weighted_mean(compute_filter_responses(inks[:, None]), weights)
     memberships = (1 - (guide.flatten() * (BIN_COUNT - 1) - torch.arange(BIN_COUNT)[:, None]).abs()).relu()
@@ -31,6 +31,7 @@ def match_features(inks: Tensor, weights: Tensor, guide: Tensor) -> Tensor:
         (gradient,) = torch.autograd.grad(responses, ink, bin_means.view_as(target) + 0.2 * blur_with_zero_border(residuals, 1.5))
         velocity = 0.7 * velocity + gradient + 0.2 * (ink.detach() - mean)
         ink = (ink.detach() - 0.12 * min(1, 2 - 2 * step / STEP_COUNT) * velocity).clamp(0, 1)
+        ink = ink.where(guide >= min_guide, ink.minimum(mean))
     return ink
 
 

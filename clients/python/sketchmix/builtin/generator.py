@@ -13,12 +13,14 @@ import safetensors.torch
 import torch
 from torch import Tensor
 
-from sketchmix.builtin import blend, finder, network, outline, plane, strokes, teacher
+from sketchmix.builtin import blend, finder, layout, network, outline, plane, strokes, teacher
 from sketchmix.builtin.pcg import PCG
 from sketchmix.tasks import Images
 
-PHOTO_SHAPES = {"sketch16-v2": (16, 16), "sketch32-v2": (32, 32), "sketch128-v2": (128, 128, 3), "sketch256-v2": (256, 256, 3)}
-MIN_TRANSPORT_SIZE = 32
+PHOTO_SHAPES = {
+    f"sketch{shape[0]}-v{version}": shape for version in (2, 3) for shape in [(16, 16), (32, 32), (128, 128, 3), (256, 256, 3)]
+}
+MIN_TRANSPORT_SIZE, EXTERIOR_GUIDE = 32, 0.35
 
 
 @dataclass(frozen=True)
@@ -31,6 +33,8 @@ class Generator:
     weights: dict[str, float]
     """The exported blend, by STUDIO or STUDIO/STYLE."""
     seed: int
+    model_version: int = 2
+    """The number at the end of the model's name."""
 
     def draw_sketch(self, photo: Images, weights: dict[str, float] | None = None, seed: int | None = None) -> Images:
         """Returns the sketch of one photo, in which 0 is paper and 255 is full ink. A style that weights omits counts as 0."""
@@ -46,7 +50,8 @@ class Generator:
         if len(labels) == 1:
             ink = inks[0]
         elif len(photo) < MIN_TRANSPORT_SIZE:
-            ink = blend.match_features(inks, shares, plane.decode_bytes(self.prepare_photo(photo)[0]))
+            min_guide = EXTERIOR_GUIDE if self.model_version >= 3 else 0
+            ink = blend.match_features(inks, shares, plane.decode_bytes(self.prepare_photo(photo)[0]), min_guide)
         else:
             ink = blend.transport_ink(inks, shares)
         return plane.encode_bytes(ink).numpy()
@@ -58,6 +63,8 @@ class Generator:
             return dict(zip(self.weights, strokes.draw_aligned(drawers, prepared, photo_seed), strict=True))
         if seed != 0:
             prepared = strokes.displace_photo(prepared, photo_seed)
+        if self.model_version >= 3:
+            prepared = layout.append_planes(prepared)
         return {label: finder.erase_backdrop(self.draw_style(label, prepared, photo_seed), prepared) for label in self.weights}
 
     def prepare_photo(self, photo: Images) -> Tensor:
@@ -83,4 +90,4 @@ def load_generator(path: str | Path) -> Generator:
         raise ValueError(f"{path} holds model {metadata.get('sketchmix_model')!r}, expected an export of {list(PHOTO_SHAPES)}")
     weights = {member["studio"]: member["weight"] for member in header["members"]}
     seed = int(metadata.get("sketchmix_seed", 0))
-    return Generator(safetensors.torch.load_file(path), PHOTO_SHAPES[header["model"]], weights, seed)
+    return Generator(safetensors.torch.load_file(path), PHOTO_SHAPES[header["model"]], weights, seed, int(header["model"][-1]))

@@ -80,7 +80,9 @@ def split_into_blocks(images: Tensor) -> Tensor:
     return torch.unflatten(functional.pixel_unshuffle(images, 2), 1, (-1, 4)).transpose(1, 2).flatten(1, 2)
 
 
-def apply_deep_unet(weights: Weights, blocks: Tensor, convolve: Callable[..., Tensor] = apply_layer) -> Tensor:
+def apply_deep_unet(
+    weights: Weights, blocks: Tensor, convolve: Callable[..., Tensor] = apply_layer, offsets: Tensor | float = 0
+) -> Tensor:
     """Runs the network of the garment finder and of a color model's teacher. convolve has the parameters of apply_layer."""
 
     def apply_levels(skip: Tensor, level: int) -> Tensor:
@@ -91,7 +93,7 @@ def apply_deep_unet(weights: Weights, blocks: Tensor, convolve: Callable[..., Te
         merged = (skip + torch.tensor(0.7) * upsampled.double()).float()  # Go rounds once.
         return apply_activation(convolve(weights, f"merge{level}", apply_activation(merged)))
 
-    return functional.pixel_shuffle(convolve(weights, "output", apply_levels(convolve(weights, "input", blocks), 0)), 2)
+    return functional.pixel_shuffle(convolve(weights, "output", apply_levels(convolve(weights, "input", blocks) + offsets, 0)), 2)
 
 
 @functools.cache
