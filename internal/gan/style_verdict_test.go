@@ -108,3 +108,8 @@ func TestPartnerVerdictAcceptsEvenFillsOfSeveralGrays(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, w.measurePartnerFit(fillDrawer{}, samples, discriminator).describePartnerProblem())
 }
+
+func TestBaseOfAnEarlierReleaseStaysPoor(t *testing.T) {
+	require.NotEmpty(t, fit{TargetRMS: 1, IsFlat: true}.describeTeacherProblem())
+	require.NotEmpty(t, fit{TargetRMS: 1, PatternLoss: 0.6}.describeTeacherProblem())
+}

@@ -22,6 +22,8 @@ type fit struct {
 	PatternLoss float64 `json:"pattern_loss,omitempty"`
 	// Difference is measured for the teachers of color models only, because it needs real sketches.
 	Difference fidelity.Difference `json:"difference,omitzero"`
+	// IsFlat, like a teacher's PatternLoss, is set only in a base of release 88e3997.
+	IsFlat bool `json:"is_flat,omitempty"`
 	// OtherHandShare is the result of groups.MeasureOtherHandShare for a teacher's pairs.
 	OtherHandShare float64 `json:"other_hand_share,omitempty"`
 }
@@ -105,6 +107,8 @@ func (f fit) describeTeacherProblem() string {
 			"check that each drawing shows the garment of its photo", f.Error, maxTeacherError)
 	case f.Bias > maxBias:
 		return fmt.Sprintf("its strokes are unlike those of the style's drawings (difference %.2f, limit %.2f)", f.Bias, maxBias)
+	case f.IsFlat || f.PatternLoss > maxPatternLoss:
+		return "its sketches lack the folds, strokes or wide patterns of the style's drawings"
 	}
 	return describeDifference("its sketches", f.Difference)
 }
