@@ -17,6 +17,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
@@ -47,7 +48,14 @@ func TestMixWhoseRevisionTheHistoryHasLostIsListedForAllPairs(t *testing.T) {
 	requester.createMix("coats", "b")
 	requester.requireFinalState("coats", stateComplete)
 	member.stopAgent()
-	require.NoError(t, os.Remove(filepath.Join(pki.GetIdentityDirectory(member.config.Home), "revisions-.json")))
+	member.updateRecords(func(batch *records.Batch) {
+		table := records.NewTable[styles.Change]("style-revisions")
+		changes, err := table.List(batch)
+		require.NoError(t, err)
+		for key := range changes {
+			table.Delete(batch, key)
+		}
+	})
 	writeStyle(t, directory, 1, dataset.MinPairCount+1)
 	startAgents(member)
 	member.waitForBase("", dataset.MinPairCount+1, hasSourceCount(1))

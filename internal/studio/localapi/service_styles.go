@@ -166,6 +166,8 @@ func (s *agentService) ListStyles(ctx context.Context, _ *connect.Request[apiv1.
 func (s *Server) buildStylesResponse(ctx context.Context, err error) (*stylesResponse, error) {
 	if err == nil {
 		err = s.checkInForce(ctx, confirmationTimeout)
+	} else {
+		err = s.explainWideningError(ctx, err)
 	}
 	return buildResponse(&apiv1.ListStylesResponse{Styles: s.listStyles()}, err)
 }

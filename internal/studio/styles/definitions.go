@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
@@ -162,7 +163,9 @@ func (s *scanner) runCommand(ctx context.Context, command func(current *Snapshot
 	}
 	scanNumber := s.requireScan()
 	s.decisionMutex.Unlock()
-	if err != nil {
+	if errors.Is(err, policy.ErrOffline) || errors.Is(err, decisions.ErrOutcomeUnknown) {
+		return err
+	} else if err != nil {
 		return apiv1.NewInvalidRequest("%v", err)
 	}
 	return s.waitForScan(ctx, scanNumber)

@@ -138,7 +138,7 @@ func (v *view) getState(target *style) State {
 		return StateUnreadable
 	case target.snapshot == nil:
 		return StateAbsent
-	case target.countProposedPairs() < dataset.MinPairCount && !(target.hasChanged() && len(v.snapshot.unreadablePaths) > 0):
+	case target.countProposedPairs() < dataset.MinPairCount && (!target.hasChanged() || len(v.snapshot.unreadablePaths) == 0):
 		return StateUndersized
 	case target.hasChanged():
 		return StateImporting
