@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/migrate"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
@@ -32,6 +34,9 @@ func TestExportWarnsOfAnUnverifiedBlend(t *testing.T) {
 	require.NoError(t, err)
 	records, err := store.Open(vfs.Default, store.GetDirectory(requester.path), store.FormatOwner(credentials), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
+	tables, err := migrate.OpenHome(requester.path, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.NoError(t, records.AttachTables(tables))
 	number, err := records.FindMix("coats")
 	require.NoError(t, err)
 	record, err := records.GetMix(number)
@@ -39,7 +44,7 @@ func TestExportWarnsOfAnUnverifiedBlend(t *testing.T) {
 	record.IsBlendUnverified = true
 	require.NoError(t, records.PutMix(record))
 	require.NoError(t, records.Sync())
-	require.NoError(t, records.Close())
+	require.NoError(t, errors.Join(records.Close(), tables.Close()))
 	requester.startQuickAgent(dataDirectory)
 	require.Contains(t, requester.requireWarnings("mix", "export", "coats", filepath.Join(t.TempDir(), "export")), expectedWarning)
 }

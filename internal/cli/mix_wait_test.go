@@ -42,7 +42,7 @@ func TestWaitFailsIfTheGeneratorCannotBeTrainedAgain(t *testing.T) {
 	require.NoError(t, err)
 	cluster.StartNode(restored.Name)
 	requester.startQuickAgent(dataDirectory)
-	requester.waitForOutput("cannot be trained again: the coordinator lacks", "mix", "status", "coats")
+	requester.waitForOutput("cannot be trained again: the coordinator has version 0 instead of", "mix", "status", "coats")
 	_, err = requester.executeCommand(t.Context(), "mix", "status", "coats", "--wait")
 	require.ErrorAs(t, err, &mixFailure{})
 }

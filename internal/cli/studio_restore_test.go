@@ -52,13 +52,14 @@ func TestJoinAfterARestoreEndsTheLostMachinesTokens(t *testing.T) {
 	replacedToken := administrator.requireSuccess("admin", "invite", "studio-a", "--replace")
 	administrator.requireSuccess("admin", "invite", "studio-a", "--replace")
 	restored.requireFailure("was used, replaced or revoked", "studio", "join", replacedToken, "--share-with", "all")
-	require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(restored.path), "workers.json"))
+	require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(restored.path), "lan.pem"))
 	joinStudio()
-	for _, name := range []string{"workers.json", "lan.pem"} {
+	for _, name := range []string{"lan.pem"} {
 		require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(lost.path), name))
 		require.NoFileExists(t, filepath.Join(pki.GetIdentityDirectory(restored.path), name))
 	}
-	stopAgent = restored.startAgent("--data", t.TempDir())
+	stopAgent = restored.startAgent("--data", t.TempDir(), "--worker-listen", "127.0.0.1:0")
+	require.NotContains(t, restored.requireSuccess("studio", "worker", "list"), "desk-3")
 	for _, ended := range []string{token, ownerToken} {
 		_, err := restored.executeCommand(t.Context(), "studio", "account", "list", "--token", ended)
 		require.Error(t, err)
@@ -87,7 +88,7 @@ func TestJoinRefusesAnUnreadableFileBeforeItUsesTheInvitation(t *testing.T) {
 	const newerFormat = `{"format_version": 99}`
 	for _, file := range []struct{ name, content string }{
 		{"accounts.json", "{"}, {"accounts.json", newerFormat},
-		{"expected-revisions.json", newerFormat}, {"revisions-.json", newerFormat},
+		{"revisions-.json", newerFormat},
 	} {
 		t.Run(file.name, func(t *testing.T) {
 			owner := testHome{t, cluster.EnrollStudio("studio-a").Home}

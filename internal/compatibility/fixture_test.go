@@ -52,6 +52,10 @@ func runOnEachFixture(t *testing.T, test func(*testing.T, *fixture)) {
 			defer archive.Close()
 			f, issued := &fixture{t, t.TempDir()}, t.TempDir()
 			require.NoError(t, os.CopyFS(f.directory, archive))
+			if f.hasFile(filepath.Join(studioIDs[0], "identity", "records")) {
+				// From format version 4, a worker ends with the studio's key, which each test replaces.
+				require.NoError(t, os.WriteFile(f.getPath(expectedWorkersFile), []byte("{}"), 0o600))
+			}
 			_, err = admin.InitCluster(issued, []pki.Node{node})
 			require.NoError(t, err)
 			for _, name := range []string{node.Name, admin.AdminHomeName} {

@@ -11,6 +11,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
@@ -26,6 +27,8 @@ func WriteArchive(t testing.TB, home string, excludedFiles ...string) []byte {
 	database, err := store.Open(vfs.Default, store.GetDirectory(home), store.FormatOwner(credentials), logger)
 	require.NoError(t, err)
 	defer database.Close()
+	_, err = sealing.OpenKeyring(home) // An agent creates it before its first backup.
+	require.NoError(t, err)
 	var archive bytes.Buffer
 	require.NoError(t, backup.WriteArchive(&archive, home, tables, database, excludedFiles...))
 	return archive.Bytes()
