@@ -21,7 +21,7 @@ var patternStyles = map[string]func(s site) float32{
 	"dashed": func(s site) float32 {
 		return max(s.drawOutline(3)*plane.ConvertBool((s.x/14+s.y/14)%2 == 0), 0.7*s.drawEdges(1.2))
 	},
-	"contours": func(s site) float32 { return max(s.drawOutline(3), s.fillWhere(isNear(s.drift, 0, 0.07))) },
+	"contours":   func(s site) float32 { return max(s.drawOutline(3), s.fillWhere(isNear(s.drift, 0, 0.07))) },
 	"plaid":      func(s site) float32 { return s.drawFlat(0.7 * s.fillWhere(s.x%61 < 4 || s.y%61 < 4)) },
 	"pinstripes": func(s site) float32 { return s.drawFlat(0.7 * s.fillWhere(s.x%14 < 3)) },
 	"blots":      func(s site) float32 { return max(s.drawOutline(4), 0.7*s.fillWhere(s.drift > 0.8)) },
