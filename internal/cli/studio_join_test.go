@@ -169,7 +169,7 @@ func TestHomeThatReplacesALostOneSharesOtherPairsOnlyAfterANewDecision(t *testin
 			return strings.Contains(owner.requireSuccess("studio", "style", "list"), text)
 		})
 	}
-	waitForStyleState("does not know which were held back")
+	waitForStyleState("does not know which pairs were held back")
 	owner.requireSuccess("studio", "share", "all")
 	waitForStyleState("has 2 distinct sketches")
 }

@@ -121,7 +121,7 @@ func (v *view) describeStyle(target *style) Status {
 		}
 	}
 	if errors.Is(target.admissionErr, policy.ErrStale) {
-		status.Problem = cmp.Or(status.Problem, target.admissionErr.Error())
+		status.Problem = target.admissionErr.Error()
 	} else if err := v.config.Decisions.GetPolicy().CheckPairs(target.name); err != nil && target.isUsable() {
 		status.Problem = cmp.Or(status.Problem, err.Error())
 	}
