@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
@@ -141,12 +140,15 @@ func TestJoinInADiskImageEndsTheLostMachinesAccessInEveryOrder(t *testing.T) {
 	image := t.TempDir()
 	require.NoError(t, os.CopyFS(image, os.DirFS(lost.path)))
 	archive := bytes.NewBuffer(studiotest.WriteArchive(t, lost.path))
+	// The lost home has last shared other pairs than those in data.
+	laterData := t.TempDir()
+	require.NoError(t, dataset.WritePairs(laterData, synthetic.NewStudio(1, 0).RenderPairs(3, 16)))
+	stopAgent = lost.startAgent("--data", laterData)
+	lost.waitForOutput("has 3 distinct sketches", "studio", "style", "list")
+	stopAgent()
 
 	for _, order := range []string{"join", "restore,join", "join,restore"} {
 		t.Run(order, func(t *testing.T) {
-			// The lost home has last published other pairs than those in data.
-			published := &apiv1.StudioProfile{Styles: []*apiv1.StyleProfile{{Revision: 7}}}
-			require.NoError(t, cluster.EnrollStudio("studio-a").NewClient(t).SetProfile(t.Context(), published))
 			copied := testHome{t, t.TempDir()}
 			require.NoError(t, os.CopyFS(copied.path, os.DirFS(image)))
 			join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "all"}
@@ -167,7 +169,7 @@ func TestJoinInADiskImageEndsTheLostMachinesAccessInEveryOrder(t *testing.T) {
 				_, err := copied.executeCommand(t.Context(), "studio", "account", "list", "--token", ended)
 				require.Error(t, err)
 			}
-			copied.waitForOutput("does not know which were held back", "studio", "style", "list")
+			copied.waitForOutput("does not know which pairs were held back", "studio", "style", "list")
 		})
 	}
 }
