@@ -122,7 +122,7 @@ def test_mix_waits_for_trainers_and_then_draws(consortium: Consortium, model: st
     start_trainer("b", FakeTrainer(1.5))
     assert_generator_is_right(consortium, model)
     consortium.run_command("a", "draw", model, "pairs-a/photos/000000.png", "--weights", "b=1", "--output", "sketches")
-    assert b"a=0,b=1" in (consortium.directory / "sketches" / "000000.png").read_bytes()
+    assert b"sketchmix_shares\x000,1" in (consortium.directory / "sketches" / "000000.png").read_bytes()
 
 
 @pytest.mark.parametrize(
