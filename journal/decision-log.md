@@ -30,3 +30,11 @@ So every fault errs towards sharing less, and merging two homes is a union. `pol
 rollbacks. Its first version let a stale home commit any admission that left the style's digest unchanged. After 1,313 sequences it found
 why that is wrong: the assignment changes nothing in that home, but follows a hold that it lacks, and ends the hold after a merge. A stale
 home now assigns pairs in a style only if the result has the committed digest. 8,000 sequences then passed, in 13 s.
+
+## Open
+
+- `mixes.Runner` still holds the session's state and the instance file.
+- A restriction that only one home has is lost with that home, and a home whose key was replaced cannot commit one. No reachable machine has
+  the fact, so `studio share` says that the previous consent still applies elsewhere.
+- The event and the page call a mix without any key one with a changed key. `studio approve` tells them apart.
+- Each commit rewrites the home's whole list of IDs, 8 bytes per record.

@@ -11,7 +11,7 @@ import (
 
 const (
 	reasonPrivate         = "it uploads nothing of its private style"
-	reasonPrivateIsNeeded = "its style is private, and the mix cannot finish without its deltas; share the style with the cohort"
+	reasonPrivateIsNeeded = "its style is private, and the mix cannot finish without its deltas; share the style with the partners"
 )
 
 // decidePrivateWork applies while the coordinator expects deltas of a private requester: until it has committed the withdrawal, or

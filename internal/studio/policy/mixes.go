@@ -9,7 +9,7 @@ import (
 
 const (
 	// reasonNotShared names no studio, which would tell the cohort whom the owner shares with.
-	reasonNotShared = "it does not share its style with this whole cohort"
+	reasonNotShared = "it does not share its style with every studio in this mix"
 	// conflictingPin equals no public key.
 	conflictingPin = "\x00"
 )
