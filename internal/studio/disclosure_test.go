@@ -47,7 +47,8 @@ func TestPreviewStaysReportedAfterLostState(t *testing.T) {
 			spec := callAgent(member, member.api.GetMix, selector).GetMix().GetSpec()
 			head, err := member.agent.keyring.SealHead(spec, 1, []byte("head"), false)
 			require.NoError(t, err)
-			require.NoError(t, member.agent.client.UploadDelta(member.ctx, &apiv1.DeltaHeader{Mix: 1, Phase: 1}, head))
+			header := &apiv1.DeltaHeader{Mix: 1, Phase: 1, CommitPoint: member.agent.decisions.GetPolicy().Point.GetToken()}
+			require.NoError(t, member.agent.client.UploadDelta(member.ctx, header, head))
 			if member.stopAgent(); fault == "wipe" {
 				require.NoError(t, os.RemoveAll(stateDirectory))
 			}
