@@ -38,6 +38,9 @@ Training only the decoder on cached features takes 0.22 seconds instead of 2.3. 
 | The mean of two draws in the distance | 0.156 | 0.077, and specks between wide stripes |
 | The critic | 0.154 | 0.091 |
 
+Beside two hatches, the third plane is flat. Noise there scores better (a cross-hatch's texture is 0.05 instead of 0.07), but enlarged sheets
+show specks instead of crossed lines, so the sheets decided. That choice also saw the held-out halftone style, whose means it left unchanged.
+
 The blank paper loss lowers the backdrop's mean ink from 0.096 to 0.021 gray levels. At 16 pixels the spectrum gains nothing; it stays so
 that all sizes share one code path and verdict.
 
@@ -66,7 +69,6 @@ The held-out gain includes that of the layout planes. Without the two styles tha
 
 ## Open
 
-- Where two hatches cross, the noise plane adds specks, and the second direction is weaker than after live rounds.
 - A generator of the two-member mix, reused in a larger one, scores better than a new one (0.123 against 0.128), and passed 12 times of 12.
 - A color base holds 92 MB of samples with the layout planes, which could be computed on loading.
 - `ablate` covers the gray models. The color figures come from a throwaway driver of `ablation.Mix`.

@@ -29,7 +29,8 @@ func (h Hatch) StraightenLines() {
 }
 
 // SamplePlanes sets a generator's noise planes to strokes of this spectrum. Each hatch gets a plane of its own, because the
-// generator must be able to draw it without the others. The remaining planes, at least one, get noise of the other frequencies.
+// generator must be able to draw it without the others. The remaining planes get noise of the other frequencies.
+// After two hatches the last plane is one of frequency 0 instead, because noise would turn a cross-hatch into specks.
 func (s *Spectrum) SamplePlanes(planes *nn.Parameter, random *rand.Rand) (hatches []Hatch) {
 	// A hatch's frequency has 7% or more of the remaining variance, and the strongest one of stipple about 1%.
 	const minHatchShare, noiseDeviation = 0.04, 0.3
@@ -37,7 +38,11 @@ func (s *Spectrum) SamplePlanes(planes *nn.Parameter, random *rand.Rand) (hatche
 	variances[0] = 0
 	for values := range slices.Chunk(planes.Values, len(variances)) {
 		peak, total := s.findFundamental(variances), sumValues(variances)
-		if len(hatches) < planeCount-1 && 2*slices.Max(variances) >= minHatchShare*total {
+		if len(hatches) == planeCount-1 {
+			clear(values)
+			return append(hatches, Hatch{values: values, phases: make([]int, len(values)), size: s.size})
+		}
+		if 2*slices.Max(variances) >= minHatchShare*total {
 			hatches = append(hatches, s.extractHatch(values, variances, peak))
 			continue
 		}

@@ -41,6 +41,10 @@ func TestHatchGetsAPlaneOfThinStraightLines(t *testing.T) {
 		require.Equal(t, (i%testPlaneSize+7*(i/testPlaneSize))%8 == 0, value > threshold, "index %d", i)
 	}
 
+	spectrum, _ = trainTestSpectrum(random, func(x, y, phase int) bool { return (x+phase)%8 == 0 || (y+phase)%8 == 0 })
+	require.Len(t, spectrum.SamplePlanes(planes, random), planeCount)
+	require.Zero(t, slices.Max(planes.Values[2*len(values):]), "a cross-hatch has no noise")
+
 	spectrum, _ = trainTestSpectrum(random, func(_, _, _ int) bool { return random.IntN(8) == 0 })
 	require.Empty(t, spectrum.SamplePlanes(planes, random), "stipple is no hatch")
 }
