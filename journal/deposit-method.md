@@ -38,8 +38,9 @@ Training only the decoder on cached features takes 0.22 seconds instead of 2.3. 
 | The mean of two draws in the distance | 0.156 | 0.077, and specks between wide stripes |
 | The critic | 0.154 | 0.091 |
 
-Beside two hatches, the third plane is flat. Noise there scores better (a cross-hatch's texture is 0.05 instead of 0.07), but enlarged sheets
-show specks instead of crossed lines, so the sheets decided. That choice also saw the held-out halftone style, whose means it left unchanged.
+Beside two hatches, the third plane is flat. Noise there scores better (a cross-hatch's texture is 0.05 instead of 0.08), but enlarged sheets
+show specks instead of crossed lines, so the sheets decided. That choice also saw the held-out halftone style, and came after the
+runs in docs/method.md. It moves the held-out means at 256 pixels by up to 0.002, and the style error at 16 pixels from 0.213 to 0.219.
 
 The blank paper loss lowers the backdrop's mean ink from 0.096 to 0.021 gray levels. At 16 pixels the spectrum gains nothing; it stays so
 that all sizes share one code path and verdict.
@@ -67,8 +68,14 @@ For 16 attended live rounds it gives 707 s, where 538 s was measured with skippe
 
 The held-out gain includes that of the layout planes. Without the two styles that need them most, detail is 0.126 against 0.141.
 
+## Other sizes
+
+At 128 pixels, four tuning styles score 0.105 in detail and 0.053 in texture, against 0.116 and 0.073 after live rounds, and 0.167 and 0.072
+with the average zeroed. At 32 pixels, the style error of 7 mixes of held-out procedural styles is 0.277, against 0.313 and 0.304.
+
 ## Open
 
+- At 32 pixels the control costs only 6 to 10% of the style error, and a style takes 0.13 seconds, a quarter of the live rounds' cost.
 - A generator of the two-member mix, reused in a larger one, scores better than a new one (0.123 against 0.128), and passed 12 times of 12.
 - A color base holds 92 MB of samples with the layout planes, which could be computed on loading.
 - `ablate` covers the gray models. The color figures come from a throwaway driver of `ablation.Mix`.
