@@ -35,6 +35,11 @@ The six planes cost about 13% of a step, and 5 ms per photo. The position in the
 The teacher draws all 14 styles, of which 8 were held out; a freehand ground shadow ends up inside the hem. Style distances
 without and with the planes and the edge rules: fineliner 0.059 and 0.055, hatch 0.114 and 0.083, wash 0.070 and 0.078, shoes 0.092 and 0.105.
 
+## Through a deposit
+
+The generator that the one-time training fits to a style's deposit keeps the marks of 12 of the 14 styles, with softer edges. It loses
+the pocket, which the verdict marks, and the cuffs, which it does not. Of seven ordinary styles, it wrongly marks the pencil, at 0.36.
+
 ## Open: marks that scatter within their own outline
 
 The test styles place marks exactly by the drawn outline. With a further scatter of 2.5 pixels a center line is blurred, and with 8 pixels
