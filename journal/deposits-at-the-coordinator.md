@@ -18,3 +18,9 @@ These choices were reasoned, and the rejected options were not built.
 takes 0.41 to 0.49 s, and committing 3,500 mixes of 4 members 0.50 to 0.52 s. A new generation deletes all of it in one entry. With a scan per
 deposit that took 2.8 s in one run, more than a node's stall timeout, because each scan visits the earlier deletions. With one scan it takes 0.23 to
 0.32 s. It is still quadratic, and needs bounded steps from about 1,500 such studios.
+
+## Live rounds without common hours
+
+A round without a reachable quorum told its available members to wait, and started its deadline with the first delta. Two studios with disjoint
+hours therefore committed nothing. From level 4 they deliver anyway, and the deadline starts once the quorum is reachable. Four alternating windows
+of two real agents commit 4 rounds instead of none. The cost is one early delta per waiting mix. A round that lacks an approval still asks for none.

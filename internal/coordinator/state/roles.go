@@ -98,6 +98,12 @@ func (t *transaction) assignRoles(mix *mixEntry) {
 	t.setWaiting(mix, !canCommit)
 }
 
+// collectsDeltasOverTime reports whether a waiting round keeps the deltas of members that are not available together. Its deadline then
+// starts once the available members can complete its quorum, and the absence timeout bounds the time until then.
+func (t *transaction) collectsDeltasOverTime(mix *mixEntry) bool {
+	return t.HasLevel4() && mix.countMembers(mix.isEligible) >= mix.Status.Quorum
+}
+
 func (t *transaction) chooseRole(mix *mixEntry, index int, isQuorumReachable bool) apiv1.MemberRole {
 	slot, isAvailable := mix.Slots[index], mix.isAvailable(index)
 	switch {
@@ -107,7 +113,7 @@ func (t *transaction) chooseRole(mix *mixEntry, index int, isQuorumReachable boo
 		return roleDelivered
 	case slot.ClaimExpiryMs > t.globals.NowMs:
 		return roleExpected
-	case !isQuorumReachable && isAvailable:
+	case !isQuorumReachable && isAvailable && !t.collectsDeltasOverTime(mix):
 		return roleStandby
 	case !isQuorumReachable:
 		return roleExpected

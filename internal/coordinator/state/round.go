@@ -73,7 +73,7 @@ func (t *transaction) makeTransition(mix *mixEntry) bool {
 		return true
 	}
 	deliveredCount := mix.countRole(roleDelivered)
-	if !mix.HasDeadline && (deliveredCount > 0 || mix.Status.State == apiv1.MixState_MIX_STATE_RUNNING) {
+	if !mix.HasDeadline && (deliveredCount > 0 && !t.collectsDeltasOverTime(mix) || mix.Status.State == apiv1.MixState_MIX_STATE_RUNNING) {
 		mix.HasDeadline, mix.RoundStartMs = true, t.globals.NowMs
 		t.markDirty(mix)
 	}
