@@ -85,7 +85,7 @@ func (c *Client) ListMixes(ctx context.Context, afterMix uint64) ([]*apiv1.Mix, 
 	if err == nil && len(mixes) == 0 {
 		holders := response.GetStyleHolders()
 		for _, held := range response.GetHeldStyles() {
-			holders = append(holders, held.GetHolder())
+			holders = append(holders, fmt.Sprintf("%s/%s/%d", held.GetHolder(), held.GetStyle(), held.GetMix()))
 		}
 		c.styleHolders.Store(&holders)
 	}
@@ -104,7 +104,8 @@ func (c *Client) ListMixes(ctx context.Context, afterMix uint64) ([]*apiv1.Mix, 
 func (c *Client) GetRestoreUnixMs() int64 { return c.restoreUnixMs.Load() }
 
 // GetStyleHolders returns the studios that have received a style of this one, according to the last empty page of ListMixes. Only a
-// restored or recovered cluster reports them, because its list may lack their mixes.
+// restored or recovered cluster reports them, because its list may lack their mixes. Each is "STUDIO/STYLE/MIX", or "STUDIO" for a delivery
+// below feature level 4.
 func (c *Client) GetStyleHolders() []string {
 	if holders := c.styleHolders.Load(); holders != nil {
 		return slices.Clone(*holders)

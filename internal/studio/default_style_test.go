@@ -1,7 +1,6 @@
 package studio
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -122,10 +120,8 @@ func TestRefreshOfAnAbsentDefaultStyleBesidePrivateStylesIsRefused(t *testing.T)
 	require.False(t, partner.GetIsSharedWithCaller())
 }
 
-func TestKnownBugRefreshOfAnUndersizedDefaultStyleIsAccepted(t *testing.T) {
-	var violation error
-	if _, err := planRefreshAfterRemoval(t, 5); err == nil {
-		violation = errors.New("the refresh of a default style with 5 pairs is accepted, expected a refusal")
-	}
-	knownbug.ExpectFailure(t, "undersized-partner-default", violation)
+func TestRefreshOfAnUndersizedDefaultStyleIsRefused(t *testing.T) {
+	partner, err := planRefreshAfterRemoval(t, 5)
+	require.ErrorContains(t, err, "its default style has too few pairs")
+	require.False(t, partner.GetIsSharedWithCaller())
 }

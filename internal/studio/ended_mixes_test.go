@@ -14,7 +14,6 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -266,10 +265,10 @@ func listHoldersAfterALaterMix(t *testing.T) []string {
 	requester.requireFinalState("recorded", stateComplete)
 	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
 	require.Empty(t, callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Style: new("")}).GetUnrecordedHolders())
-	require.Equal(t, []string{"a"}, callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetUnrecordedHolders())
 	uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Style: new("flats")})
 	require.Empty(t, uses.GetHolders())
-	return uses.GetUnrecordedHolders()
+	require.Empty(t, uses.GetUnrecordedHolders(), "no mix has had this style")
+	return callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetUnrecordedHolders()
 }
 
 func TestRecordedMixDoesNotHideTheHolderOfALostOne(t *testing.T) {
@@ -422,7 +421,7 @@ func TestShownDropOutlivesARestoreOfTheCluster(t *testing.T) {
 	require.False(t, members[2].IsActive())
 }
 
-func TestKnownBugUpgradedHomeNamesAHolderAfterALosslessRestore(t *testing.T) {
+func TestLosslessRestoreNamesNoUnrecordedHolder(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	requester, member := studios[0], studios[1]
 	startAgents(studios...)
@@ -432,9 +431,5 @@ func TestKnownBugUpgradedHomeNamesAHolderAfterALosslessRestore(t *testing.T) {
 	backUpCluster(t, cluster)()
 	startAgents(member)
 	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
-	var violation error
-	if holders := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetUnrecordedHolders(); len(holders) > 0 {
-		violation = fmt.Errorf("unrecorded_holders is %q, although no mix was lost", holders)
-	}
-	knownbug.ExpectFailure(t, "review10-home/03", violation)
+	require.Empty(t, callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetUnrecordedHolders())
 }

@@ -102,7 +102,7 @@ func TestKnownBugWithdrawalOnAReplacedHomeSucceedsBeforeItsFirstRefusal(t *testi
 	knownbug.ExpectFailure(t, "unrefused-agent", violation)
 }
 
-func TestKnownBugMixLosesItsOutdatedMarkOnceThePartnerWithdrawsTheStyle(t *testing.T) {
+func TestMixWithAWithdrawnStyleIsOutdated(t *testing.T) {
 	_, studios := enrollStudios(t, 2)
 	requester, member := studios[0], studios[1]
 	directory := member.useDefaultAndNamedStyle()
@@ -127,9 +127,5 @@ func TestKnownBugMixLosesItsOutdatedMarkOnceThePartnerWithdrawsTheStyle(t *testi
 		return err == nil && len(catalog.GetPartners()[0].GetProfile().GetStyles()) == 1
 	})
 	callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}) // Refreshes the agent's catalogue.
-	var violation error
-	if !callAgent(requester, requester.api.GetMix, selector).GetIsOutdated() {
-		violation = errors.New("the mix is not marked, although its style has lost its pairs")
-	}
-	knownbug.ExpectFailure(t, "unmarked-outdated", violation)
+	require.True(t, callAgent(requester, requester.api.GetMix, selector).GetIsOutdated())
 }

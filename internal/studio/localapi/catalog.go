@@ -81,10 +81,8 @@ func (c *partnerCatalog) storeFetch(fetchOrdinal uint64, profiles map[string]*ap
 // partnerRevisions holds the revisions of one catalogue. Revisions are hashes, so only successCount tells whether those of a mix
 // can be newer.
 type partnerRevisions struct {
-	// byLabel also covers the styles that removeAbsentStyles has removed from the profiles.
-	byLabel map[string]uint64
-	// imageSizesByLabel covers the same styles.
-	imageSizesByLabel map[string]uint32
+	// byLabel also covers the styles that removeUnusableStyles has removed from the profiles. It is nil before the first catalogue.
+	byLabel map[string]*apiv1.StyleProfile
 	// successCount is the result of Runner.GetSuccessCount before the catalogue was requested.
 	successCount int
 }
@@ -100,19 +98,24 @@ func (c *partnerCatalog) listStyles(studio string) []*apiv1.StyleProfile {
 	return nil
 }
 
-// removeAbsentStyles removes the styles that a partner's consent covers but that have no pairs, such as the default style of a
-// studio that has only named ones. If no style has a revision, the partner may not have scanned them, and only a default style that
-// it reports as empty is removed.
-func removeAbsentStyles(partner *apiv1.Partner) {
-	profile := partner.GetProfile()
-	isEmptyDefault := func(style *apiv1.StyleProfile) bool {
-		return style.GetStyle() == "" && styles.IsEmptyRevision(style.GetUndersizedRevision())
+// inferStyleStates supplies the states that an agent of the previous release, or a cluster below feature level 4, omits. If no style has
+// a revision, the partner may not have scanned them.
+func inferStyleStates(listed []*apiv1.StyleProfile) {
+	hasScanned := slices.ContainsFunc(listed, func(style *apiv1.StyleProfile) bool { return style.GetRevision() != 0 })
+	for _, style := range listed {
+		if style.GetState() == apiv1.StyleState_STYLE_STATE_UNSPECIFIED && style.GetRevision() == 0 &&
+			(hasScanned && style.GetStyle() == "" || styles.IsEmptyRevision(style.GetUndersizedRevision())) {
+			style.State = apiv1.StyleState_STYLE_STATE_ABSENT
+		}
 	}
-	isAbsent := func(style *apiv1.StyleProfile) bool { return style.GetRevision() == 0 }
-	if present := slices.DeleteFunc(slices.Clone(profile.GetStyles()), isAbsent); len(present) > 0 {
-		profile.Styles = present
-	} else if slices.ContainsFunc(profile.GetStyles(), isEmptyDefault) {
-		profile.Styles = slices.DeleteFunc(profile.GetStyles(), isEmptyDefault)
+}
+
+// removeUnusableStyles removes the styles that a partner's consent covers but with which no mix could complete.
+func removeUnusableStyles(partner *apiv1.Partner) {
+	if profile := partner.GetProfile(); len(profile.GetStyles()) > 0 {
+		profile.Styles = slices.DeleteFunc(profile.GetStyles(), func(style *apiv1.StyleProfile) bool {
+			return style.CheckUsable(partner.GetStudio()) != nil
+		})
 		// Clients offer the default style of a partner that shares and lists no style.
 		partner.IsSharedWithCaller = partner.GetIsSharedWithCaller() && len(profile.GetStyles()) > 0
 	}
@@ -122,17 +125,16 @@ func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse,
 	fetchOrdinal, successCount := s.catalog.fetchCount.Add(1), s.mixes.GetSuccessCount()
 	response, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable, s.client.ListPartners)
 	if err == nil {
-		profiles, revisions, imageSizes := map[string]*apiv1.StudioProfile{}, map[string]uint64{}, map[string]uint32{}
+		profiles, byLabel := map[string]*apiv1.StudioProfile{}, map[string]*apiv1.StyleProfile{}
 		for _, partner := range response.GetPartners() {
+			inferStyleStates(partner.GetProfile().GetStyles())
 			for _, style := range partner.GetProfile().GetStyles() {
-				label := apiv1.FormatLabel(&apiv1.Share{Studio: partner.GetStudio(), Style: style.GetStyle()})
-				revisions[label] = cmp.Or(style.GetRevision(), style.GetUndersizedRevision())
-				imageSizes[label] = style.GetImageSize()
+				byLabel[apiv1.FormatLabel(&apiv1.Share{Studio: partner.GetStudio(), Style: style.GetStyle()})] = style
 			}
-			removeAbsentStyles(partner)
+			removeUnusableStyles(partner)
 			profiles[partner.GetStudio()] = partner.GetProfile()
 		}
-		s.catalog.storeFetch(fetchOrdinal, profiles, &partnerRevisions{byLabel: revisions, imageSizesByLabel: imageSizes, successCount: successCount})
+		s.catalog.storeFetch(fetchOrdinal, profiles, &partnerRevisions{byLabel: byLabel, successCount: successCount})
 	}
 	return response, err
 }
@@ -160,7 +162,7 @@ func (s *Server) matchPartnerStyle(reference apiv1.StyleReference) string {
 	return name
 }
 
-// checkPartnerStyles refuses the default style of a partner that offers only named ones. The mix could never complete.
+// checkPartnerStyles refuses a style with which the mix could never complete.
 func (s *Server) checkPartnerStyles(weights []*apiv1.StudioWeight) error {
 	for _, entry := range weights {
 		offered := s.catalog.listStyles(entry.GetStudio())
@@ -169,23 +171,26 @@ func (s *Server) checkPartnerStyles(weights []*apiv1.StudioWeight) error {
 			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
 				"%s offers this studio no default style at present; name a style, such as %[1]s/%s", entry.GetStudio(), offered[0].GetStyle())
 		}
-		if len(offered) == 0 && styles.IsEmptyRevision(s.catalog.getRevisions().byLabel[apiv1.FormatLabel(entry)]) {
-			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
-				"%s offers this studio no style at present, because its default style has no pairs", entry.GetStudio())
+		if err := s.catalog.getRevisions().byLabel[apiv1.FormatLabel(entry)].CheckUsable(entry.GetStudio()); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// findCurrentRevision returns the latest revision that a style is known to have had since mixNumber succeeded, or 0.
-func (s *Server) findCurrentRevision(mixNumber uint64, reference apiv1.StyleReference) uint64 {
-	if reference.GetStudio() == s.studio {
-		return s.compute.Styles.GetLastKnownRevision(reference.GetStyle())
+// hasStyleChanged reports whether a style is known to have had another revision, or to be withdrawn, since mixNumber succeeded.
+func (s *Server) hasStyleChanged(mixNumber uint64, used *apiv1.MixStyle) bool {
+	var current uint64
+	if used.GetStudio() == s.studio {
+		current = s.compute.Styles.GetLastKnownRevision(used.GetStyle())
+	} else if catalog := s.catalog.getRevisions(); catalog.byLabel != nil && !s.mixes.HasSucceededSince(mixNumber, catalog.successCount) {
+		published := catalog.byLabel[apiv1.FormatLabel(used)]
+		if published == nil {
+			return true
+		}
+		current = cmp.Or(published.GetRevision(), published.GetUndersizedRevision())
 	}
-	if revisions := s.catalog.getRevisions(); !s.mixes.HasSucceededSince(mixNumber, revisions.successCount) {
-		return revisions.byLabel[apiv1.FormatLabel(reference)]
-	}
-	return 0
+	return current != 0 && current != used.GetRevision()
 }
 
 func (s *agentService) ListPartners(

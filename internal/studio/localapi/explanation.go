@@ -49,7 +49,7 @@ func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, pro
 			outdated = append(outdated, apiv1.FormatLabel(style))
 		}
 	}
-	addSentence("It is outdated: the drawings of %s have changed since.", strings.Join(outdated, ", "))
+	addSentence("It is outdated: the drawings of %s have changed since, or are no longer shared.", strings.Join(outdated, ", "))
 	addSentence("The updates of %s were unusually large and were scaled down.",
 		describeMembers(mix, (*apiv1.MemberStatus).IsOutlier))
 	addSentence("This studio cannot work on it now: %s.", progress.Problem)

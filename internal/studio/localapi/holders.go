@@ -2,9 +2,12 @@ package localapi
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 // addRecordedHolders adds the studios that have received a head according to this agent's records, which a restored coordinator
@@ -30,17 +33,26 @@ func appendHeadHolders(studios []string, holders map[[2]string]*apiv1.StyleHolde
 	return slices.Compact(studios)
 }
 
-// listUnrecordedHolders returns the holders that only the coordinator knows, because both it and this agent have lost their mixes.
-// Any holder may have received a head in a lost mix, so only the heads in selected exclude a holder.
-// Without a selection none does, because a holder of one style may hold another.
-func (s *Server) listUnrecordedHolders(selected map[[2]string]*apiv1.StyleHolder, hasSelection bool) ([]string, error) {
+// listUnrecordedHolders returns the holders of style, or of any style if it is nil, whose mixes both a restored coordinator and this
+// agent have lost. It omits those of named.
+func (s *Server) listUnrecordedHolders(style *string, successors styles.Successors, named []string) (unrecorded []string, err error) {
 	reported, err := s.store.ListStyleHolders()
-	if len(reported) == 0 || err != nil {
-		return nil, err
+	for _, entry := range reported {
+		fields := strings.Split(entry, "/") // See client.GetStyleHolders.
+		if len(fields) == 3 {
+			number, _ := strconv.ParseUint(fields[2], 10, 64)
+			record, err := s.store.GetMix(number)
+			if err != nil {
+				return nil, err
+			}
+			if record != nil && s.measureDisclosure(record) == apiv1.Disclosure_DISCLOSURE_STYLE ||
+				style != nil && !slices.Contains(successors.ListStyles(fields[1], 0), *style) {
+				continue
+			}
+		}
+		if !slices.Contains(named, fields[0]) {
+			unrecorded = append(unrecorded, fields[0])
+		}
 	}
-	var recorded []string
-	if hasSelection {
-		recorded = appendHeadHolders(nil, selected)
-	}
-	return slices.DeleteFunc(reported, func(studio string) bool { return slices.Contains(recorded, studio) }), nil
+	return slices.Compact(slices.Sorted(slices.Values(unrecorded))), err
 }

@@ -81,9 +81,9 @@ func (s *Server) limitModel(ctx context.Context, plan *apiv1.MixPlan) string {
 	if s.catalog.profiles.Load() == nil {
 		s.refreshCatalog(ctx)
 	}
-	name, imageSizes := plan.GetModel(), s.catalog.getRevisions().imageSizesByLabel
+	name, published := plan.GetModel(), s.catalog.getRevisions().byLabel
 	for _, entry := range plan.GetWeights() {
-		name = s.compute.Styles.LimitModel(name, int(imageSizes[apiv1.FormatLabel(entry)]))
+		name = s.compute.Styles.LimitModel(name, int(published[apiv1.FormatLabel(entry)].GetImageSize()))
 	}
 	return name
 }

@@ -62,8 +62,12 @@ func (s *agentService) ListUses(
 		}
 		return nil
 	})
+	var named []string
+	if style != nil || len(request.Msg.GetPaths()) > 0 { // Otherwise, a holder of one style may have a lost mix of another.
+		named = appendHeadHolders(nil, holders)
+	}
 	if err == nil {
-		response.UnrecordedHolders, err = s.listUnrecordedHolders(holders, style != nil || len(request.Msg.GetPaths()) > 0)
+		response.UnrecordedHolders, err = s.listUnrecordedHolders(style, successors, named)
 	}
 	response.Holders = slices.SortedFunc(maps.Values(holders), func(first, second *apiv1.StyleHolder) int {
 		return cmp.Or(strings.Compare(first.GetStudio(), second.GetStudio()), strings.Compare(first.GetStyle(), second.GetStyle()))

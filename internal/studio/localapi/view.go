@@ -76,8 +76,7 @@ func (s *Server) markOutdatedStyles(view *apiv1.LocalMix) {
 	mix := view.GetMix()
 	for _, style := range view.GetStyles() {
 		if style.GetRevision() != 0 && mix.GetStatus().GetMembers()[mix.GetSpec().FindMember(style.GetStudio())].IsActive() {
-			current := s.findCurrentRevision(mix.GetSpec().GetNumber(), style)
-			style.IsOutdated = current != 0 && current != style.GetRevision()
+			style.IsOutdated = s.hasStyleChanged(mix.GetSpec().GetNumber(), style)
 			view.IsOutdated = view.GetIsOutdated() || style.GetIsOutdated()
 		}
 	}
