@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,7 +36,7 @@ func TestKnownBugOldCopyOfAHomeShowsAnOlderVersionUntilItConnects(t *testing.T) 
 	knownbug.ExpectFailure(t, "K11", violation)
 }
 
-func TestKnownBugNewHomeShowsAnotherFinalStateThanTheRemovedOne(t *testing.T) {
+func TestRemovedStudioShowsNoWrongFinalState(t *testing.T) {
 	cluster, studios := enrollStudios(t, 3)
 	requester, removed := studios[0], studios[1]
 	blocker := removed.blockRounds(1)
@@ -46,7 +47,7 @@ func TestKnownBugNewHomeShowsAnotherFinalStateThanTheRemovedOne(t *testing.T) {
 	_, err := cluster.Admin.RemoveStudio(requester.ctx, "b")
 	require.NoError(t, err)
 	removed.startAgent()
-	removed.requireFinalState(selector.GetMix(), stateFailed)
+	removed.requireUnknownOutcome(selector.GetMix())
 	removed.stopAgent()
 	startAgents(studios[2])
 	requester.requireFinalState("coats", statePartial)
@@ -55,12 +56,15 @@ func TestKnownBugNewHomeShowsAnotherFinalStateThanTheRemovedOne(t *testing.T) {
 	require.NotEqual(t, removed.config.Home, replacement.config.Home)
 	startAgents(replacement)
 	require.NoError(t, replacement.agent.mixes.CopyMixList(replacement.ctx))
-	var violation error
-	if state := callAgent(replacement, replacement.api.GetMix, selector).GetMix().GetStatus().GetState(); state != stateFailed {
-		require.Equal(t, statePartial, state)
-		violation = fmt.Errorf("the new home shows %v after the lost one has shown %v", state, stateFailed)
-	}
-	knownbug.ExpectFailure(t, "failed-then-partial", violation)
+	replacement.requireFinalState(selector.GetMix(), statePartial)
+}
+
+func (s *testStudio) requireUnknownOutcome(selector string) *apiv1.LocalMix {
+	mix := s.waitForMix(selector, "has an unknown outcome", func(mix *apiv1.LocalMix) bool {
+		return strings.Contains(mix.GetExplanation(), "outcome is unknown")
+	})
+	require.False(s.t, mix.GetMix().GetStatus().GetState().IsFinal())
+	return mix
 }
 
 func TestStyleSharedWithoutItsFilesHasItsImageSize(t *testing.T) {

@@ -104,7 +104,7 @@ func inferStyleStates(listed []*apiv1.StyleProfile) {
 	hasScanned := slices.ContainsFunc(listed, func(style *apiv1.StyleProfile) bool { return style.GetRevision() != 0 })
 	for _, style := range listed {
 		if style.GetState() == apiv1.StyleState_STYLE_STATE_UNSPECIFIED && style.GetRevision() == 0 &&
-			(hasScanned && style.GetStyle() == "" || styles.IsEmptyRevision(style.GetUndersizedRevision())) {
+			style.GetStyle() == "" && (hasScanned || styles.IsEmptyRevision(style.GetUndersizedRevision())) {
 			style.State = apiv1.StyleState_STYLE_STATE_ABSENT
 		}
 	}

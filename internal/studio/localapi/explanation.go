@@ -27,10 +27,11 @@ func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, pro
 		!view.GetNeedsApproval() && s.getOwnMember(mix).IsActive() && !mix.GetStatus().GetState().IsFinal() {
 		sentences[0] = "It no longer needs the approval of this studio's owner. The coordinator has not confirmed that yet."
 	}
-	if mixes.IsOutcomeUnknown(record, s.studio) && s.getOwnMember(mix).IsActive() {
-		sentences = append(sentences, "It may have ended with or without this studio's style.")
-	} else if mixes.IsOutcomeUnknown(record, s.studio) {
-		sentences = append(sentences, "It may have continued without this studio.")
+	if mixes.IsOutcomeUnknown(record, s.studio) {
+		sentences = []string{"Its outcome is unknown, because " + mix.GetStatus().GetReason() + ".", "It may have continued without this studio."}
+		if s.getOwnMember(mix).IsActive() {
+			sentences[1] = "It may have ended with or without this studio's style."
+		}
 	}
 	if view.GetIsDeleted() {
 		sentences = append(sentences, "It was deleted.")

@@ -37,6 +37,10 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 		HasPreview: progress.Preview != nil, EtaMs: progress.RemainingMs, HasKeyChanged: progress.HasKeyChanged,
 		IsDeleted: record.GetIsDeleted(), HasUnknownPairs: s.hasUnknownPairs(record), IsBlendUnverified: record.GetIsBlendUnverified(),
 	}
+	if mixes.IsOutcomeUnknown(record, s.studio) { // Only this studio's part has ended, so no final state is shown.
+		view.Mix = &apiv1.Mix{Spec: spec, Status: status.CloneVT()}
+		view.Mix.Status.State, view.Mix.Status.EndedUnixMs = apiv1.MixState_MIX_STATE_WAITING, 0
+	}
 	for _, style := range progress.Preview.GetInfo().GetStyles() {
 		view.PreviewLabels = append(view.PreviewLabels, apiv1.FormatLabel(style))
 	}

@@ -20,8 +20,6 @@ const (
 		"or the coordinator was restored from an older backup"
 	reasonReplacedMix   = "the coordinator has another mix under this number; it was probably restored from an older backup"
 	reasonLeftOrRemoved = ReasonLeftConsortium + " or was removed from it"
-	// reasonOutOfConsortium begins the reason of a mix that EndLiveMixes has failed, and that has ended otherwise for the others.
-	reasonOutOfConsortium = "this studio was out of the consortium"
 	reasonCancelled       = "cancelled by the requester"
 	dropReasonLeft        = "left the consortium"
 )
@@ -112,7 +110,7 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	} else if stored, err := r.store.GetMix(number); stored != nil && !isSameMix(stored.GetMix().GetSpec(), latest.GetSpec()) {
 		return nil, errNumberReused
 	} else if isFinal && IsOutcomeUnknown(stored, r.studio) && len(stored.Mix.Status.Members) == len(latest.Status.Members) {
-		stored.Mix.Status = mergeOutcome(stored.GetMix().GetStatus(), latest.GetStatus())
+		stored.Mix.Status = mergeFinalStatus(stored.GetMix().GetStatus(), latest.GetStatus())
 		return nil, r.saveRecord(stored)
 	} else if latest.GetStatus().GetIsDeleted() && stored != nil && !stored.GetIsDeleted() {
 		stored.Mix.Status.IsDeleted = true // The record is of a backup.
@@ -152,22 +150,6 @@ func mergeFinalStatus(held, reported *apiv1.MixStatus) *apiv1.MixStatus {
 		}
 	}
 	return merged
-}
-
-// mergeOutcome returns the final status that the coordinator has reported, with the state of held, which IsOutcomeUnknown accepts.
-// That state is final, so the reason names the other.
-func mergeOutcome(held, reported *apiv1.MixStatus) *apiv1.MixStatus {
-	merged := mergeFinalStatus(held, reported)
-	setFailedState(merged)
-	return merged
-}
-
-// setFailedState changes a final status of the coordinator into that of a studio whose EndLiveMixes has failed the mix.
-func setFailedState(status *apiv1.MixStatus) {
-	if status.State != apiv1.MixState_MIX_STATE_FAILED {
-		status.Reason = fmt.Sprintf("%s, and the mix ended %s for the others", reasonOutOfConsortium, status.State.GetName())
-		status.State = apiv1.MixState_MIX_STATE_FAILED
-	}
 }
 
 // endLocally ends a mix that the coordinator will report no further state of. The caller holds the mutex.

@@ -28,12 +28,12 @@ func TestOutcomeKeepsTheDropThatARemovedStudioHasShown(t *testing.T) {
 	failed := apiv1.MixState_MIX_STATE_FAILED
 	held := &apiv1.MixStatus{State: failed, Version: 4, Members: []*apiv1.MemberStatus{{}, {DropReason: "left the consortium"}}}
 	reported := &apiv1.MixStatus{State: failed, Version: 5, Reason: "recovered", Members: []*apiv1.MemberStatus{{}, {}}}
-	merged := mergeOutcome(held, reported)
+	merged := mergeFinalStatus(held, reported)
 	require.Equal(t, "left the consortium", merged.GetMembers()[1].GetDropReason())
 	require.Equal(t, "recovered", merged.GetReason())
 	require.EqualValues(t, 5, merged.GetVersion())
 	reported.State = apiv1.MixState_MIX_STATE_COMPLETE
-	require.True(t, mergeOutcome(held, reported).GetMembers()[1].IsActive(), "the generator has this member's style")
+	require.True(t, mergeFinalStatus(held, reported).GetMembers()[1].IsActive(), "the generator has this member's style")
 }
 
 func TestFailureKeepsTheApprovalAndTheRoundsThatARestoreHasLost(t *testing.T) {
