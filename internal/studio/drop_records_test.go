@@ -19,7 +19,7 @@ func TestRemovedStudioClaimsNoDropFromAMixThatHasItsHead(t *testing.T) {
 		return mix.GetMix().GetStatus().GetHasFinishedRounds()
 	})
 	require.NoError(t, member.agent.mixes.EndLiveMixes(mixes.ReasonLeftConsortium))
-	mix := member.requireFinalState(selector, stateFailed)
+	mix := member.requireUnknownOutcome(selector)
 	require.True(t, mix.GetMix().GetStatus().GetMembers()[1].IsActive())
 	require.Contains(t, mix.GetExplanation(), "with or without this studio's style")
 }

@@ -45,7 +45,7 @@ func TestRemovedStudioReportsItsDropAndLearnsTheOutcomeAfterItRejoins(t *testing
 	_, err := cluster.Admin.RemoveStudio(requester.ctx, "b")
 	require.NoError(t, err)
 	removed.startAgent()
-	require.Contains(t, removed.requireFinalState(selector, stateFailed).GetExplanation(), "may have continued")
+	require.Contains(t, removed.requireUnknownOutcome(selector).GetExplanation(), "may have continued")
 	removed.waitForEvent("studio_dropped")
 	removed.stopAgent()
 
@@ -65,12 +65,11 @@ func TestRemovedStudioReportsItsDropAndLearnsTheOutcomeAfterItRejoins(t *testing
 	mix := removed.waitForMix(selector, "has its outcome", func(mix *apiv1.LocalMix) bool {
 		return !strings.Contains(mix.GetExplanation(), "may have continued")
 	})
-	require.Equal(t, stateFailed, mix.GetMix().GetStatus().GetState(), "an end state is final")
-	require.Contains(t, mix.GetExplanation(), "ended partial for the others")
+	require.Equal(t, statePartial, mix.GetMix().GetStatus().GetState())
 	require.Positive(t, mix.GetMix().GetStatus().GetMembers()[2].GetRowCount())
 }
 
-func TestMixThatFailedAtARemovedStudioStaysFailedAfterTheLossOfItsStore(t *testing.T) {
+func TestOutcomeAtARemovedStudioOutlivesItsStore(t *testing.T) {
 	for _, replacement := range []string{"restart", "restore"} {
 		t.Run(replacement, func(t *testing.T) {
 			_, studios := enrollStudios(t, 3)
@@ -86,7 +85,7 @@ func TestMixThatFailedAtARemovedStudioStaysFailedAfterTheLossOfItsStore(t *testi
 			request := &apiv1.DropMembersRequest{Mix: mix.GetMix().GetSpec().GetNumber(), Studios: []string{"b"}, Reason: "left the consortium"}
 			_, err := requester.agent.client.DropMembers(requester.ctx, request)
 			require.NoError(t, err)
-			requireFailedInNewStore := func(explanation string) {
+			requireStateInNewStore := func(expected apiv1.MixState, explanation string) {
 				member.removeState()
 				if replacement == "restore" {
 					_, err := backup.RestoreArchive(bytes.NewReader(archive.Bytes()), member.config.Home)
@@ -95,14 +94,14 @@ func TestMixThatFailedAtARemovedStudioStaysFailedAfterTheLossOfItsStore(t *testi
 				startAgents(member)
 				require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
 				view := callAgent(member, member.api.GetMix, selector)
-				assert.Equal(t, stateFailed, view.GetMix().GetStatus().GetState())
+				assert.Equal(t, expected, view.GetMix().GetStatus().GetState())
 				assert.Contains(t, view.GetExplanation(), explanation)
 			}
-			requireFailedInNewStore("may have continued")
+			requireStateInNewStore(apiv1.MixState_MIX_STATE_WAITING, "may have continued")
 			startAgents(studios[2])
 			requester.requireFinalState("coats", statePartial)
-			requireFailedInNewStore("ended partial for the others")
-			requireFailedInNewStore("ended partial for the others") // The lost store had the outcome.
+			requireStateInNewStore(statePartial, "Complete without b")
+			requireStateInNewStore(statePartial, "Complete without b") // The lost store had the outcome.
 		})
 	}
 }

@@ -101,7 +101,7 @@ func (c *partnerCatalog) listStyles(studio string) []*apiv1.StyleProfile {
 // inferStyleStates supplies the states that an agent of the previous release, or a cluster below feature level 4, omits. If no style has
 // a revision, the partner may not have scanned them.
 func inferStyleStates(listed []*apiv1.StyleProfile) {
-	hasScanned := slices.ContainsFunc(listed, func(style *apiv1.StyleProfile) bool { return style.GetRevision() != 0 })
+	hasScanned := slices.ContainsFunc(listed, hasRevision)
 	for _, style := range listed {
 		if style.GetState() == apiv1.StyleState_STYLE_STATE_UNSPECIFIED && style.GetRevision() == 0 &&
 			style.GetStyle() == "" && (hasScanned || styles.IsEmptyRevision(style.GetUndersizedRevision())) {
@@ -110,11 +110,15 @@ func inferStyleStates(listed []*apiv1.StyleProfile) {
 	}
 }
 
+func hasRevision(style *apiv1.StyleProfile) bool { return style.GetRevision() != 0 }
+
 // removeUnusableStyles removes the styles that a partner's consent covers but with which no mix could complete.
 func removeUnusableStyles(partner *apiv1.Partner) {
 	if profile := partner.GetProfile(); len(profile.GetStyles()) > 0 {
+		hasScanned := slices.ContainsFunc(profile.GetStyles(), hasRevision)
 		profile.Styles = slices.DeleteFunc(profile.GetStyles(), func(style *apiv1.StyleProfile) bool {
-			return style.CheckUsable(partner.GetStudio()) != nil
+			return style.CheckUsable(partner.GetStudio()) != nil ||
+				style.GetState() == apiv1.StyleState_STYLE_STATE_UNSPECIFIED && hasScanned && !hasRevision(style)
 		})
 		// Clients offer the default style of a partner that shares and lists no style.
 		partner.IsSharedWithCaller = partner.GetIsSharedWithCaller() && len(profile.GetStyles()) > 0
