@@ -21,6 +21,7 @@ func TestOwnerStillSeesADeletedMixThatSentDeltas(t *testing.T) {
 	startAgents(studios[:2]...)
 	requester.createMix("sent", "b")
 	requester.requireFinalState("sent", stateComplete)
+	requester.agent.compute.SetSuspended(true)
 	requester.createMix("unsent", "c")
 	callAgent(requester, requester.api.CancelMix, &apiv1.MixSelector{Mix: "unsent"})
 	for _, id := range []string{"sent", "unsent"} {

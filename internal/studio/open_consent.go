@@ -49,6 +49,7 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 		if published.GetRevision() == 0 {
 			published.UndersizedRevision = a.compute.Styles.GetLastKnownRevision(style.Name)
 		}
+		published.State = publishedStates[style.State]
 		profile.Styles = append(profile.Styles, published)
 	}
 	for _, name := range policy.ListStyleNames(a.decisions.GetPolicy().Sharing) {
@@ -57,5 +58,25 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 			profile.Styles = append(profile.Styles, &apiv1.StyleProfile{Style: name, UndersizedRevision: revision})
 		}
 	}
+	if !slices.ContainsFunc(statuses, func(style styles.Status) bool { return style.Name == dataset.DefaultStyle }) &&
+		a.compute.Styles.GetScanProblem() == "" && a.compute.Styles.IsDefaultStyleMissing() {
+		markDefaultStyleAbsent(profile)
+	}
 	return profile
+}
+
+var publishedStates = map[styles.State]apiv1.StyleState{
+	styles.StateAbsent: apiv1.StyleState_STYLE_STATE_ABSENT, styles.StateImporting: apiv1.StyleState_STYLE_STATE_IMPORTING,
+	styles.StateReady: apiv1.StyleState_STYLE_STATE_READY, styles.StateUnreadable: apiv1.StyleState_STYLE_STATE_UNREADABLE,
+	styles.StateUndersized: apiv1.StyleState_STYLE_STATE_UNDERSIZED,
+}
+
+func markDefaultStyleAbsent(profile *apiv1.StudioProfile) {
+	for _, style := range profile.GetStyles() {
+		if style.GetStyle() == dataset.DefaultStyle {
+			style.State = apiv1.StyleState_STYLE_STATE_ABSENT
+			return
+		}
+	}
+	profile.Styles = append(profile.Styles, &apiv1.StyleProfile{State: apiv1.StyleState_STYLE_STATE_ABSENT})
 }
