@@ -59,7 +59,7 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 		}
 	}
 	if !slices.ContainsFunc(statuses, func(style styles.Status) bool { return style.Name == dataset.DefaultStyle }) &&
-		a.compute.Styles.GetScanProblem() == "" && a.compute.Styles.IsDefaultStyleMissing() {
+		a.compute.Styles.GetScanProblem() == "" {
 		markDefaultStyleAbsent(profile)
 	}
 	return profile

@@ -152,7 +152,7 @@ func (t *transaction) checkAdmission(caller *studio, request *apiv1.MixRequest, 
 	}
 	excessCount := uint64(0)
 	if t.hasLevel2() {
-		err := cmp.Or(t.checkPlan(request, layout), t.checkPartners(request), t.checkStyleStates(request), t.checkDepositRequest(request))
+		err := cmp.Or(t.checkPlan(request, layout), t.checkPartners(request), t.checkDepositRequest(request))
 		if err != nil {
 			return err
 		}

@@ -80,13 +80,6 @@ func (t *transaction) readStyleProfile(share *apiv1.Share) *apiv1.StyleProfile {
 	return nil
 }
 
-func (t *transaction) checkStyleStates(request *apiv1.MixRequest) (err error) {
-	for _, share := range request.Cohort[1:] {
-		err = cmp.Or(err, t.readStyleProfile(share).CheckUsable(share.Studio))
-	}
-	return err
-}
-
 // markProfileRestored records that the studio may have published other revisions after the backup. A studio that has never joined
 // has published none.
 func (t *transaction) markProfileRestored(latest *apiv1.Studio) error {
