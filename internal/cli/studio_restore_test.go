@@ -125,7 +125,7 @@ func TestCopyOfAHomeCannotRepeatItsJoinOnceTheAgentHasConnected(t *testing.T) {
 
 func TestJoinInADiskImageEndsTheLostMachinesAccessInEveryOrder(t *testing.T) {
 	cluster, data := coordinatortest.StartCluster(t, 1), t.TempDir()
-	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(2, 16)))
+	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+2, 16)))
 	administrator, lost := testHome{t, cluster.GetHome(admin.AdminHomeName)}, testHome{t, t.TempDir()}
 	firstJoin := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all"}
 	lost.requireSuccess(firstJoin...)
@@ -134,7 +134,7 @@ func TestJoinInADiskImageEndsTheLostMachinesAccessInEveryOrder(t *testing.T) {
 	lost.requireSuccess("studio", "worker", "add", "desk-3")
 	ownerToken, err := agentclient.ReadOwnerToken(lost.path)
 	require.NoError(t, err)
-	lost.waitForOutput("has 2 distinct sketches", "studio", "style", "list")
+	lost.waitForOutput("added 66 pairs to the default style\n", "studio", "history")
 	stopAgent()
 	lost.requireFailure("has already joined with this token", firstJoin...)
 	image := t.TempDir()
@@ -142,9 +142,9 @@ func TestJoinInADiskImageEndsTheLostMachinesAccessInEveryOrder(t *testing.T) {
 	archive := bytes.NewBuffer(studiotest.WriteArchive(t, lost.path))
 	// The lost home has last shared other pairs than those in data.
 	laterData := t.TempDir()
-	require.NoError(t, dataset.WritePairs(laterData, synthetic.NewStudio(1, 0).RenderPairs(3, 16)))
+	require.NoError(t, dataset.WritePairs(laterData, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+3, 16)))
 	stopAgent = lost.startAgent("--data", laterData)
-	lost.waitForOutput("has 3 distinct sketches", "studio", "style", "list")
+	lost.waitForOutput("added 1 pair to the default style\n", "studio", "history")
 	stopAgent()
 
 	for _, order := range []string{"join", "restore,join", "join,restore"} {
