@@ -46,17 +46,32 @@ func (c *Client) ListDeposits(ctx context.Context) ([]*apiv1.Deposit, error) {
 // GetDeposit downloads a member's deposit in the version of a mix that the studio has requested. The caller compares its digest with
 // the receipt.
 func (c *Client) GetDeposit(ctx context.Context, mix uint64, memberIndex int) (*apiv1.GetDepositResponse, error) {
-	request, requestTime := &apiv1.GetDepositRequest{Mix: mix, MemberIndex: uint32(memberIndex)}, time.Now()
+	return c.UseDeposit(ctx, &apiv1.GetDepositRequest{Mix: mix, MemberIndex: uint32(memberIndex)})
+}
+
+// UseDeposit is GetDeposit for a caller that may hold the deposit, or a generator of its style.
+func (c *Client) UseDeposit(ctx context.Context, request *apiv1.GetDepositRequest) (*apiv1.GetDepositResponse, error) {
+	requestTime := time.Now()
 	response, err := callUnary(ctx, c, service.GetDeposit, request)
 	if err != nil {
 		return nil, err
 	}
-	digest := model.Digest(slices.Concat(response.GetDelta(), response.GetSealedHead()))
+	digest := request.GetHeldDigest()
+	if len(digest) == 0 || len(response.GetDelta()) > 0 {
+		digest = model.Digest(slices.Concat(response.GetDelta(), response.GetSealedHead()))
+	}
 	if observer, isObserver := c.config.Observer.(DepositObserver); isObserver {
 		observer.ObserveDeposit(request, digest, requestTime)
 	}
 	if expected := response.GetDeposit().GetDigest(); !bytes.Equal(digest, expected) {
-		return nil, fmt.Errorf("the deposit of member %d of mix %d has digest %x, expected %x", memberIndex, mix, digest, expected)
+		return nil, fmt.Errorf("the deposit of member %d of mix %d has digest %x, expected %x",
+			request.GetMemberIndex(), request.GetMix(), digest, expected)
 	}
 	return response, nil
+}
+
+// ListEndedOrigins returns those of the studio's mixes whose generators no later mix may reuse.
+func (c *Client) ListEndedOrigins(ctx context.Context, mixes []uint64) ([]uint64, error) {
+	response, err := callUnary(ctx, c, service.CheckOrigins, &apiv1.CheckOriginsRequest{Mixes: mixes})
+	return response.GetEndedMixes(), err
 }

@@ -13,5 +13,6 @@ const (
 	TaskPretrain       = "pretrain"
 	TaskAveragedRound  = "averaged_round"
 	TaskPerMemberRound = "per_member_round"
+	TaskPartner        = "partner"
 	TaskGenerator      = "generator"
 )

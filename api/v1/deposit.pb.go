@@ -498,9 +498,13 @@ func (x *ListDepositsResponse) GetDeposits() []*Deposit {
 }
 
 type GetDepositRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mix           uint64                 `protobuf:"varint,1,opt,name=mix,proto3" json:"mix,omitempty"`
-	MemberIndex   uint32                 `protobuf:"varint,2,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Mix         uint64                 `protobuf:"varint,1,opt,name=mix,proto3" json:"mix,omitempty"`
+	MemberIndex uint32                 `protobuf:"varint,2,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
+	// The digest of a deposit that the caller has. If it is the member's, the response has no delta, sealed_head and wrapped_key.
+	HeldDigest []byte `protobuf:"bytes,3,opt,name=held_digest,json=heldDigest,proto3" json:"held_digest,omitempty"`
+	// A mix of the caller whose generator of the member's style it asks to reuse, or 0.
+	OriginMix     uint64 `protobuf:"varint,4,opt,name=origin_mix,json=originMix,proto3" json:"origin_mix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,13 +553,29 @@ func (x *GetDepositRequest) GetMemberIndex() uint32 {
 	return 0
 }
 
+func (x *GetDepositRequest) GetHeldDigest() []byte {
+	if x != nil {
+		return x.HeldDigest
+	}
+	return nil
+}
+
+func (x *GetDepositRequest) GetOriginMix() uint64 {
+	if x != nil {
+		return x.OriginMix
+	}
+	return 0
+}
+
 type GetDepositResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Deposit    *Deposit               `protobuf:"bytes,1,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	Delta      []byte                 `protobuf:"bytes,2,opt,name=delta,proto3" json:"delta,omitempty"`
 	SealedHead []byte                 `protobuf:"bytes,3,opt,name=sealed_head,json=sealedHead,proto3" json:"sealed_head,omitempty"`
 	// Empty for the requester's own deposit.
-	WrappedKey    []byte `protobuf:"bytes,4,opt,name=wrapped_key,json=wrappedKey,proto3" json:"wrapped_key,omitempty"`
+	WrappedKey []byte `protobuf:"bytes,4,opt,name=wrapped_key,json=wrappedKey,proto3" json:"wrapped_key,omitempty"`
+	// The generator of origin_mix may be reused, and that mix's usage has recorded the reuse.
+	AllowsReuse   bool `protobuf:"varint,5,opt,name=allows_reuse,json=allowsReuse,proto3" json:"allows_reuse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +638,103 @@ func (x *GetDepositResponse) GetWrappedKey() []byte {
 	return nil
 }
 
+func (x *GetDepositResponse) GetAllowsReuse() bool {
+	if x != nil {
+		return x.AllowsReuse
+	}
+	return false
+}
+
+type CheckOriginsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,024 mixes of the caller.
+	Mixes         []uint64 `protobuf:"varint,1,rep,packed,name=mixes,proto3" json:"mixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckOriginsRequest) Reset() {
+	*x = CheckOriginsRequest{}
+	mi := &file_api_v1_deposit_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckOriginsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckOriginsRequest) ProtoMessage() {}
+
+func (x *CheckOriginsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_deposit_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckOriginsRequest.ProtoReflect.Descriptor instead.
+func (*CheckOriginsRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_deposit_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CheckOriginsRequest) GetMixes() []uint64 {
+	if x != nil {
+		return x.Mixes
+	}
+	return nil
+}
+
+type CheckOriginsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those whose generators no later mix may reuse.
+	EndedMixes    []uint64 `protobuf:"varint,1,rep,packed,name=ended_mixes,json=endedMixes,proto3" json:"ended_mixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckOriginsResponse) Reset() {
+	*x = CheckOriginsResponse{}
+	mi := &file_api_v1_deposit_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckOriginsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckOriginsResponse) ProtoMessage() {}
+
+func (x *CheckOriginsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_deposit_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckOriginsResponse.ProtoReflect.Descriptor instead.
+func (*CheckOriginsResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_deposit_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CheckOriginsResponse) GetEndedMixes() []uint64 {
+	if x != nil {
+		return x.EndedMixes
+	}
+	return nil
+}
+
 var File_api_v1_deposit_proto protoreflect.FileDescriptor
 
 const file_api_v1_deposit_proto_rawDesc = "" +
@@ -652,17 +769,27 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"\x16AddDepositKeysResponse\"\x15\n" +
 	"\x13ListDepositsRequest\"I\n" +
 	"\x14ListDepositsResponse\x121\n" +
-	"\bdeposits\x18\x01 \x03(\v2\x15.sketchmix.v1.DepositR\bdeposits\"H\n" +
+	"\bdeposits\x18\x01 \x03(\v2\x15.sketchmix.v1.DepositR\bdeposits\"\x88\x01\n" +
 	"\x11GetDepositRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12!\n" +
-	"\fmember_index\x18\x02 \x01(\rR\vmemberIndex\"\x9d\x01\n" +
+	"\fmember_index\x18\x02 \x01(\rR\vmemberIndex\x12\x1f\n" +
+	"\vheld_digest\x18\x03 \x01(\fR\n" +
+	"heldDigest\x12\x1d\n" +
+	"\n" +
+	"origin_mix\x18\x04 \x01(\x04R\toriginMix\"\xc0\x01\n" +
 	"\x12GetDepositResponse\x12/\n" +
 	"\adeposit\x18\x01 \x01(\v2\x15.sketchmix.v1.DepositR\adeposit\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\fR\x05delta\x12\x1f\n" +
 	"\vsealed_head\x18\x03 \x01(\fR\n" +
 	"sealedHead\x12\x1f\n" +
 	"\vwrapped_key\x18\x04 \x01(\fR\n" +
-	"wrappedKey*v\n" +
+	"wrappedKey\x12!\n" +
+	"\fallows_reuse\x18\x05 \x01(\bR\vallowsReuse\"+\n" +
+	"\x13CheckOriginsRequest\x12\x14\n" +
+	"\x05mixes\x18\x01 \x03(\x04R\x05mixes\"7\n" +
+	"\x14CheckOriginsResponse\x12\x1f\n" +
+	"\vended_mixes\x18\x01 \x03(\x04R\n" +
+	"endedMixes*v\n" +
 	"\vDepositNeed\x12\x1c\n" +
 	"\x18DEPOSIT_NEED_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14DEPOSIT_NEED_DEPOSIT\x10\x01\x12\x19\n" +
@@ -682,7 +809,7 @@ func file_api_v1_deposit_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_deposit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_deposit_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_v1_deposit_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_v1_deposit_proto_goTypes = []any{
 	(DepositNeed)(0),               // 0: sketchmix.v1.DepositNeed
 	(*DepositHeader)(nil),          // 1: sketchmix.v1.DepositHeader
@@ -694,6 +821,8 @@ var file_api_v1_deposit_proto_goTypes = []any{
 	(*ListDepositsResponse)(nil),   // 7: sketchmix.v1.ListDepositsResponse
 	(*GetDepositRequest)(nil),      // 8: sketchmix.v1.GetDepositRequest
 	(*GetDepositResponse)(nil),     // 9: sketchmix.v1.GetDepositResponse
+	(*CheckOriginsRequest)(nil),    // 10: sketchmix.v1.CheckOriginsRequest
+	(*CheckOriginsResponse)(nil),   // 11: sketchmix.v1.CheckOriginsResponse
 }
 var file_api_v1_deposit_proto_depIdxs = []int32{
 	1, // 0: sketchmix.v1.Deposit.header:type_name -> sketchmix.v1.DepositHeader
@@ -719,7 +848,7 @@ func file_api_v1_deposit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_deposit_proto_rawDesc), len(file_api_v1_deposit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

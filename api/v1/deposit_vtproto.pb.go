@@ -134,6 +134,12 @@ func (m *GetDepositRequest) CloneVT() *GetDepositRequest {
 	r := new(GetDepositRequest)
 	r.Mix = m.Mix
 	r.MemberIndex = m.MemberIndex
+	r.OriginMix = m.OriginMix
+	if rhs := m.HeldDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.HeldDigest = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -436,6 +442,18 @@ func (m *GetDepositRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OriginMix != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginMix))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.HeldDigest) > 0 {
+		i -= len(m.HeldDigest)
+		copy(dAtA[i:], m.HeldDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeldDigest)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.MemberIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberIndex))
 		i--
@@ -567,6 +585,13 @@ func (m *GetDepositRequest) SizeVT() (n int) {
 	}
 	if m.MemberIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberIndex))
+	}
+	l = len(m.HeldDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OriginMix != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginMix))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1286,6 +1311,59 @@ func (m *GetDepositRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MemberIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldDigest = append(m.HeldDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.HeldDigest == nil {
+				m.HeldDigest = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginMix", wireType)
+			}
+			m.OriginMix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginMix |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2029,6 +2107,56 @@ func (m *GetDepositRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MemberIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldDigest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginMix", wireType)
+			}
+			m.OriginMix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginMix |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -852,8 +852,11 @@ type MixUsage struct {
 	HeadMembers []uint32 `protobuf:"varint,6,rep,packed,name=head_members,json=headMembers,proto3" json:"head_members,omitempty"`
 	// By member index: the downloads of its deposit. Empty before the first.
 	DeliveryCounts []uint64 `protobuf:"varint,7,rep,packed,name=delivery_counts,json=deliveryCounts,proto3" json:"delivery_counts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of later mixes in which the requester was allowed to reuse a generator of this one, and the last 64 of them.
+	ReuseCount    uint64   `protobuf:"varint,8,opt,name=reuse_count,json=reuseCount,proto3" json:"reuse_count,omitempty"`
+	ReusingMixes  []uint64 `protobuf:"varint,9,rep,packed,name=reusing_mixes,json=reusingMixes,proto3" json:"reusing_mixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MixUsage) Reset() {
@@ -931,6 +934,20 @@ func (x *MixUsage) GetHeadMembers() []uint32 {
 func (x *MixUsage) GetDeliveryCounts() []uint64 {
 	if x != nil {
 		return x.DeliveryCounts
+	}
+	return nil
+}
+
+func (x *MixUsage) GetReuseCount() uint64 {
+	if x != nil {
+		return x.ReuseCount
+	}
+	return 0
+}
+
+func (x *MixUsage) GetReusingMixes() []uint64 {
+	if x != nil {
+		return x.ReusingMixes
 	}
 	return nil
 }
@@ -1441,7 +1458,7 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\x03Mix\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12,\n" +
-	"\x05usage\x18\x03 \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usage\"\xb0\x02\n" +
+	"\x05usage\x18\x03 \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usage\"\xf6\x02\n" +
 	"\bMixUsage\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x01 \x01(\x03R\rstartedUnixMs\x125\n" +
 	"\x17rounds_finished_unix_ms\x18\x02 \x01(\x03R\x14roundsFinishedUnixMs\x123\n" +
@@ -1450,7 +1467,10 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\n" +
 	"compute_ms\x18\x05 \x03(\x04R\tcomputeMs\x12!\n" +
 	"\fhead_members\x18\x06 \x03(\rR\vheadMembers\x12'\n" +
-	"\x0fdelivery_counts\x18\a \x03(\x04R\x0edeliveryCounts\"I\n" +
+	"\x0fdelivery_counts\x18\a \x03(\x04R\x0edeliveryCounts\x12\x1f\n" +
+	"\vreuse_count\x18\b \x01(\x04R\n" +
+	"reuseCount\x12#\n" +
+	"\rreusing_mixes\x18\t \x03(\x04R\freusingMixes\"I\n" +
 	"\fContribution\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xb3\x03\n" +

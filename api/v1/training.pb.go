@@ -738,7 +738,9 @@ type MemberStyle struct {
 	// The style's name; empty for the studio's default style.
 	Style string `protobuf:"bytes,5,opt,name=style,proto3" json:"style,omitempty"`
 	// In a GeneratorTask: PretrainResult.base of a further style of the requester. It is empty for the first member.
-	Base          []byte `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
+	Base []byte `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
+	// In a GeneratorTask of a model with deposits, it replaces row and warm_start.
+	Partner       *PartnerResult `protobuf:"bytes,7,opt,name=partner,proto3" json:"partner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +817,164 @@ func (x *MemberStyle) GetBase() []byte {
 	return nil
 }
 
+func (x *MemberStyle) GetPartner() *PartnerResult {
+	if x != nil {
+		return x.Partner
+	}
+	return nil
+}
+
+// PartnerTask asks the requester of a mix of deposits for a generator of one partner's style.
+type PartnerTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seed  uint64                 `protobuf:"varint,1,opt,name=seed,proto3" json:"seed,omitempty"`
+	// The trunk of the mix's version.
+	Shared []float32 `protobuf:"fixed32,2,rep,packed,name=shared,proto3" json:"shared,omitempty"`
+	// The partner's deposit.
+	Trunk []float32 `protobuf:"fixed32,3,rep,packed,name=trunk,proto3" json:"trunk,omitempty"`
+	Head  []float32 `protobuf:"fixed32,4,rep,packed,name=head,proto3" json:"head,omitempty"`
+	// A PartnerResult.generator of an earlier mix that may be reused; empty if there is none.
+	KeptGenerator []byte `protobuf:"bytes,5,opt,name=kept_generator,json=keptGenerator,proto3" json:"kept_generator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartnerTask) Reset() {
+	*x = PartnerTask{}
+	mi := &file_api_v1_training_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartnerTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartnerTask) ProtoMessage() {}
+
+func (x *PartnerTask) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_training_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartnerTask.ProtoReflect.Descriptor instead.
+func (*PartnerTask) Descriptor() ([]byte, []int) {
+	return file_api_v1_training_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PartnerTask) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *PartnerTask) GetShared() []float32 {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
+func (x *PartnerTask) GetTrunk() []float32 {
+	if x != nil {
+		return x.Trunk
+	}
+	return nil
+}
+
+func (x *PartnerTask) GetHead() []float32 {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *PartnerTask) GetKeptGenerator() []byte {
+	if x != nil {
+		return x.KeptGenerator
+	}
+	return nil
+}
+
+// PartnerResult is a generator of one partner's style, verified against one mix's discriminator.
+type PartnerResult struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Generator []byte                 `protobuf:"bytes,1,opt,name=generator,proto3" json:"generator,omitempty"`
+	// generator is PartnerTask.kept_generator.
+	IsReused bool `protobuf:"varint,2,opt,name=is_reused,json=isReused,proto3" json:"is_reused,omitempty"`
+	// As in StyleResult.
+	HeldOutError   float64 `protobuf:"fixed64,3,opt,name=held_out_error,json=heldOutError,proto3" json:"held_out_error,omitempty"`
+	QualityProblem string  `protobuf:"bytes,4,opt,name=quality_problem,json=qualityProblem,proto3" json:"quality_problem,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PartnerResult) Reset() {
+	*x = PartnerResult{}
+	mi := &file_api_v1_training_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartnerResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartnerResult) ProtoMessage() {}
+
+func (x *PartnerResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_training_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartnerResult.ProtoReflect.Descriptor instead.
+func (*PartnerResult) Descriptor() ([]byte, []int) {
+	return file_api_v1_training_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PartnerResult) GetGenerator() []byte {
+	if x != nil {
+		return x.Generator
+	}
+	return nil
+}
+
+func (x *PartnerResult) GetIsReused() bool {
+	if x != nil {
+		return x.IsReused
+	}
+	return false
+}
+
+func (x *PartnerResult) GetHeldOutError() float64 {
+	if x != nil {
+		return x.HeldOutError
+	}
+	return 0
+}
+
+func (x *PartnerResult) GetQualityProblem() string {
+	if x != nil {
+		return x.QualityProblem
+	}
+	return ""
+}
+
 // GeneratorResult is a finished generator, or an intermediate one in a progress report.
 type GeneratorResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -831,7 +991,7 @@ type GeneratorResult struct {
 
 func (x *GeneratorResult) Reset() {
 	*x = GeneratorResult{}
-	mi := &file_api_v1_training_proto_msgTypes[9]
+	mi := &file_api_v1_training_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +1003,7 @@ func (x *GeneratorResult) String() string {
 func (*GeneratorResult) ProtoMessage() {}
 
 func (x *GeneratorResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[9]
+	mi := &file_api_v1_training_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +1016,7 @@ func (x *GeneratorResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GeneratorResult.ProtoReflect.Descriptor instead.
 func (*GeneratorResult) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GeneratorResult) GetGenerator() []byte {
@@ -904,7 +1064,7 @@ type StyleResult struct {
 
 func (x *StyleResult) Reset() {
 	*x = StyleResult{}
-	mi := &file_api_v1_training_proto_msgTypes[10]
+	mi := &file_api_v1_training_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1076,7 @@ func (x *StyleResult) String() string {
 func (*StyleResult) ProtoMessage() {}
 
 func (x *StyleResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[10]
+	mi := &file_api_v1_training_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1089,7 @@ func (x *StyleResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StyleResult.ProtoReflect.Descriptor instead.
 func (*StyleResult) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StyleResult) GetStudio() string {
@@ -967,7 +1127,7 @@ func (x *StyleResult) GetQualityProblem() string {
 	return ""
 }
 
-// TrainingTask is the unit of work of an executor. It holds one of round, head and generator.
+// TrainingTask is the unit of work of an executor. It holds one of round, head, partner and generator.
 type TrainingTask struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Model     string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
@@ -975,14 +1135,15 @@ type TrainingTask struct {
 	Generator *GeneratorTask         `protobuf:"bytes,4,opt,name=generator,proto3" json:"generator,omitempty"`
 	Head      *HeadTask              `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
 	// The studio's style whose pairs and base the task uses; empty for the default style.
-	Style         string `protobuf:"bytes,6,opt,name=style,proto3" json:"style,omitempty"`
+	Style         string       `protobuf:"bytes,6,opt,name=style,proto3" json:"style,omitempty"`
+	Partner       *PartnerTask `protobuf:"bytes,7,opt,name=partner,proto3" json:"partner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrainingTask) Reset() {
 	*x = TrainingTask{}
-	mi := &file_api_v1_training_proto_msgTypes[11]
+	mi := &file_api_v1_training_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1155,7 @@ func (x *TrainingTask) String() string {
 func (*TrainingTask) ProtoMessage() {}
 
 func (x *TrainingTask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[11]
+	mi := &file_api_v1_training_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1168,7 @@ func (x *TrainingTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingTask.ProtoReflect.Descriptor instead.
 func (*TrainingTask) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TrainingTask) GetModel() string {
@@ -1045,19 +1206,27 @@ func (x *TrainingTask) GetStyle() string {
 	return ""
 }
 
+func (x *TrainingTask) GetPartner() *PartnerTask {
+	if x != nil {
+		return x.Partner
+	}
+	return nil
+}
+
 // TrainingResult holds the field that corresponds to the task's.
 type TrainingResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Round         *RoundResult           `protobuf:"bytes,2,opt,name=round,proto3" json:"round,omitempty"`
 	Generator     *GeneratorResult       `protobuf:"bytes,3,opt,name=generator,proto3" json:"generator,omitempty"`
 	Head          *HeadResult            `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
+	Partner       *PartnerResult         `protobuf:"bytes,5,opt,name=partner,proto3" json:"partner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrainingResult) Reset() {
 	*x = TrainingResult{}
-	mi := &file_api_v1_training_proto_msgTypes[12]
+	mi := &file_api_v1_training_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1238,7 @@ func (x *TrainingResult) String() string {
 func (*TrainingResult) ProtoMessage() {}
 
 func (x *TrainingResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[12]
+	mi := &file_api_v1_training_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1251,7 @@ func (x *TrainingResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingResult.ProtoReflect.Descriptor instead.
 func (*TrainingResult) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TrainingResult) GetRound() *RoundResult {
@@ -1106,6 +1275,13 @@ func (x *TrainingResult) GetHead() *HeadResult {
 	return nil
 }
 
+func (x *TrainingResult) GetPartner() *PartnerResult {
+	if x != nil {
+		return x.Partner
+	}
+	return nil
+}
+
 // PairSource names the pairs of one revision of one of the studio's own styles.
 type PairSource struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1117,7 +1293,7 @@ type PairSource struct {
 
 func (x *PairSource) Reset() {
 	*x = PairSource{}
-	mi := &file_api_v1_training_proto_msgTypes[13]
+	mi := &file_api_v1_training_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1305,7 @@ func (x *PairSource) String() string {
 func (*PairSource) ProtoMessage() {}
 
 func (x *PairSource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[13]
+	mi := &file_api_v1_training_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1318,7 @@ func (x *PairSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairSource.ProtoReflect.Descriptor instead.
 func (*PairSource) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PairSource) GetStyle() string {
@@ -1181,7 +1357,7 @@ type StoredBase struct {
 
 func (x *StoredBase) Reset() {
 	*x = StoredBase{}
-	mi := &file_api_v1_training_proto_msgTypes[14]
+	mi := &file_api_v1_training_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1369,7 @@ func (x *StoredBase) String() string {
 func (*StoredBase) ProtoMessage() {}
 
 func (x *StoredBase) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[14]
+	mi := &file_api_v1_training_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1382,7 @@ func (x *StoredBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredBase.ProtoReflect.Descriptor instead.
 func (*StoredBase) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredBase) GetFormatVersion() uint32 {
@@ -1347,7 +1523,7 @@ const file_api_v1_training_proto_rawDesc = "" +
 	"\vlocal_state\x18\a \x01(\fR\n" +
 	"localState\x12\x1d\n" +
 	"\n" +
-	"is_preview\x18\b \x01(\bR\tisPreviewJ\x04\b\x06\x10\a\"\x98\x01\n" +
+	"is_preview\x18\b \x01(\bR\tisPreviewJ\x04\b\x06\x10\a\"\xcf\x01\n" +
 	"\vMemberStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x10\n" +
@@ -1355,7 +1531,19 @@ const file_api_v1_training_proto_rawDesc = "" +
 	"\n" +
 	"warm_start\x18\x04 \x01(\fR\twarmStart\x12\x14\n" +
 	"\x05style\x18\x05 \x01(\tR\x05style\x12\x12\n" +
-	"\x04base\x18\x06 \x01(\fR\x04base\"\xb4\x01\n" +
+	"\x04base\x18\x06 \x01(\fR\x04base\x125\n" +
+	"\apartner\x18\a \x01(\v2\x1b.sketchmix.v1.PartnerResultR\apartner\"\x8a\x01\n" +
+	"\vPartnerTask\x12\x12\n" +
+	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x16\n" +
+	"\x06shared\x18\x02 \x03(\x02R\x06shared\x12\x14\n" +
+	"\x05trunk\x18\x03 \x03(\x02R\x05trunk\x12\x12\n" +
+	"\x04head\x18\x04 \x03(\x02R\x04head\x12%\n" +
+	"\x0ekept_generator\x18\x05 \x01(\fR\rkeptGenerator\"\x99\x01\n" +
+	"\rPartnerResult\x12\x1c\n" +
+	"\tgenerator\x18\x01 \x01(\fR\tgenerator\x12\x1b\n" +
+	"\tis_reused\x18\x02 \x01(\bR\bisReused\x12$\n" +
+	"\x0eheld_out_error\x18\x03 \x01(\x01R\fheldOutError\x12'\n" +
+	"\x0fquality_problem\x18\x04 \x01(\tR\x0equalityProblem\"\xb4\x01\n" +
 	"\x0fGeneratorResult\x12\x1c\n" +
 	"\tgenerator\x18\x01 \x01(\fR\tgenerator\x121\n" +
 	"\x06styles\x18\x02 \x03(\v2\x19.sketchmix.v1.StyleResultR\x06styles\x12!\n" +
@@ -1367,17 +1555,19 @@ const file_api_v1_training_proto_rawDesc = "" +
 	"\n" +
 	"warm_start\x18\x03 \x01(\fR\twarmStart\x12\x14\n" +
 	"\x05style\x18\x04 \x01(\tR\x05style\x12'\n" +
-	"\x0fquality_problem\x18\x05 \x01(\tR\x0equalityProblem\"\xd6\x01\n" +
+	"\x0fquality_problem\x18\x05 \x01(\tR\x0equalityProblem\"\x8b\x02\n" +
 	"\fTrainingTask\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12-\n" +
 	"\x05round\x18\x03 \x01(\v2\x17.sketchmix.v1.RoundTaskR\x05round\x129\n" +
 	"\tgenerator\x18\x04 \x01(\v2\x1b.sketchmix.v1.GeneratorTaskR\tgenerator\x12*\n" +
 	"\x04head\x18\x05 \x01(\v2\x16.sketchmix.v1.HeadTaskR\x04head\x12\x14\n" +
-	"\x05style\x18\x06 \x01(\tR\x05styleJ\x04\b\x02\x10\x03\"\xb2\x01\n" +
+	"\x05style\x18\x06 \x01(\tR\x05style\x123\n" +
+	"\apartner\x18\a \x01(\v2\x19.sketchmix.v1.PartnerTaskR\apartnerJ\x04\b\x02\x10\x03\"\xe9\x01\n" +
 	"\x0eTrainingResult\x12/\n" +
 	"\x05round\x18\x02 \x01(\v2\x19.sketchmix.v1.RoundResultR\x05round\x12;\n" +
 	"\tgenerator\x18\x03 \x01(\v2\x1d.sketchmix.v1.GeneratorResultR\tgenerator\x12,\n" +
-	"\x04head\x18\x04 \x01(\v2\x18.sketchmix.v1.HeadResultR\x04headJ\x04\b\x01\x10\x02\">\n" +
+	"\x04head\x18\x04 \x01(\v2\x18.sketchmix.v1.HeadResultR\x04head\x125\n" +
+	"\apartner\x18\x05 \x01(\v2\x1b.sketchmix.v1.PartnerResultR\apartnerJ\x04\b\x01\x10\x02\">\n" +
 	"\n" +
 	"PairSource\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12\x1a\n" +
@@ -1407,7 +1597,7 @@ func file_api_v1_training_proto_rawDescGZIP() []byte {
 	return file_api_v1_training_proto_rawDescData
 }
 
-var file_api_v1_training_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_v1_training_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_v1_training_proto_goTypes = []any{
 	(*PretrainTask)(nil),     // 0: sketchmix.v1.PretrainTask
 	(*PretrainProgress)(nil), // 1: sketchmix.v1.PretrainProgress
@@ -1418,35 +1608,40 @@ var file_api_v1_training_proto_goTypes = []any{
 	(*HeadResult)(nil),       // 6: sketchmix.v1.HeadResult
 	(*GeneratorTask)(nil),    // 7: sketchmix.v1.GeneratorTask
 	(*MemberStyle)(nil),      // 8: sketchmix.v1.MemberStyle
-	(*GeneratorResult)(nil),  // 9: sketchmix.v1.GeneratorResult
-	(*StyleResult)(nil),      // 10: sketchmix.v1.StyleResult
-	(*TrainingTask)(nil),     // 11: sketchmix.v1.TrainingTask
-	(*TrainingResult)(nil),   // 12: sketchmix.v1.TrainingResult
-	(*PairSource)(nil),       // 13: sketchmix.v1.PairSource
-	(*StoredBase)(nil),       // 14: sketchmix.v1.StoredBase
-	nil,                      // 15: sketchmix.v1.RoundResult.LossesEntry
-	nil,                      // 16: sketchmix.v1.HeadResult.LossesEntry
+	(*PartnerTask)(nil),      // 9: sketchmix.v1.PartnerTask
+	(*PartnerResult)(nil),    // 10: sketchmix.v1.PartnerResult
+	(*GeneratorResult)(nil),  // 11: sketchmix.v1.GeneratorResult
+	(*StyleResult)(nil),      // 12: sketchmix.v1.StyleResult
+	(*TrainingTask)(nil),     // 13: sketchmix.v1.TrainingTask
+	(*TrainingResult)(nil),   // 14: sketchmix.v1.TrainingResult
+	(*PairSource)(nil),       // 15: sketchmix.v1.PairSource
+	(*StoredBase)(nil),       // 16: sketchmix.v1.StoredBase
+	nil,                      // 17: sketchmix.v1.RoundResult.LossesEntry
+	nil,                      // 18: sketchmix.v1.HeadResult.LossesEntry
 }
 var file_api_v1_training_proto_depIdxs = []int32{
 	8,  // 0: sketchmix.v1.RoundTask.cohort:type_name -> sketchmix.v1.MemberStyle
-	15, // 1: sketchmix.v1.RoundResult.losses:type_name -> sketchmix.v1.RoundResult.LossesEntry
+	17, // 1: sketchmix.v1.RoundResult.losses:type_name -> sketchmix.v1.RoundResult.LossesEntry
 	8,  // 2: sketchmix.v1.HeadTask.cohort:type_name -> sketchmix.v1.MemberStyle
-	16, // 3: sketchmix.v1.HeadResult.losses:type_name -> sketchmix.v1.HeadResult.LossesEntry
+	18, // 3: sketchmix.v1.HeadResult.losses:type_name -> sketchmix.v1.HeadResult.LossesEntry
 	8,  // 4: sketchmix.v1.GeneratorTask.members:type_name -> sketchmix.v1.MemberStyle
-	10, // 5: sketchmix.v1.GeneratorResult.styles:type_name -> sketchmix.v1.StyleResult
-	3,  // 6: sketchmix.v1.TrainingTask.round:type_name -> sketchmix.v1.RoundTask
-	7,  // 7: sketchmix.v1.TrainingTask.generator:type_name -> sketchmix.v1.GeneratorTask
-	5,  // 8: sketchmix.v1.TrainingTask.head:type_name -> sketchmix.v1.HeadTask
-	4,  // 9: sketchmix.v1.TrainingResult.round:type_name -> sketchmix.v1.RoundResult
-	9,  // 10: sketchmix.v1.TrainingResult.generator:type_name -> sketchmix.v1.GeneratorResult
-	6,  // 11: sketchmix.v1.TrainingResult.head:type_name -> sketchmix.v1.HeadResult
-	13, // 12: sketchmix.v1.StoredBase.sources:type_name -> sketchmix.v1.PairSource
-	2,  // 13: sketchmix.v1.StoredBase.result:type_name -> sketchmix.v1.PretrainResult
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 5: sketchmix.v1.MemberStyle.partner:type_name -> sketchmix.v1.PartnerResult
+	12, // 6: sketchmix.v1.GeneratorResult.styles:type_name -> sketchmix.v1.StyleResult
+	3,  // 7: sketchmix.v1.TrainingTask.round:type_name -> sketchmix.v1.RoundTask
+	7,  // 8: sketchmix.v1.TrainingTask.generator:type_name -> sketchmix.v1.GeneratorTask
+	5,  // 9: sketchmix.v1.TrainingTask.head:type_name -> sketchmix.v1.HeadTask
+	9,  // 10: sketchmix.v1.TrainingTask.partner:type_name -> sketchmix.v1.PartnerTask
+	4,  // 11: sketchmix.v1.TrainingResult.round:type_name -> sketchmix.v1.RoundResult
+	11, // 12: sketchmix.v1.TrainingResult.generator:type_name -> sketchmix.v1.GeneratorResult
+	6,  // 13: sketchmix.v1.TrainingResult.head:type_name -> sketchmix.v1.HeadResult
+	10, // 14: sketchmix.v1.TrainingResult.partner:type_name -> sketchmix.v1.PartnerResult
+	15, // 15: sketchmix.v1.StoredBase.sources:type_name -> sketchmix.v1.PairSource
+	2,  // 16: sketchmix.v1.StoredBase.result:type_name -> sketchmix.v1.PretrainResult
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_training_proto_init() }
@@ -1460,7 +1655,7 @@ func file_api_v1_training_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_training_proto_rawDesc), len(file_api_v1_training_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

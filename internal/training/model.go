@@ -39,3 +39,22 @@ type StyleTrainer interface {
 	TrainGenerator(ctx context.Context, task *apiv1.GeneratorTask,
 		reportProgress func(*apiv1.GeneratorResult)) (*apiv1.GeneratorResult, error)
 }
+
+// Trainer is the trainer of one base. DepositTrainer is set for a model with deposits, and StyleTrainer for any other.
+type Trainer struct {
+	StyleTrainer
+	DepositTrainer
+}
+
+// UsesDeposits reports whether the model's mixes average deposits instead of running live rounds.
+func (m Model) UsesDeposits() bool { return m.NewDepositTrainer != nil }
+
+// LoadTrainer calls NewTrainer or NewDepositTrainer.
+func (m Model) LoadTrainer(base []byte) (trainer Trainer, err error) {
+	if m.UsesDeposits() {
+		trainer.DepositTrainer, err = m.NewDepositTrainer(base)
+	} else {
+		trainer.StyleTrainer, err = m.NewTrainer(base)
+	}
+	return trainer, err
+}

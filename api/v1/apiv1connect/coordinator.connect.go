@@ -90,6 +90,9 @@ const (
 	// CoordinatorServiceGetDepositProcedure is the fully-qualified name of the CoordinatorService's
 	// GetDeposit RPC.
 	CoordinatorServiceGetDepositProcedure = "/sketchmix.v1.CoordinatorService/GetDeposit"
+	// CoordinatorServiceCheckOriginsProcedure is the fully-qualified name of the CoordinatorService's
+	// CheckOrigins RPC.
+	CoordinatorServiceCheckOriginsProcedure = "/sketchmix.v1.CoordinatorService/CheckOrigins"
 	// CoordinatorServiceSetProfileProcedure is the fully-qualified name of the CoordinatorService's
 	// SetProfile RPC.
 	CoordinatorServiceSetProfileProcedure = "/sketchmix.v1.CoordinatorService/SetProfile"
@@ -139,6 +142,8 @@ type CoordinatorServiceClient interface {
 	ListDeposits(context.Context, *connect.Request[v1.ListDepositsRequest]) (*connect.Response[v1.ListDepositsResponse], error)
 	// GetDeposit is for the requester of a mix of deposits. It records the delivery first.
 	GetDeposit(context.Context, *connect.Request[v1.GetDepositRequest]) (*connect.Response[v1.GetDepositResponse], error)
+	// CheckOrigins tells a requester which of its kept generators to delete.
+	CheckOrigins(context.Context, *connect.Request[v1.CheckOriginsRequest]) (*connect.Response[v1.CheckOriginsResponse], error)
 	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
 	SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error)
 	// PauseMixes reports that the caller cannot work on some mixes at present, or that it can again. Feature level 2.
@@ -274,6 +279,12 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("GetDeposit")),
 			connect.WithClientOptions(opts...),
 		),
+		checkOrigins: connect.NewClient[v1.CheckOriginsRequest, v1.CheckOriginsResponse](
+			httpClient,
+			baseURL+CoordinatorServiceCheckOriginsProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("CheckOrigins")),
+			connect.WithClientOptions(opts...),
+		),
 		setProfile: connect.NewClient[v1.SetProfileRequest, v1.SetProfileResponse](
 			httpClient,
 			baseURL+CoordinatorServiceSetProfileProcedure,
@@ -322,6 +333,7 @@ type coordinatorServiceClient struct {
 	addDepositKeys  *connect.Client[v1.AddDepositKeysRequest, v1.AddDepositKeysResponse]
 	listDeposits    *connect.Client[v1.ListDepositsRequest, v1.ListDepositsResponse]
 	getDeposit      *connect.Client[v1.GetDepositRequest, v1.GetDepositResponse]
+	checkOrigins    *connect.Client[v1.CheckOriginsRequest, v1.CheckOriginsResponse]
 	setProfile      *connect.Client[v1.SetProfileRequest, v1.SetProfileResponse]
 	pauseMixes      *connect.Client[v1.PauseMixesRequest, v1.PauseMixesResponse]
 	listPartners    *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
@@ -423,6 +435,11 @@ func (c *coordinatorServiceClient) GetDeposit(ctx context.Context, req *connect.
 	return c.getDeposit.CallUnary(ctx, req)
 }
 
+// CheckOrigins calls sketchmix.v1.CoordinatorService.CheckOrigins.
+func (c *coordinatorServiceClient) CheckOrigins(ctx context.Context, req *connect.Request[v1.CheckOriginsRequest]) (*connect.Response[v1.CheckOriginsResponse], error) {
+	return c.checkOrigins.CallUnary(ctx, req)
+}
+
 // SetProfile calls sketchmix.v1.CoordinatorService.SetProfile.
 func (c *coordinatorServiceClient) SetProfile(ctx context.Context, req *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error) {
 	return c.setProfile.CallUnary(ctx, req)
@@ -478,6 +495,8 @@ type CoordinatorServiceHandler interface {
 	ListDeposits(context.Context, *connect.Request[v1.ListDepositsRequest]) (*connect.Response[v1.ListDepositsResponse], error)
 	// GetDeposit is for the requester of a mix of deposits. It records the delivery first.
 	GetDeposit(context.Context, *connect.Request[v1.GetDepositRequest]) (*connect.Response[v1.GetDepositResponse], error)
+	// CheckOrigins tells a requester which of its kept generators to delete.
+	CheckOrigins(context.Context, *connect.Request[v1.CheckOriginsRequest]) (*connect.Response[v1.CheckOriginsResponse], error)
 	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
 	SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error)
 	// PauseMixes reports that the caller cannot work on some mixes at present, or that it can again. Feature level 2.
@@ -609,6 +628,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("GetDeposit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceCheckOriginsHandler := connect.NewUnaryHandler(
+		CoordinatorServiceCheckOriginsProcedure,
+		svc.CheckOrigins,
+		connect.WithSchema(coordinatorServiceMethods.ByName("CheckOrigins")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceSetProfileHandler := connect.NewUnaryHandler(
 		CoordinatorServiceSetProfileProcedure,
 		svc.SetProfile,
@@ -673,6 +698,8 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceListDepositsHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetDepositProcedure:
 			coordinatorServiceGetDepositHandler.ServeHTTP(w, r)
+		case CoordinatorServiceCheckOriginsProcedure:
+			coordinatorServiceCheckOriginsHandler.ServeHTTP(w, r)
 		case CoordinatorServiceSetProfileProcedure:
 			coordinatorServiceSetProfileHandler.ServeHTTP(w, r)
 		case CoordinatorServicePauseMixesProcedure:
@@ -764,6 +791,10 @@ func (UnimplementedCoordinatorServiceHandler) ListDeposits(context.Context, *con
 
 func (UnimplementedCoordinatorServiceHandler) GetDeposit(context.Context, *connect.Request[v1.GetDepositRequest]) (*connect.Response[v1.GetDepositResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.GetDeposit is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) CheckOrigins(context.Context, *connect.Request[v1.CheckOriginsRequest]) (*connect.Response[v1.CheckOriginsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.CheckOrigins is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error) {

@@ -3,6 +3,7 @@ package state
 // A mix of deposits has one round, which holds nothing until one command commits a deposit of every contributing member.
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -172,12 +173,18 @@ func (t *transaction) recordDelivery(caller *studio, request *apiv1.GetDepositRe
 	if mix.Usage.DeliveryCounts == nil {
 		mix.Usage.DeliveryCounts = make([]uint64, len(mix.studios))
 	}
-	if mix.Usage.DeliveryCounts[request.MemberIndex]++; mix.Status.State.IsFinal() {
-		t.writeRecord(newKey(endedPrefix, request.Mix), mix.MixRecord)
+	mix.Usage.DeliveryCounts[request.MemberIndex]++
+	t.writeUsage(mix)
+	t.recordReuse(mix, request)
+	return nil
+}
+
+func (t *transaction) writeUsage(mix *mixEntry) {
+	if mix.Status.State.IsFinal() {
+		t.writeRecord(newKey(endedPrefix, mix.Spec.Number), mix.MixRecord)
 	} else {
 		t.markDirty(mix)
 	}
-	return nil
 }
 
 // GetDeposit returns a deposit of a mix's version to its requester.
@@ -187,6 +194,11 @@ func (m *Machine) GetDeposit(store kv.Reader, viewer string, request *apiv1.GetD
 		return nil, err
 	}
 	owner, digest := mix.studios[request.MemberIndex], response.Deposit.Digest
+	origin, err := m.findAllowedOrigin(store, mix, request)
+	if response.AllowsReuse = origin != nil; err != nil || bytes.Equal(digest, request.HeldDigest) {
+		response.WrappedKey = nil
+		return response, err
+	}
 	if response.Delta, err = store.Get(owner.getDepositKey(digest, depositDeltaPart)); err == nil {
 		response.SealedHead, err = store.Get(owner.getDepositKey(digest, depositHeadPart))
 	}

@@ -41,7 +41,7 @@ type catalogEntry struct {
 	layout       *model.Layout
 	isBuiltIn    bool
 	external     *external.Trainer
-	extraTrainer training.StyleTrainer
+	extraTrainer training.Trainer
 }
 
 func newCatalog(config Config) (*catalog, error) {
@@ -79,7 +79,7 @@ func (c *catalog) findEntry(name string) catalogEntry {
 	}
 	if extra, isFound := c.findExtraModel(name); isFound {
 		layout, layoutErr := c.buildLayout(extra.Definition)
-		if trainer, err := extra.NewTrainer(nil); err == nil && layoutErr == nil {
+		if trainer, err := extra.LoadTrainer(nil); err == nil && layoutErr == nil {
 			c.entries[name] = catalogEntry{layout: layout, extraTrainer: trainer}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // enabledModelTable has a tombstone for each disabled model, so that a restore of its file does not enable it.
@@ -31,6 +32,13 @@ func (e *Engine) GetImageSize(modelName string) int {
 		}
 	}
 	return 0
+}
+
+// UsesDeposits reports whether modelName is a built-in model with deposits.
+func (e *Engine) UsesDeposits(modelName string) bool {
+	return slices.ContainsFunc(e.config.Models, func(builtIn training.Model) bool {
+		return builtIn.GetName() == modelName && builtIn.UsesDeposits()
+	})
 }
 
 // ListModels returns the built-in models, starting with the first style's default, and then the external models by name.

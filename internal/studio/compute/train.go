@@ -146,6 +146,8 @@ func (e *Engine) logLosses(ctx context.Context, job *scheduler.Job, result *Resu
 func (e *Engine) getTaskKind(task *apiv1.TrainingTask) string {
 	layout, err := e.FindLayout(task.GetModel())
 	switch {
+	case task.GetPartner() != nil:
+		return apiv1.TaskPartner
 	case task.GetGenerator() != nil:
 		return apiv1.TaskGenerator
 	case task.GetHead() != nil || (err == nil && layout.IsPerMember(task.GetRound().GetPhase())):

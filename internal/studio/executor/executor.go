@@ -19,10 +19,12 @@ type Runner func(ctx context.Context, work Work) (time.Duration, error)
 
 // RunTask calls the method of trainer that corresponds to task. reportProgress may be nil.
 func RunTask(
-	ctx context.Context, trainer training.StyleTrainer, task *apiv1.TrainingTask, reportProgress func(*apiv1.GeneratorResult),
+	ctx context.Context, trainer training.Trainer, task *apiv1.TrainingTask, reportProgress func(*apiv1.GeneratorResult),
 ) (result *apiv1.TrainingResult, err error) {
 	result = &apiv1.TrainingResult{}
 	switch {
+	case trainer.DepositTrainer != nil:
+		return runDepositTask(ctx, trainer.DepositTrainer, task)
 	case task.GetRound() != nil:
 		result.Round, err = trainer.TrainRound(ctx, task.GetRound())
 	case task.GetHead() != nil:

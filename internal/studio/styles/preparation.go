@@ -19,7 +19,7 @@ type Base struct {
 	// PairIDs are the results of dataset.Pairs.ComputeID.
 	PairIDs []uint64
 	Result  *apiv1.PretrainResult
-	Trainer training.StyleTrainer
+	Trainer training.Trainer
 }
 
 // GetRevision returns the revision of the style's pairs on which the base was trained.

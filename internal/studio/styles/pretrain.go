@@ -43,7 +43,7 @@ func (p *preparer) loadBase(_ context.Context, current run) (*Base, error) {
 }
 
 func newBase(current run, stored *apiv1.StoredBase) (*Base, error) {
-	trainer, err := current.model.NewTrainer(stored.GetResult().GetBase())
+	trainer, err := current.model.LoadTrainer(stored.GetResult().GetBase())
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ type trainerCache struct {
 	mutex       sync.Mutex // guards the fields below
 	dataVersion string
 	// trainers is by base version.
-	trainers map[string]training.StyleTrainer
+	trainers map[string]training.Trainer
 }
 
 func newTrainerCache(
@@ -35,7 +35,7 @@ func newTrainerCache(
 ) (*trainerCache, error) {
 	cache := &trainerCache{
 		agent: agent, logger: logger,
-		models: map[string]training.Model{}, digests: map[string][]byte{}, trainers: map[string]training.StyleTrainer{},
+		models: map[string]training.Model{}, digests: map[string][]byte{}, trainers: map[string]training.Trainer{},
 	}
 	for _, known := range models {
 		layout, err := model.NewLayout(known.Definition)
@@ -56,7 +56,7 @@ func (c *trainerCache) buildRequest() *apiv1.AcquireTaskRequest {
 // replaceBases drops the trainers that response does not list, and downloads the first listed one.
 func (c *trainerCache) replaceBases(ctx context.Context, response *apiv1.AcquireTaskResponse) error {
 	c.mutex.Lock()
-	maps.DeleteFunc(c.trainers, func(version string, _ training.StyleTrainer) bool {
+	maps.DeleteFunc(c.trainers, func(version string, _ training.Trainer) bool {
 		return !slices.ContainsFunc(response.GetBases(), func(base *apiv1.BaseSelector) bool {
 			return base.GetVersion() == version
 		})
@@ -73,29 +73,30 @@ func (c *trainerCache) replaceBases(ctx context.Context, response *apiv1.Acquire
 	return nil
 }
 
-func (c *trainerCache) findTrainer(version string) training.StyleTrainer {
+func (c *trainerCache) findTrainer(version string) (trainer training.Trainer, isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.trainers[version]
+	trainer, isFound = c.trainers[version]
+	return trainer, isFound
 }
 
-func (c *trainerCache) loadTrainer(ctx context.Context, selector *apiv1.BaseSelector) (training.StyleTrainer, error) {
-	if trainer := c.findTrainer(selector.GetVersion()); trainer != nil {
+func (c *trainerCache) loadTrainer(ctx context.Context, selector *apiv1.BaseSelector) (training.Trainer, error) {
+	if trainer, isFound := c.findTrainer(selector.GetVersion()); isFound {
 		return trainer, nil
 	}
 	c.loadMutex.Lock()
 	defer c.loadMutex.Unlock()
-	if trainer := c.findTrainer(selector.GetVersion()); trainer != nil {
+	if trainer, isFound := c.findTrainer(selector.GetVersion()); isFound {
 		return trainer, nil
 	}
 	response, err := c.agent.ReadBase(ctx, connect.NewRequest(selector))
 	if err != nil {
-		return nil, err
+		return training.Trainer{}, err
 	}
 	// The agent has checked that the worker has all its models.
-	trainer, err := c.models[selector.GetModel()].NewTrainer(response.Msg.GetBase())
+	trainer, err := c.models[selector.GetModel()].LoadTrainer(response.Msg.GetBase())
 	if err != nil {
-		return nil, err
+		return trainer, err
 	}
 	c.logger.Info("style loaded into memory", "model", selector.GetModel(), "style", selector.GetStyle())
 	c.mutex.Lock()
