@@ -41,7 +41,7 @@ func TestWithdrawnConsentStopsUploadsWithoutTheCoordinator(t *testing.T) {
 	coordinatortest.WaitUntil(t, "the coordinator has the consent",
 		func() bool { return member.agent.decisions.GetPolicy().IsConfirmed() })
 	_, err := requester.api.CreateMix(requester.ctx, connect.NewRequest(newCreateRequest("refused", "b", "c")))
-	require.ErrorContains(t, err, "does not share its style with this whole cohort")
+	require.ErrorContains(t, err, "does not share its style with every studio of this mix")
 	member.createMix("own", "b")
 	member.requireFinalState("own", stateComplete)
 }

@@ -209,7 +209,7 @@ func (m *Machine) checkPartners(request *apiv1.MixRequest) error {
 	}
 	if !isSharedWithCohort {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
-			"a partner does not share its style with this whole cohort; ask the owners, or choose other partners")
+			"a partner does not share its style with every studio of this mix; ask the owners, or choose other partners")
 	}
 	return nil
 }

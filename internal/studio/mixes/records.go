@@ -20,8 +20,8 @@ const (
 		"or the coordinator was restored from an older backup"
 	reasonReplacedMix   = "the coordinator has another mix under this number; it was probably restored from an older backup"
 	reasonLeftOrRemoved = ReasonLeftConsortium + " or was removed from it"
-	reasonCancelled       = "cancelled by the requester"
-	dropReasonLeft        = "left the consortium"
+	reasonCancelled     = "cancelled by the requester"
+	dropReasonLeft      = "left the consortium"
 )
 
 // errMalformedMix precedes any change of a record, so the agent can continue without that state.
