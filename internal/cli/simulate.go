@@ -61,6 +61,10 @@ func newSimulateCommand() *cobra.Command {
 		"`directory` with STUDIO/photos and STUDIO/sketches (default: data drawn from the scenario's seed)")
 	flags.StringVar(&config.Model, "model", "", "built-in `model` of all mixes, such as sketch32-v2 (default: the one that suits the data)")
 	flags.StringVar(&config.PhotosDirectory, "photos", "", "`directory` of photos that each finished generator draws to OUTPUT/mixes/INDEX")
+	flags.BoolVar(&config.IsCold, "cold", false, "train and upload the deposits in the timed part")
+	flags.StringVar(&config.TrainingCacheDirectory, "training-cache", "",
+		"`directory` that keeps each data set's one-time training, for studios with the same data and for later runs")
+	command.MarkFlagsMutuallyExclusive("cold", "training-cache")
 	flags.IntVar(&config.SyntheticDeltaBytes, "synthetic-delta-bytes", 0, "replace training with valid deltas of about this many `bytes`")
 	flags.BoolVar(&config.Executors.HasWorkers, "workstation-processes", false,
 		"start one worker process per workstation; they share their studio's slots and slowdown")

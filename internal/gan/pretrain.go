@@ -49,14 +49,14 @@ func (c *Config) Pretrain(
 	if c.isColor() {
 		trainTeacher = p.trainColorTeacher
 	}
-	trainDiscriminator := p.pretrainCritic
+	trainDiscriminator := chainStages(p.pretrainCritic, p.judgeStyle)
 	if c.HasDeposits {
-		trainDiscriminator = p.trainDeposit
-	}
-	for _, runStage := range []func(context.Context) error{trainTeacher, p.drawSamples, trainDiscriminator, p.judgeStyle} {
-		if err := runStage(ctx); err != nil {
-			return nil, err
+		trainDiscriminator = func(ctx context.Context) error {
+			return training.RunDepositStage(ctx, chainStages(p.trainDeposit, p.judgeStyle))
 		}
+	}
+	if err := chainStages(trainTeacher, p.drawSamples, trainDiscriminator)(ctx); err != nil {
+		return nil, err
 	}
 	encoded, err := p.encodeBase()
 	if err != nil {
@@ -67,6 +67,17 @@ func (c *Config) Pretrain(
 		result.Warnings = append(result.Warnings, "The style was learned poorly: "+problem+".")
 	}
 	return result, nil
+}
+
+func chainStages(stages ...training.Stage) training.Stage {
+	return func(ctx context.Context) error {
+		for _, runStage := range stages {
+			if err := runStage(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 }
 
 // loadStart sets start. A base only saves time, so an unreadable one is ignored.

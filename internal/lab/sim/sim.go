@@ -50,6 +50,9 @@ type Config struct {
 	Executors           consortium.Executors
 	// KilledWorkerFraction of the worker processes are killed during the timed part, and never return.
 	KilledWorkerFraction float64
+	// IsCold and TrainingCacheDirectory are as in consortium.Config.
+	IsCold                 bool
+	TrainingCacheDirectory string
 	// Timeout bounds the setup and the timed part together.
 	Timeout time.Duration
 	// KeepsState keeps the homes of all processes in the output directory.
@@ -175,6 +178,7 @@ func (s *Simulation) runProcesses(ctx context.Context, stateDirectory string, fa
 		StateDirectory: stateDirectory, LogDirectory: filepath.Join(s.config.OutputDirectory, "logs"),
 		DataDirectory: s.config.DataDirectory, SyntheticDeltaBytes: s.config.SyntheticDeltaBytes, OnFailure: fail,
 		Executors: s.config.Executors, Model: s.config.Model, DrawnImageSize: s.imageSize,
+		IsCold: s.config.IsCold, TrainingCacheDirectory: s.config.TrainingCacheDirectory,
 	})
 	if err != nil {
 		return fmt.Errorf("setup: %w", err)
@@ -206,6 +210,9 @@ func (s *Simulation) runProcesses(ctx context.Context, stateDirectory string, fa
 func (s *Simulation) runTimedPart(ctx, timedCtx context.Context, fail context.CancelCauseFunc) {
 	firstTerm := s.Consortium.GetTerm(ctx)
 	s.startTime = time.Now()
+	if err := s.Consortium.EndSetup(); err != nil {
+		fail(err)
+	}
 	s.printEvent("%d nodes and %d studios are ready after %.1f s of setup", len(s.Consortium.Nodes), len(s.Consortium.Studios), s.report.SetupSeconds)
 	var mixGroup, backgroundGroup sync.WaitGroup
 	for i := range s.config.Scenario.Mixes {

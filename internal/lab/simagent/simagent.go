@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"os"
 	"sync"
 	"time"
 
@@ -19,14 +18,14 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
-// stallPollInterval is short beside the duration of a fault.
-const stallPollInterval = 20 * time.Millisecond
+// filePollInterval is short beside the duration of a fault.
+const filePollInterval = 20 * time.Millisecond
 
 // Options holds the simulation flags of `studio run`. The zero value changes nothing.
 type Options struct {
-	ComputeSlowdown          float64
-	SharesSlots, IsSynthetic bool
-	DrawnData, StallFile     string
+	ComputeSlowdown                  float64
+	SharesSlots, IsSynthetic, IsCold bool
+	DrawnData, StallFile, SetupFile  string
 }
 
 // AddFlags adds the options as hidden flags.
@@ -42,6 +41,8 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	own.BoolVar(&o.IsSynthetic, "synthetic", false, "simulation: serve the synthetic-N models and load no images")
 	own.StringVar(&o.DrawnData, "drawn-data", "", "simulation: render the data set from `"+simdata.DrawnDataSyntax+"`")
 	own.StringVar(&o.StallFile, "stall-file", "", "simulation: start no task while this `file` exists")
+	own.StringVar(&o.SetupFile, "setup-file", "", "simulation: tasks have no slowdown while this `file` exists")
+	own.BoolVar(&o.IsCold, "cold", false, "simulation: train no deposit while --setup-file exists")
 	own.VisitAll(func(flag *pflag.Flag) { flag.Hidden = true })
 	flags.AddFlagSet(own)
 }
@@ -62,7 +63,7 @@ func (o Options) Configure(config *studio.Config) (err error) {
 		}
 		if o.ComputeSlowdown != 0 {
 			engine.WrapRunner = func(run executor.Runner) executor.Runner {
-				return executor.AddSlowdown(run, o.ComputeSlowdown, engine.Group.GetContext().Done())
+				return o.wrapRunner(run, engine.Group.GetContext().Done())
 			}
 		}
 	}
@@ -76,7 +77,7 @@ func (o Options) RunAgent(ctx context.Context, agent *studio.Agent) error {
 	}
 	isStalled := false
 	applyStallFile := func() {
-		if _, err := os.Stat(o.StallFile); isStalled != (err == nil) {
+		if isStalled != isFilePresent(o.StallFile) {
 			isStalled = !isStalled
 			agent.GetCompute().SetSuspended(isStalled)
 		}
@@ -87,7 +88,7 @@ func (o Options) RunAgent(ctx context.Context, agent *studio.Agent) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	poller.Go(func() {
-		for clock.Sleep(ctx, stallPollInterval) == nil {
+		for clock.Sleep(ctx, filePollInterval) == nil {
 			applyStallFile()
 		}
 	})

@@ -20,8 +20,14 @@ const (
 	baseFormatVersion                  = 2
 )
 
+// BaseFilePattern matches the finished one-time trainings in GetBaseDirectory.
+const BaseFilePattern = "*" + baseExtension
+
+// GetBaseDirectory returns the directory of a home's one-time trainings.
+func GetBaseDirectory(home string) string { return filepath.Join(pki.GetStateDirectory(home), "bases") }
+
 func (c *Config) getBasePath(styleName, modelName, extension string) string {
-	return filepath.Join(pki.GetStateDirectory(c.Home), "bases", fmt.Sprintf("%s-%x%s", modelName, styleName, extension))
+	return filepath.Join(GetBaseDirectory(c.Home), fmt.Sprintf("%s-%x%s", modelName, styleName, extension))
 }
 
 // readStoredBase returns nil if the file is absent, damaged or of another format version.

@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
@@ -48,6 +46,10 @@ type Config struct {
 	// SyntheticDeltaBytes, if positive, replaces training with synthetic deltas of that size.
 	SyntheticDeltaBytes int
 	Executors           Executors
+	// IsCold ends the setup before the agents train their deposits.
+	IsCold bool
+	// TrainingCacheDirectory, if set, keeps the one-time training of each data set for other studios and later runs.
+	TrainingCacheDirectory string
 	// OnFailure is called when a process exits unexpectedly.
 	OnFailure func(error)
 }
@@ -73,7 +75,7 @@ type Consortium struct {
 	workerPortBlocks []*process.PortBlock
 }
 
-// Start returns once every node serves and every agent is ready. After an error, no process is left running.
+// Start returns once every node serves and every agent is ready for EndSetup. After an error, no process is left running.
 func Start(ctx context.Context, config Config) (*Consortium, error) {
 	ports, err := process.ReservePortBlock()
 	if err != nil {
@@ -82,7 +84,7 @@ func Start(ctx context.Context, config Config) (*Consortium, error) {
 	networkCtx, stopNetwork := context.WithCancel(context.WithoutCancel(ctx))
 	c := &Consortium{config: config, ports: ports, network: shaper.NewNetwork(), stopNetwork: stopNetwork}
 	if err = c.startNodes(ctx, networkCtx); err == nil {
-		err = c.startStudios(ctx, networkCtx)
+		err = c.setUpStudios(ctx, networkCtx)
 	}
 	if err == nil {
 		err = c.startExecutors(ctx)
@@ -159,42 +161,6 @@ func (c *Consortium) configureCluster(ctx context.Context) error {
 	}
 	c.Manifest = synthetic.GetManifest()
 	return c.Admin.RegisterModel(ctx, synthetic)
-}
-
-func (c *Consortium) startStudios(ctx, networkCtx context.Context) error {
-	if err := c.reserveWorkerPorts(); err != nil {
-		return err
-	}
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentEnrollments)
-	styles := c.config.Scenario.ListNamedStyles()
-	for i, name := range assignStudioNames(c.config.Scenario.Studios) {
-		studio := c.newStudio(i, name)
-		studio.Styles = styles[studio.Target]
-		c.Studios = append(c.Studios, studio)
-		group.Go(func() error { return c.startStudio(groupCtx, networkCtx, studio, i) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	var status *apiv1.AgentStatus
-	for _, studio := range c.Studios {
-		var err error
-		if status, err = studio.waitUntilReady(ctx); err != nil {
-			return fmt.Errorf("wait for %s: %w", studio.Target, err)
-		}
-	}
-	var sharing errgroup.Group
-	for _, studio := range c.Studios {
-		sharing.Go(func() error { return studio.shareStyles(ctx) })
-	}
-	if err := sharing.Wait(); err != nil {
-		return err
-	}
-	if c.Manifest != nil {
-		return nil
-	}
-	return c.selectDefaultModel(ctx, status.GetModels())
 }
 
 func (c *Consortium) selectDefaultModel(ctx context.Context, enabledModels []string) error {

@@ -2,7 +2,6 @@ package consortium
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -33,6 +32,11 @@ type Studio struct {
 	// Workers and trainers do not change after Start.
 	Workers, trainers []*process.Process
 
+	// index is the position in the scenario.
+	index int
+	// cacheDirectory is the entry of the training cache, if there is one.
+	cacheDirectory string
+
 	statusMutex sync.Mutex // guards the fields below
 	// statuses holds the latest status of each start of the agent. The last element is that of the current start.
 	statuses []*apiv1.AgentStatus
@@ -41,7 +45,7 @@ type Studio struct {
 func (c *Consortium) newStudio(studioIndex int, name string) *Studio {
 	description := c.config.Scenario.Studios[studioIndex]
 	home := filepath.Join(c.config.StateDirectory, "studios", name)
-	studio := &Studio{HistoryPath: home + ".history.jsonl", statuses: []*apiv1.AgentStatus{nil}}
+	studio := &Studio{index: studioIndex, HistoryPath: home + ".history.jsonl", statuses: []*apiv1.AgentStatus{nil}}
 	studio.initializeMember(description.ID, name, home, shaper.Link{
 		UplinkKbps: description.UplinkKbps, DownlinkKbps: description.DownlinkKbps,
 		RoundTrip: clock.ConvertSeconds(description.RoundTripMs / 1000),
@@ -50,39 +54,53 @@ func (c *Consortium) newStudio(studioIndex int, name string) *Studio {
 	return studio
 }
 
-// startStudio enrolls the studio as its owner would, and starts its agent.
-func (c *Consortium) startStudio(ctx, networkCtx context.Context, studio *Studio, studioIndex int) error {
+// enrollStudio enrolls the studio as its owner would.
+func (c *Consortium) enrollStudio(ctx context.Context, studio *Studio) error {
 	invitation, err := c.Admin.Invite(ctx, studio.Name, time.Hour)
 	if err != nil {
-		return fmt.Errorf("invite %s: %w", studio.Target, err)
+		return fmt.Errorf("invite: %w", err)
 	}
 	request := enrollment.JoinRequest{Token: invitation.Token, Home: studio.Home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
 	if _, err := enrollment.Join(ctx, request); err != nil {
-		return fmt.Errorf("enroll %s: %w", studio.Target, err)
+		return fmt.Errorf("enroll: %w", err)
 	}
-	description := c.config.Scenario.Studios[studioIndex]
+	return os.WriteFile(studio.getSetupFile(), nil, 0o600)
+}
+
+// describeData returns the agent's --data or its --drawn-data. The other result is empty.
+func (c *Consortium) describeData(studio *Studio) (dataDirectory, drawnData string) {
+	if c.config.DataDirectory != "" {
+		return filepath.Join(c.config.DataDirectory, studio.Target), ""
+	}
+	pairCount := c.config.Scenario.Studios[studio.index].Pairs
+	drawnData = fmt.Sprintf("%d:%d:%d:%d", uint64(c.config.Scenario.Seed), studio.index, pairCount, c.config.DrawnImageSize)
+	separator := ":"
+	for _, style := range studio.Styles {
+		drawnData, separator = drawnData+separator+style.Name, ","
+	}
+	return "", drawnData
+}
+
+func (c *Consortium) startAgent(networkCtx context.Context, studio *Studio) error {
+	description := c.config.Scenario.Studios[studio.index]
 	arguments := []string{
-		"studio", "run", "--listen", "127.0.0.1:0", "--history", studio.HistoryPath, "--stall-file", studio.getStallFile(),
+		"studio", "run", "--listen", "127.0.0.1:0", "--history", studio.HistoryPath,
+		"--stall-file", studio.getStallFile(), "--setup-file", studio.getSetupFile(), "--cold=" + strconv.FormatBool(c.config.IsCold),
 		"--slots", strconv.Itoa(description.ComputeSlots), "--compute-slowdown", fmt.Sprint(description.ComputeSlowdown),
 	}
-	switch {
+	switch dataDirectory, drawnData := c.describeData(studio); {
 	case c.config.SyntheticDeltaBytes > 0:
 		arguments = append(arguments, "--synthetic")
-	case c.config.DataDirectory != "":
-		arguments = append(arguments, "--data", filepath.Join(c.config.DataDirectory, description.ID))
+	case dataDirectory != "":
+		arguments = append(arguments, "--data", dataDirectory)
 	default:
-		drawnData := fmt.Sprintf("%d:%d:%d:%d", uint64(c.config.Scenario.Seed), studioIndex, description.Pairs, c.config.DrawnImageSize)
-		separator := ":"
-		for _, style := range studio.Styles {
-			drawnData, separator = drawnData+separator+style.Name, ","
-		}
 		arguments = append(arguments, "--drawn-data", drawnData)
 	}
 	if c.config.Model != "" {
 		arguments = append(arguments, "--models", c.config.Model)
 	}
 	if c.config.Executors.HasWorkers {
-		arguments = append(arguments, "--shared-slots", "--worker-listen", process.FormatLoopbackAddress(c.workerPorts[studioIndex]))
+		arguments = append(arguments, "--shared-slots", "--worker-listen", process.FormatLoopbackAddress(c.workerPorts[studio.index]))
 	}
 	// One thread per slot, and one for the network and the local API.
 	threadCount := min(description.ComputeSlots, runtime.NumCPU()) + 1
@@ -101,7 +119,7 @@ func (s *Studio) shareStyles(ctx context.Context) error {
 		}
 		request := &apiv1.SetLocalSharingRequest{Style: style.Name, Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
 		if _, err := agent.SetSharing(ctx, connect.NewRequest(request)); err != nil {
-			return fmt.Errorf("share style %s of %s: %w", style.Name, s.Target, err)
+			return fmt.Errorf("share style %s: %w", style.Name, err)
 		}
 	}
 	return nil
@@ -135,19 +153,6 @@ func (s *Studio) ListStatuses() []*apiv1.AgentStatus {
 	s.statusMutex.Lock()
 	defer s.statusMutex.Unlock()
 	return append([]*apiv1.AgentStatus(nil), s.statuses...)
-}
-
-func (s *Studio) waitUntilReady(ctx context.Context) (status *apiv1.AgentStatus, err error) {
-	err = clock.RetryUntilSuccess(ctx, RetryInterval, func() error {
-		if status, err = s.RefreshStatus(ctx); err == nil && !status.GetIsReady() && status.GetProblem() == "" {
-			return errors.New("the agent is not ready")
-		}
-		return err
-	})
-	if err == nil && status.GetProblem() != "" {
-		return nil, errors.New(status.GetProblem())
-	}
-	return status, err
 }
 
 // recordExit removes the address of the killed agent, whose port the kernel may now assign to another process.
