@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -11,16 +9,13 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
-	"github.com/sketchmix/sketchmix/internal/studio/backup"
-	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
 type joinOptions struct {
-	request          enrollment.JoinRequest
+	request          studio.JoinRequest
 	shareWith        string
 	requiresApproval bool
 	timeout          time.Duration
@@ -53,44 +48,20 @@ func newStudioJoinCommand() *cobra.Command {
 	return command
 }
 
-// checkJoinRequest finds the invalid arguments and unreadable files that would otherwise consume the invitation.
-func checkJoinRequest(request enrollment.JoinRequest, argumentCount int) error {
-	if _, err := pki.ParseToken(request.Token); err != nil && argumentCount > 1 {
-		return fmt.Errorf("%w; the %d arguments were read as one token, so check that a list or path with spaces is in quotes",
-			err, argumentCount)
-	} else if err != nil {
-		return err
-	}
-	if request.AcceptsNewAuthority {
-		if err := store.CheckUnlocked(store.GetDirectory(request.Home)); err != nil {
-			return fmt.Errorf("stop the agent before you pass --new-authority: it trusts the old authority until it restarts: %w", err)
-		}
-	}
-	if err := backup.CheckTokensCanEnd(request.Home); err != nil {
-		return err
-	}
-	if request.DataDirectory != "" {
-		if err := dataset.CheckLayout(request.DataDirectory); err != nil {
-			return fmt.Errorf("--data: %w", err)
-		}
-	}
-	return nil
-}
-
 func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string) (err error) {
 	request := o.request
 	request.Token, request.Home = strings.Join(arguments, ""), getHome(command)
 	request.ReportUnknownStudio = func(studio string) {
 		command.PrintErrf("Warning: --share-with names %s, which is neither a member nor invited. %s\n", studio, unknownStudioAdvice)
 	}
-	if err := checkJoinRequest(request, len(arguments)); err != nil {
-		return err
+	request.ReportEndedTokens = func() {
+		command.PrintErrln("The earlier tokens and workers have ended, because a lost machine may have them. " + newTokenAdvice)
 	}
-	if request.AcceptsNewAuthority {
-		token, _ := pki.ParseToken(request.Token) // checkJoinRequest has validated it.
-		if request.StoredConsortiumID, err = store.ReadConsortiumID(store.GetDirectory(request.Home), token.Studio); err != nil {
-			return err
-		}
+	if _, err := pki.ParseToken(request.Token); err != nil && len(arguments) > 1 {
+		return fmt.Errorf("%w; the %d arguments were read as one token, so check that a list or path with spaces is in quotes",
+			err, len(arguments))
+	} else if err != nil {
+		return err
 	}
 	request.ProxyURL = command.Flag("proxy").Value.String()
 	if request.Dial, err = getDialer(command); err != nil {
@@ -99,39 +70,15 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	if request.Sharing, err = requestSharing(command, o.shareWith); err != nil {
 		return err
 	}
-	isApprovalStated := command.Flag("require-approval").Changed
 	request.Sharing.RequiresApproval = o.requiresApproval
+	request.EndsApproval = command.Flag("require-approval").Changed && !o.requiresApproval
 	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
 	defer cancel()
-	request.PrepareHome = func(credentials *pki.Credentials, _ []string) error {
-		return prepareHomeForKey(command, credentials)
-	}
-	credentials, err := enrollment.Join(ctx, request)
-	if err == nil && request.AcceptsNewAuthority {
-		err = backup.AdoptStoredConsortiumID(request.Home, credentials)
-	}
-	if err != nil {
-		return err
-	}
-	sharing, err := studio.RecordJoin(ctx, request, credentials, isApprovalStated && !o.requiresApproval)
+	credentials, sharing, err := studio.Join(ctx, request)
 	if err != nil {
 		return err
 	}
 	return printJoinResult(command, credentials, sharing)
-}
-
-// prepareHomeForKey precedes the storing of credentials. A home cannot know that it is not a copy of a lost one, so it is always
-// treated as such a copy: a join succeeds only if no earlier token is valid afterwards.
-func prepareHomeForKey(command *cobra.Command, credentials *pki.Credentials) error {
-	home := getHome(command)
-	if held, err := pki.OpenCredentials(home); err == nil && bytes.Equal(held.GetIdentity().PublicKey, credentials.GetIdentity().PublicKey) {
-		if backup.HasTokens(home) {
-			return errors.New("this home has already joined with this token, and keeps its key, tokens and workers; " +
-				"to replace them, as after the loss of a machine, ask the administrator for a new invitation")
-		}
-		return nil // The repeated join has completed the following steps.
-	}
-	return endRestoredTokens(command, home)
 }
 
 func printJoinResult(command *cobra.Command, credentials *pki.Credentials, sharing *apiv1.Sharing) error {

@@ -8,7 +8,6 @@ import (
 	"filippo.io/age"
 	"github.com/spf13/cobra"
 
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 )
 
@@ -84,15 +83,4 @@ func restoreStudio(command *cobra.Command, path string) error {
 		getHome(command),
 	)
 	return err
-}
-
-// endRestoredTokens precedes the storing of a join's key, so that no token of a lost machine is ever valid together with the studio's new key.
-func endRestoredTokens(command *cobra.Command, home string) error {
-	_, keyErr := pki.ReadCertificates(home)
-	hasTokens := keyErr == nil || backup.HasTokens(home)
-	if err := backup.EndRestoredTokens(home); err != nil || !hasTokens {
-		return err
-	}
-	command.PrintErrln("The earlier tokens and workers have ended, because a lost machine may have them. " + newTokenAdvice)
-	return nil
 }

@@ -33,8 +33,7 @@ type JoinRequest struct {
 	// StoredConsortiumID is the consortium of the state that AcceptsNewAuthority keeps, or empty if the home has none.
 	StoredConsortiumID string
 	// PrepareHome, if set, runs after the enrollment and before the credentials are stored. Its error prevents that.
-	// addresses are those of the nodes.
-	PrepareHome func(credentials *pki.Credentials, addresses []string) error
+	PrepareHome func(credentials *pki.Credentials) error
 	// Dial is nil for a direct connection.
 	Dial client.DialFunc
 	// ProxyURL is the proxy that Dial uses, if the owner has named one. The home stores it for the agent.
@@ -59,7 +58,7 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 	}
 	credentials, response, err := enrollKey(ctx, request, token, cmp.Or(request.StoredConsortiumID, profile.ConsortiumID))
 	if err == nil && request.PrepareHome != nil {
-		err = request.PrepareHome(credentials, slices.Concat(token.Addresses, response.GetNodeAddresses()))
+		err = request.PrepareHome(credentials)
 	}
 	if err != nil {
 		return nil, err

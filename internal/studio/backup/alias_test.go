@@ -50,7 +50,7 @@ func TestHomeWithoutTheFirstConsortiumIDKeepsAcceptingTheStudiosBackups(t *testi
 	replaceAuthority(t, cluster)
 	// This is the first home after `studio join --new-authority`.
 	continued := cluster.EnrollStudio("studio-a")
-	require.NoError(t, adoptConsortiumID(continued.Credentials, first.Credentials.GetConsortiumID()))
+	require.NoError(t, AdoptConsortiumID(continued.Credentials, first.Credentials.GetConsortiumID()))
 	require.NoError(t, os.Rename(sealing.GetKeyringPath(first.Home), sealing.GetKeyringPath(continued.Home)))
 	archives["new-authority"] = archiveStore(t, continued.Home, putSpring)
 

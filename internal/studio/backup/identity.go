@@ -146,5 +146,5 @@ func (r *RestoreResult) installIdentityFiles(staging, home, owner string) error 
 			"move the first away and run `sketchmix studio join` with a new invitation in this --home: %w", keyFile, profileFile, err)
 	}
 	_, id := store.ParseOwner(owner)
-	return adoptConsortiumID(credentials, id)
+	return AdoptConsortiumID(credentials, id)
 }

@@ -58,18 +58,10 @@ func readOrigin(home string) (known origin) {
 	return known
 }
 
-func adoptConsortiumID(credentials *pki.Credentials, id string) error {
+// AdoptConsortiumID lets credentials of a new authority open the store of the consortium id. An empty id changes nothing.
+func AdoptConsortiumID(credentials *pki.Credentials, id string) error {
 	if id == "" || id == credentials.GetConsortiumID() {
 		return nil
 	}
 	return credentials.UpdateProfile(func(profile *pki.Profile) { profile.ConsortiumID = id })
-}
-
-// AdoptStoredConsortiumID lets credentials of a new authority open the store in home, if that is the same studio's.
-func AdoptStoredConsortiumID(home string, credentials *pki.Credentials) error {
-	id, err := store.ReadConsortiumID(store.GetDirectory(home), credentials.GetIdentity().Name)
-	if err != nil {
-		return err
-	}
-	return adoptConsortiumID(credentials, id)
 }

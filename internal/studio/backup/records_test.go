@@ -240,7 +240,7 @@ func TestRestoreMergesIntoAStoreThatLacksTheConsortiumsFirstID(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 1)
 	original, rejoined := cluster.EnrollStudio("studio-a"), cluster.EnrollStudio("studio-a").Home
-	require.NoError(t, adoptConsortiumID(original.Credentials, "first"))
+	require.NoError(t, AdoptConsortiumID(original.Credentials, "first"))
 	archive := archiveStore(t, original.Home, func(records *store.Store) {
 		record := &storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7}, Status: &apiv1.MixStatus{}}, Name: "spring"}
 		require.NoError(t, records.Generators.PutGenerator(record, &storepb.Generator{}))
