@@ -11,6 +11,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/ablation"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/outputfile"
 )
 
 var photoVariations = map[string]synthetic.PhotoVariation{
@@ -71,7 +72,7 @@ func newAblateCommand() *cobra.Command {
 			return err
 		}
 		const columnCount = 15
-		writtenPath, err := writeContactSheet(*sheetPath, report.Sheet, report.ImageSize, columnCount)
+		writtenPath, err := outputfile.WriteContactSheet(*sheetPath, report.Sheet, report.ImageSize, columnCount)
 		printSheetNotice(command, *sheetPath, writtenPath)
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/outputfile"
 )
 
 var auditSignature = regexp.MustCompile(`^(\{"(mix|number)":|\x{feff}?(mix,id,|number,time,))`)
@@ -48,7 +49,7 @@ func newAdminAuditCommand() *cobra.Command {
 		if *outputPath == "" {
 			return writeRecords(command.OutOrStdout())
 		}
-		if err := checkEarlierOutput(*outputPath, "an audit export", auditSignature); err != nil {
+		if err := outputfile.CheckSignature(*outputPath, "an audit export", auditSignature); err != nil {
 			return err
 		}
 		return atomicfile.WriteStream(*outputPath, writeRecords)

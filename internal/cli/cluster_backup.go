@@ -10,6 +10,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/outputfile"
 )
 
 var backupSignature = regexp.MustCompile("^sketchmix-state\n")
@@ -38,7 +39,7 @@ Unlike the nodes' scheduled backups it is not encrypted, so keep it private. It 
 			return printOutcome(command, outcome{"path": arguments[0]}, "Wrote "+arguments[0]+".")
 		}).RunE
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		if err := checkEarlierOutput(arguments[0], "a cluster backup", backupSignature); err != nil {
+		if err := outputfile.CheckSignature(arguments[0], "a cluster backup", backupSignature); err != nil {
 			return err
 		}
 		if atomicfile.IsStream(arguments[0]) { // The backup may go to standard output.

@@ -4,7 +4,10 @@ import (
 	"os"
 	"slices"
 
+	"github.com/spf13/cobra"
+
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/outputfile"
 )
 
 const (
@@ -37,5 +40,11 @@ func writeDatasetPreview(path string, rows []dataset.SheetRow) (string, error) {
 			return "", err
 		}
 	}
-	return writeContactSheet(path, rows, 1, previewColumnCount)
+	return outputfile.WriteContactSheet(path, rows, 1, previewColumnCount)
+}
+
+func printSheetNotice(command *cobra.Command, requestedPath, writtenPath string) {
+	if requestedPath != "" && writtenPath != "" && writtenPath != requestedPath {
+		command.PrintErrf("The sheet is %q, because %q exists and is not an earlier sheet.\n", writtenPath, requestedPath)
+	}
 }

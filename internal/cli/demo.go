@@ -2,7 +2,6 @@ package cli
 
 import (
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -23,12 +22,11 @@ func newDemoCommand() *cobra.Command {
 			if config.Executable, err = os.Executable(); err != nil {
 				return err
 			}
-			if err := demo.Run(command.Context(), config); err != nil || !isJSONRequested(command) {
+			sheetPath, err := demo.Run(command.Context(), config)
+			if err != nil || !isJSONRequested(command) {
 				return err
 			}
-			return writeJSON(command.OutOrStdout(), outcome{
-				"output_directory": config.OutputDirectory, "sheet": filepath.Join(config.OutputDirectory, demo.SheetName),
-			})
+			return writeJSON(command.OutOrStdout(), outcome{"output_directory": config.OutputDirectory, "sheet": sheetPath})
 		},
 	}
 	command.Flags().StringVar(&config.OutputDirectory, "output", "demo-output", "`directory` for the sheet, the report, the history and the logs")

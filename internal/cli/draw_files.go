@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/outputfile"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 )
 
@@ -113,7 +114,7 @@ func findOrphanedSketches(items []drawItem, isSketch map[string]bool, extension 
 
 func isAtSketchPath(item drawItem) bool { return isSameFile(item.photoPath, item.sketchPath) }
 
-func isSketchFile(path string) bool { return drawing.IsSketch(readPrefix(path)) }
+func isSketchFile(path string) bool { return drawing.IsSketch(outputfile.ReadPrefix(path)) }
 
 // buildNestedOutputCheck returns a function that reports whether a path of argument's listing is in an outputDirectory below argument.
 func buildNestedOutputCheck(argument, outputDirectory string) func(path string) bool {

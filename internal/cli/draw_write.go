@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/outputfile"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 )
 
@@ -21,7 +22,7 @@ func writeSketchFile(item drawItem, contents []byte, isReserved map[string]bool)
 		return "", err
 	}
 	for number := 1; ; number++ {
-		path := formatNumberedPath(item.sketchPath, number)
+		path := outputfile.FormatNumberedPath(item.sketchPath, number)
 		if number > 1 && isReserved[strings.ToLower(path)] {
 			continue
 		}
@@ -30,7 +31,7 @@ func writeSketchFile(item drawItem, contents []byte, isReserved map[string]bool)
 				return path, err
 			}
 		}
-		switch prefix := readPrefix(path); {
+		switch prefix := outputfile.ReadPrefix(path); {
 		case isSameFile(path, item.photoPath) || (number == 1 && !drawing.IsSketch(prefix)):
 			return "", fmt.Errorf("%s exists and is not an earlier sketch of it; choose another --output", path)
 		case drawing.IsSketch(prefix) && drawing.HasSamePhoto(prefix, contents):

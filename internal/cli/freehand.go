@@ -3,13 +3,15 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os"
 	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/gan/finder"
 	"github.com/sketchmix/sketchmix/internal/lab/freehand"
+	"github.com/sketchmix/sketchmix/internal/outputfile"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
@@ -80,11 +82,18 @@ func newTrainFinderCommand() *cobra.Command {
 		Example: "  sketchmix freehand train-finder ~/photos internal/gan/finder/public.bin",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			isFinder := func(content []byte) bool {
+				_, err := finder.Decode(content)
+				return err == nil
+			}
+			if err := outputfile.CheckContent(arguments[1], "a garment finder", isFinder); err != nil {
+				return err
+			}
 			trained, overlap, err := freehand.TrainPublicFinder(createParallelContext(command), arguments[0], int(stepCount))
 			if err != nil {
 				return err
 			}
-			if err := os.WriteFile(arguments[1], trained.Encode(), 0o644); err != nil {
+			if err := atomicfile.WriteFile(arguments[1], trained.Encode()); err != nil {
 				return err
 			}
 			return printOutcome(command, outcome{"intersection_over_union": overlap},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/outputfile"
 )
 
 func requireSketchWritten(t *testing.T, item drawItem, contents []byte) {
@@ -23,7 +24,7 @@ func requireSketchWritten(t *testing.T, item drawItem, contents []byte) {
 func TestConcurrentSketchesOfEquallyNamedPhotosSurvive(t *testing.T) {
 	t.Parallel()
 	item, paths := drawItem{sketchPath: filepath.Join(t.TempDir(), "coat.svg")}, make([]string, 16)
-	reservedPath, unrecorded := formatNumberedPath(item.sketchPath, 3), buildSVGSketch("of an earlier release")
+	reservedPath, unrecorded := outputfile.FormatNumberedPath(item.sketchPath, 3), buildSVGSketch("of an earlier release")
 	requireSketchWritten(t, item, unrecorded)
 	for version := range 2 {
 		buildSketch := func(index int) []byte { return buildSVGSketch(fmt.Sprintf(`sketchmix_photo="%x" %d`, index, version)) }
@@ -55,7 +56,15 @@ func TestPreviewReplacesOnlyAnEarlierPreview(t *testing.T) {
 	for range 2 {
 		output, err := runDatasetCheck(t, directory, "--preview", path)
 		require.NoError(t, err)
-		require.Contains(t, output, "preview: "+formatNumberedPath(path, 2))
+		require.Contains(t, output, "preview: "+outputfile.FormatNumberedPath(path, 2))
 	}
 	require.Equal(t, original, readTestFile(t, path))
+}
+
+func TestTrainFinderKeepsAnotherFile(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "coat.png")
+	require.NoError(t, os.WriteFile(path, []byte("a photo"), 0o600))
+	command := newTrainFinderCommand()
+	require.ErrorContains(t, command.RunE(command, []string{t.TempDir(), path}), "is not a garment finder")
 }

@@ -129,7 +129,7 @@ func (r *coordinatorRecord) compareReceipts(observed *traffic) []checker.Violati
 		}
 	}
 	for key, upload := range observed.uploads {
-		if !upload.ackTime.IsZero() && !isExempt(key.roundKey) && !isDeltaAccountedFor(key, mixes[key.mix], r.receipts[key.roundKey]) {
+		if key.mix != 0 && !upload.ackTime.IsZero() && !isExempt(key.roundKey) && !isDeltaAccountedFor(key, mixes[key.mix], r.receipts[key.roundKey]) {
 			addViolation(checker.RuleLostDelta, key.roundKey, fmt.Sprintf("delta %x of %s was acknowledged", key.digest, key.studio))
 		}
 	}

@@ -19,7 +19,9 @@ func (s *Simulation) initializeReport(setupDuration time.Duration) {
 		Coordinators: make([]NodeReport, len(s.Consortium.Nodes)),
 	}
 	for _, studio := range s.Consortium.Studios {
-		s.report.Studios = append(s.report.Studios, StudioReport{ID: studio.Target, EnrolledID: studio.Name, Tasks: map[string]TaskReport{}})
+		s.report.Studios = append(s.report.Studios, StudioReport{
+			ID: studio.Target, EnrolledID: studio.Name, SetupUplinkBytes: studio.Host.Uplink.GetByteCount(), Tasks: map[string]TaskReport{},
+		})
 	}
 }
 
@@ -40,6 +42,7 @@ func (s *Simulation) reportNodeUsage() {
 func (s *Simulation) reportLinkBytes() {
 	for i, studio := range s.Consortium.Studios {
 		s.report.Studios[i].UplinkBytes = studio.Host.Uplink.GetByteCount()
+		s.report.Studios[i].TimedUplinkBytes = s.report.Studios[i].UplinkBytes - s.report.Studios[i].SetupUplinkBytes
 		s.report.Studios[i].DownlinkBytes = studio.Host.Downlink.GetByteCount()
 	}
 }
@@ -75,21 +78,46 @@ func (t TaskReport) computeMeanCPUSeconds() float64 {
 // reportMixes takes each mix's state from the coordinator, and from its requester if the coordinator is unavailable or
 // the mix has no partner.
 func (s *Simulation) reportMixes(record *coordinatorRecord) {
-	durations := make([]float64, len(s.mixes))
+	var durations, awakeDurations, faultlessDurations []float64
 	for i, tracker := range s.mixes {
 		mix := tracker.latest.Load().GetMix()
 		if record != nil && len(tracker.cohort) > 1 {
 			mix = record.mixes[tracker.id]
 		}
 		report := tracker.describeOutcome(mix)
-		report.Index, durations[i] = i, math.Inf(1)
-		if report.State == stateComplete && !tracker.durableTime.IsZero() {
-			durations[i] = tracker.durableTime.Sub(s.getScenarioTime(tracker.AtSeconds)).Seconds()
-			report.DurationSeconds = new(durations[i])
+		report.Index = i
+		duration, awakeDuration := math.Inf(1), math.Inf(1)
+		faults := slices.DeleteFunc(slices.Clone(s.faults), func(fault *faultRecord) bool { return fault.studio != tracker.cohort[0] })
+		slices.SortFunc(faults, func(first, second *faultRecord) int { return first.startTime.Compare(second.startTime) })
+		if requestTime := s.getScenarioTime(tracker.AtSeconds); report.State == stateComplete && !tracker.durableTime.IsZero() {
+			duration = tracker.durableTime.Sub(requestTime).Seconds()
+			awakeDuration = measureAwakeTime(requestTime, tracker.durableTime, faults).Seconds()
+			report.DurationSeconds, report.AwakeDurationSeconds = &duration, &awakeDuration
+		}
+		if durations, awakeDurations = append(durations, duration), append(awakeDurations, awakeDuration); len(faults) == 0 {
+			faultlessDurations = append(faultlessDurations, duration)
 		}
 		s.report.Mixes = append(s.report.Mixes, report)
 	}
-	s.report.MixDurationSeconds = computePercentiles(durations)
+	s.report.MixDurationSeconds, s.report.AwakeDurationSeconds = computePercentiles(durations), computePercentiles(awakeDurations)
+	s.report.FaultlessDurationSeconds = computePercentiles(faultlessDurations)
+}
+
+// measureAwakeTime returns the time from start to end during which none of faults, in order of their starts, stops the process.
+func measureAwakeTime(start, end time.Time, faults []*faultRecord) (awakeTime time.Duration) {
+	for _, fault := range faults {
+		if !fault.Action.StopsProcess() || !fault.startTime.Before(end) {
+			continue
+		}
+		awakeTime += max(0, fault.startTime.Sub(start))
+		if fault.endTime.IsZero() {
+			return awakeTime
+		}
+		if fault.endTime.After(start) {
+			start = fault.endTime
+		}
+	}
+	return awakeTime + max(0, end.Sub(start))
 }
 
 // describeOutcome reports a nil mix, which was never created, as failed.

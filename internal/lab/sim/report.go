@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,27 +26,30 @@ const (
 
 // Report is the content of report.json. docs/simulation.md defines each field.
 type Report struct {
-	FormatVersion       int                 `json:"format_version"`
-	SetupSeconds        float64             `json:"setup_s"`
-	TimedSeconds        float64             `json:"timed_s"`
-	HostCoreCount       int                 `json:"host_cores"`
-	MixDurationSeconds  Percentiles         `json:"mix_duration_s"`
-	LowerBound          bound.LowerBound    `json:"lower_bound"`
-	UploadAckMs         Percentiles         `json:"upload_ack_ms"`
-	AcceptedUploadCount int                 `json:"accepted_uploads"`
-	MaxUploadBytes      int                 `json:"max_upload_bytes"`
-	ElectionCount       uint64              `json:"elections"`
-	MedianBlendError    *float64            `json:"median_blend_error,omitempty"`
-	PassingBlendCount   int                 `json:"passing_blends,omitempty"`
-	TolerantBlendCount  int                 `json:"tolerant_passing_blends,omitempty"`
-	MedianRetrieval     *float64            `json:"median_retrieval,omitempty"`
-	Violations          []checker.Violation `json:"violations"`
-	Errors              []string            `json:"errors"`
-	Faults              []FaultReport       `json:"faults"`
-	Workers             WorkerReport        `json:"workers,omitzero"`
-	Coordinators        []NodeReport        `json:"coordinators"`
-	Studios             []StudioReport      `json:"studios"`
-	Mixes               []MixReport         `json:"mixes"`
+	FormatVersion        int         `json:"format_version"`
+	SetupSeconds         float64     `json:"setup_s"`
+	TimedSeconds         float64     `json:"timed_s"`
+	HostCoreCount        int         `json:"host_cores"`
+	MixDurationSeconds   Percentiles `json:"mix_duration_s"`
+	AwakeDurationSeconds Percentiles `json:"awake_duration_s"`
+	// FaultlessDurationSeconds covers the mixes whose requester is the target of no fault.
+	FaultlessDurationSeconds Percentiles         `json:"faultless_requester_duration_s"`
+	LowerBound               bound.LowerBound    `json:"lower_bound"`
+	UploadAckMs              Percentiles         `json:"upload_ack_ms"`
+	AcceptedUploadCount      int                 `json:"accepted_uploads"`
+	MaxUploadBytes           int                 `json:"max_upload_bytes"`
+	ElectionCount            uint64              `json:"elections"`
+	MedianBlendError         *float64            `json:"median_blend_error,omitempty"`
+	PassingBlendCount        int                 `json:"passing_blends,omitempty"`
+	TolerantBlendCount       int                 `json:"tolerant_passing_blends,omitempty"`
+	MedianRetrieval          *float64            `json:"median_retrieval,omitempty"`
+	Violations               []checker.Violation `json:"violations"`
+	Errors                   []string            `json:"errors"`
+	Faults                   []FaultReport       `json:"faults"`
+	Workers                  WorkerReport        `json:"workers,omitzero"`
+	Coordinators             []NodeReport        `json:"coordinators"`
+	Studios                  []StudioReport      `json:"studios"`
+	Mixes                    []MixReport         `json:"mixes"`
 }
 
 // Percentiles holds nearest-rank percentiles. A nil value is infinite, or there was no sample.
@@ -61,6 +65,8 @@ type MixReport struct {
 	State           string   `json:"state"`
 	Reason          string   `json:"reason,omitempty"`
 	DurationSeconds *float64 `json:"duration_s"`
+	// AwakeDurationSeconds omits the time during which the requester was paused or killed.
+	AwakeDurationSeconds *float64 `json:"awake_duration_s"`
 	// QualityProblem is the requester's own verdict on a poor generator.
 	QualityProblem      string   `json:"quality_problem,omitempty"`
 	MissingStudios      []string `json:"missing_studios"`
@@ -76,6 +82,8 @@ type StudioReport struct {
 	ID                 string                `json:"id"`
 	EnrolledID         string                `json:"enrolled_id"`
 	UplinkBytes        uint64                `json:"uplink_bytes"`
+	SetupUplinkBytes   uint64                `json:"setup_uplink_bytes"`
+	TimedUplinkBytes   uint64                `json:"timed_uplink_bytes"`
 	DownlinkBytes      uint64                `json:"downlink_bytes"`
 	AcceptedDeltaBytes int64                 `json:"accepted_delta_bytes"`
 	TrainingCPUSeconds float64               `json:"training_cpu_s"`
@@ -177,6 +185,10 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 		completeCount, len(r.Mixes), poorCount, committedCount, refusedCount)
 	fmt.Fprintf(&text, "history      %d violations, %d accepted uploads, largest %d bytes\n", len(r.Violations),
 		r.AcceptedUploadCount, r.MaxUploadBytes)
+	if len(r.Studios) > 0 {
+		busiest := slices.MaxFunc(r.Studios, func(first, second StudioReport) int { return cmp.Compare(first.UplinkBytes, second.UplinkBytes) })
+		fmt.Fprintf(&text, "uplink       at most %d bytes, %d of them in the setup\n", busiest.UplinkBytes, busiest.SetupUplinkBytes)
+	}
 	fmt.Fprintf(&text, "upload ack   %s\n", r.UploadAckMs.formatValues("%.0f ms"))
 	fmt.Fprintf(&text, "elections    %d\n", r.ElectionCount)
 	for _, fault := range r.Faults {
@@ -199,6 +211,10 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 		limit.RoundTripSeconds, limit.HostComputeSeconds)
 	fmt.Fprintf(&text, "p99 bound    %.2f s (critical path %.2f, queueing %.2f)\n", limit.P99Seconds,
 		limit.P99CriticalPathSeconds, limit.P99QueueingSeconds)
+	if slices.ContainsFunc(r.Faults, func(fault FaultReport) bool { return !strings.HasPrefix(fault.Target, scenario.NodePrefix) }) {
+		fmt.Fprintf(&text, "awake time   %s\n", r.AwakeDurationSeconds.formatValues("%.2f s"))
+		fmt.Fprintf(&text, "no own fault %s\n", r.FaultlessDurationSeconds.formatValues("%.2f s"))
+	}
 	fmt.Fprintf(&text, "mix duration %s\n", r.MixDurationSeconds.formatValues("%.2f s"))
 	_, err := io.WriteString(writer, text.String())
 	return err

@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/lab/checker"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 )
 
 func TestPercentilesUseNearestRankWithNilAsInfinite(t *testing.T) {
@@ -68,4 +69,18 @@ func TestAckDelayCountsUploadsInFlightOfHealthyStudios(t *testing.T) {
 	require.Equal(t, 700*time.Millisecond, maxDelay)
 	_, maxDelay = observed.measureAckDelay(time.UnixMilli(1000), []*faultRecord{pause}, map[string]time.Duration{"across": time.Second})
 	require.Equal(t, 600*time.Millisecond, maxDelay)
+}
+
+func TestAwakeTimeOmitsTheRequestersPausesAndKills(t *testing.T) {
+	newFault := func(action scenario.Action, startSeconds, endSeconds int64) *faultRecord {
+		return &faultRecord{FaultReport: FaultReport{Action: action}, startTime: time.Unix(startSeconds, 0), endTime: time.Unix(endSeconds, 0)}
+	}
+	faults := []*faultRecord{
+		newFault(scenario.ActionPause, 1, 2), newFault(scenario.ActionPause, 5, 12), newFault(scenario.ActionPartition, 12, 90),
+		newFault(scenario.ActionKill, 20, 40), newFault(scenario.ActionPause, 25, 30), newFault(scenario.ActionPause, 45, 50),
+		{FaultReport: FaultReport{Action: scenario.ActionKill}, startTime: time.Unix(60, 0)},
+	}
+	for endSeconds, expectedSeconds := range map[int64]float64{11: 0, 15: 3, 22: 8, 43: 11, 55: 18, 70: 23} {
+		require.InDelta(t, expectedSeconds, measureAwakeTime(time.Unix(10, 0), time.Unix(endSeconds, 0), faults).Seconds(), 1e-9)
+	}
 }

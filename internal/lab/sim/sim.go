@@ -20,12 +20,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 )
 
-// Names in the output directory.
-const (
-	ReportName  = "report.json"
-	HistoryName = "history.jsonl"
-)
-
 const (
 	// recoveryTimeout bounds each step after the timed part that waits for a process to recover from a fault.
 	recoveryTimeout = 2 * time.Minute
@@ -69,8 +63,9 @@ type Config struct {
 type Simulation struct {
 	Consortium *consortium.Consortium
 
-	config Config
-	photos []photo
+	config       Config
+	photos       []photo
+	logDirectory string
 	// imageSize is that of the drawn data, in pixels.
 	imageSize int
 	mixes     []*mixTracker
@@ -149,24 +144,11 @@ func (s *Simulation) prepareFiles() (err error) {
 	if err := s.checkPhotosAreNotOutput(); err != nil {
 		return err
 	}
-	return s.removeStaleResults()
-}
-
-// removeStaleResults removes the files of an earlier run that could be taken for this one's.
-func (s *Simulation) removeStaleResults() error {
-	config := &s.config
-	stalePaths := []string{filepath.Join(config.OutputDirectory, ReportName), filepath.Join(config.OutputDirectory, HistoryName)}
-	for mixIndex := range config.Scenario.Mixes {
-		for _, photo := range s.photos {
-			stalePaths = append(stalePaths, s.getSketchPath(mixIndex, photo))
-		}
+	if err := s.removeEarlierResults(); err != nil {
+		return err
 	}
-	for _, path := range stalePaths {
-		if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
+	s.logDirectory, err = createLogDirectory(config.OutputDirectory)
+	return err
 }
 
 func (s *Simulation) runProcesses(ctx context.Context, stateDirectory string, fail context.CancelCauseFunc) (err error) {
@@ -175,7 +157,7 @@ func (s *Simulation) runProcesses(ctx context.Context, stateDirectory string, fa
 	defer cancel()
 	s.Consortium, err = consortium.Start(timedCtx, consortium.Config{
 		Scenario: s.config.Scenario, Executable: s.config.Executable,
-		StateDirectory: stateDirectory, LogDirectory: filepath.Join(s.config.OutputDirectory, "logs"),
+		StateDirectory: stateDirectory, LogDirectory: s.logDirectory,
 		DataDirectory: s.config.DataDirectory, SyntheticDeltaBytes: s.config.SyntheticDeltaBytes, OnFailure: fail,
 		Executors: s.config.Executors, Model: s.config.Model, DrawnImageSize: s.imageSize,
 		IsCold: s.config.IsCold, TrainingCacheDirectory: s.config.TrainingCacheDirectory,

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"image/png"
@@ -166,4 +167,43 @@ func TestMixesCompleteWhileWorkersAreKilled(t *testing.T) {
 	require.Equal(t, 3, report.Workers.KilledCount)
 	require.NotZero(t, report.Workers.CompletedTaskCount)
 	require.Zero(t, report.Workers.FailedTaskCount)
+}
+
+func TestOnlyEarlierResultsAreReplaced(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeDataSets(t, directory, dataset.MinPairCount)
+	require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(2, 0).RenderPairs(1, sim.ImageSize)))
+	writeOwnFile := func(name, content string) string {
+		path := filepath.Join(directory, "results", name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		return path
+	}
+	requireContent := func(path, expected string) {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(content))
+	}
+	flags := []string{"--data", "data", "--photos", "photos", "--training-cache", "cache"}
+	for name, content := range map[string]string{
+		sim.ReportName: `{"format_version": 1}`, "mixes/1/000000.png": "an edited sketch",
+		sim.HistoryName: `{"kind":"open","studio":"paris","format_version":4}` + "\n",
+	} {
+		path := writeOwnFile(name, content)
+		_, output, err := runSimulation(t, directory, "", flags...)
+		require.Error(t, err)
+		require.Contains(t, output, path+" exists and is not")
+		requireContent(path, content)
+		require.NoError(t, os.Remove(path))
+	}
+	logPath := writeOwnFile("logs/studios/c.log", "a real agent's log")
+	for run := range 2 {
+		_, output, err := runSimulation(t, directory, "", flags...)
+		require.NoError(t, err, output)
+		log, err := os.ReadFile(filepath.Join(directory, "results", "logs-2", "studios", "c.log"))
+		require.NoError(t, err)
+		require.Equal(t, run == 0, bytes.Contains(log, []byte("one-time training finished")), "only the first run trains")
+	}
+	requireContent(logPath, "a real agent's log")
 }

@@ -19,6 +19,7 @@ type roundKey struct {
 	round uint32
 }
 
+// uploadKey has a zero roundKey for a deposit.
 type uploadKey struct {
 	roundKey
 	studio, digest string
@@ -35,8 +36,8 @@ type traffic struct {
 	// receipts holds the receipt of each version that a studio received.
 	receipts map[roundKey]*apiv1.Receipt
 	// deltaBytes and updateBytes hold the sizes of the payloads by phase.
-	deltaBytes, updateBytes map[uint32][]int
-	mergedUpdateBytes       []int
+	deltaBytes, updateBytes         map[uint32][]int
+	mergedUpdateBytes, depositBytes []int
 }
 
 func readTraffic(ctx context.Context, path string) (*traffic, error) {
@@ -63,12 +64,16 @@ func readTraffic(ctx context.Context, path string) (*traffic, error) {
 func (t *traffic) addRecord(record *history.Record) {
 	key := uploadKey{roundKey{record.Mix, record.Header.GetRound()}, record.Studio, string(record.Digest)}
 	switch {
-	case record.Header != nil && key.round == 0: // A preview head belongs to no round, and the final head replaces it.
+	case record.Header != nil && key.round == 0 && !record.Header.IsDeposit(): // The final head replaces a preview head.
 	case record.Kind == history.KindUploadStart:
 		key.digest = string(record.Payload.Digest)
 		if _, isKnown := t.uploads[key]; !isKnown {
 			t.uploads[key] = uploadTimes{startTime: time.Unix(0, record.TimeNs)}
-			t.deltaBytes[record.Header.GetPhase()] = append(t.deltaBytes[record.Header.GetPhase()], record.Payload.SizeBytes)
+			if phase := record.Header.GetPhase(); record.Header.IsDeposit() {
+				t.depositBytes = append(t.depositBytes, record.Payload.SizeBytes)
+			} else {
+				t.deltaBytes[phase] = append(t.deltaBytes[phase], record.Payload.SizeBytes)
+			}
 		}
 	case record.Kind == history.KindUploadResult && record.Refusal == nil && t.uploads[key].ackTime.IsZero():
 		t.uploads[key] = uploadTimes{t.uploads[key].startTime, time.Unix(0, record.TimeNs)}

@@ -9,6 +9,10 @@ import (
 
 // reportLowerBound uses the mean cost of each kind of task and payload in this run.
 func (s *Simulation) reportLowerBound(observed *traffic) {
+	if slices.ContainsFunc(s.mixes, func(mix *mixTracker) bool { return mix.latest.Load().GetMix().GetSpec().UsesDeposits() }) {
+		s.report.LowerBound = bound.ComputeDepositBound(s.config.Scenario, s.estimateDepositCosts(observed), s.report.HostCoreCount)
+		return
+	}
 	var rounds TaskReport
 	for _, studio := range s.report.Studios {
 		rounds = rounds.addTasks(studio.Tasks[apiv1.TaskAveragedRound])
@@ -31,6 +35,33 @@ func (s *Simulation) reportLowerBound(observed *traffic) {
 	workload.Head.SizeBytes, workload.GeneratorCPUSeconds = headBytes, s.estimateGeneratorCosts()
 	workload.MergedUpdateBytes = computeMean(observed.mergedUpdateBytes)
 	s.report.LowerBound = bound.ComputeLowerBound(workload)
+}
+
+func (s *Simulation) estimateDepositCosts(observed *traffic) bound.DepositCosts {
+	var assemblies TaskReport
+	totals := make([]bound.StyleTotals, len(s.report.Studios))
+	for i, studio := range s.report.Studios {
+		assemblies, totals[i].CPUSeconds = assemblies.addTasks(studio.Tasks[apiv1.TaskGenerator]), studio.Tasks[apiv1.TaskPartner].CPUSeconds
+	}
+	isUsed := map[[3]string]bool{}
+	for _, mix := range s.mixes {
+		total := &totals[s.config.Scenario.FindStudio(mix.Requester)]
+		for _, share := range mix.shares {
+			switch key := [3]string{mix.Requester, share.Studio, share.Style}; {
+			case share.Studio == mix.Requester || mix.durableTime.IsZero():
+			case isUsed[key]:
+				total.ReusedCount++
+			default:
+				total.NewCount, isUsed[key] = total.NewCount+1, true
+			}
+		}
+	}
+	costs := bound.DepositCosts{
+		AssemblyCPUSeconds: assemblies.computeMeanCPUSeconds(),
+		DepositBytes:       computeMean(observed.depositBytes), VersionBytes: computeMean(observed.updateBytes[0]),
+	}
+	costs.NewStyleCPUSeconds, costs.ReusedStyleCPUSeconds = bound.FitStyleCosts(totals)
+	return costs
 }
 
 func (s *Simulation) listHeadTotals(roundCount int) []bound.HeadTotals {

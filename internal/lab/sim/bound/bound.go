@@ -1,6 +1,6 @@
 // Package bound computes lower bounds on the time that a scenario's mixes need on its hardware and links.
 //
-// Only required work counts: each round needs deltas from a quorum, each partner trains and uploads a head, and the requester
+// Only required work counts. With deposits, that is the requester's. With live rounds, each round needs deltas from a quorum, each partner trains and uploads a head, and the requester
 // trains the generator. Which members form each quorum is free, and the bounds hold for the best such assignment.
 package bound
 
@@ -55,9 +55,11 @@ type LowerBound struct {
 	P99Seconds             float64 `json:"p99_s"`
 	P99CriticalPathSeconds float64 `json:"p99_critical_path_s"`
 	P99QueueingSeconds     float64 `json:"p99_queueing_s"`
+	// DepositCosts is the input of ComputeDepositBound.
+	DepositCosts *DepositCosts `json:"deposit_costs,omitempty"`
 }
 
-// ComputeLowerBound returns the bounds of a workload.
+// ComputeLowerBound returns the bounds of a workload with live rounds.
 func ComputeLowerBound(workload Workload) LowerBound {
 	studios, mixes := workload.Scenario.Studios, workload.Scenario.Mixes
 	studioIndices := map[string]int{}
@@ -108,8 +110,7 @@ func ComputeLowerBound(workload Workload) LowerBound {
 		quorumRoundTripSeconds := listTaskSeconds(members, Phase{})[computeQuorum(len(members))-1]
 		result.RoundTripSeconds = max(result.RoundTripSeconds, float64(roundCount)*quorumRoundTripSeconds)
 	}
-	// The nearest rank of p99 omits this many mixes.
-	omittedCount := len(mixes) / 100
+	omittedCount := countOmittedMixes(workload.Scenario)
 	host := *compute
 	host.serverCount = workload.HostCoreCount
 	for total, used := range map[*float64]*resource{
@@ -125,6 +126,9 @@ func ComputeLowerBound(workload Workload) LowerBound {
 	result.P99Seconds = max(result.P99CriticalPathSeconds, result.P99QueueingSeconds)
 	return result
 }
+
+// countOmittedMixes returns the number of mixes above the nearest rank of p99.
+func countOmittedMixes(load *scenario.Scenario) int { return len(load.Mixes) / 100 }
 
 // addDownloads requires the final weights at every member. One that trains no round after the first gets the merged update, and
 // one that trains them all gets every update. The cost between the two is concave, so its chord is a lower bound.

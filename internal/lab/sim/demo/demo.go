@@ -2,12 +2,10 @@
 package demo
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -15,6 +13,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/sim"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
+	"github.com/sketchmix/sketchmix/internal/outputfile"
 )
 
 // SheetName is the name of the sheet in the output directory.
@@ -56,23 +55,23 @@ func newScenario() *scenario.Scenario {
 	return consortium
 }
 
-// Run runs the demo. It returns nil if every mix completed, the history verified and the sheet was written.
-func Run(ctx context.Context, config Config) error {
+// Run runs the demo, and returns the sheet's path. It fails unless every mix completed and the history verified.
+func Run(ctx context.Context, config Config) (sheetPath string, err error) {
 	consortium := newScenario()
-	sheetPath := filepath.Join(config.OutputDirectory, SheetName)
+	sheetPath = filepath.Join(config.OutputDirectory, SheetName)
 	introduction := "Starting 3 coordinator nodes and 3 studios, each with its own drawn sketches behind a 1 Mbps uplink.\n"
 	for i, mix := range consortium.Mixes {
 		introduction += fmt.Sprintf("  mix %d: %s\n", i, formatWeights(consortium, mix))
 	}
 	if _, err := io.WriteString(config.Output, introduction); err != nil {
-		return err
+		return "", err
 	}
 	isServing := false
 	report, err := sim.Run(ctx, sim.Config{
 		Scenario: consortium, Executable: config.Executable, OutputDirectory: config.OutputDirectory, Timeout: timeout,
 		Progress: config.Output, ProgressInterval: 400 * time.Millisecond, FormatProgress: formatProgressBars,
-		BeforeStop: func(ctx context.Context, simulation *sim.Simulation) error {
-			if err := writeSheet(ctx, simulation, consortium, sheetPath); err != nil || !config.ServesPages {
+		BeforeStop: func(ctx context.Context, simulation *sim.Simulation) (err error) {
+			if sheetPath, err = writeSheet(ctx, simulation, consortium, sheetPath); err != nil || !config.ServesPages {
 				return err
 			}
 			isServing = true
@@ -80,19 +79,19 @@ func Run(ctx context.Context, config Config) error {
 		},
 	})
 	if isServing && ctx.Err() != nil {
-		return nil
+		return sheetPath, nil
 	}
 	if err != nil {
-		return err
+		return "", err
 	}
 	if err := report.WriteSummary(config.Output); err != nil {
-		return err
+		return "", err
 	}
 	if err := report.FindFailure(); err != nil {
-		return err
+		return "", err
 	}
 	_, err = fmt.Fprintf(config.Output, "The history verifies. Open %s to see the styles and their blends.\n", sheetPath)
-	return err
+	return sheetPath, err
 }
 
 func formatWeights(consortium *scenario.Scenario, mix scenario.Mix) string {
@@ -120,7 +119,7 @@ func formatProgressBars(mixes []sim.MixProgress) string {
 }
 
 // writeSheet shows photos that are in no training set, each studio's own sketches of them, and each mix's output.
-func writeSheet(ctx context.Context, simulation *sim.Simulation, consortium *scenario.Scenario, path string) error {
+func writeSheet(ctx context.Context, simulation *sim.Simulation, consortium *scenario.Scenario, path string) (string, error) {
 	garments := simulation.GetDrawnStudio(consortium.Studios[0].ID).RenderEvaluationGarments(photoCount, sim.ImageSize)
 	var photos []uint8
 	for _, garment := range garments {
@@ -138,13 +137,9 @@ func writeSheet(ctx context.Context, simulation *sim.Simulation, consortium *sce
 	for i, mix := range consortium.Mixes {
 		sketches, err := simulation.DrawPixels(ctx, i, photos)
 		if err != nil {
-			return fmt.Errorf("draw with mix %d: %w", i, err)
+			return "", fmt.Errorf("draw with mix %d: %w", i, err)
 		}
 		rows = append(rows, dataset.NewSketchRow("mix: "+formatWeights(consortium, mix), sketches))
 	}
-	var sheet bytes.Buffer
-	if err := dataset.WriteContactSheet(&sheet, rows, sim.ImageSize, photoCount); err != nil {
-		return err
-	}
-	return os.WriteFile(path, sheet.Bytes(), 0o644)
+	return outputfile.WriteContactSheet(path, rows, sim.ImageSize, photoCount)
 }

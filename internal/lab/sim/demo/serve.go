@@ -13,6 +13,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/sim"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
+	"github.com/sketchmix/sketchmix/internal/outputfile"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/web"
 )
@@ -66,7 +67,7 @@ func writePhotos(simulation *sim.Simulation, directory string) error {
 		if err := dataset.WritePhoto(&encoded, garment.Photo, sim.ImageSize); err != nil {
 			return err
 		}
-		if err := os.WriteFile(filepath.Join(directory, fmt.Sprintf("garment-%02d.png", i+1)), encoded.Bytes(), 0o644); err != nil {
+		if _, err := outputfile.WritePNG(filepath.Join(directory, fmt.Sprintf("garment-%02d.png", i+1)), encoded.Bytes()); err != nil {
 			return err
 		}
 	}

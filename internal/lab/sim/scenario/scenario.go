@@ -68,6 +68,11 @@ const (
 	ActionStall     Action = "stall"
 )
 
+// StopsProcess reports whether the target does not run during the fault.
+func (a Action) StopsProcess() bool {
+	return a == ActionKill || a == ActionPause || a == ActionWipe || a == ActionRollback
+}
+
 // Fault targets other than a studio ID. NodePrefix followed by N names the node with index N modulo the node count,
 // so that numbers from 0 and numbers from 1 both address every node.
 const (
