@@ -32,6 +32,8 @@ type Config struct {
 	Logger *slog.Logger
 	// OnAddressesChanged, if set, receives the node addresses whenever they change, so that they can be stored.
 	OnAddressesChanged func([]string)
+	// OnHeadKeysChanged, if set, is called when a session reports that a studio has joined or has a new head_key. It must not block.
+	OnHeadKeysChanged func()
 	// OnUploadProgress, if set, receives the size of each part of a large payload before that part is written.
 	OnUploadProgress func(header *apiv1.DeltaHeader, sizeBytes int)
 	// MaxUplinkBytesPerSecond caps the bytes written to the network. 0 means no cap.

@@ -38,9 +38,8 @@ func (c *Client) AddDepositKeys(ctx context.Context, commitPoint uint64, digest 
 }
 
 // ListDeposits returns the studio's deposits that a mix can still start to use, with the requesters that have a key.
-func (c *Client) ListDeposits(ctx context.Context) ([]*apiv1.Deposit, error) {
-	response, err := callUnary(ctx, c, service.ListDeposits, &apiv1.ListDepositsRequest{})
-	return response.GetDeposits(), err
+func (c *Client) ListDeposits(ctx context.Context) (*apiv1.ListDepositsResponse, error) {
+	return callUnary(ctx, c, service.ListDeposits, &apiv1.ListDepositsRequest{})
 }
 
 // GetDeposit downloads a member's deposit in the version of a mix that the studio has requested. The caller compares its digest with

@@ -43,6 +43,9 @@ func (c *Client) runStream(conn *connection) error {
 		if generation := response.GetGeneration(); generation != "" {
 			c.generation.Store(generation)
 		}
+		if response.GetHaveHeadKeysChanged() && c.config.OnHeadKeysChanged != nil {
+			c.config.OnHeadKeysChanged()
+		}
 		for _, reply := range response.GetReplies() {
 			c.handleReply(reply)
 		}

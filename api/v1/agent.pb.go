@@ -175,9 +175,13 @@ type AgentStatus struct {
 	Policy                     *StudioPolicy  `protobuf:"bytes,17,opt,name=policy,proto3" json:"policy,omitempty"`
 	Limits                     *ComputeLimits `protobuf:"bytes,18,opt,name=limits,proto3" json:"limits,omitempty"`
 	// Only for an owner.
-	Backup        *BackupStatus `protobuf:"bytes,60,opt,name=backup,proto3" json:"backup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Backup *BackupStatus `protobuf:"bytes,60,opt,name=backup,proto3" json:"backup,omitempty"`
+	// By style and model. Empty until the agent has compared them with the coordinator's.
+	Deposits []*StyleDeposit `protobuf:"bytes,70,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	// The coordinator has yet to confirm a restriction, such as a withdrawal or a pause. Until then, partners can use the deposits.
+	HasUnconfirmedRestriction bool `protobuf:"varint,71,opt,name=has_unconfirmed_restriction,json=hasUnconfirmedRestriction,proto3" json:"has_unconfirmed_restriction,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *AgentStatus) Reset() {
@@ -355,6 +359,20 @@ func (x *AgentStatus) GetBackup() *BackupStatus {
 		return x.Backup
 	}
 	return nil
+}
+
+func (x *AgentStatus) GetDeposits() []*StyleDeposit {
+	if x != nil {
+		return x.Deposits
+	}
+	return nil
+}
+
+func (x *AgentStatus) GetHasUnconfirmedRestriction() bool {
+	if x != nil {
+		return x.HasUnconfirmedRestriction
+	}
+	return false
 }
 
 // TaskStatistics sums the tasks of one kind.
@@ -1203,7 +1221,9 @@ type LedgerEntry struct {
 	// SHA-256 of the payload, as in the round's receipt.
 	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The upload was aborted. size_bytes is the part that was sent, and digest is that of the whole payload.
-	IsPartial     bool `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	IsPartial bool `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// Set for a deposit, whose round is 0. So is its mix, unless it serves only one.
+	Deposit       *DepositHeader `protobuf:"bytes,8,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1285,6 +1305,13 @@ func (x *LedgerEntry) GetIsPartial() bool {
 		return x.IsPartial
 	}
 	return false
+}
+
+func (x *LedgerEntry) GetDeposit() *DepositHeader {
+	if x != nil {
+		return x.Deposit
+	}
+	return nil
 }
 
 type CreateBackupRequest struct {
@@ -1380,9 +1407,9 @@ var File_api_v1_agent_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x1capi/v1/agent_decisions.proto\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_backup.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x15api/v1/executor.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
+	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x1capi/v1/agent_decisions.proto\x1a\x1aapi/v1/agent_deposit.proto\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_backup.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x14api/v1/deposit.proto\x1a\x15api/v1/executor.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
 	"\rEmptyResponse\"\x17\n" +
-	"\x15GetAgentStatusRequest\"\xd0\x06\n" +
+	"\x15GetAgentStatusRequest\"\xc8\a\n" +
 	"\vAgentStatus\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x19\n" +
 	"\bis_ready\x18\x02 \x01(\bR\aisReady\x12!\n" +
@@ -1409,7 +1436,9 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x06styles\x18\x10 \x03(\v2\x18.sketchmix.v1.LocalStyleR\x06styles\x122\n" +
 	"\x06policy\x18\x11 \x01(\v2\x1a.sketchmix.v1.StudioPolicyR\x06policy\x123\n" +
 	"\x06limits\x18\x12 \x01(\v2\x1b.sketchmix.v1.ComputeLimitsR\x06limits\x122\n" +
-	"\x06backup\x18< \x01(\v2\x1a.sketchmix.v1.BackupStatusR\x06backup\"\x93\x01\n" +
+	"\x06backup\x18< \x01(\v2\x1a.sketchmix.v1.BackupStatusR\x06backup\x126\n" +
+	"\bdeposits\x18F \x03(\v2\x1a.sketchmix.v1.StyleDepositR\bdeposits\x12>\n" +
+	"\x1bhas_unconfirmed_restriction\x18G \x01(\bR\x19hasUnconfirmedRestriction\"\x93\x01\n" +
 	"\x0eTaskStatistics\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12'\n" +
 	"\x0fcompleted_count\x18\x02 \x01(\x04R\x0ecompletedCount\x12#\n" +
@@ -1465,7 +1494,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x11ReadLedgerRequest\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\"I\n" +
 	"\x12ReadLedgerResponse\x123\n" +
-	"\aentries\x18\x01 \x03(\v2\x19.sketchmix.v1.LedgerEntryR\aentries\"\xbe\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x19.sketchmix.v1.LedgerEntryR\aentries\"\xf5\x01\n" +
 	"\vLedgerEntry\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x10\n" +
 	"\x03mix\x18\x02 \x01(\x04R\x03mix\x12\x14\n" +
@@ -1475,7 +1504,8 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\a \x01(\bR\tisPartial\"\x15\n" +
+	"is_partial\x18\a \x01(\bR\tisPartial\x125\n" +
+	"\adeposit\x18\b \x01(\v2\x1b.sketchmix.v1.DepositHeaderR\adeposit\"\x15\n" +
 	"\x13CreateBackupRequest\"?\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1c\n" +
@@ -1545,7 +1575,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"ReadLedger\x12\x1f.sketchmix.v1.ReadLedgerRequest\x1a .sketchmix.v1.ReadLedgerResponse0\x01\x12N\n" +
 	"\fCreateBackup\x12!.sketchmix.v1.CreateBackupRequest\x1a\x19.sketchmix.v1.BackupChunk0\x01\x12W\n" +
-	"\x11SetBackupSchedule\x12&.sketchmix.v1.SetBackupScheduleRequest\x1a\x1a.sketchmix.v1.BackupStatusB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1P\x01b\x06proto3"
+	"\x11SetBackupSchedule\x12&.sketchmix.v1.SetBackupScheduleRequest\x1a\x1a.sketchmix.v1.BackupStatusB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1P\x02b\x06proto3"
 
 var (
 	file_api_v1_agent_proto_rawDescOnce sync.Once
@@ -1589,52 +1619,54 @@ var file_api_v1_agent_proto_goTypes = []any{
 	(*StudioPolicy)(nil),             // 24: sketchmix.v1.StudioPolicy
 	(*ComputeLimits)(nil),            // 25: sketchmix.v1.ComputeLimits
 	(*BackupStatus)(nil),             // 26: sketchmix.v1.BackupStatus
-	(*LocalMix)(nil),                 // 27: sketchmix.v1.LocalMix
-	(Disclosure)(0),                  // 28: sketchmix.v1.Disclosure
-	(*CreateLocalMixRequest)(nil),    // 29: sketchmix.v1.CreateLocalMixRequest
-	(*RepeatMixRequest)(nil),         // 30: sketchmix.v1.RepeatMixRequest
-	(*MixSelector)(nil),              // 31: sketchmix.v1.MixSelector
-	(*ListLocalMixesRequest)(nil),    // 32: sketchmix.v1.ListLocalMixesRequest
-	(*WatchMixesRequest)(nil),        // 33: sketchmix.v1.WatchMixesRequest
-	(*FinishMixRequest)(nil),         // 34: sketchmix.v1.FinishMixRequest
-	(*RenameMixRequest)(nil),         // 35: sketchmix.v1.RenameMixRequest
-	(*ExportGeneratorRequest)(nil),   // 36: sketchmix.v1.ExportGeneratorRequest
-	(*DrawRequest)(nil),              // 37: sketchmix.v1.DrawRequest
-	(*ListPartnersRequest)(nil),      // 38: sketchmix.v1.ListPartnersRequest
-	(*ListSamplePhotosRequest)(nil),  // 39: sketchmix.v1.ListSamplePhotosRequest
-	(*ListLocalModelsRequest)(nil),   // 40: sketchmix.v1.ListLocalModelsRequest
-	(*ListStylesRequest)(nil),        // 41: sketchmix.v1.ListStylesRequest
-	(*ListEventsRequest)(nil),        // 42: sketchmix.v1.ListEventsRequest
-	(*GetWorkspaceRequest)(nil),      // 43: sketchmix.v1.GetWorkspaceRequest
-	(*SavedBlend)(nil),               // 44: sketchmix.v1.SavedBlend
-	(*RemoveFilesRequest)(nil),       // 45: sketchmix.v1.RemoveFilesRequest
-	(*DefineStyleRequest)(nil),       // 46: sketchmix.v1.DefineStyleRequest
-	(*SplitStyleRequest)(nil),        // 47: sketchmix.v1.SplitStyleRequest
-	(*RemoveStyleRequest)(nil),       // 48: sketchmix.v1.RemoveStyleRequest
-	(*UpdateSidesRequest)(nil),       // 49: sketchmix.v1.UpdateSidesRequest
-	(*ReleasePairsRequest)(nil),      // 50: sketchmix.v1.ReleasePairsRequest
-	(*ListDecisionsRequest)(nil),     // 51: sketchmix.v1.ListDecisionsRequest
-	(*LeaveRequest)(nil),             // 52: sketchmix.v1.LeaveRequest
-	(*ModelSelector)(nil),            // 53: sketchmix.v1.ModelSelector
-	(*WorkerSelector)(nil),           // 54: sketchmix.v1.WorkerSelector
-	(*ListWorkersRequest)(nil),       // 55: sketchmix.v1.ListWorkersRequest
-	(*SetBackupScheduleRequest)(nil), // 56: sketchmix.v1.SetBackupScheduleRequest
-	(*MixPlan)(nil),                  // 57: sketchmix.v1.MixPlan
-	(*ListLocalMixesResponse)(nil),   // 58: sketchmix.v1.ListLocalMixesResponse
-	(*ExportGeneratorResponse)(nil),  // 59: sketchmix.v1.ExportGeneratorResponse
-	(*DrawResponse)(nil),             // 60: sketchmix.v1.DrawResponse
-	(*ListPartnersResponse)(nil),     // 61: sketchmix.v1.ListPartnersResponse
-	(*ListSamplePhotosResponse)(nil), // 62: sketchmix.v1.ListSamplePhotosResponse
-	(*ListLocalModelsResponse)(nil),  // 63: sketchmix.v1.ListLocalModelsResponse
-	(*ListStylesResponse)(nil),       // 64: sketchmix.v1.ListStylesResponse
-	(*ListEventsResponse)(nil),       // 65: sketchmix.v1.ListEventsResponse
-	(*Workspace)(nil),                // 66: sketchmix.v1.Workspace
-	(*DeclaredSides)(nil),            // 67: sketchmix.v1.DeclaredSides
-	(*ListDecisionsResponse)(nil),    // 68: sketchmix.v1.ListDecisionsResponse
-	(*LeaveResponse)(nil),            // 69: sketchmix.v1.LeaveResponse
-	(*LocalModel)(nil),               // 70: sketchmix.v1.LocalModel
-	(*AddWorkerResponse)(nil),        // 71: sketchmix.v1.AddWorkerResponse
-	(*ListWorkersResponse)(nil),      // 72: sketchmix.v1.ListWorkersResponse
+	(*StyleDeposit)(nil),             // 27: sketchmix.v1.StyleDeposit
+	(*LocalMix)(nil),                 // 28: sketchmix.v1.LocalMix
+	(Disclosure)(0),                  // 29: sketchmix.v1.Disclosure
+	(*DepositHeader)(nil),            // 30: sketchmix.v1.DepositHeader
+	(*CreateLocalMixRequest)(nil),    // 31: sketchmix.v1.CreateLocalMixRequest
+	(*RepeatMixRequest)(nil),         // 32: sketchmix.v1.RepeatMixRequest
+	(*MixSelector)(nil),              // 33: sketchmix.v1.MixSelector
+	(*ListLocalMixesRequest)(nil),    // 34: sketchmix.v1.ListLocalMixesRequest
+	(*WatchMixesRequest)(nil),        // 35: sketchmix.v1.WatchMixesRequest
+	(*FinishMixRequest)(nil),         // 36: sketchmix.v1.FinishMixRequest
+	(*RenameMixRequest)(nil),         // 37: sketchmix.v1.RenameMixRequest
+	(*ExportGeneratorRequest)(nil),   // 38: sketchmix.v1.ExportGeneratorRequest
+	(*DrawRequest)(nil),              // 39: sketchmix.v1.DrawRequest
+	(*ListPartnersRequest)(nil),      // 40: sketchmix.v1.ListPartnersRequest
+	(*ListSamplePhotosRequest)(nil),  // 41: sketchmix.v1.ListSamplePhotosRequest
+	(*ListLocalModelsRequest)(nil),   // 42: sketchmix.v1.ListLocalModelsRequest
+	(*ListStylesRequest)(nil),        // 43: sketchmix.v1.ListStylesRequest
+	(*ListEventsRequest)(nil),        // 44: sketchmix.v1.ListEventsRequest
+	(*GetWorkspaceRequest)(nil),      // 45: sketchmix.v1.GetWorkspaceRequest
+	(*SavedBlend)(nil),               // 46: sketchmix.v1.SavedBlend
+	(*RemoveFilesRequest)(nil),       // 47: sketchmix.v1.RemoveFilesRequest
+	(*DefineStyleRequest)(nil),       // 48: sketchmix.v1.DefineStyleRequest
+	(*SplitStyleRequest)(nil),        // 49: sketchmix.v1.SplitStyleRequest
+	(*RemoveStyleRequest)(nil),       // 50: sketchmix.v1.RemoveStyleRequest
+	(*UpdateSidesRequest)(nil),       // 51: sketchmix.v1.UpdateSidesRequest
+	(*ReleasePairsRequest)(nil),      // 52: sketchmix.v1.ReleasePairsRequest
+	(*ListDecisionsRequest)(nil),     // 53: sketchmix.v1.ListDecisionsRequest
+	(*LeaveRequest)(nil),             // 54: sketchmix.v1.LeaveRequest
+	(*ModelSelector)(nil),            // 55: sketchmix.v1.ModelSelector
+	(*WorkerSelector)(nil),           // 56: sketchmix.v1.WorkerSelector
+	(*ListWorkersRequest)(nil),       // 57: sketchmix.v1.ListWorkersRequest
+	(*SetBackupScheduleRequest)(nil), // 58: sketchmix.v1.SetBackupScheduleRequest
+	(*MixPlan)(nil),                  // 59: sketchmix.v1.MixPlan
+	(*ListLocalMixesResponse)(nil),   // 60: sketchmix.v1.ListLocalMixesResponse
+	(*ExportGeneratorResponse)(nil),  // 61: sketchmix.v1.ExportGeneratorResponse
+	(*DrawResponse)(nil),             // 62: sketchmix.v1.DrawResponse
+	(*ListPartnersResponse)(nil),     // 63: sketchmix.v1.ListPartnersResponse
+	(*ListSamplePhotosResponse)(nil), // 64: sketchmix.v1.ListSamplePhotosResponse
+	(*ListLocalModelsResponse)(nil),  // 65: sketchmix.v1.ListLocalModelsResponse
+	(*ListStylesResponse)(nil),       // 66: sketchmix.v1.ListStylesResponse
+	(*ListEventsResponse)(nil),       // 67: sketchmix.v1.ListEventsResponse
+	(*Workspace)(nil),                // 68: sketchmix.v1.Workspace
+	(*DeclaredSides)(nil),            // 69: sketchmix.v1.DeclaredSides
+	(*ListDecisionsResponse)(nil),    // 70: sketchmix.v1.ListDecisionsResponse
+	(*LeaveResponse)(nil),            // 71: sketchmix.v1.LeaveResponse
+	(*LocalModel)(nil),               // 72: sketchmix.v1.LocalModel
+	(*AddWorkerResponse)(nil),        // 73: sketchmix.v1.AddWorkerResponse
+	(*ListWorkersResponse)(nil),      // 74: sketchmix.v1.ListWorkersResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
 	4,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
@@ -1644,121 +1676,123 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	24, // 4: sketchmix.v1.AgentStatus.policy:type_name -> sketchmix.v1.StudioPolicy
 	25, // 5: sketchmix.v1.AgentStatus.limits:type_name -> sketchmix.v1.ComputeLimits
 	26, // 6: sketchmix.v1.AgentStatus.backup:type_name -> sketchmix.v1.BackupStatus
-	22, // 7: sketchmix.v1.SetLocalSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
-	27, // 8: sketchmix.v1.SetLocalSharingResponse.ended_mixes:type_name -> sketchmix.v1.LocalMix
-	27, // 9: sketchmix.v1.ListUsesResponse.mixes:type_name -> sketchmix.v1.LocalMix
-	9,  // 10: sketchmix.v1.ListUsesResponse.holders:type_name -> sketchmix.v1.StyleHolder
-	28, // 11: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
-	0,  // 12: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
-	10, // 13: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
-	19, // 14: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
-	2,  // 15: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
-	29, // 16: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	29, // 17: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	30, // 18: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
-	30, // 19: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
-	31, // 20: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
-	32, // 21: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
-	33, // 22: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
-	31, // 23: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
-	34, // 24: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
-	35, // 25: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
-	31, // 26: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
-	36, // 27: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	36, // 28: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	37, // 29: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
-	38, // 30: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	39, // 31: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
-	40, // 32: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
-	41, // 33: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
-	42, // 34: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
-	43, // 35: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
-	44, // 36: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
-	45, // 37: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
-	10, // 38: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
-	12, // 39: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
-	14, // 40: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
-	5,  // 41: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
-	24, // 42: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
-	25, // 43: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
-	46, // 44: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
-	47, // 45: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
-	48, // 46: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
-	49, // 47: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
-	50, // 48: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
-	7,  // 49: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
-	31, // 50: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
-	31, // 51: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	51, // 52: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
-	52, // 53: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	10, // 54: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	15, // 55: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	10, // 56: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
-	10, // 57: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	53, // 58: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
-	53, // 59: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
-	54, // 60: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
-	55, // 61: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	54, // 62: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
-	17, // 63: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	20, // 64: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	56, // 65: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
-	3,  // 66: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	27, // 67: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	57, // 68: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
-	27, // 69: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
-	57, // 70: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
-	27, // 71: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	58, // 72: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	27, // 73: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	27, // 74: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	27, // 75: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	27, // 76: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 77: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	59, // 78: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	59, // 79: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	60, // 80: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	61, // 81: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	62, // 82: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	63, // 83: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	64, // 84: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
-	65, // 85: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
-	66, // 86: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
-	66, // 87: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
-	66, // 88: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
-	10, // 89: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
-	13, // 90: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	1,  // 91: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
-	6,  // 92: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	24, // 93: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
-	25, // 94: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
-	64, // 95: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
-	64, // 96: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
-	64, // 97: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
-	67, // 98: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
-	64, // 99: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
-	8,  // 100: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
-	27, // 101: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	27, // 102: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	68, // 103: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
-	69, // 104: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	11, // 105: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	16, // 106: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	11, // 107: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
-	1,  // 108: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	70, // 109: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	1,  // 110: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	71, // 111: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	72, // 112: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	1,  // 113: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	18, // 114: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	21, // 115: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	26, // 116: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
-	66, // [66:117] is the sub-list for method output_type
-	15, // [15:66] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	27, // 7: sketchmix.v1.AgentStatus.deposits:type_name -> sketchmix.v1.StyleDeposit
+	22, // 8: sketchmix.v1.SetLocalSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
+	28, // 9: sketchmix.v1.SetLocalSharingResponse.ended_mixes:type_name -> sketchmix.v1.LocalMix
+	28, // 10: sketchmix.v1.ListUsesResponse.mixes:type_name -> sketchmix.v1.LocalMix
+	9,  // 11: sketchmix.v1.ListUsesResponse.holders:type_name -> sketchmix.v1.StyleHolder
+	29, // 12: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
+	0,  // 13: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
+	10, // 14: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
+	19, // 15: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
+	30, // 16: sketchmix.v1.LedgerEntry.deposit:type_name -> sketchmix.v1.DepositHeader
+	2,  // 17: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
+	31, // 18: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	31, // 19: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	32, // 20: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
+	32, // 21: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
+	33, // 22: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
+	34, // 23: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
+	35, // 24: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
+	33, // 25: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
+	36, // 26: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
+	37, // 27: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
+	33, // 28: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
+	38, // 29: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	38, // 30: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	39, // 31: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
+	40, // 32: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	41, // 33: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
+	42, // 34: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
+	43, // 35: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
+	44, // 36: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
+	45, // 37: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
+	46, // 38: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
+	47, // 39: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
+	10, // 40: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
+	12, // 41: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
+	14, // 42: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
+	5,  // 43: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
+	24, // 44: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
+	25, // 45: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
+	48, // 46: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
+	49, // 47: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
+	50, // 48: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
+	51, // 49: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
+	52, // 50: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
+	7,  // 51: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
+	33, // 52: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
+	33, // 53: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
+	53, // 54: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
+	54, // 55: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	10, // 56: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	15, // 57: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	10, // 58: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
+	10, // 59: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	55, // 60: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	55, // 61: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	56, // 62: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	57, // 63: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	56, // 64: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	17, // 65: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	20, // 66: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	58, // 67: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
+	3,  // 68: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	28, // 69: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	59, // 70: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
+	28, // 71: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
+	59, // 72: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
+	28, // 73: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	60, // 74: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	28, // 75: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	28, // 76: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	28, // 77: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	28, // 78: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 79: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	61, // 80: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	61, // 81: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	62, // 82: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	63, // 83: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	64, // 84: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	65, // 85: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	66, // 86: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
+	67, // 87: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
+	68, // 88: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
+	68, // 89: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
+	68, // 90: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
+	10, // 91: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
+	13, // 92: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	1,  // 93: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
+	6,  // 94: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	24, // 95: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
+	25, // 96: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
+	66, // 97: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
+	66, // 98: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
+	66, // 99: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
+	69, // 100: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
+	66, // 101: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
+	8,  // 102: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
+	28, // 103: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	28, // 104: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	70, // 105: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
+	71, // 106: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 107: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 108: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	11, // 109: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
+	1,  // 110: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	72, // 111: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 112: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	73, // 113: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	74, // 114: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 115: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 116: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 117: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	26, // 118: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
+	68, // [68:119] is the sub-list for method output_type
+	17, // [17:68] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_agent_proto_init() }
@@ -1767,12 +1801,14 @@ func file_api_v1_agent_proto_init() {
 		return
 	}
 	file_api_v1_agent_decisions_proto_init()
+	file_api_v1_agent_deposit_proto_init()
 	file_api_v1_agent_mix_proto_init()
 	file_api_v1_agent_backup_proto_init()
 	file_api_v1_agent_sides_proto_init()
 	file_api_v1_agent_studio_proto_init()
 	file_api_v1_agent_workspace_proto_init()
 	file_api_v1_coordinator_proto_init()
+	file_api_v1_deposit_proto_init()
 	file_api_v1_executor_proto_init()
 	file_api_v1_studio_proto_init()
 	file_api_v1_agent_proto_msgTypes[4].OneofWrappers = []any{}

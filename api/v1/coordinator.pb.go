@@ -575,9 +575,11 @@ type SessionResponse struct {
 	// The cluster's generation; present from feature level 4 when it has changed. See GenerationService.
 	Generation string `protobuf:"bytes,140,opt,name=generation,proto3" json:"generation,omitempty"`
 	// With is_synchronized: the live mixes of the Hello whose held version the coordinator has lost.
-	LostMixes     []uint64 `protobuf:"varint,141,rep,packed,name=lost_mixes,json=lostMixes,proto3" json:"lost_mixes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostMixes []uint64 `protobuf:"varint,141,rep,packed,name=lost_mixes,json=lostMixes,proto3" json:"lost_mixes,omitempty"`
+	// A studio has published a new head_key, so ListDeposits may have another result. Feature level 4.
+	HaveHeadKeysChanged bool `protobuf:"varint,8,opt,name=have_head_keys_changed,json=haveHeadKeysChanged,proto3" json:"have_head_keys_changed,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SessionResponse) Reset() {
@@ -671,6 +673,13 @@ func (x *SessionResponse) GetLostMixes() []uint64 {
 		return x.LostMixes
 	}
 	return nil
+}
+
+func (x *SessionResponse) GetHaveHeadKeysChanged() bool {
+	if x != nil {
+		return x.HaveHeadKeysChanged
+	}
+	return false
 }
 
 // Reply answers an Upload or a Skip. Without a refusal, the delta is durable on a majority or the skip is granted.
@@ -2436,7 +2445,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\rR\x05round\x12\x1f\n" +
 	"\vround_count\x18\x04 \x01(\rR\n" +
 	"roundCount\x12\"\n" +
-	"\rround_cost_us\x18\x05 \x01(\rR\vroundCostUs\"\xfd\x02\n" +
+	"\rround_cost_us\x18\x05 \x01(\rR\vroundCostUs\"\xb2\x03\n" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.sketchmix.v1.ReplyR\areplies\x12.\n" +
 	"\x06events\x18\x02 \x03(\v2\x16.sketchmix.v1.MixEventR\x06events\x12'\n" +
@@ -2449,7 +2458,8 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"generation\x18\x8c\x01 \x01(\tR\n" +
 	"generation\x12\x1e\n" +
 	"\n" +
-	"lost_mixes\x18\x8d\x01 \x03(\x04R\tlostMixes\"W\n" +
+	"lost_mixes\x18\x8d\x01 \x03(\x04R\tlostMixes\x123\n" +
+	"\x16have_head_keys_changed\x18\b \x01(\bR\x13haveHeadKeysChanged\"W\n" +
 	"\x05Reply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +

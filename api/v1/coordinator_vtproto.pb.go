@@ -215,6 +215,7 @@ func (m *SessionResponse) CloneVT() *SessionResponse {
 	r.FeatureLevel = m.FeatureLevel
 	r.ReceiptRetentionMs = m.ReceiptRetentionMs
 	r.Generation = m.Generation
+	r.HaveHeadKeysChanged = m.HaveHeadKeysChanged
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
 		for k, v := range rhs {
@@ -1090,6 +1091,16 @@ func (m *SessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.HaveHeadKeysChanged {
+		i--
+		if m.HaveHeadKeysChanged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ReceiptRetentionMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiptRetentionMs))
@@ -2185,6 +2196,9 @@ func (m *SessionResponse) SizeVT() (n int) {
 	}
 	if m.ReceiptRetentionMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceiptRetentionMs))
+	}
+	if m.HaveHeadKeysChanged {
+		n += 2
 	}
 	l = len(m.Generation)
 	if l > 0 {
@@ -4012,6 +4026,26 @@ func (m *SessionResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HaveHeadKeysChanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HaveHeadKeysChanged = bool(v != 0)
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
@@ -7511,6 +7545,26 @@ func (m *SessionResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HaveHeadKeysChanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HaveHeadKeysChanged = bool(v != 0)
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)

@@ -87,7 +87,9 @@ type DepositHeader struct {
 	// The length of the delta in the payload.
 	DeltaBytes uint32 `protobuf:"varint,3,opt,name=delta_bytes,json=deltaBytes,proto3" json:"delta_bytes,omitempty"`
 	// The only mix that may use the deposit, or 0 for a standing deposit, which needs a style that is shared without approval.
-	Mix           uint64 `protobuf:"varint,4,opt,name=mix,proto3" json:"mix,omitempty"`
+	Mix uint64 `protobuf:"varint,4,opt,name=mix,proto3" json:"mix,omitempty"`
+	// The styles from which its training has started, at most 64. Whatever ends their deposits ends this one. GetDeposit omits them.
+	ParentStyles  []string `protobuf:"bytes,5,rep,name=parent_styles,json=parentStyles,proto3" json:"parent_styles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,13 @@ func (x *DepositHeader) GetMix() uint64 {
 		return x.Mix
 	}
 	return 0
+}
+
+func (x *DepositHeader) GetParentStyles() []string {
+	if x != nil {
+		return x.ParentStyles
+	}
+	return nil
 }
 
 // Deposit is the metadata of a stored deposit.
@@ -455,7 +464,9 @@ func (*ListDepositsRequest) Descriptor() ([]byte, []int) {
 type ListDepositsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's deposits that a mix can still start to use, oldest first.
-	Deposits      []*Deposit `protobuf:"bytes,1,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	Deposits []*Deposit `protobuf:"bytes,1,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	// By studio, the published head_key of each one with which the caller shares a style.
+	HeadKeys      map[string][]byte `protobuf:"bytes,2,rep,name=head_keys,json=headKeys,proto3" json:"head_keys,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +504,13 @@ func (*ListDepositsResponse) Descriptor() ([]byte, []int) {
 func (x *ListDepositsResponse) GetDeposits() []*Deposit {
 	if x != nil {
 		return x.Deposits
+	}
+	return nil
+}
+
+func (x *ListDepositsResponse) GetHeadKeys() map[string][]byte {
+	if x != nil {
+		return x.HeadKeys
 	}
 	return nil
 }
@@ -739,13 +757,14 @@ var File_api_v1_deposit_proto protoreflect.FileDescriptor
 
 const file_api_v1_deposit_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/deposit.proto\x12\fsketchmix.v1\"n\n" +
+	"\x14api/v1/deposit.proto\x12\fsketchmix.v1\"\x93\x01\n" +
 	"\rDepositHeader\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x1f\n" +
 	"\vdelta_bytes\x18\x03 \x01(\rR\n" +
 	"deltaBytes\x12\x10\n" +
-	"\x03mix\x18\x04 \x01(\x04R\x03mix\"\x8c\x02\n" +
+	"\x03mix\x18\x04 \x01(\x04R\x03mix\x12#\n" +
+	"\rparent_styles\x18\x05 \x03(\tR\fparentStyles\"\x8c\x02\n" +
 	"\aDeposit\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.sketchmix.v1.DepositHeaderR\x06header\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
@@ -767,9 +786,13 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x03(\v2\x18.sketchmix.v1.DepositKeyR\x04keys\x12\x17\n" +
 	"\ais_last\x18\x04 \x01(\bR\x06isLast\"\x18\n" +
 	"\x16AddDepositKeysResponse\"\x15\n" +
-	"\x13ListDepositsRequest\"I\n" +
+	"\x13ListDepositsRequest\"\xd5\x01\n" +
 	"\x14ListDepositsResponse\x121\n" +
-	"\bdeposits\x18\x01 \x03(\v2\x15.sketchmix.v1.DepositR\bdeposits\"\x88\x01\n" +
+	"\bdeposits\x18\x01 \x03(\v2\x15.sketchmix.v1.DepositR\bdeposits\x12M\n" +
+	"\thead_keys\x18\x02 \x03(\v20.sketchmix.v1.ListDepositsResponse.HeadKeysEntryR\bheadKeys\x1a;\n" +
+	"\rHeadKeysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x88\x01\n" +
 	"\x11GetDepositRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12!\n" +
 	"\fmember_index\x18\x02 \x01(\rR\vmemberIndex\x12\x1f\n" +
@@ -809,7 +832,7 @@ func file_api_v1_deposit_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_deposit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_deposit_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_v1_deposit_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_v1_deposit_proto_goTypes = []any{
 	(DepositNeed)(0),               // 0: sketchmix.v1.DepositNeed
 	(*DepositHeader)(nil),          // 1: sketchmix.v1.DepositHeader
@@ -823,18 +846,20 @@ var file_api_v1_deposit_proto_goTypes = []any{
 	(*GetDepositResponse)(nil),     // 9: sketchmix.v1.GetDepositResponse
 	(*CheckOriginsRequest)(nil),    // 10: sketchmix.v1.CheckOriginsRequest
 	(*CheckOriginsResponse)(nil),   // 11: sketchmix.v1.CheckOriginsResponse
+	nil,                            // 12: sketchmix.v1.ListDepositsResponse.HeadKeysEntry
 }
 var file_api_v1_deposit_proto_depIdxs = []int32{
-	1, // 0: sketchmix.v1.Deposit.header:type_name -> sketchmix.v1.DepositHeader
-	3, // 1: sketchmix.v1.Deposit.keys:type_name -> sketchmix.v1.DepositKey
-	3, // 2: sketchmix.v1.AddDepositKeysRequest.keys:type_name -> sketchmix.v1.DepositKey
-	2, // 3: sketchmix.v1.ListDepositsResponse.deposits:type_name -> sketchmix.v1.Deposit
-	2, // 4: sketchmix.v1.GetDepositResponse.deposit:type_name -> sketchmix.v1.Deposit
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1,  // 0: sketchmix.v1.Deposit.header:type_name -> sketchmix.v1.DepositHeader
+	3,  // 1: sketchmix.v1.Deposit.keys:type_name -> sketchmix.v1.DepositKey
+	3,  // 2: sketchmix.v1.AddDepositKeysRequest.keys:type_name -> sketchmix.v1.DepositKey
+	2,  // 3: sketchmix.v1.ListDepositsResponse.deposits:type_name -> sketchmix.v1.Deposit
+	12, // 4: sketchmix.v1.ListDepositsResponse.head_keys:type_name -> sketchmix.v1.ListDepositsResponse.HeadKeysEntry
+	2,  // 5: sketchmix.v1.GetDepositResponse.deposit:type_name -> sketchmix.v1.Deposit
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_deposit_proto_init() }
@@ -848,7 +873,7 @@ func file_api_v1_deposit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_deposit_proto_rawDesc), len(file_api_v1_deposit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

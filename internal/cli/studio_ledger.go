@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
 // ledgerLine is one line of `studio ledger --json`.
@@ -26,13 +28,16 @@ type ledgerLine struct {
 	SizeBytes uint64    `json:"size_bytes"`
 	Digest    string    `json:"sha256,omitempty"`
 	IsPartial bool      `json:"is_partial,omitempty"`
+	// Style and Model are set for a deposit.
+	Style *string `json:"style,omitempty"`
+	Model string  `json:"model,omitempty"`
 }
 
 func newStudioLedgerCommand() *cobra.Command {
 	var since dayDuration
 	command := attachAgentQuery(&cobra.Command{
 		Use:     "ledger",
-		Short:   "List every byte that has left the studio: each delta, and the protocol's overhead per hour",
+		Short:   "List every byte that has left the studio: each delta and deposit, and the protocol's overhead per hour",
 		Long:    "List every byte that has left the studio, oldest first. --json prints one object per line.",
 		Example: "  sketchmix studio ledger --since 7d\n  sketchmix studio ledger --json > ledger.jsonl",
 		Args:    cobra.NoArgs,
@@ -65,16 +70,24 @@ func printLedger(output io.Writer, stream *connect.ServerStreamForClient[apiv1.R
 	for stream.Receive() {
 		for _, entry := range stream.Msg().GetEntries() {
 			line := ledgerLine{time.UnixMilli(entry.GetUnixMs()), "delta", entry.GetMix(), entry.GetRound(), entry.GetTensors(),
-				entry.GetSizeBytes(), hex.EncodeToString(entry.GetDigest()), entry.GetIsPartial()}
-			if line.Mix == 0 {
+				entry.GetSizeBytes(), hex.EncodeToString(entry.GetDigest()), entry.GetIsPartial(), nil, ""}
+			contents := strings.Join(line.Tensors, ",")
+			if line.IsPartial {
+				contents += " (partial)"
+			}
+			if deposit := entry.GetDeposit(); deposit != nil {
+				line.Kind, line.Style, line.Model = "deposit", new(deposit.GetStyle()), deposit.GetModel()
+				mix := "-"
+				if line.Mix != 0 {
+					mix = strconv.FormatUint(line.Mix, 10)
+				}
+				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), mix, "-", line.SizeBytes,
+					fmt.Sprintf("(deposit of %s for %s) %s", policy.DescribeStyle(deposit.GetStyle()), line.Model, contents))
+			} else if line.Mix == 0 {
 				line.Kind = "overhead"
 				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), "-", "-", line.SizeBytes,
 					"(overhead: TLS, framing, heartbeats, requests)")
 			} else {
-				contents := strings.Join(line.Tensors, ",")
-				if line.IsPartial {
-					contents += " (partial)"
-				}
 				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), line.Mix, line.Round, line.SizeBytes, contents)
 			}
 			bytesByKind[line.Kind] += line.SizeBytes
@@ -84,8 +97,8 @@ func printLedger(output io.Writer, stream *connect.ServerStreamForClient[apiv1.R
 		}
 	}
 	if stream.Err() == nil {
-		fmt.Fprintf(text, "Total: %d bytes (%d in deltas, %d in overhead)\n", bytesByKind["delta"]+bytesByKind["overhead"],
-			bytesByKind["delta"], bytesByKind["overhead"])
+		deltaBytes := bytesByKind["delta"] + bytesByKind["deposit"]
+		fmt.Fprintf(text, "Total: %d bytes (%d in deltas, %d in overhead)\n", deltaBytes+bytesByKind["overhead"], deltaBytes, bytesByKind["overhead"])
 	}
 	return stream.Err()
 }

@@ -37,10 +37,19 @@ func newStudioLimitsCommand() *cobra.Command {
 func newStudioPauseCommand() *cobra.Command {
 	return attachAgentQuery(&cobra.Command{
 		Use:     "pause",
-		Short:   "Stop all training until studio resume, also across restarts; drawing continues",
+		Short:   "Stop all training and end all deposits until studio resume, also across restarts; drawing continues",
 		Example: "  sketchmix studio pause",
 		Args:    cobra.NoArgs,
-	}, func(call agentCall) error { return updateLimits(call, &apiv1.ComputeLimits{IsPaused: new(true)}) })
+	}, func(call agentCall) error {
+		if err := updateLimits(call, &apiv1.ComputeLimits{IsPaused: new(true)}); err != nil {
+			return err
+		}
+		status, err := call.getStatus()
+		if status.GetHasUnconfirmedRestriction() {
+			call.printNotice("The coordinator has not confirmed the pause. Until the agent reconnects, partners can still use the deposits.")
+		}
+		return err
+	})
 }
 
 func newStudioResumeCommand() *cobra.Command {

@@ -3,6 +3,7 @@
 //	mixes     a mix's life: rounds, uploads, the generator and its recovery
 //	compute   the data set, the models, scheduling and executors
 //	decisions what the owner shares
+//	deposits  the shared styles' deposits at the coordinator
 //	catalog   the studio's entry in the coordinator's catalogue
 //	localapi  the designers' and owners' API and page
 //
@@ -25,6 +26,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/deposits"
 	"github.com/sketchmix/sketchmix/internal/studio/events"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
@@ -34,6 +36,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/witness"
 )
 
@@ -57,6 +60,7 @@ type Agent struct {
 	catalog     *catalog.Publisher
 	compute     *compute.Engine
 	mixes       *mixes.Runner
+	deposits    *deposits.Publisher
 	events      *events.Log
 	detector    *events.Detector
 	localAPI    *localapi.Server
@@ -143,6 +147,7 @@ func (a *Agent) openClient() (err error) {
 		Observer: trafficObserver{a.config.Observer, a}, OnAddressesChanged: a.storeAddresses,
 		Instances: a.instance.Numbers, IsInstanceTentative: a.instance.IsTentative,
 		MaxUplinkBytesPerSecond: a.config.MaxUplinkKbps * 1000 / 8, OnUploadProgress: a.ledger.RecordProgress,
+		OnHeadKeysChanged: func() { a.deposits.RequestListing() },
 	})
 	a.witness = witness.New(witness.Config{Credentials: a.credentials, Dial: a.dial, GetGeneration: a.client.GetGeneration, Logger: a.logger})
 	return err
@@ -160,7 +165,17 @@ func (a *Agent) openMixes() (err error) {
 		DescribeOutage: a.witness.DescribeWait,
 		RetiredModels:  retired.ListModelNames(), ConflictCheckInterval: a.config.conflictCheckInterval,
 		Group: a.group, Store: a.store, Records: a.records, Ledger: a.ledger, Client: a.client, Compute: a.compute, Decisions: a.decisions,
-		Observer: a.config.Observer, Logger: a.logger, OnChange: a.detector.RecordMixChange, Instance: a.instance,
+		Observer: a.config.Observer, Logger: a.logger, Instance: a.instance,
+		OnChange: func(previous, current *storepb.MixRecord, isHistory bool) []*storepb.Event {
+			if a.deposits != nil && current.GetMix().GetSpec().UsesDeposits() {
+				a.deposits.RequestPlan()
+			}
+			return a.detector.RecordMixChange(previous, current, isHistory)
+		},
+	})
+	a.deposits = deposits.NewPublisher(deposits.Config{
+		Records: a.records, Decisions: a.decisions, Client: a.client, Compute: a.compute, Mixes: a.mixes, Keyring: a.keyring,
+		Group: a.group, Logger: a.logger,
 	})
 	return err
 }
@@ -181,6 +196,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.group.StartGoroutine(func() { a.witness.Run(a.group.GetContext()) })
 	a.group.StartLoop(a.compute.Run)
 	a.group.StartLoop(a.mixes.Run)
+	a.group.StartLoop(a.deposits.Run)
 	a.localAPI.Serve()
 	a.group.Wait()
 	err := context.Cause(a.group.GetContext())

@@ -22,6 +22,7 @@ func (a *Agent) openCompute() (err error) {
 		OnChange: func() {
 			a.mixes.ReconcileMixes()
 			a.catalog.RequestPublication()
+			a.deposits.RequestPlan()
 		},
 		OnModelDisabled: func(name string) error { return a.mixes.LeaveModelMixes(name) },
 		OnModelReplaced: func(name string) error { return a.mixes.LeaveReplacedModelMixes(name) },

@@ -23,7 +23,9 @@ func (s *service) ListDeposits(
 	ctx context.Context, _ *connect.Request[apiv1.ListDepositsRequest],
 ) (*connect.Response[apiv1.ListDepositsResponse], error) {
 	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListDepositsResponse) (err error) {
-		response.Deposits, err = machine.ListDeposits(store, caller)
+		if response.Deposits, err = machine.ListDeposits(store, caller); err == nil {
+			response.HeadKeys, err = machine.ListHeadKeys(store, caller)
+		}
 		return err
 	})
 }

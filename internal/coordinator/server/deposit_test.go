@@ -40,7 +40,7 @@ func TestDepositsSurviveTheLeaderAndAreVerified(t *testing.T) {
 			}))
 			listed, err := studio.ListDeposits(ctx)
 			require.NoError(t, err)
-			require.Equal(t, studios[0].id, listed[0].GetKeys()[0].GetRequester())
+			require.Equal(t, studios[0].id, listed.GetDeposits()[0].GetKeys()[0].GetRequester())
 			request.Cohort = append(request.Cohort, &apiv1.Share{Studio: studio.id, WeightPpm: 1})
 		}
 		studios[1].Close()

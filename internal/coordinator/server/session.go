@@ -68,6 +68,7 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 	var sentAddresses *[]string
 	var sentGeneration *generation.Generation
 	var lastReceivedBytes int64
+	sentHeadKeyChangeCount := s.directory.headKeyChangeCount.Load()
 	for !current.isHalfClosed.Load() || !current.outbox.isDrained() {
 		isDue := false
 		select {
@@ -98,6 +99,9 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 		}
 		if latest := s.node.GetStatus().Generation; (sentGeneration == nil || *sentGeneration != latest) && s.directory.featureLevel.Load() >= 4 {
 			response.Generation, sentGeneration = latest.String(), new(latest)
+		}
+		if count := s.directory.headKeyChangeCount.Load(); count != sentHeadKeyChangeCount {
+			response.HaveHeadKeysChanged, sentHeadKeyChangeCount = true, count
 		}
 		// Heartbeats during another call, such as a waiting offer, spare the client's uplink its probes.
 		if current.isUnsubscribed.Load() && current.connection.callCount.Load() == 1 {

@@ -74,6 +74,9 @@ func copyHeader(header *apiv1.DeltaHeader) *apiv1.DeltaHeader {
 			Model: strings.Clone(deposit.GetModel()), Style: strings.Clone(deposit.GetStyle()),
 			DeltaBytes: deposit.GetDeltaBytes(), Mix: deposit.GetMix(),
 		}
+		for _, style := range deposit.GetParentStyles() {
+			copied.Deposit.ParentStyles = append(copied.Deposit.ParentStyles, strings.Clone(style))
+		}
 	}
 	return copied
 }

@@ -20,8 +20,9 @@ const (
 	// depositSilenceMs without contact end a studio's deposits.
 	depositSilenceMs = 30 * dayMs
 	// maxDepositCount bounds a studio's deposits. Beyond it, the oldest superseded one is deleted early.
-	maxDepositCount    = 512
-	maxWrappedKeyBytes = 2048
+	maxDepositCount     = 512
+	maxWrappedKeyBytes  = 2048
+	maxParentStyleCount = 64
 )
 
 // The parts of a deposit, each of which has its own key.
@@ -119,14 +120,17 @@ func (t *transaction) endDepositAccess(ended *studio) {
 	}
 }
 
-// deleteRestrictedDeposits ends the deposits of each style whose consent is narrower in any respect than in previous.
+// deleteRestrictedDeposits ends the deposits of each style whose consent is narrower in any respect than in previous, and
+// those whose training has started from such a style.
 func (t *transaction) deleteRestrictedDeposits(owner *studio, previous *apiv1.Sharing, withdrawnStyles []string) {
-	t.deleteDeposits(owner, func(stored *depositRecord) bool {
-		style := stored.Deposit.Header.Style
+	isRestricted := func(style string) bool {
 		before, after := previous.FindStyle(style), owner.Studio.Sharing.FindStyle(style)
 		return slices.Contains(withdrawnStyles, style) || before.GetIsSharedWithAll() && !after.GetIsSharedWithAll() ||
 			after.GetRequiresApproval() && !before.GetRequiresApproval() ||
 			slices.ContainsFunc(before.GetStudios(), func(partner string) bool { return !after.IsSharedWith(partner) })
+	}
+	t.deleteDeposits(owner, func(stored *depositRecord) bool {
+		return isRestricted(stored.Deposit.Header.Style) || slices.ContainsFunc(stored.Deposit.Header.ParentStyles, isRestricted)
 	})
 }
 
@@ -188,6 +192,7 @@ func (t *transaction) checkDeposit(owner *studio, upload *apiv1.DeltaHeader, siz
 		return false, err
 	}
 	sharing, mix := owner.Studio.Sharing.FindStyle(header.Style), owner.liveMixes[header.Mix]
+	isUnshared := func(style string) bool { return !owner.Studio.Sharing.FindStyle(style).IsShared() }
 	switch err := t.checkReportedToken(owner, upload.CommitPoint); {
 	case sizeBytes >= apiv1.MaxBudgetBytes:
 		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET,
@@ -197,6 +202,12 @@ func (t *transaction) checkDeposit(owner *studio, upload *apiv1.DeltaHeader, siz
 			"delta_bytes is %d in a deposit of %d bytes, which needs a delta and a head", header.DeltaBytes, sizeBytes)
 	case err != nil:
 		return false, err
+	case len(header.ParentStyles) > maxParentStyleCount || slices.ContainsFunc(header.ParentStyles, isUnshared):
+		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
+			"parent_styles must name at most %d styles, each of which is shared", maxParentStyleCount)
+	case header.Mix == 0 && owner.Invitation != nil && t.globals.LastTick.GetUnixMs() < owner.Invitation.ExpiresUnixMs:
+		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
+			"studio %q has an invitation that replaces its key, so it can have no standing deposit until that is used or expires", owner.Studio.Id)
 	case len(deposits) >= maxDepositCount && !slices.ContainsFunc(deposits, (*depositRecord).GetIsSuperseded):
 		return false, apiv1.NewInvalidRequest("studio %q has %d deposits, which is the limit", owner.Studio.Id, len(deposits))
 	case header.Mix == 0 && (sharing.GetRequiresApproval() || !sharing.GetIsSharedWithAll() && len(sharing.GetStudios()) == 0):
@@ -302,4 +313,42 @@ func (m *Machine) ListDeposits(store kv.Reader, studioID string) (listed []*apiv
 		stored.Deposit.Keys, listed = keys, append(listed, stored.Deposit)
 	}
 	return listed, err
+}
+
+// GetHeadKey returns the published key of a studio, or nil if it is not enrolled.
+func (m *Machine) GetHeadKey(store kv.Reader, studioID string) ([]byte, error) {
+	if !m.studios[studioID].isEnrolled() {
+		return nil, nil
+	}
+	profile, err := readRecord[apiv1.StudioProfile](store, newKey(profilePrefix).addName(studioID))
+	return profile.GetHeadKey(), err
+}
+
+// ListHeadKeys returns the value of ListDepositsResponse.head_keys.
+func (m *Machine) ListHeadKeys(store kv.Reader, studioID string) (map[string][]byte, error) {
+	owner, err := m.findEnrolledStudio(studioID)
+	if err != nil {
+		return nil, err
+	}
+	headKeys, isSharedWithAll := map[string][]byte{}, false
+	for _, named := range append([]*apiv1.StyleSharing{{Sharing: owner.Studio.Sharing}}, owner.Studio.Sharing.GetStyles()...) {
+		isSharedWithAll = isSharedWithAll || named.Sharing.GetIsSharedWithAll()
+		for _, partner := range named.Sharing.GetStudios() {
+			headKeys[partner] = nil
+		}
+	}
+	if isSharedWithAll {
+		for partner := range m.studios {
+			headKeys[partner] = nil
+		}
+	}
+	delete(headKeys, studioID)
+	for partner := range headKeys {
+		if headKeys[partner], err = m.GetHeadKey(store, partner); err != nil {
+			return nil, err
+		} else if len(headKeys[partner]) == 0 {
+			delete(headKeys, partner)
+		}
+	}
+	return headKeys, nil
 }

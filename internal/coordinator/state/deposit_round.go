@@ -161,6 +161,7 @@ func (m *Machine) findDeliverableDeposit(
 	if stored == nil || !mix.Status.Members[index].IsActive() || index > 0 && wrapped == nil {
 		return nil, nil, newEndedDepositRefusal(owner)
 	}
+	stored.Deposit.Header.ParentStyles = nil
 	return mix, &apiv1.GetDepositResponse{Deposit: stored.Deposit, WrappedKey: wrapped.GetWrappedKey()}, nil
 }
 

@@ -64,6 +64,7 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 	} else {
 		t.writeRecord(profileKey, profile)
 	}
+	t.rekeyedStudios = append(t.rekeyedStudios, owner.Studio.Id) // Its head_key may have changed.
 	t.advanceDepositMixes(owner)
 	return nil
 }

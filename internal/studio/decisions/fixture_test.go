@@ -150,3 +150,8 @@ func (l *Log) holdPair(pair byte) *policypb.Record {
 func (l *Log) shareWith(studios ...string) error {
 	return l.SetSharing(context.Background(), SharingCommand{Author: "owner", Sharing: &apiv1.Sharing{Studios: studios}, MayConfirm: true})
 }
+
+// buildMixUpload returns an upload of the default style to a mix of requester.
+func buildMixUpload(requester string) policy.Upload {
+	return policy.Upload{Mix: &apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: requester}, {Studio: "own"}}}}}
+}

@@ -145,7 +145,7 @@ func (s *simulation) checkUploads(t *rapid.T) {
 	for index, home := range s.homes {
 		s.homeImages = append(s.homeImages, home.copyRecords())
 		for _, partner := range partners {
-			token, err := home.GetPolicy().CheckUpload(policy.Upload{Recipients: []string{partner}})
+			token, err := home.GetPolicy().CheckUpload(buildMixUpload(partner))
 			if err != nil {
 				continue
 			}

@@ -21,8 +21,8 @@ func startSharingHome(t *testing.T) (*fakeCoordinator, *Log) {
 	return coordinator, home
 }
 
-func (l *Log) checkDeposit() error {
-	_, err := l.GetPolicy().CheckUpload(policy.Upload{Recipients: []string{"a"}})
+func (l *Log) checkMixUpload() error {
+	_, err := l.GetPolicy().CheckUpload(buildMixUpload("a"))
 	return err
 }
 
@@ -32,14 +32,14 @@ func TestStaleHomeSharesOnlyTheCommittedPairs(t *testing.T) {
 	stale := coordinator.openLog(original.copyRecords())
 	require.NoError(t, original.admitPairs('z'))
 	require.NoError(t, stale.connectSession())
-	require.ErrorIs(t, stale.checkDeposit(), policy.ErrStale)
+	require.ErrorIs(t, stale.checkMixUpload(), policy.ErrStale)
 	require.ErrorIs(t, stale.admitPairs('z', 'w'), policy.ErrStale)
 	require.NoError(t, stale.admitPairs('z'))
-	require.NoError(t, stale.checkDeposit())
+	require.NoError(t, stale.checkMixUpload())
 
 	stale.holdPair('x')
 	require.NoError(t, stale.connectSession())
-	require.NoError(t, stale.checkDeposit(), "a subset of verified pairs is verified")
+	require.NoError(t, stale.checkMixUpload(), "a subset of verified pairs is verified")
 	require.False(t, stale.GetPolicy().IsCurrent(), "its own commits do not make a home current")
 }
 
@@ -73,7 +73,7 @@ func TestNewHomeResumesWithTheSamePairs(t *testing.T) {
 	home := coordinator.joinLog("second", nil)
 	require.NoError(t, home.connectSession())
 	require.NoError(t, home.admitPairs('x', 'y'))
-	require.NoError(t, home.checkDeposit())
+	require.NoError(t, home.checkMixUpload())
 }
 
 func TestRollbackOfTheClusterLeavesAHomeStale(t *testing.T) {
@@ -85,7 +85,7 @@ func TestRollbackOfTheClusterLeavesAHomeStale(t *testing.T) {
 	require.NoError(t, stale.connectSession())
 	coordinator.rollBack(backup)
 	require.NoError(t, stale.connectSession())
-	require.NoError(t, stale.checkDeposit())
+	require.NoError(t, stale.checkMixUpload())
 	require.ErrorIs(t, stale.admitPairs('w'), policy.ErrStale)
 }
 
@@ -140,9 +140,9 @@ func TestFirstCommitHoldsAStyleThatAnotherHomePublished(t *testing.T) {
 	home := newFakeCoordinator(&apiv1.Sharing{Studios: []string{"a"}}).joinLog("first", nil)
 	home.config.listForeignRevisions = func(context.Context) ([]string, bool, error) { return []string{""}, true, nil }
 	require.NoError(t, home.connectSession())
-	require.ErrorIs(t, home.checkDeposit(), policy.ErrStale)
+	require.ErrorIs(t, home.checkMixUpload(), policy.ErrStale)
 	require.NoError(t, home.shareWith("a"))
-	require.NoError(t, home.checkDeposit())
+	require.NoError(t, home.checkMixUpload())
 }
 
 func TestMergedHomesTrustNeitherOfTwoPinnedKeys(t *testing.T) {

@@ -9,6 +9,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -37,8 +38,14 @@ type roundKey struct {
 	round uint32
 }
 
+// getRoundKey is the zero value for a deposit. The agent uploads one deposit at a time.
+func getRoundKey(header *apiv1.DeltaHeader) roundKey {
+	return roundKey{header.GetMix(), header.GetRound()}
+}
+
 // Upload is an upload between BeginUpload and EndUpload.
 type Upload struct {
+	key    roundKey
 	entry  *apiv1.LedgerEntry
 	id     uint64
 	isSent bool
@@ -131,13 +138,13 @@ func (l *Ledger) Sync() error {
 // BeginUpload writes the entry of an upload's first transmission. The caller calls Sync before it sends.
 func (l *Ledger) BeginUpload(header *apiv1.DeltaHeader, tensors []string, payload []byte, now time.Time) (*Upload, error) {
 	entry := &apiv1.LedgerEntry{
-		UnixMs: now.UnixMilli(), Mix: header.GetMix(), Round: header.GetRound(), Tensors: tensors,
-		SizeBytes: uint64(len(payload)), Digest: model.Digest(payload),
+		UnixMs: now.UnixMilli(), Mix: cmp.Or(header.GetMix(), header.GetDeposit().GetMix()), Round: header.GetRound(), Tensors: tensors,
+		SizeBytes: uint64(len(payload)), Digest: model.Digest(payload), Deposit: header.GetDeposit(),
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	upload := &Upload{entry: entry, id: l.allocateID()}
-	l.uploads[roundKey{header.GetMix(), header.GetRound()}] = upload
+	upload := &Upload{key: getRoundKey(header), entry: entry, id: l.allocateID()}
+	l.uploads[getRoundKey(header)] = upload
 	return upload, l.store.PutLedgerEntry(entry, upload.id)
 }
 
@@ -145,7 +152,7 @@ func (l *Ledger) BeginUpload(header *apiv1.DeltaHeader, tensors []string, payloa
 func (l *Ledger) RecordTransmission(header *apiv1.DeltaHeader, now time.Time) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	upload := l.uploads[roundKey{header.GetMix(), header.GetRound()}]
+	upload := l.uploads[getRoundKey(header)]
 	if upload == nil {
 		return nil
 	}
@@ -163,7 +170,7 @@ func (l *Ledger) RecordTransmission(header *apiv1.DeltaHeader, now time.Time) er
 func (l *Ledger) RecordProgress(header *apiv1.DeltaHeader, sizeBytes int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if upload := l.uploads[roundKey{header.GetMix(), header.GetRound()}]; upload != nil {
+	if upload := l.uploads[getRoundKey(header)]; upload != nil {
 		upload.writtenBytes += uint64(sizeBytes)
 	}
 }
@@ -172,8 +179,8 @@ func (l *Ledger) RecordProgress(header *apiv1.DeltaHeader, sizeBytes int) {
 func (l *Ledger) EndUpload(upload *Upload) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if key := (roundKey{upload.entry.GetMix(), upload.entry.GetRound()}); l.uploads[key] == upload {
-		delete(l.uploads, key)
+	if l.uploads[upload.key] == upload {
+		delete(l.uploads, upload.key)
 	}
 	if upload.isSent {
 		return nil

@@ -18,6 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/deposits"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 	"github.com/sketchmix/sketchmix/internal/studio/events"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
@@ -54,6 +55,7 @@ type Config struct {
 	Decisions  *decisions.Log
 	Catalog    *catalog.Publisher
 	Mixes      *mixes.Runner
+	Deposits   *deposits.Publisher
 	Events     *events.Log
 	// Detector must receive the changes of Mixes.
 	Detector *events.Detector

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
 
@@ -14,6 +15,11 @@ func (s *agentService) UpdateLimits(
 	ctx context.Context, request *connect.Request[apiv1.ComputeLimits],
 ) (*connect.Response[apiv1.ComputeLimits], error) {
 	limits, err := s.compute.SetLimits(request.Msg)
+	if err == nil && request.Msg.GetIsPaused() {
+		err = s.recordRestriction(ctx, &policypb.Record{
+			Summary: "paused the studio, which ends its deposits", WithdrawnStyles: policy.ListStyleNames(s.getSharing()),
+		})
+	}
 	if err == nil && request.Msg.IsPaused != nil { // The other limits concern only this machine.
 		err = s.checkInForce(ctx, confirmationTimeout)
 	}

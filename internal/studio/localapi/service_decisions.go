@@ -24,9 +24,13 @@ func (s *Server) recordGrant(ctx context.Context, format, name string) error {
 // recordRevocation follows the end of a token, a worker or a model. Once the coordinator has committed it, an earlier copy of the
 // home ends all access of that kind.
 func (s *Server) recordRevocation(ctx context.Context, kind policypb.AccessKind, format, name string) error {
-	err := s.decisions.Restrict(&policypb.Record{
-		Author: getCaller(ctx).Name, Summary: fmt.Sprintf(format, name), Revocations: []*policypb.Revocation{{Kind: kind}},
-	})
+	return s.recordRestriction(ctx, &policypb.Record{Summary: fmt.Sprintf(format, name), Revocations: []*policypb.Revocation{{Kind: kind}}})
+}
+
+// recordRestriction stores a restriction of the caller, and waits for its confirmation if the agent is connected.
+func (s *Server) recordRestriction(ctx context.Context, record *policypb.Record) error {
+	record.Author = getCaller(ctx).Name
+	err := s.decisions.Restrict(record)
 	if s.decisions.GetPolicy().IsSynchronized {
 		s.decisions.WaitForConfirmation(ctx)
 	}

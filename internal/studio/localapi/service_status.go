@@ -23,6 +23,7 @@ func (s *agentService) GetStatus(
 		LiveMixCount: uint32(session.LiveMixCount),
 		SentBytes:    s.config.ByteCounts.Sent.Load(), ReceivedBytes: s.config.ByteCounts.Received.Load(),
 		PageUrls: s.endpoints.listPageURLs(), PageCertificateFingerprint: s.endpoints.getLANFingerprint(),
+		Deposits: s.config.Deposits.ListDeposits(), HasUnconfirmedRestriction: !s.decisions.GetPolicy().IsConfirmed(),
 	}
 	s.compute.FillStatus(status)
 	if getCaller(ctx).IsOwner {

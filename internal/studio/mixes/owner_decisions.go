@@ -63,15 +63,19 @@ func (r *Runner) EnforceOwnerDecisions() {
 	defer r.enforcementMutex.Unlock()
 	r.ReconcileMixes()
 	mayHaveQueuedPayload := false
-	r.mutex.Lock()
-	for _, mix := range r.liveMixes {
-		for upload := range mix.unansweredUploads {
+	abortForbiddenUploads := func(uploads map[*openUpload]struct{}) {
+		for upload := range uploads {
 			if _, err := r.getPolicy().CheckUpload(upload.content); err != nil && !errors.Is(err, policy.ErrOffline) {
 				mayHaveQueuedPayload = true
 				upload.cancel() // reconcileUploads lets one continue if the status shows a delivery.
-				delete(mix.unansweredUploads, upload)
+				delete(uploads, upload)
 			}
 		}
+	}
+	r.mutex.Lock()
+	abortForbiddenUploads(r.depositUploads)
+	for _, mix := range r.liveMixes {
+		abortForbiddenUploads(mix.unansweredUploads)
 	}
 	r.mutex.Unlock()
 	if mayHaveQueuedPayload {
@@ -79,17 +83,28 @@ func (r *Runner) EnforceOwnerDecisions() {
 	}
 }
 
-// PinKey precedes the sealing of a head to key. It pins the first key of studio, and fails for any other. A first key is no change
-// for the live mixes that release 1dd2685 has requested without one.
+// PinFirstKeys pins the keys, by studio, of the studios that have no pin. A first key is no change for the live mixes that release
+// 1dd2685 has requested without one.
+func (r *Runner) PinFirstKeys(keys map[string][]byte) error {
+	record, isNew := &policypb.Record{}, map[string]bool{}
+	for studio, key := range keys {
+		if isNew[studio] = len(r.getPolicy().GetPinnedKey(studio)) == 0; isNew[studio] {
+			record.Pins = append(record.Pins, &policypb.KeyPin{Studio: studio, Key: key})
+		}
+	}
+	if len(record.GetPins()) == 0 {
+		return nil
+	}
+	for _, spec := range r.listLiveSpecs(func(mix *liveMix) bool { return isNew[mix.spec.GetRequester()] && !mix.spec.IsSealed() }) {
+		record.Mixes = append(record.Mixes, &policypb.MixDecision{GenesisHash: spec.GetGenesisHash(), PredatesPin: true})
+	}
+	return r.config.Decisions.AddLocalRecord(record, nil)
+}
+
+// PinKey precedes the sealing of a head to key. It pins the first key of studio, and fails for any other.
 func (r *Runner) PinKey(studio string, key []byte) error {
-	if len(r.getPolicy().GetPinnedKey(studio)) == 0 {
-		record := &policypb.Record{Pins: []*policypb.KeyPin{{Studio: studio, Key: key}}}
-		for _, spec := range r.listLiveSpecs(func(mix *liveMix) bool { return mix.spec.GetRequester() == studio && !mix.spec.IsSealed() }) {
-			record.Mixes = append(record.Mixes, &policypb.MixDecision{GenesisHash: spec.GetGenesisHash(), PredatesPin: true})
-		}
-		if err := r.config.Decisions.AddLocalRecord(record, nil); err != nil {
-			return err
-		}
+	if err := r.PinFirstKeys(map[string][]byte{studio: key}); err != nil {
+		return err
 	}
 	if r.getPolicy().HasKeyChanged(studio, key) {
 		return fmt.Errorf("key %x is not the pinned key of %s", key, studio)

@@ -82,6 +82,8 @@ type Runner struct {
 	// liveMixes holds exactly the mixes whose record has no final state.
 	liveMixes map[uint64]*liveMix
 	watchers  map[*Watcher]struct{}
+	// depositUploads holds the uploads of deposits and their keys whose bytes may wait in the connection's buffers.
+	depositUploads map[*openUpload]struct{}
 	// restartSession makes the client start again from the versions that the mixes hold.
 	restartSession context.CancelFunc
 	// blockedRecoveryTimes holds, by model, since when a recovery has lacked a trainer.
@@ -102,6 +104,7 @@ func Open(config Config) (*Runner, error) {
 		client: config.Client, compute: config.Compute, logger: config.Logger,
 		historyTrigger: make(chan struct{}, 1), pauseTrigger: make(chan struct{}, 1),
 		liveMixes: map[uint64]*liveMix{}, watchers: map[*Watcher]struct{}{}, restartSession: func() {},
+		depositUploads: map[*openUpload]struct{}{},
 	}
 	runner.recordKeeper, runner.generatorRecovery = newRecordKeeper(&runner.config), newGeneratorRecovery(&runner.config, runner)
 	if err := errors.Join(runner.applyMigratedFacts()); err != nil {

@@ -52,6 +52,9 @@ func (r *Runner) interruptUploads() {
 			upload.cancel()
 		}
 	}
+	for upload := range r.depositUploads {
+		upload.cancel()
+	}
 }
 
 // reconcileUploads aborts the uploads that the mix no longer accepts. An event can overtake the acknowledgement, so an
@@ -170,17 +173,24 @@ func (m *liveMix) uploadInSession(ctx context.Context, job *scheduler.Job, delta
 		if err = cmp.Or(err, upload.ctx.Err()); err != nil {
 			return err
 		}
-		// Pairs may be deleted during the wait for the uplink, and during an outage.
-		return m.runner.compute.Styles.RunWhileValid(upload.ctx, m.getStyle(), delta.GetSources(), func(ctx context.Context) error {
-			err := m.sendPayload(ctx, job, header, delta.GetPayload())
-			if err != nil && ctx.Err() != nil && upload.ctx.Err() == nil {
-				m.runner.client.AbortConnection() // The sources are no longer valid.
-			}
-			return err
+		tensors := m.plan.GetManifest().GetPhases()[header.GetPhase()].GetTensors()
+		return m.runner.runWhileValid(upload, func(ctx context.Context) error {
+			return m.runner.sendPayload(ctx, job, header, tensors, delta.GetPayload())
 		})
 	})
 	isAnswered = err == nil
 	return header.GetRound(), err
+}
+
+// runWhileValid calls send, and aborts it if a pair that shaped upload is deleted, as during the wait for the uplink or in an outage.
+func (r *Runner) runWhileValid(upload *openUpload, send func(context.Context) error) error {
+	return r.compute.Styles.RunWhileValid(upload.ctx, upload.content.Style, upload.content.Sources, func(ctx context.Context) error {
+		err := send(ctx)
+		if err != nil && ctx.Err() != nil && upload.ctx.Err() == nil {
+			r.client.AbortConnection() // The sources are no longer valid.
+		}
+		return err
+	})
 }
 
 // recordDisclosure adds what delta reveals to the mix's record. The caller holds the mutex.
@@ -203,24 +213,23 @@ func (m *liveMix) recordDisclosure(delta *storepb.Delta) error {
 	return m.runner.saveRecord(record)
 }
 
-// sendPayload uploads payload. One fsync, shared with other mixes, first makes the delta, the mix's record and the ledger
-// entry durable.
-func (m *liveMix) sendPayload(ctx context.Context, job *scheduler.Job, header *apiv1.DeltaHeader, payload []byte) error {
-	tensors := m.plan.GetManifest().GetPhases()[header.GetPhase()].GetTensors()
-	entry, err := m.runner.ledger.BeginUpload(header, tensors, payload, time.Now())
+// sendPayload is the only function that uploads weights. One fsync, shared with other mixes, first makes the delta, the mix's
+// record and the ledger entry durable.
+func (r *Runner) sendPayload(ctx context.Context, job *scheduler.Job, header *apiv1.DeltaHeader, tensors []string, payload []byte) error {
+	entry, err := r.ledger.BeginUpload(header, tensors, payload, time.Now())
 	if err == nil {
-		err = m.runner.ledger.Sync()
+		err = r.ledger.Sync()
 	}
 	if err != nil {
-		return m.runner.group.CheckStoreError(err)
+		return r.group.CheckStoreError(err)
 	}
-	uploadDelta := m.runner.client.UploadDelta
+	uploadDelta := r.client.UploadDelta
 	if job.IsInterleaved() {
-		uploadDelta = m.runner.client.UploadDeltaInterleaved
+		uploadDelta = r.client.UploadDeltaInterleaved
 	}
 	if err = ctx.Err(); err == nil {
 		err = uploadDelta(ctx, header, payload)
 	}
-	_ = m.runner.group.CheckStoreError(m.runner.ledger.EndUpload(entry))
+	_ = r.group.CheckStoreError(r.ledger.EndUpload(entry))
 	return err
 }

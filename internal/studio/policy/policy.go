@@ -62,8 +62,9 @@ type Policy struct {
 	// hasConsent is set once a record with a consent has applied.
 	hasConsent bool
 	// mixes is keyed by genesis hash, and pins by studio.
-	mixes map[string]mixDecision
-	pins  map[string]string
+	mixes      map[string]mixDecision
+	pins       map[string]string
+	offlineUse offlineUse
 	// staleness is nil in a current home.
 	staleness *staleness
 	// final is the result of applied, and committed that of the records before the uncommitted restrictions.
@@ -176,6 +177,7 @@ func (p *Policy) applyRecord(record *policypb.Record, isCommitted bool) {
 	for _, revocation := range record.GetRevocations() {
 		p.final.applyRevocation(record.GetId(), revocation)
 	}
+	p.offlineUse.applyRecord(record)
 	p.applyStaleness(record, isCommitted)
 }
 

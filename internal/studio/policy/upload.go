@@ -19,7 +19,7 @@ type Upload struct {
 	Style string
 	// Sources are the revisions that shaped it, including those of the styles from which its training started.
 	Sources []*apiv1.PairSource
-	// Mix is nil for a deposit.
+	// Mix is nil for a standing deposit.
 	Mix *apiv1.MixSpec
 	// Recipients are the studios to which a deposit is sealed.
 	Recipients []string
@@ -46,8 +46,8 @@ func (p *Policy) checkContent(upload Upload) error {
 		} else if upload.IsEmpty {
 			return nil
 		}
-	} else if IsPrivate(p.Sharing, upload.Style) {
-		return fmt.Errorf("%w: %s is private", ErrForbidden, DescribeStyle(upload.Style))
+	} else if err := p.CheckStandingDeposit(upload.Style, upload.Sources); err != nil {
+		return err
 	}
 	for _, recipient := range upload.Recipients {
 		if !p.Sharing.FindStyle(upload.Style).IsSharedWith(recipient) {

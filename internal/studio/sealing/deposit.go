@@ -90,3 +90,9 @@ func openDepositHead(privateKey hpke.PrivateKey, binding DepositBinding, respons
 	}
 	return aead.Open(nil, nil, ciphertext, binding.buildInfo("head"))
 }
+
+// IsValidHeadKey reports whether WrapDepositKey accepts a public key. It refuses a point of low order too.
+func IsValidHeadKey(headKey []byte) bool {
+	_, err := WrapDepositKey(DepositBinding{}, nil, "", headKey)
+	return err == nil
+}

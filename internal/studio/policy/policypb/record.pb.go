@@ -162,7 +162,8 @@ type Record struct {
 	// In a baseline, the records that the home ordered by itself below feature level 4.
 	ImportedIds []uint64 `protobuf:"fixed64,17,rep,packed,name=imported_ids,json=importedIds,proto3" json:"imported_ids,omitempty"`
 	// The styles that sharing does not list become private.
-	WithdrawsOtherStyles bool `protobuf:"varint,18,opt,name=withdraws_other_styles,json=withdrawsOtherStyles,proto3" json:"withdraws_other_styles,omitempty"`
+	WithdrawsOtherStyles bool                `protobuf:"varint,18,opt,name=withdraws_other_styles,json=withdrawsOtherStyles,proto3" json:"withdraws_other_styles,omitempty"`
+	OfflineUse           *OfflineUseDecision `protobuf:"bytes,30,opt,name=offline_use,json=offlineUse,proto3" json:"offline_use,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -323,6 +324,67 @@ func (x *Record) GetWithdrawsOtherStyles() bool {
 	return false
 }
 
+func (x *Record) GetOfflineUse() *OfflineUseDecision {
+	if x != nil {
+		return x.OfflineUse
+	}
+	return nil
+}
+
+// OfflineUseDecision allows or forbids standing deposits. Only a widening allows them.
+type OfflineUseDecision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent for all styles, including later ones.
+	Style         *string `protobuf:"bytes,1,opt,name=style,proto3,oneof" json:"style,omitempty"`
+	IsAllowed     bool    `protobuf:"varint,2,opt,name=is_allowed,json=isAllowed,proto3" json:"is_allowed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfflineUseDecision) Reset() {
+	*x = OfflineUseDecision{}
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfflineUseDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfflineUseDecision) ProtoMessage() {}
+
+func (x *OfflineUseDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfflineUseDecision.ProtoReflect.Descriptor instead.
+func (*OfflineUseDecision) Descriptor() ([]byte, []int) {
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OfflineUseDecision) GetStyle() string {
+	if x != nil && x.Style != nil {
+		return *x.Style
+	}
+	return ""
+}
+
+func (x *OfflineUseDecision) GetIsAllowed() bool {
+	if x != nil {
+		return x.IsAllowed
+	}
+	return false
+}
+
 // MixDecision concerns one mix. Decisions accumulate, and a departure overrides an approval.
 type MixDecision struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -338,7 +400,7 @@ type MixDecision struct {
 
 func (x *MixDecision) Reset() {
 	*x = MixDecision{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[1]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +412,7 @@ func (x *MixDecision) String() string {
 func (*MixDecision) ProtoMessage() {}
 
 func (x *MixDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[1]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +425,7 @@ func (x *MixDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixDecision.ProtoReflect.Descriptor instead.
 func (*MixDecision) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{1}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MixDecision) GetGenesisHash() []byte {
@@ -407,7 +469,7 @@ type KeyPin struct {
 
 func (x *KeyPin) Reset() {
 	*x = KeyPin{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[2]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +481,7 @@ func (x *KeyPin) String() string {
 func (*KeyPin) ProtoMessage() {}
 
 func (x *KeyPin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[2]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +494,7 @@ func (x *KeyPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPin.ProtoReflect.Descriptor instead.
 func (*KeyPin) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{2}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeyPin) GetStudio() string {
@@ -468,7 +530,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[3]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +542,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[3]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +555,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Revocation) GetKind() AccessKind {
@@ -523,7 +585,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[4]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +597,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[4]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +610,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Gap) GetMissingIds() []uint64 {
@@ -577,7 +639,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[5]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +651,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[5]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +664,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{5}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Confirmation) GetStyles() []string {
@@ -623,7 +685,7 @@ var File_internal_studio_policy_policypb_record_proto protoreflect.FileDescripto
 
 const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xdf\x06\n" +
+	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xad\a\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.sketchmix.studio.policy.KindR\x04kind\x12\x14\n" +
@@ -645,8 +707,15 @@ const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\x03gap\x18\x0f \x01(\v2\x1c.sketchmix.studio.policy.GapR\x03gap\x12I\n" +
 	"\fconfirmation\x18\x10 \x01(\v2%.sketchmix.studio.policy.ConfirmationR\fconfirmation\x12!\n" +
 	"\fimported_ids\x18\x11 \x03(\x06R\vimportedIds\x124\n" +
-	"\x16withdraws_other_styles\x18\x12 \x01(\bR\x14withdrawsOtherStylesB\x1b\n" +
-	"\x19_forbids_private_requests\"\x92\x01\n" +
+	"\x16withdraws_other_styles\x18\x12 \x01(\bR\x14withdrawsOtherStyles\x12L\n" +
+	"\voffline_use\x18\x1e \x01(\v2+.sketchmix.studio.policy.OfflineUseDecisionR\n" +
+	"offlineUseB\x1b\n" +
+	"\x19_forbids_private_requests\"X\n" +
+	"\x12OfflineUseDecision\x12\x19\n" +
+	"\x05style\x18\x01 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"is_allowed\x18\x02 \x01(\bR\tisAllowedB\b\n" +
+	"\x06_style\"\x92\x01\n" +
 	"\vMixDecision\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\fR\vgenesisHash\x12\x1c\n" +
 	"\tdeparture\x18\x02 \x01(\tR\tdeparture\x12\x1f\n" +
@@ -695,36 +764,38 @@ func file_internal_studio_policy_policypb_record_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_studio_policy_policypb_record_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_studio_policy_policypb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_studio_policy_policypb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_studio_policy_policypb_record_proto_goTypes = []any{
 	(Kind)(0),                   // 0: sketchmix.studio.policy.Kind
 	(AccessKind)(0),             // 1: sketchmix.studio.policy.AccessKind
 	(*Record)(nil),              // 2: sketchmix.studio.policy.Record
-	(*MixDecision)(nil),         // 3: sketchmix.studio.policy.MixDecision
-	(*KeyPin)(nil),              // 4: sketchmix.studio.policy.KeyPin
-	(*Revocation)(nil),          // 5: sketchmix.studio.policy.Revocation
-	(*Gap)(nil),                 // 6: sketchmix.studio.policy.Gap
-	(*Confirmation)(nil),        // 7: sketchmix.studio.policy.Confirmation
-	(*v1.StyleSharing)(nil),     // 8: sketchmix.v1.StyleSharing
-	(*membershippb.Change)(nil), // 9: sketchmix.studio.membership.Change
-	(*v1.StyleDigest)(nil),      // 10: sketchmix.v1.StyleDigest
+	(*OfflineUseDecision)(nil),  // 3: sketchmix.studio.policy.OfflineUseDecision
+	(*MixDecision)(nil),         // 4: sketchmix.studio.policy.MixDecision
+	(*KeyPin)(nil),              // 5: sketchmix.studio.policy.KeyPin
+	(*Revocation)(nil),          // 6: sketchmix.studio.policy.Revocation
+	(*Gap)(nil),                 // 7: sketchmix.studio.policy.Gap
+	(*Confirmation)(nil),        // 8: sketchmix.studio.policy.Confirmation
+	(*v1.StyleSharing)(nil),     // 9: sketchmix.v1.StyleSharing
+	(*membershippb.Change)(nil), // 10: sketchmix.studio.membership.Change
+	(*v1.StyleDigest)(nil),      // 11: sketchmix.v1.StyleDigest
 }
 var file_internal_studio_policy_policypb_record_proto_depIdxs = []int32{
 	0,  // 0: sketchmix.studio.policy.Record.kind:type_name -> sketchmix.studio.policy.Kind
-	8,  // 1: sketchmix.studio.policy.Record.sharing:type_name -> sketchmix.v1.StyleSharing
-	9,  // 2: sketchmix.studio.policy.Record.membership:type_name -> sketchmix.studio.membership.Change
-	3,  // 3: sketchmix.studio.policy.Record.mixes:type_name -> sketchmix.studio.policy.MixDecision
-	4,  // 4: sketchmix.studio.policy.Record.pins:type_name -> sketchmix.studio.policy.KeyPin
-	5,  // 5: sketchmix.studio.policy.Record.revocations:type_name -> sketchmix.studio.policy.Revocation
-	6,  // 6: sketchmix.studio.policy.Record.gap:type_name -> sketchmix.studio.policy.Gap
-	7,  // 7: sketchmix.studio.policy.Record.confirmation:type_name -> sketchmix.studio.policy.Confirmation
-	1,  // 8: sketchmix.studio.policy.Revocation.kind:type_name -> sketchmix.studio.policy.AccessKind
-	10, // 9: sketchmix.studio.policy.Gap.styles:type_name -> sketchmix.v1.StyleDigest
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 1: sketchmix.studio.policy.Record.sharing:type_name -> sketchmix.v1.StyleSharing
+	10, // 2: sketchmix.studio.policy.Record.membership:type_name -> sketchmix.studio.membership.Change
+	4,  // 3: sketchmix.studio.policy.Record.mixes:type_name -> sketchmix.studio.policy.MixDecision
+	5,  // 4: sketchmix.studio.policy.Record.pins:type_name -> sketchmix.studio.policy.KeyPin
+	6,  // 5: sketchmix.studio.policy.Record.revocations:type_name -> sketchmix.studio.policy.Revocation
+	7,  // 6: sketchmix.studio.policy.Record.gap:type_name -> sketchmix.studio.policy.Gap
+	8,  // 7: sketchmix.studio.policy.Record.confirmation:type_name -> sketchmix.studio.policy.Confirmation
+	3,  // 8: sketchmix.studio.policy.Record.offline_use:type_name -> sketchmix.studio.policy.OfflineUseDecision
+	1,  // 9: sketchmix.studio.policy.Revocation.kind:type_name -> sketchmix.studio.policy.AccessKind
+	11, // 10: sketchmix.studio.policy.Gap.styles:type_name -> sketchmix.v1.StyleDigest
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_studio_policy_policypb_record_proto_init() }
@@ -733,13 +804,14 @@ func file_internal_studio_policy_policypb_record_proto_init() {
 		return
 	}
 	file_internal_studio_policy_policypb_record_proto_msgTypes[0].OneofWrappers = []any{}
+	file_internal_studio_policy_policypb_record_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_studio_policy_policypb_record_proto_rawDesc), len(file_internal_studio_policy_policypb_record_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,13 +24,14 @@ function createTableUpdater(body) {
   return (rows) => updateRows([...rows.entries()]); // The index distinguishes equal rows.
 }
 
-/** Returns the ledger's totals by mix, the most recent first. The protocol's overhead has no mix. */
+/** Returns the ledger's totals by mix or deposited style, the most recent first. The protocol's overhead has no purpose. */
 async function sumLedger(sinceUnixMs) {
   const totals = new Map();
   for await (const { entries = [] } of streamAgent("ReadLedger", { sinceUnixMs })) {
-    for (const { mix, unixMs, sizeBytes = 0 } of entries) {
-      const total = totals.get(mix) ?? { count: 0, sizeBytes: 0 };
-      totals.set(mix, { mix, unixMs, count: total.count + 1, sizeBytes: total.sizeBytes + Number(sizeBytes) });
+    for (const { mix, deposit, unixMs, sizeBytes = 0 } of entries) {
+      const purpose = mix ? `Mix #${mix}` : deposit && `Deposit of ${formatStyleName(deposit.style)}`;
+      const total = totals.get(purpose) ?? { count: 0, sizeBytes: 0 };
+      totals.set(purpose, { purpose, unixMs, count: total.count + 1, sizeBytes: total.sizeBytes + Number(sizeBytes) });
     }
   }
   return [...totals.values()].sort((left, right) => right.unixMs - left.unixMs);
@@ -55,8 +56,8 @@ export function createRecordsView(session, signal) {
 
   async function loadLedger() {
     const totals = await sumLedger(Date.now() - view.period.value * DAY_MS);
-    updateLedger(totals.slice(0, MAX_LEDGER_ROW_COUNT).map(({ mix, unixMs, count, sizeBytes }) =>
-      [mix ? `Mix #${mix}` : "Connection overhead", mix ? count : "", formatBytes(sizeBytes), formatTime(unixMs)]));
+    updateLedger(totals.slice(0, MAX_LEDGER_ROW_COUNT).map(({ purpose, unixMs, count, sizeBytes }) =>
+      [purpose ?? "Connection overhead", purpose ? count : "", formatBytes(sizeBytes), formatTime(unixMs)]));
     const omission = totals.length > MAX_LEDGER_ROW_COUNT ? ` The table shows the latest ${MAX_LEDGER_ROW_COUNT} rows.` : "";
     setMessage(view.ledgerMessage, `${formatBytes(totals.reduce((sum, total) => sum + total.sizeBytes, 0))} in all.${omission}`);
   }

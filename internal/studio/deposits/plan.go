@@ -1,0 +1,249 @@
+// Package deposits keeps the studio's deposits at the coordinator equal to what its styles and its owner's consent allow.
+//
+// It is level-triggered: buildPlan, a pure function, compares the coordinator's list with the policy, the bases and the needs of the
+// live mixes. A crash, a restore and an expiry therefore take the normal path. No payload is stored: a deposit that the coordinator
+// lacks is sealed again under a new key, so a key that was wrapped before a withdrawal opens nothing later.
+package deposits
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
+)
+
+// slot identifies the deposits that supersede each other. Mix is 0 for a standing deposit.
+type slot struct {
+	Style string `json:"style"`
+	Model string `json:"model"`
+	Mix   uint64 `json:"mix,omitempty"`
+}
+
+func getSlot(deposit *apiv1.Deposit) slot {
+	header := deposit.GetHeader()
+	return slot{header.GetStyle(), header.GetModel(), header.GetMix()}
+}
+
+func (s slot) getStandingSlot() slot { return slot{Style: s.Style, Model: s.Model} }
+
+func compareSlots(first, second slot) int {
+	return cmp.Or(cmp.Compare(first.Mix, second.Mix), cmp.Compare(first.Style, second.Style), cmp.Compare(first.Model, second.Model))
+}
+
+// styleLibrary is the part of styles.Library that a plan reads. No method waits.
+type styleLibrary interface {
+	GetRevision(style string) uint64
+	ClassifySources(style string, sources []*apiv1.PairSource) (isValid, isInvalid bool)
+}
+
+// baseState describes a valid base of a model with deposits.
+type baseState struct {
+	sources []*apiv1.PairSource
+	// isUpdating is set while a base with added pairs is on its way.
+	isUpdating bool
+}
+
+// inputs is everything on which a plan depends.
+type inputs struct {
+	// policy is synchronized and confirmed, and listed was read under its commit point.
+	policy   *policy.Policy
+	isPaused bool
+	styles   styleLibrary
+	// bases is by standing slot.
+	bases map[slot]baseState
+	// listed holds the coordinator's deposits, oldest first, and headKeys the published keys by studio.
+	listed   []*apiv1.Deposit
+	headKeys map[string][]byte
+	records  map[slot]record
+	// needs holds the mixes that lack a deposit or a key of the studio.
+	needs []*apiv1.MixSpec
+	// isDeferred marks the slots whose last attempt has failed.
+	isDeferred map[slot]bool
+}
+
+// task is the upload of a deposit, or of its missing keys if deposit is set.
+type task struct {
+	slot    slot
+	content policy.Upload
+	deposit *apiv1.Deposit
+	// headKeys holds the pinned key of each of content.Recipients.
+	headKeys map[string][]byte
+	// isAwaited is set if a mix waits for the task.
+	isAwaited bool
+}
+
+// plan lists the next steps. Each of its fields waits for the earlier ones.
+type plan struct {
+	withdrawnStyles []string
+	// firstKeys holds the keys to pin, by studio.
+	firstKeys map[string][]byte
+	tasks     []task
+	// missingBases holds the standing slots whose one-time training or update must run.
+	missingBases []slot
+	// currentSlots holds the slots that lack nothing.
+	currentSlots map[slot]bool
+}
+
+func buildPlan(in inputs) plan {
+	result := plan{withdrawnStyles: in.listWithdrawnStyles(), firstKeys: map[string][]byte{}, currentSlots: map[slot]bool{}}
+	if len(result.withdrawnStyles) > 0 || in.isPaused {
+		return result
+	}
+	needsBySlot := map[slot][]*apiv1.MixSpec{}
+	for _, candidate := range slices.Concat(slices.Collect(maps.Keys(in.bases)), slices.Collect(maps.Keys(in.records))) {
+		if candidate.Mix == 0 && in.allowsStandingDeposit(candidate) {
+			needsBySlot[candidate] = nil
+		}
+	}
+	for _, spec := range in.needs {
+		if needed, isAllowed := in.selectSlot(spec); isAllowed {
+			needsBySlot[needed] = append(needsBySlot[needed], spec)
+		}
+	}
+	for _, target := range slices.SortedFunc(maps.Keys(needsBySlot), compareSlots) {
+		if !in.isDeferred[target] {
+			result.addSlot(in, target, needsBySlot[target])
+		}
+	}
+	slices.SortStableFunc(result.tasks, func(first, second task) int { return cmp.Compare(first.getRank(), second.getRank()) })
+	return result
+}
+
+// getRank puts keys before the much larger deposits, and both before the work that no mix awaits.
+func (t task) getRank() (rank int) {
+	if t.deposit == nil {
+		rank++
+	}
+	if !t.isAwaited {
+		rank += 2
+	}
+	return rank
+}
+
+// findSources returns the sources of a deposit that this home has sealed, and otherwise nil.
+func (in inputs) findSources(deposit *apiv1.Deposit) []*apiv1.PairSource {
+	if stored := in.records[getSlot(deposit)]; bytes.Equal(stored.Digest, deposit.GetDigest()) {
+		return stored.Sources
+	}
+	return nil
+}
+
+// listWithdrawnStyles finds the deposits that no committed restriction has ended, as after an edit of a photo or a crash during a pause.
+func (in inputs) listWithdrawnStyles() (withdrawn []string) {
+	for _, deposit := range in.listed {
+		style, sources := deposit.GetHeader().GetStyle(), in.findSources(deposit)
+		if sources == nil && in.policy.IsCurrent() { // A stale home does not know the revisions of a later one.
+			sources = []*apiv1.PairSource{{Style: style, Revision: deposit.GetStyleRevision()}}
+		}
+		_, isInvalid := in.styles.ClassifySources(style, sources)
+		isForbidden := deposit.GetHeader().GetMix() == 0 && in.policy.IsCurrent() && in.policy.CheckStandingDeposit(style, sources) != nil
+		if in.isPaused || isInvalid || isForbidden {
+			withdrawn = append(withdrawn, style)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(withdrawn)))
+}
+
+func (in inputs) allowsStandingDeposit(standing slot) bool {
+	return in.policy.CheckStandingDeposit(standing.Style, in.bases[standing].sources) == nil
+}
+
+// listDeposits returns the listed deposits of target, oldest first.
+func (in inputs) listDeposits(target slot) []*apiv1.Deposit {
+	return slices.DeleteFunc(slices.Clone(in.listed), func(deposit *apiv1.Deposit) bool { return getSlot(deposit) != target })
+}
+
+// selectSlot returns the slot that serves a mix: the standing one if possible.
+func (in inputs) selectSlot(spec *apiv1.MixSpec) (_ slot, isAllowed bool) {
+	request, memberIndex := spec.GetRequest(), spec.FindMember(in.policy.Studio)
+	perMix := slot{request.GetCohort()[memberIndex].GetStyle(), request.GetModel(), spec.GetNumber()}
+	if _, err := in.policy.CheckUpload(policy.Upload{Style: perMix.Style, Mix: spec}); err != nil ||
+		(memberIndex > 0 && in.policy.HasKeyChanged(spec.GetRequester(), request.GetHeadKey())) {
+		return slot{}, false
+	}
+	standing := perMix.getStandingSlot()
+	exceedsBudget := func(deposit *apiv1.Deposit) bool { return deposit.GetSizeBytes() >= request.GetBudgetBytes() }
+	if !in.allowsStandingDeposit(standing) || in.isDeferred[standing] || slices.ContainsFunc(in.listDeposits(standing), exceedsBudget) {
+		return perMix, true
+	}
+	return standing, true
+}
+
+// addSlot adds the next step toward a deposit of the newest base in target, with all its keys. needs holds the mixes that wait for it.
+func (p *plan) addSlot(in inputs, target slot, needs []*apiv1.MixSpec) {
+	next := task{slot: target, content: policy.Upload{Style: target.Style}, isAwaited: len(needs) > 0}
+	if target.Mix != 0 {
+		next.content.Mix = needs[0]
+	}
+	deposits, base := in.listDeposits(target), in.bases[target.getStandingSlot()]
+	if len(deposits) > 0 {
+		next.deposit = deposits[len(deposits)-1]
+		next.content.Sources = in.findSources(next.deposit)
+	}
+	hasRevision := next.content.Sources != nil && next.deposit.GetStyleRevision() == in.styles.GetRevision(target.Style)
+	isRefresh := slices.ContainsFunc(needs, func(spec *apiv1.MixSpec) bool { return spec.GetRequest().GetIsRefresh() })
+	awaitsUpdate := isRefresh && base.isUpdating
+	if awaitsUpdate || (base.sources == nil && !hasRevision && in.styles.GetRevision(target.Style) != 0) {
+		p.missingBases = append(p.missingBases, target.getStandingSlot())
+	}
+	// The old deposit's keys come first, because a requester without one would wait for the upload.
+	if p.addKeyTask(in, next, needs, len(deposits) > 1) {
+		return
+	}
+	if base.sources == nil || slices.EqualFunc(base.sources, next.content.Sources, isEqualSource) || hasRevision {
+		p.currentSlots[target] = hasRevision
+		return
+	}
+	next.deposit, next.content.Sources = nil, base.sources
+	if in.allowsUpload(next.content) && (target.Mix == 0 || !awaitsUpdate) {
+		p.tasks = append(p.tasks, next)
+	}
+}
+
+func isEqualSource(first, second *apiv1.PairSource) bool { return proto.Equal(first, second) }
+
+func (in inputs) allowsUpload(content policy.Upload) bool {
+	isValid, _ := in.styles.ClassifySources(content.Style, content.Sources)
+	_, err := in.policy.CheckUpload(content)
+	return isValid && err == nil
+}
+
+// addKeyTask reports whether next.deposit, if this home has sealed it, lacks a key or has yet to supersede a predecessor.
+func (p *plan) addKeyTask(in inputs, next task, needs []*apiv1.MixSpec, hasPredecessor bool) (isIncomplete bool) {
+	if next.content.Sources == nil {
+		return false
+	}
+	keyIDs := make(map[string]uint64, len(next.deposit.GetKeys()))
+	for _, listed := range next.deposit.GetKeys() {
+		keyIDs[listed.GetRequester()] = listed.GetHeadKeyId()
+	}
+	offered := map[string][]byte{}
+	if next.slot.Mix == 0 {
+		maps.Copy(offered, in.headKeys)
+	}
+	for _, spec := range needs {
+		offered[spec.GetRequester()] = spec.GetRequest().GetHeadKey()
+	}
+	sharing := in.policy.Sharing.FindStyle(next.slot.Style)
+	next.headKeys = map[string][]byte{}
+	for requester, key := range offered {
+		if requester == in.policy.Studio || !sharing.IsSharedWith(requester) || in.policy.HasKeyChanged(requester, key) ||
+			keyIDs[requester] == apiv1.ComputeHeadKeyID(key) || !sealing.IsValidHeadKey(key) {
+			continue
+		}
+		if next.headKeys[requester] = key; len(in.policy.GetPinnedKey(requester)) == 0 {
+			p.firstKeys[requester] = key
+		}
+	}
+	next.content.Recipients = slices.Sorted(maps.Keys(next.headKeys))
+	if isIncomplete = len(next.headKeys) > 0 || hasPredecessor; isIncomplete && in.allowsUpload(next.content) {
+		p.tasks = append(p.tasks, next)
+	}
+	return isIncomplete
+}

@@ -1,0 +1,261 @@
+package deposits
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
+)
+
+const (
+	// listingIntervalPerStudio spaces the listings that other studios' joins cause, whose size grows with the consortium.
+	listingIntervalPerStudio = 10 * time.Millisecond
+	// deferralDuration follows a refusal that a new listing does not explain, and a failure to encode or to store a deposit.
+	deferralDuration = 30 * time.Second
+)
+
+// Config holds the dependencies of a Publisher.
+type Config struct {
+	Records   *records.Store
+	Decisions *decisions.Log
+	Client    *client.Client
+	Compute   *compute.Engine
+	Mixes     *mixes.Runner
+	Keyring   *sealing.Keyring
+	Group     *lifecycle.Group
+	Logger    *slog.Logger
+}
+
+// listing is the coordinator's list, with the effects of the publisher's later calls.
+type listing struct {
+	// session and commitToken are those of the policy under which it was read.
+	session, commitToken uint64
+	readTime             time.Time
+	deposits             []*apiv1.Deposit
+	headKeys             map[string][]byte
+}
+
+// Publisher executes the plans. It is safe for concurrent use.
+type Publisher struct {
+	config  Config
+	trigger chan struct{}
+	// isListingOutdated is set when the coordinator has announced a change.
+	isListingOutdated atomic.Bool
+	status            atomic.Pointer[[]*apiv1.StyleDeposit]
+
+	// The remaining fields belong to Run. listing is nil after an error.
+	listing *listing
+	records map[slot]record
+	// retryTimes holds the end of each slot's deferral.
+	retryTimes map[slot]time.Time
+	// baseWaits cancels the call that gives precedence to each missing base.
+	baseWaits map[slot]context.CancelFunc
+	// wakeTime is when the next step is due without any event, or zero.
+	wakeTime time.Time
+}
+
+// NewPublisher returns a publisher that sends nothing before Run.
+func NewPublisher(config Config) *Publisher {
+	publisher := &Publisher{config: config, trigger: make(chan struct{}, 1), retryTimes: map[slot]time.Time{}, baseWaits: map[slot]context.CancelFunc{}}
+	publisher.status.Store(new([]*apiv1.StyleDeposit))
+	return publisher
+}
+
+// RequestPlan follows a change of the pause, or of what a mix needs. It does not block.
+func (p *Publisher) RequestPlan() { lifecycle.SendTrigger(p.trigger) }
+
+// RequestListing follows a change at the coordinator that no commit point shows. It does not block.
+func (p *Publisher) RequestListing() {
+	p.isListingOutdated.Store(true)
+	p.RequestPlan()
+}
+
+// ListDeposits returns the value of AgentStatus.deposits, which the caller must not modify.
+func (p *Publisher) ListDeposits() []*apiv1.StyleDeposit { return *p.status.Load() }
+
+// Run follows the policy, the bases and the mixes until ctx ends.
+func (p *Publisher) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		current, policyChanged := p.config.Decisions.WatchPolicy()
+		bases, basesChanged := p.config.Compute.Styles.ListBases()
+		p.wakeTime = time.Time{}
+		hasProgressed, err := p.runStep(ctx, current, bases)
+		if err != nil {
+			p.config.Logger.Debug("cannot update the deposits", "error", err)
+			if p.listing = nil; decisions.IsOutdated(err) {
+				p.config.Decisions.RequestSynchronization()
+			}
+			p.scheduleStep(time.Now().Add(lifecycle.RetryInterval))
+			basesChanged = nil
+		} else if hasProgressed {
+			continue
+		}
+		var wake <-chan time.Time
+		if !p.wakeTime.IsZero() {
+			wake = time.After(time.Until(p.wakeTime))
+		}
+		select {
+		case <-ctx.Done():
+		case <-p.trigger:
+		case <-policyChanged:
+		case <-basesChanged:
+		case <-wake:
+		}
+	}
+	return nil
+}
+
+func (p *Publisher) scheduleStep(dueTime time.Time) {
+	if p.wakeTime.IsZero() || dueTime.Before(p.wakeTime) {
+		p.wakeTime = dueTime
+	}
+}
+
+// runStep executes the first step of a new plan.
+func (p *Publisher) runStep(ctx context.Context, current *policy.Policy, bases []*styles.Base) (hasProgressed bool, err error) {
+	if !current.IsSynchronized || !current.IsConfirmed() || current.Point.GetToken() == 0 { // Below feature level 4, it is 0.
+		return false, nil
+	}
+	needs := p.config.Mixes.ListDepositNeeds()
+	if err := p.updateListing(ctx, current, len(needs) > 0); err != nil {
+		return false, err
+	}
+	next := buildPlan(p.collectInputs(current, bases, needs))
+	p.publishStatus(next)
+	p.waitForBases(ctx, next.missingBases)
+	switch {
+	case len(next.withdrawnStyles) > 0:
+		return true, p.config.Decisions.Restrict(&policypb.Record{WithdrawnStyles: next.withdrawnStyles})
+	case len(next.firstKeys) > 0:
+		return true, p.config.Mixes.PinFirstKeys(next.firstKeys)
+	case len(next.tasks) > 0:
+		return true, p.runTask(ctx, current, next.tasks[0])
+	}
+	return false, p.deleteUnusedRecords(needs)
+}
+
+// updateListing reads the list under each commit point. While a mix waits it does so every second, because the list may be what is wrong.
+func (p *Publisher) updateListing(ctx context.Context, current *policy.Policy, isAwaited bool) error {
+	if held := p.listing; held != nil && held.session == current.Session && held.commitToken == current.Point.GetToken() {
+		interval := time.Duration(len(held.headKeys)) * listingIntervalPerStudio
+		if !p.isListingOutdated.Load() {
+			if interval = max(interval, lifecycle.RetryInterval); !isAwaited {
+				return nil
+			}
+		}
+		if dueTime := held.readTime.Add(interval); time.Now().Before(dueTime) {
+			p.scheduleStep(dueTime)
+			return nil
+		}
+	} else if held != nil {
+		clear(p.retryTimes)
+	}
+	p.isListingOutdated.Store(false)
+	response, err := p.config.Client.ListDeposits(ctx)
+	if err != nil {
+		return err
+	}
+	p.listing = &listing{
+		session: current.Session, commitToken: current.Point.GetToken(), readTime: time.Now(),
+		deposits: response.GetDeposits(), headKeys: response.GetHeadKeys(),
+	}
+	if isAwaited {
+		p.scheduleStep(time.Now().Add(lifecycle.RetryInterval))
+	}
+	p.records, err = readRecords(p.config.Records)
+	return err
+}
+
+func (p *Publisher) collectInputs(current *policy.Policy, bases []*styles.Base, needs []*apiv1.MixSpec) inputs {
+	library := p.config.Compute.Styles
+	in := inputs{
+		policy: current, isPaused: p.config.Compute.GetLimits().GetIsPaused(), styles: library, bases: map[slot]baseState{},
+		listed: p.listing.deposits, headKeys: p.listing.headKeys, records: p.records, isDeferred: map[slot]bool{},
+		needs: slices.DeleteFunc(slices.Clone(needs), func(spec *apiv1.MixSpec) bool {
+			return !p.config.Compute.UsesDeposits(spec.GetRequest().GetModel())
+		}),
+	}
+	for _, base := range bases {
+		if p.config.Compute.UsesDeposits(base.Model) {
+			in.bases[slot{Style: base.Style, Model: base.Model}] = baseState{base.Sources, library.ExplainUpdate(base.Model, base.Style).Stage != ""}
+		}
+	}
+	for deferred, retryTime := range p.retryTimes {
+		if in.isDeferred[deferred] = time.Now().Before(retryTime); in.isDeferred[deferred] {
+			p.scheduleStep(retryTime)
+		} else {
+			delete(p.retryTimes, deferred)
+		}
+	}
+	return in
+}
+
+func (p *Publisher) publishStatus(next plan) {
+	var listed []*apiv1.StyleDeposit
+	for _, deposit := range slices.Backward(p.listing.deposits) {
+		target := getSlot(deposit)
+		isSameSlot := func(newer *apiv1.StyleDeposit) bool {
+			return newer.GetStyle() == target.Style && newer.GetModel() == target.Model
+		}
+		if target.Mix == 0 && !slices.ContainsFunc(listed, isSameSlot) {
+			listed = append(listed, &apiv1.StyleDeposit{
+				Style: target.Style, Model: target.Model, Revision: deposit.GetStyleRevision(), IsCurrent: next.currentSlots[target],
+				KeyCount: uint32(len(deposit.GetKeys())), SizeBytes: deposit.GetSizeBytes(), UnixMs: deposit.GetUnixMs(),
+			})
+		}
+	}
+	slices.SortFunc(listed, func(first, second *apiv1.StyleDeposit) int {
+		return compareSlots(slot{Style: first.GetStyle(), Model: first.GetModel()}, slot{Style: second.GetStyle(), Model: second.GetModel()})
+	})
+	p.status.Store(&listed)
+}
+
+// waitForBases starts the one-time training of missing, and gives it precedence until the plan no longer lists it.
+func (p *Publisher) waitForBases(ctx context.Context, missing []slot) {
+	for target, cancel := range p.baseWaits {
+		if !slices.Contains(missing, target) {
+			cancel()
+			delete(p.baseWaits, target)
+		}
+	}
+	for _, target := range missing {
+		if _, isWaiting := p.baseWaits[target]; !isWaiting && p.config.Compute.UsesDeposits(target.Model) {
+			waitCtx, cancel := context.WithCancel(ctx)
+			p.baseWaits[target] = cancel
+			p.config.Group.StartGoroutine(func() { p.config.Compute.Styles.RequireBase(waitCtx, target.Model, target.Style) })
+		}
+	}
+}
+
+// deleteUnusedRecords forgets the key of each per-mix deposit that no mix needs any more.
+func (p *Publisher) deleteUnusedRecords(needs []*apiv1.MixSpec) error {
+	var unused []slot
+	for target := range p.records {
+		if target.Mix != 0 && !slices.ContainsFunc(needs, func(spec *apiv1.MixSpec) bool { return spec.GetNumber() == target.Mix }) {
+			unused = append(unused, target)
+		}
+	}
+	if len(unused) == 0 {
+		return nil
+	}
+	return p.config.Records.Update(func(batch *records.Batch) error {
+		for _, target := range unused {
+			recordTable.Delete(batch, target.formatKey())
+			delete(p.records, target)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,45 @@
+package deposits
+
+import (
+	"fmt"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+)
+
+// record is the latest deposit that the home has sealed for a slot. It is durable before the upload.
+type record struct {
+	Slot slot `json:"slot"`
+	// Digest is that of the payload, and DeltaDigest that of its delta.
+	Digest      []byte              `json:"digest"`
+	DeltaDigest []byte              `json:"delta_digest"`
+	Key         []byte              `json:"key"`
+	Sources     []*apiv1.PairSource `json:"sources"`
+}
+
+var (
+	recordTable = records.NewTable[record]("deposits")
+	// sourceTable keeps the sources of every deposit, because a mix's status names only the revision and the ancestry digest.
+	sourceTable = records.NewTable[[]*apiv1.PairSource]("deposit-sources")
+)
+
+func (s slot) formatKey() string { return fmt.Sprintf("%s/%s/%d", s.Model, s.Style, s.Mix) }
+
+func formatSourceKey(style string, revision uint64, ancestryDigest uint32) string {
+	return fmt.Sprintf("%s/%d/%08x", style, revision, ancestryDigest)
+}
+
+// FindSources returns the revisions that shaped the deposit of style that a mix has used, or nil if another home has made it.
+func FindSources(store *records.Store, style string, member *apiv1.MemberStatus) []*apiv1.PairSource {
+	sources, _, _ := sourceTable.Get(store, formatSourceKey(style, member.GetStyleRevision(), member.GetAncestryDigest()))
+	return sources
+}
+
+func readRecords(store *records.Store) (map[slot]record, error) {
+	stored, err := recordTable.List(store)
+	bySlot := make(map[slot]record, len(stored))
+	for _, entry := range stored {
+		bySlot[entry.Slot] = entry
+	}
+	return bySlot, err
+}

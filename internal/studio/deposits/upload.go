@@ -1,0 +1,119 @@
+package deposits
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+// errDeferred wraps a failure that an immediate retry would repeat.
+var errDeferred = errors.New("the deposit is postponed")
+
+func (p *Publisher) runTask(ctx context.Context, current *policy.Policy, next task) (err error) {
+	if next.deposit == nil {
+		err = p.uploadDeposit(ctx, current, next)
+	} else {
+		err = p.uploadKeys(ctx, current, next)
+	}
+	refusal := apiv1.FindRefusal(err)
+	if errors.Is(err, errDeferred) ||
+		(refusal != nil && !decisions.IsOutdated(err) && refusal.GetCode() != apiv1.RefusalCode_REFUSAL_CODE_DEPOSIT_ENDED) {
+		p.config.Logger.Warn("cannot deposit a style", "style", next.slot.Style, "model", next.slot.Model, "mix", next.slot.Mix, "error", err)
+		p.retryTimes[next.slot] = time.Now().Add(deferralDuration)
+		return nil
+	}
+	return err
+}
+
+func (r record) getBinding(studio string) sealing.DepositBinding {
+	return sealing.DepositBinding{
+		Studio: studio, Style: r.Slot.Style, Model: r.Slot.Model, Revision: r.Sources[0].GetRevision(), DeltaDigest: r.DeltaDigest,
+	}
+}
+
+func (p *Publisher) uploadDeposit(ctx context.Context, current *policy.Policy, next task) error {
+	base := p.config.Compute.Styles.FindBase(next.slot.Model, next.slot.Style)
+	if base == nil || !slices.EqualFunc(base.Sources, next.content.Sources, isEqualSource) {
+		return nil // The next plan has the change.
+	}
+	header, payload, err := p.sealDeposit(current, next, base.Trainer.GetDeposit())
+	if err != nil {
+		return fmt.Errorf("%w: %w", errDeferred, err)
+	}
+	if err := p.config.Mixes.UploadDeposit(ctx, next.content, header, payload); err != nil {
+		return err
+	}
+	p.listing.deposits = append(p.listing.deposits, &apiv1.Deposit{
+		Header: header.GetDeposit(), Digest: p.records[next.slot].Digest, SizeBytes: uint32(len(payload)),
+		StyleRevision: header.GetStyleRevision(), UnixMs: time.Now().UnixMilli(),
+	})
+	p.config.Logger.Info("deposit stored", "style", next.slot.Style, "model", next.slot.Model, "mix", next.slot.Mix,
+		"revision", header.GetStyleRevision(), "size_bytes", len(payload))
+	return nil
+}
+
+// sealDeposit returns the upload of next, once its key and its sources are durable.
+func (p *Publisher) sealDeposit(current *policy.Policy, next task, deposit training.Deposit) (*apiv1.DeltaHeader, []byte, error) {
+	layout, err := p.config.Compute.FindLayout(next.slot.Model)
+	if err != nil {
+		return nil, nil, err
+	}
+	delta, head, err := encodeDeposit(layout, deposit, int(cmp.Or(next.content.Mix.GetRequest().GetBudgetBytes(), apiv1.MaxBudgetBytes)))
+	if err != nil {
+		return nil, nil, err
+	}
+	sealed := record{Slot: next.slot, DeltaDigest: model.Digest(delta), Sources: next.content.Sources}
+	if head, sealed.Key, err = sealing.SealDepositHead(sealed.getBinding(current.Studio), head); err != nil {
+		return nil, nil, err
+	}
+	payload := slices.Concat(delta, head)
+	sealed.Digest = model.Digest(payload)
+	header := &apiv1.DeltaHeader{
+		StyleRevision: sealed.Sources[0].GetRevision(), AncestryDigest: p.config.Keyring.DeriveAncestryDigest(next.slot.Style, sealed.Sources),
+		CommitPoint: current.Point.GetToken(),
+		Deposit:     &apiv1.DepositHeader{Model: next.slot.Model, Style: next.slot.Style, Mix: next.slot.Mix, DeltaBytes: uint32(len(delta))},
+	}
+	for _, source := range sealed.Sources[1:] {
+		header.Deposit.ParentStyles = append(header.Deposit.ParentStyles, source.GetStyle())
+	}
+	err = p.config.Records.Update(func(batch *records.Batch) error {
+		recordTable.Put(batch, next.slot.formatKey(), sealed)
+		sourceTable.PutIfChanged(batch, formatSourceKey(next.slot.Style, header.GetStyleRevision(), header.GetAncestryDigest()), sealed.Sources)
+		return nil
+	})
+	if err == nil {
+		p.records[next.slot] = sealed
+	}
+	return header, payload, err
+}
+
+func (p *Publisher) uploadKeys(ctx context.Context, current *policy.Policy, next task) error {
+	sealed, keys := p.records[next.slot], make([]*apiv1.DepositKey, 0, len(next.headKeys))
+	for _, requester := range next.content.Recipients {
+		wrapped, err := sealing.WrapDepositKey(sealed.getBinding(current.Studio), sealed.Key, requester, current.GetPinnedKey(requester))
+		if err != nil {
+			return fmt.Errorf("%w: %w", errDeferred, err)
+		}
+		keys = append(keys, wrapped)
+	}
+	if err := p.config.Mixes.UploadDepositKeys(ctx, next.content, current.Point.GetToken(), sealed.Digest, keys); err != nil {
+		return err
+	}
+	isReplaced := func(listed *apiv1.DepositKey) bool { return next.headKeys[listed.GetRequester()] != nil }
+	next.deposit.Keys = append(slices.DeleteFunc(next.deposit.Keys, isReplaced), keys...)
+	p.listing.deposits = slices.DeleteFunc(p.listing.deposits, func(other *apiv1.Deposit) bool {
+		return other != next.deposit && getSlot(other) == next.slot
+	})
+	return nil
+}

@@ -1,0 +1,64 @@
+package policy
+
+import (
+	"fmt"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+)
+
+// offlineUse accumulates the policypb.OfflineUseDecision values.
+type offlineUse struct {
+	// byStyle overrides forAllStyles, which is nil before the first such decision.
+	byStyle      map[string]*policypb.OfflineUseDecision
+	forAllStyles *policypb.OfflineUseDecision
+	// isUpgraded is set if the home has a consent from a release without deposits.
+	isUpgraded bool
+}
+
+func (o *offlineUse) applyRecord(record *policypb.Record) {
+	o.isUpgraded = o.isUpgraded || (record.GetKind() == policypb.Kind_KIND_BASELINE && len(record.GetSharing()) > 0)
+	switch decision := record.GetOfflineUse(); {
+	case decision == nil || (decision.GetIsAllowed() && record.GetKind() != policypb.Kind_KIND_WIDENING):
+	case decision.Style == nil:
+		o.forAllStyles, o.byStyle = decision, nil
+	case o.byStyle == nil:
+		o.byStyle = map[string]*policypb.OfflineUseDecision{decision.GetStyle(): decision}
+	default:
+		o.byStyle[decision.GetStyle()] = decision
+	}
+}
+
+// GetOfflineUse returns whether the owner lets partners use a style while the agent is off.
+func (p *Policy) GetOfflineUse(style string) apiv1.OfflineUse {
+	decision, exists := p.offlineUse.byStyle[style]
+	if !exists {
+		decision = p.offlineUse.forAllStyles
+	}
+	switch {
+	case decision == nil && p.offlineUse.isUpgraded:
+		return apiv1.OfflineUse_OFFLINE_USE_UNSPECIFIED
+	case decision == nil || decision.GetIsAllowed():
+		return apiv1.OfflineUse_OFFLINE_USE_ALLOWED
+	}
+	return apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN
+}
+
+// CheckStandingDeposit returns an ErrForbidden unless the home may leave what it has learned from sources at the coordinator, for any
+// permitted requester of style. A stale home may not, because the decision that it lacks may forbid that.
+func (p *Policy) CheckStandingDeposit(style string, sources []*apiv1.PairSource) error {
+	switch {
+	case IsPrivate(p.Sharing, style):
+		return fmt.Errorf("%w: %s is private", ErrForbidden, DescribeStyle(style))
+	case p.Sharing.FindStyle(style).GetRequiresApproval():
+		return fmt.Errorf("%w: %s requires approval", ErrForbidden, DescribeStyle(style))
+	case !p.IsCurrent():
+		return fmt.Errorf("%w: %w", ErrForbidden, ErrStale)
+	}
+	for _, source := range append([]*apiv1.PairSource{{Style: style}}, sources...) {
+		if p.GetOfflineUse(source.GetStyle()) != apiv1.OfflineUse_OFFLINE_USE_ALLOWED {
+			return fmt.Errorf("%w: offline use of %s is off", ErrForbidden, DescribeStyle(source.GetStyle()))
+		}
+	}
+	return nil
+}
