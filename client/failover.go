@@ -21,6 +21,8 @@ const (
 	initialRoundTrip    = 200 * time.Millisecond
 	minBackoff          = 100 * time.Millisecond
 	maxBackoff          = 2 * time.Second
+	// maxBusyBackoff replaces maxBackoff while a node refuses handshakes, because each refusal also costs it time.
+	maxBusyBackoff = 8 * time.Second
 	// stableLifetime is the age at which a connection's failure no longer counts toward the backoff.
 	stableLifetime = 2 * time.Second
 	// drainDelay lets calls finish after a permanent failure, such as the Leave call that caused it.
@@ -113,7 +115,7 @@ func (s *supervisor) run() error {
 			}
 			s.client.reportDisconnect(s.describeFailures())
 			_ = clock.Sleep(s.ctx, backoff/2+rand.N(backoff))
-			backoff = min(2*backoff, maxBackoff)
+			backoff = s.raiseBackoff(backoff)
 			clear(s.failures)
 			continue
 		}
@@ -145,6 +147,15 @@ func (s *supervisor) run() error {
 		}
 	}
 	return nil
+}
+
+func (s *supervisor) raiseBackoff(backoff time.Duration) time.Duration {
+	for _, err := range s.failures {
+		if errors.Is(err, errNodeBusy) {
+			return min(2*backoff, maxBusyBackoff)
+		}
+	}
+	return min(2*backoff, maxBackoff)
 }
 
 // useConnection publishes conn to the calls, and runs the session on it until it fails.

@@ -105,7 +105,7 @@ func (l securedListener) Accept() (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 		defer cancel()
 		if err := secured.GetTLS().HandshakeContext(ctx); err != nil {
-			if accepted.receivedBytes.Load() > 0 { // A TCP health check sends nothing.
+			if accepted.receivedBytes.Load() > 0 && !errors.Is(err, errHandshakeRate) { // A TCP health check sends nothing.
 				l.errorLog.Printf("the TLS handshake with %s has failed: %v", socket.RemoteAddr(), err)
 			}
 			if header, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && header.Conn != nil {
@@ -142,6 +142,7 @@ func ServeTLS(server *http.Server, listener net.Listener) error {
 		next.ServeHTTP(writer, request)
 	})
 	config := server.TLSConfig.Clone()
+	config.GetConfigForClient = newHandshakeRates().admitHello
 	config.NextProtos, server.TLSConfig = []string{"h2", "http/1.1"}, nil
 	return server.Serve(securedListener{Listener: listener, config: config, errorLog: server.ErrorLog})
 }

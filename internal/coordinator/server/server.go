@@ -182,7 +182,11 @@ func (s *Server) viewLinearizable(ctx context.Context, read func(*state.Machine,
 	if err := s.waitLinearizable(ctx); err != nil {
 		return err
 	}
-	// A reload between the wait and the view has cancelled ctx, and invalidates the result.
+	return s.viewAfterWait(ctx, read)
+}
+
+// viewAfterWait follows waitLinearizable. A reload between the two has cancelled ctx, and invalidates the result.
+func (s *Server) viewAfterWait(ctx context.Context, read func(*state.Machine, kv.Reader) error) error {
 	return cmp.Or(s.stateMachine.View(read), ctx.Err())
 }
 

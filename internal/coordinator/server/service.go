@@ -35,9 +35,9 @@ func (s *service) UploadDelta(
 func serveRead[Response any](
 	ctx context.Context, s *service, read func(machine *state.Machine, store kv.Reader, caller string, response *Response) error,
 ) (*connect.Response[Response], error) {
-	response := new(Response)
-	err := s.viewLinearizable(ctx, func(machine *state.Machine, store kv.Reader) error {
-		return read(machine, store, getCall(ctx).studio.id, response)
+	response, caller := new(Response), getCall(ctx).studio
+	err := caller.rates.admitRead(func() error { return s.waitLinearizable(ctx) }, func() error {
+		return s.viewAfterWait(ctx, func(machine *state.Machine, store kv.Reader) error { return read(machine, store, caller.id, response) })
 	})
 	if err != nil {
 		return nil, s.encodeError(ctx, err)
@@ -48,6 +48,9 @@ func serveRead[Response any](
 // proposeAdmitted counts command against the studio's small uploads, so that a flood of calls cannot fill the log's queue.
 func (s *service) proposeAdmitted(ctx context.Context, command *statepb.Command) (state.Result, error) {
 	caller, costBytes := getCall(ctx).studio, proto.Size(command)+requestOverheadBytes
+	if err := caller.rates.admitCommand(); err != nil {
+		return state.Result{}, err
+	}
 	if refusal := s.inlinePool.reserveBytes(caller, costBytes); refusal != nil {
 		return state.Result{}, refusal
 	}

@@ -77,6 +77,7 @@ type studio struct {
 	// hasCommitted is state.Machine.HasCommitted.
 	hasCommitted    atomic.Bool
 	validationSlots chan struct{}
+	rates           *callRates
 
 	mutex          sync.Mutex // guards the fields below
 	keyFingerprint []byte     // empty once revoked
@@ -91,7 +92,7 @@ type studio struct {
 
 func newStudio(id string) *studio {
 	return &studio{
-		id: id, validationSlots: make(chan struct{}, maxValidationCount),
+		id: id, validationSlots: make(chan struct{}, maxValidationCount), rates: newCallRates(),
 		connections: map[*connection]struct{}{}, calls: map[*call]struct{}{},
 		receivingUploads: map[*largeUpload]chan struct{}{},
 	}
