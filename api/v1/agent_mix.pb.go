@@ -885,8 +885,10 @@ type GeneratorStyle struct {
 	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	// As in StyleResult.
 	QualityProblem string `protobuf:"bytes,6,opt,name=quality_problem,json=qualityProblem,proto3" json:"quality_problem,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The requester's other mix in which this style was learned, or 0.
+	OriginMix     uint64 `protobuf:"varint,7,opt,name=origin_mix,json=originMix,proto3" json:"origin_mix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GeneratorStyle) Reset() {
@@ -959,6 +961,13 @@ func (x *GeneratorStyle) GetQualityProblem() string {
 		return x.QualityProblem
 	}
 	return ""
+}
+
+func (x *GeneratorStyle) GetOriginMix() uint64 {
+	if x != nil {
+		return x.OriginMix
+	}
+	return 0
 }
 
 type ListLocalMixesRequest struct {
@@ -1852,14 +1861,16 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\x06styles\x18\x02 \x03(\v2\x1c.sketchmix.v1.GeneratorStyleR\x06styles\x12!\n" +
 	"\fis_converged\x18\x03 \x01(\bR\visConverged\x12&\n" +
-	"\x0fdurable_unix_ms\x18\x04 \x01(\x03R\rdurableUnixMs\"\xc1\x01\n" +
+	"\x0fdurable_unix_ms\x18\x04 \x01(\x03R\rdurableUnixMs\"\xe0\x01\n" +
 	"\x0eGeneratorStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12$\n" +
 	"\x0eheld_out_error\x18\x03 \x01(\x01R\fheldOutError\x12\x14\n" +
 	"\x05style\x18\x04 \x01(\tR\x05style\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12'\n" +
-	"\x0fquality_problem\x18\x06 \x01(\tR\x0equalityProblem\"\xed\x01\n" +
+	"\x0fquality_problem\x18\x06 \x01(\tR\x0equalityProblem\x12\x1d\n" +
+	"\n" +
+	"origin_mix\x18\a \x01(\x04R\toriginMix\"\xed\x01\n" +
 	"\x15ListLocalMixesRequest\x12)\n" +
 	"\x10includes_foreign\x18\x01 \x01(\bR\x0fincludesForeign\x12\x16\n" +
 	"\x06filter\x18\x02 \x01(\tR\x06filter\x12\x14\n" +

@@ -16,7 +16,7 @@ func (a *Agent) openCompute() (err error) {
 		Data: a.config.Data, MaxScanInterval: dataScanInterval, Limits: &apiv1.ComputeLimits{},
 		WorkerListenAddress: a.config.WorkerListenAddress, KeyFingerprint: a.credentials.GetIdentity().KeyFingerprint, Records: a.records,
 		Group: a.group, Observer: a.config.Observer, Logger: a.logger,
-		Decisions: a.decisions, OnStyleEnded: a.catalog.DeleteDescription,
+		Decisions: a.decisions, GetFeatureLevel: a.client.GetFeatureLevel, OnStyleEnded: a.catalog.DeleteDescription,
 		ReportEvent:   func(kind, message string) { a.detector.ReportEvent(kind, message) },
 		ReportBacklog: a.client.SetBacklog, SetUplinkLimit: a.client.SetUplinkLimit,
 		OnChange: func() {

@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -35,4 +36,21 @@ func TestExternalMixNeedsASharedStyle(t *testing.T) {
 	callAgent(requester, requester.api.SetSharing,
 		&apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{Studios: []string{"b"}, RequiresApproval: true}})
 	require.False(t, callAgent(requester, requester.api.CreateMix, request).GetMix().GetStatus().GetMembers()[0].GetIsPrivate())
+}
+
+// An agent of 88e3997, and any agent below feature level 4, creates mixes whose quorum counts a private requester.
+func TestPrivateRequesterFillsItsQuorumWithZeros(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(studios...)
+	requester.setSharing(&apiv1.Sharing{})
+	_, err := requester.agent.client.CreateMix(requester.ctx, &apiv1.MixRequest{
+		Id: "coats", Model: testModelName, HeadKey: requester.agent.keyring.GetPublicKey(),
+		Cohort: []*apiv1.Share{{Studio: "a", WeightPpm: 1}, {Studio: "b", WeightPpm: 1}},
+	})
+	require.NoError(t, err)
+	requester.requireFinalState("coats", stateComplete)
+	rounds, generators := requester.trainer.getTasks()
+	require.False(t, slices.ContainsFunc(rounds, func(task *apiv1.RoundTask) bool { return task.GetPhase() == 0 }))
+	require.InDelta(t, averagedRoundCount*0.5, generators[0].GetShared()[0], 0.1)
 }

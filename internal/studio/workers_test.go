@@ -41,17 +41,21 @@ type testWorker struct {
 // startStudiosWithWorkerPort starts two agents, and returns the first, which prefers its workers unless configure changes that.
 func startStudiosWithWorkerPort(t *testing.T, configure func(*testStudio), definitions ...*apiv1.Model) *testStudio {
 	_, studios := enrollStudios(t, 2, definitions...)
-	ports, err := process.ReservePortBlock()
-	require.NoError(t, err)
-	t.Cleanup(ports.Release)
-	studios[0].config.WorkerListenAddress = process.FormatLoopbackAddress(ports.Ports[0])
-	studios[0].config.ConfigureCompute = func(config *compute.Config) { config.SharesSlots = true }
+	studios[0].openWorkerPort()
 	if configure != nil {
 		configure(studios[0])
 	}
 	startAgents(studios...)
 	coordinatortest.WaitUntil(t, "the one-time training has ended", studios[0].agent.compute.IsReady)
 	return studios[0]
+}
+
+func (s *testStudio) openWorkerPort() {
+	ports, err := process.ReservePortBlock()
+	require.NoError(s.t, err)
+	s.t.Cleanup(ports.Release)
+	s.config.WorkerListenAddress = process.FormatLoopbackAddress(ports.Ports[0])
+	s.config.ConfigureCompute = func(config *compute.Config) { config.SharesSlots = true }
 }
 
 func (s *testStudio) addWorker(name string) *testWorker {

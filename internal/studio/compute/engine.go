@@ -35,6 +35,8 @@ type Config struct {
 	Models []training.Model
 	// PreparedModels is as in styles.Config.
 	PreparedModels []string
+	// GetFeatureLevel is as in styles.Config.
+	GetFeatureLevel func() uint32
 	// FindExtraModel, if set, returns a model that is enabled without being listed. It needs no pairs and no one-time training,
 	// so its NewTrainer receives nil.
 	FindExtraModel func(name string) (training.Model, bool)
@@ -131,7 +133,7 @@ func (e *Engine) openStyles() (err error) {
 	e.Styles, err = styles.Open(styles.Config{
 		Home: e.config.Home, Records: e.config.Records, Data: data, MaxScanInterval: e.config.MaxScanInterval,
 		Models: e.config.Models, PreparedModels: e.config.PreparedModels, Decisions: e.config.Decisions,
-		OnStyleEnded: e.config.OnStyleEnded, ReportEvent: e.config.ReportEvent,
+		GetFeatureLevel: e.config.GetFeatureLevel, OnStyleEnded: e.config.OnStyleEnded, ReportEvent: e.config.ReportEvent,
 		RunInSlot: e.runBackgroundWork, OnChange: e.notifyChange, Group: e.config.Group, Logger: e.logger,
 	})
 	return err

@@ -83,6 +83,8 @@ func (c *partnerCatalog) storeFetch(fetchOrdinal uint64, profiles map[string]*ap
 type partnerRevisions struct {
 	// byLabel also covers the styles that removeUnusableStyles has removed from the profiles. It is nil before the first catalogue.
 	byLabel map[string]*apiv1.StyleProfile
+	// hasOlderAgent is by studio.
+	hasOlderAgent map[string]bool
 	// successCount is the result of Runner.GetSuccessCount before the catalogue was requested.
 	successCount int
 }
@@ -130,7 +132,9 @@ func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse,
 	response, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable, s.client.ListPartners)
 	if err == nil {
 		profiles, byLabel := map[string]*apiv1.StudioProfile{}, map[string]*apiv1.StyleProfile{}
+		hasOlderAgent := map[string]bool{}
 		for _, partner := range response.GetPartners() {
+			hasOlderAgent[partner.GetStudio()] = partner.GetHasOlderAgent()
 			inferStyleStates(partner.GetProfile().GetStyles())
 			for _, style := range partner.GetProfile().GetStyles() {
 				byLabel[apiv1.FormatLabel(&apiv1.Share{Studio: partner.GetStudio(), Style: style.GetStyle()})] = style
@@ -138,7 +142,7 @@ func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse,
 			removeUnusableStyles(partner)
 			profiles[partner.GetStudio()] = partner.GetProfile()
 		}
-		s.catalog.storeFetch(fetchOrdinal, profiles, &partnerRevisions{byLabel: byLabel, successCount: successCount})
+		s.catalog.storeFetch(fetchOrdinal, profiles, &partnerRevisions{byLabel: byLabel, hasOlderAgent: hasOlderAgent, successCount: successCount})
 	}
 	return response, err
 }

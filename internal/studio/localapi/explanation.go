@@ -93,6 +93,10 @@ func explainState(mix *apiv1.Mix) string {
 	switch {
 	case mixes.IsLocal(mix.GetSpec()):
 		return "This studio is blending its own styles."
+	case mix.GetSpec().UsesDeposits() && status.GetHasFinishedRounds():
+		return fmt.Sprintf("%s is learning the styles.", mix.GetSpec().GetRequester())
+	case mix.GetSpec().UsesDeposits():
+		return "The members' deposits are being averaged."
 	case status.GetHasFinishedRounds():
 		return fmt.Sprintf("All rounds are done. %s is training the generator.", mix.GetSpec().GetRequester())
 	case expected == "":
@@ -124,6 +128,11 @@ func explainResumption(status *apiv1.MixStatus) string {
 		if member.GetIsAwaited() && (member.GetNeedsApproval() || member.GetPauseReason() != "" || member.GetIsStalled()) {
 			return "It resumes once that changes, which may be up to the studio's owner."
 		}
+	}
+	if slices.ContainsFunc(status.GetMembers(), func(member *apiv1.MemberStatus) bool {
+		return member.GetDepositNeed() != apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED && !member.GetIsOffline()
+	}) {
+		return "It resumes by itself."
 	}
 	return "It resumes by itself when they are back."
 }
@@ -185,6 +194,8 @@ func describeMembers(mix *apiv1.Mix, isSelected func(*apiv1.MemberStatus) bool) 
 		switch {
 		case !member.IsActive():
 			description += " (" + member.GetDropReason() + ")"
+		case member.GetDepositNeed() != apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED:
+			description += " (" + explainDepositNeed(member, mix.GetSpec().GetRequester()) + ")"
 		case member.GetNeedsApproval():
 			description += " (its owner has not approved this mix yet)"
 		case member.GetIsOffline():
@@ -197,4 +208,20 @@ func describeMembers(mix *apiv1.Mix, isSelected func(*apiv1.MemberStatus) bool) 
 		descriptions = append(descriptions, description)
 	}
 	return strings.Join(descriptions, ", ")
+}
+
+// explainDepositNeed says what a mix of deposits lacks of a member, and what delays that.
+func explainDepositNeed(member *apiv1.MemberStatus, requester string) string {
+	need := map[apiv1.DepositNeed]string{
+		apiv1.DepositNeed_DEPOSIT_NEED_DEPOSIT:  "it has not deposited its style yet",
+		apiv1.DepositNeed_DEPOSIT_NEED_REVISION: "it has not deposited its latest drawings yet",
+		apiv1.DepositNeed_DEPOSIT_NEED_KEY:      "it has not sent " + requester + " the key of its deposit yet",
+	}[member.GetDepositNeed()]
+	switch {
+	case member.GetIsOffline():
+		return "offline; " + need
+	case member.GetPauseReason() != "":
+		return member.GetPauseReason() + "; " + need
+	}
+	return need
 }

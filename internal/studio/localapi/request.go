@@ -22,8 +22,9 @@ const (
 	maxOwnStyleCount = 32
 )
 
-// planMix completes and checks a designer's request. The coordinator checks the partners and the ID.
-func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixRequest) (_ *apiv1.MixPlan, err error) {
+// planMix completes and checks a designer's request. The coordinator checks the partners and the ID. The model of a repetition only
+// sets the image size.
+func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixRequest, isRepetition bool) (_ *apiv1.MixPlan, err error) {
 	if err := validateName(request.GetName()); err != nil {
 		return nil, err
 	}
@@ -58,6 +59,9 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	}
 	if existing != nil { // Runner.CreateMix returns that mix or refuses the ID, so the current data and policy do not apply.
 		plan.Model = cmp.Or(request.GetModel(), existing.GetMix().GetSpec().GetRequest().GetModel())
+		if isRepetition {
+			plan.Model = existing.GetMix().GetSpec().GetRequest().GetModel()
+		}
 		_ = s.checkUnsharedStudios(plan)
 		return plan, nil
 	}
@@ -71,6 +75,13 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	}
 	if request.GetModel() == "" {
 		plan.Model = s.limitModel(ctx, plan)
+	}
+	if (request.GetModel() == "" || isRepetition) && s.compute.GetImageSize(plan.GetModel()) > 0 {
+		plan.Model = s.selectMethod(ctx, request, plan)
+	}
+	if s.compute.UsesDeposits(plan.GetModel()) && needsLiveRounds(request) {
+		return nil, apiv1.NewInvalidRequest("model %s uses deposits, which take no round count and no budget; omit those or the model",
+			plan.GetModel())
 	}
 	return plan, s.checkUnsharedStudios(plan)
 }

@@ -45,14 +45,19 @@ func (s *Server) showMix(ctx context.Context, mix *apiv1.Mix) (*localMixResponse
 func (s *Server) createMix(
 	ctx context.Context, request *apiv1.CreateLocalMixRequest, repeatedMix uint64,
 ) (*localMixResponse, error) {
-	plan, err := s.planMix(ctx, request)
+	plan, err := s.planMix(ctx, request, repeatedMix != 0)
 	if err != nil {
 		return nil, err
 	}
 	complete := buildMixRequest(request, plan, getCaller(ctx).Name)
 	complete.RepeatedMix, complete.Mix.DesignerId = repeatedMix, getCaller(ctx).GetID()
 	mix, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeOutcomeUnknown, func(ctx context.Context) (*apiv1.Mix, error) {
-		return s.mixes.CreateMix(ctx, complete)
+		mix, err := s.mixes.CreateMix(ctx, complete)
+		if (request.GetModel() == "" || repeatedMix != 0) && s.compute.UsesDeposits(plan.GetModel()) && isMethodRefused(err) {
+			complete.Mix.Model = s.compute.Styles.SelectMethod(plan.GetModel(), false)
+			return s.mixes.CreateMix(ctx, complete)
+		}
+		return mix, err
 	})
 	if err != nil {
 		return nil, err
@@ -69,11 +74,11 @@ func (s *agentService) CreateMix(
 func (s *agentService) PlanMix(
 	ctx context.Context, request *connect.Request[apiv1.CreateLocalMixRequest],
 ) (*connect.Response[apiv1.MixPlan], error) {
-	return buildResponse(s.planMixWithCatalog(ctx, request.Msg))
+	return buildResponse(s.planMixWithCatalog(ctx, request.Msg, false))
 }
 
 // planMixWithCatalog is planMix that also checks the partners' styles, unless the request's ID already has a mix.
-func (s *Server) planMixWithCatalog(ctx context.Context, request *apiv1.CreateLocalMixRequest) (*apiv1.MixPlan, error) {
+func (s *Server) planMixWithCatalog(ctx context.Context, request *apiv1.CreateLocalMixRequest, isRepetition bool) (*apiv1.MixPlan, error) {
 	s.refreshCatalog(ctx)
 	number, err := s.store.FindMix(request.GetId())
 	if err != nil {
@@ -85,7 +90,7 @@ func (s *Server) planMixWithCatalog(ctx context.Context, request *apiv1.CreateLo
 			return nil, err
 		}
 	}
-	return s.planMix(ctx, request)
+	return s.planMix(ctx, request, isRepetition)
 }
 
 func checkEnded(record *storepb.MixRecord) error {
@@ -149,7 +154,7 @@ func (s *agentService) PlanRepeatedMix(
 	if err != nil {
 		return nil, err
 	}
-	return buildResponse(s.planMixWithCatalog(ctx, repetition))
+	return buildResponse(s.planMixWithCatalog(ctx, repetition, true))
 }
 
 func (s *agentService) GetMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {

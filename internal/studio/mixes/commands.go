@@ -38,6 +38,7 @@ func (r *Runner) DeleteMix(ctx context.Context, number uint64) error {
 	if err := errors.Join(err, r.store.Sync()); err != nil {
 		return err
 	}
+	defer r.partners.RequestSweep()
 	if r.sendDeletion(ctx, number) != nil {
 		lifecycle.SendTrigger(r.historyTrigger)
 	}
@@ -66,7 +67,7 @@ func (r *Runner) EndLiveMixes(reason string) error {
 		err = errors.Join(err, r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reason))
 	}
 	r.mutex.Unlock()
-	return errors.Join(err, r.store.Sync())
+	return errors.Join(err, r.store.Sync(), r.partners.DeleteStyles())
 }
 
 // IsOutcomeUnknown reports whether record is of another studio's mix that EndLiveMixes has ended.

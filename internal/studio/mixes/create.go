@@ -33,6 +33,7 @@ type Request struct {
 // CreateMix creates and records a mix. A repeated request returns the same mix.
 func (r *Runner) CreateMix(ctx context.Context, request Request) (*apiv1.Mix, error) {
 	request.Mix, request.OwnStyles = proto.CloneOf(request.Mix), normalizeOwnStyles(request.OwnStyles)
+	request.Mix.UsesDeposits = r.compute.UsesDeposits(request.Mix.GetModel()) && len(request.Mix.GetCohort()) > 1
 	mix, err := r.registerRequest(request)
 	if mix == nil && err == nil {
 		mix, err = r.sendRequest(ctx, request)
@@ -53,7 +54,7 @@ func (r *Runner) CreateMix(ctx context.Context, request Request) (*apiv1.Mix, er
 }
 
 func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix, err error) {
-	if err := cmp.Or(r.checkPrivateQuorum(ctx, request.Mix), r.config.Keyring.MarkKeyUsed()); err != nil {
+	if err := r.config.Keyring.MarkKeyUsed(); err != nil {
 		return nil, err
 	}
 	request.Mix.HeadKey, request.Mix.IsRefresh = r.config.Keyring.GetPublicKey(), request.RepeatedMix != 0

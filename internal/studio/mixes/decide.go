@@ -17,6 +17,8 @@ const (
 	reasonModelOutdated   = "its owner enabled a new registration of the model"
 	reasonUnsealed        = "it sends the head of a built-in model only sealed to the requester"
 	reasonInvalidHead     = "its head is untrained, or the requester cannot decrypt or decode it"
+	reasonDepositEnded    = "its deposit was withdrawn before the requester received it"
+	reasonWrongMethod     = "the request's uses_deposits does not match its model"
 	reasonModelNotEnabled = "the model is not enabled there; see `sketchmix studio model enable`"
 	reasonModelDiffers    = "its model differs from the coordinator's; it needs the consortium's release of sketchmix"
 	reasonModelReplaced   = "the model was registered again; its owner must run `sketchmix studio model enable` again"
@@ -45,6 +47,7 @@ const (
 	workGenerator
 	workWithdrawal
 	workApproval
+	workZeroDelta
 )
 
 // workKey identifies a piece of work. Work continues across events for as long as its key stays the same.
@@ -67,6 +70,8 @@ type mixInputs struct {
 	// plan is nil if the studio lacks the model. blockingReason is then set.
 	plan      *model.Layout
 	isBuiltIn bool
+	// hasDepositModel is set if the model uses deposits.
+	hasDepositModel bool
 	// ownerRefusal is the reason of a veto, a withdrawn consent or a disabled model.
 	ownerRefusal string
 	// isApprovalPending is set if the owner requires approval and the agent has no record of it.
@@ -89,8 +94,10 @@ type mixInputs struct {
 
 // hasFinishedUploads reports whether the studio is a partner of which the mix needs nothing more.
 func (i mixInputs) hasFinishedUploads() bool {
-	return i.memberIndex != 0 &&
-		(i.status.GetHasFinishedRounds() || (i.spec.IsSealed() && i.status.GetMembers()[i.memberIndex].GetRowCount() > 0))
+	member := i.status.GetMembers()[i.memberIndex]
+	hasDeposit := i.spec.UsesDeposits() && i.status.GetRound() > 0 && !member.GetNeedsApproval() &&
+		member.GetDepositNeed() == apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED
+	return i.memberIndex != 0 && (i.status.GetHasFinishedRounds() || hasDeposit || (i.spec.IsSealed() && member.GetRowCount() > 0))
 }
 
 // decision is what the studio does for a mix. The zero value is nothing.
@@ -114,6 +121,8 @@ func decideWork(inputs mixInputs) decision {
 		return decision{}
 	case inputs.isBuiltIn && !inputs.spec.IsSealed() && !IsLocal(inputs.spec):
 		return decision{work: workKey{kind: workWithdrawal}, reason: reasonUnsealed}
+	case inputs.plan != nil && inputs.hasDepositModel != inputs.spec.UsesDeposits() && !IsLocal(inputs.spec):
+		return decision{work: workKey{kind: workWithdrawal}, reason: reasonWrongMethod}
 	case inputs.blockingReason != "":
 		return decision{reason: inputs.blockingReason}
 	case !isRequester && member.GetNeedsApproval() && inputs.isSynchronized && !inputs.isApprovalPending:
@@ -138,6 +147,8 @@ func selectWork(inputs mixInputs) workKey {
 	switch {
 	case status.GetHasFinishedRounds():
 		return workKey{kind: workGenerator, base: status.GetVersion(), activeCount: status.CountActiveMembers()}
+	case inputs.spec.UsesDeposits(): // Package deposits uploads what the mix lacks.
+		return workKey{}
 	case role != apiv1.MemberRole_MEMBER_ROLE_EXPECTED && role != apiv1.MemberRole_MEMBER_ROLE_OPTIONAL:
 		return workKey{}
 	case int(key.phase) >= len(inputs.plan.GetManifest().GetPhases()): // The status is malformed.
@@ -153,7 +164,7 @@ func selectWork(inputs mixInputs) workKey {
 
 func selectPreview(inputs mixInputs) workKey {
 	status := inputs.status
-	if !inputs.isBuiltIn || status.GetHasFinishedRounds() {
+	if !inputs.isBuiltIn || inputs.spec.UsesDeposits() || status.GetHasFinishedRounds() {
 		return workKey{}
 	}
 	if inputs.memberIndex == 0 {

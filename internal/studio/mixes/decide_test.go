@@ -73,6 +73,7 @@ func formatWork(key workKey) string {
 	return []string{
 		workNone: "nothing", workDelta: fmt.Sprintf("delta(phase %d, base %d)", key.phase, key.base), workHead: "head",
 		workGenerator: fmt.Sprintf("generator(base %d, %d members)", key.base, key.activeCount), workWithdrawal: "withdrawal",
+		workZeroDelta: "zero delta",
 	}[key.kind]
 }
 

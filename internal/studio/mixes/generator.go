@@ -53,6 +53,9 @@ func (m *liveMix) deliverGenerator(ctx context.Context) error {
 	if unusable, isHeadError := errors.AsType[headError](err); isHeadError && !errors.Is(unusable.cause, errHeadMissing) {
 		// A final head cannot be replaced.
 		m.runner.logger.Error("cannot train a generator", "mix", m.spec.GetNumber(), "error", err)
+		if apiv1.FindRefusal(unusable.cause) != nil {
+			return m.dropMember(ctx, unusable.studio, reasonDepositEnded)
+		}
 		return m.dropMember(ctx, unusable.studio, reasonInvalidHead)
 	}
 	if err != nil {

@@ -7,23 +7,42 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/partners"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
+
+// generatorTrainer turns the final version of a mix into its generator.
+type generatorTrainer struct {
+	config   *Config
+	partners *partners.Learner
+}
+
+func newGeneratorTrainer(config *Config) *generatorTrainer {
+	return &generatorTrainer{config: config, partners: partners.NewLearner(partners.Config{
+		Directory: filepath.Join(pki.GetStateDirectory(config.Home), "kept-styles"), Coordinator: config.Client, Trainer: config.Compute,
+		OpenHead: config.Keyring.OpenDepositHead, AreSourcesIntact: config.Compute.Styles.AreSourcesIntact, Logger: config.Logger,
+	})}
+}
 
 // generatorInputs is a copy of what a generator is trained on.
 type generatorInputs struct {
 	record *storepb.MixRecord
 	codec  Codec
 	shared []float32
+	// plan and receipt, that of the version, are set in a mix of deposits, which has no heads and no rows.
+	plan    *model.Layout
+	receipt *apiv1.Receipt
 	// sealedHeads in a sealed mix with a per-member phase, and otherwise rows, are by member index. A local mix has neither.
 	sealedHeads [][]byte
 	rows        [][]float32
@@ -41,6 +60,10 @@ func newGeneratorInputs(record *storepb.MixRecord, plan *model.Layout, codec Cod
 		return inputs
 	}
 	inputs.shared, inputs.hasNoHeads = weights.GetShared(), !plan.HasRows()
+	if spec.UsesDeposits() {
+		inputs.plan, inputs.receipt = plan, weights.EncodeCheckpoint().GetReceipt()
+		return inputs
+	}
 	for index := range spec.GetRequest().GetCohort() {
 		if spec.IsSealed() && plan.HasRows() {
 			inputs.sealedHeads = append(inputs.sealedHeads, weights.GetHead(index))
@@ -51,6 +74,8 @@ func newGeneratorInputs(record *storepb.MixRecord, plan *model.Layout, codec Cod
 	}
 	return inputs
 }
+
+const problemPoorTeacher = "the partner's own training on its drawings was poor; its owner can see why"
 
 // errHeadMissing follows a member's departure from the consortium, which deletes its heads.
 var errHeadMissing = errors.New("the coordinator no longer has it")
@@ -65,11 +90,11 @@ func (e headError) Error() string {
 	return fmt.Sprintf("the head of %s is not usable: %v", e.studio, e.cause)
 }
 
-func (r *Runner) openHead(inputs generatorInputs, memberIndex int) (model.Head, error) {
+func (t *generatorTrainer) openHead(inputs generatorInputs, memberIndex int) (model.Head, error) {
 	if inputs.sealedHeads[memberIndex] == nil {
 		return model.Head{}, errHeadMissing
 	}
-	plaintext, isFinal, err := r.config.Keyring.OpenHead(
+	plaintext, isFinal, err := t.config.Keyring.OpenHead(
 		inputs.record.GetMix().GetSpec(),
 		memberIndex,
 		inputs.sealedHeads[memberIndex],
@@ -84,10 +109,10 @@ func (r *Runner) openHead(inputs generatorInputs, memberIndex int) (model.Head, 
 }
 
 // openMembers returns the generator's styles and the row of each. A preview omits the partners without a usable head.
-func (r *Runner) openMembers(inputs generatorInputs) (styles []*apiv1.GeneratorStyle, rows [][]float32, err error) {
+func (t *generatorTrainer) openMembers(inputs generatorInputs) (styles []*apiv1.GeneratorStyle, rows [][]float32, err error) {
 	spec := inputs.record.GetMix().GetSpec()
 	if IsBlendLost(inputs.record) {
-		return nil, nil, headError{r.studio, sealing.ErrKeyMissing}
+		return nil, nil, headError{t.config.Studio, sealing.ErrKeyMissing}
 	}
 	isRequesterPrivate := inputs.record.GetMix().GetStatus().GetMembers()[0].GetIsPrivate()
 	for i, style := range listGeneratorStyles(inputs.record) {
@@ -95,9 +120,9 @@ func (r *Runner) openMembers(inputs generatorInputs) (styles []*apiv1.GeneratorS
 		var err error
 		memberIndex := spec.FindMember(style.GetStudio())
 		switch isFurtherOwnStyle := i > 0 && memberIndex == 0; {
-		case isFurtherOwnStyle || IsLocal(spec) || (i == 0 && (inputs.isPreview || isRequesterPrivate)):
+		case isFurtherOwnStyle || IsLocal(spec) || spec.UsesDeposits() || (i == 0 && (inputs.isPreview || isRequesterPrivate)):
 		case inputs.sealedHeads != nil:
-			head, err = r.openHead(inputs, memberIndex)
+			head, err = t.openHead(inputs, memberIndex)
 		default:
 			head.Weights = inputs.rows[memberIndex]
 		}
@@ -107,7 +132,7 @@ func (r *Runner) openMembers(inputs generatorInputs) (styles []*apiv1.GeneratorS
 		if memberIndex > 0 && inputs.hasNoHeads {
 			style.QualityProblem = "the model has no per-member head, so a generator cannot tell this style from the others"
 		} else if head.IsTeacherPoor {
-			style.QualityProblem = "the partner's own training on its drawings was poor; its owner can see why"
+			style.QualityProblem = problemPoorTeacher
 		}
 		if err == nil {
 			styles, rows = append(styles, style), append(rows, head.Weights)
@@ -129,24 +154,56 @@ func listMembers(styles []*apiv1.GeneratorStyle) (members []*apiv1.MemberStyle) 
 	return members
 }
 
+// learnPartners returns what a mix of deposits has learned of each of styles, which it annotates. Any other entry is empty.
+func (t *generatorTrainer) learnPartners(ctx context.Context, kind scheduler.Kind, inputs generatorInputs, styles []*apiv1.GeneratorStyle,
+	reportPreview func(*storepb.Generator, float64),
+) ([]partners.Style, error) {
+	mix, learned := inputs.record.GetMix(), make([]partners.Style, len(styles))
+	if !mix.GetSpec().UsesDeposits() {
+		return learned, nil
+	}
+	task := partners.Task{Mix: mix, Layout: inputs.plan, Receipt: inputs.receipt, Shared: inputs.shared, Kind: kind}
+	if reportPreview != nil {
+		task.ReportProgress = func(completedFraction float64) { reportPreview(nil, completedFraction) }
+	}
+	members, err := t.partners.LearnPartners(ctx, task)
+	if unusable, isUnusable := errors.AsType[partners.UnusableError](err); isUnusable {
+		return nil, headError{unusable.Studio, unusable.Cause}
+	} else if err != nil {
+		return nil, err
+	}
+	for i, style := range styles {
+		if member := members[mix.GetSpec().FindMember(style.GetStudio())]; member != nil {
+			if learned[i], style.OriginMix = *member, member.OriginMix; member.IsTeacherPoor {
+				style.QualityProblem = problemPoorTeacher
+			}
+		}
+	}
+	return learned, nil
+}
+
 // trainGenerator returns a generator without storing it. reportPreview may be nil.
-func (r *Runner) trainGenerator(ctx context.Context, kind scheduler.Kind, inputs generatorInputs,
+func (t *generatorTrainer) trainGenerator(ctx context.Context, kind scheduler.Kind, inputs generatorInputs,
 	reportPreview func(preview *storepb.Generator, completedFraction float64),
 ) (*storepb.Generator, *compute.Result, error) {
-	styles, rows, err := r.openMembers(inputs)
+	styles, rows, err := t.openMembers(inputs)
 	if err != nil {
 		return nil, nil, err
 	}
 	mix := inputs.record.GetMix()
+	learned, err := t.learnPartners(ctx, kind, inputs, styles, reportPreview)
+	if err != nil {
+		return nil, nil, err
+	}
 	modelName := mix.GetSpec().GetRequest().GetModel()
 	request := compute.Request{
-		Job: scheduler.NewGeneratorJob(mix, r.compute.GetPool(modelName)), Style: styles[0].GetStyle(),
+		Job: scheduler.NewGeneratorJob(mix, t.config.Compute.GetPool(modelName)), Style: styles[0].GetStyle(),
 		StateSources: inputs.training.sources, CheckResult: checkGeneratorResult,
 	}
 	request.Job.Kind = kind
-	defer r.compute.RemoveJob(request.Job)
+	defer t.config.Compute.RemoveJob(request.Job)
 	for _, style := range styles[1:] {
-		if style.GetStudio() == r.studio {
+		if style.GetStudio() == t.config.Studio {
 			request.ExtraStyles = append(request.ExtraStyles, style.GetStyle())
 		}
 	}
@@ -156,11 +213,11 @@ func (r *Runner) trainGenerator(ctx context.Context, kind scheduler.Kind, inputs
 			Members: listMembers(styles), IsPreview: inputs.isPreview,
 		}
 		for i, member := range task.GetMembers() {
-			member.Row = rows[i]
+			member.Row, member.Partner = rows[i], learned[i].Result
 		}
-		if !isClean {
+		if !isClean && !t.config.Compute.UsesDeposits(modelName) {
 			task.LocalState = inputs.training.localState
-			r.addWarmStarts(task, mix, styles)
+			t.addWarmStarts(task, mix, styles)
 		}
 		return &apiv1.TrainingTask{Generator: task}, nil
 	}
@@ -170,18 +227,21 @@ func (r *Runner) trainGenerator(ctx context.Context, kind scheduler.Kind, inputs
 			reportPreview(&storepb.Generator{Info: info, Generator: progress.GetGenerator()}, progress.GetCompletedFraction())
 		}
 	}
-	result, err := r.compute.Train(ctx, request)
+	result, err := t.config.Compute.Train(ctx, request)
 	if err != nil {
 		return nil, nil, err
 	}
+	for _, style := range learned {
+		result.CPUTime, result.ExtraSources = result.CPUTime+style.CPUTime, append(result.ExtraSources, style.Sources...)
+	}
 	return &storepb.Generator{
-		Info:      r.describeResult(info, result),
+		Info:      t.describeResult(info, result),
 		Generator: result.Output.GetGenerator().GetGenerator(),
 	}, result, nil
 }
 
 // describeResult returns a copy of info with the quality verdict and the revisions of the studio's own styles.
-func (r *Runner) describeResult(info *apiv1.GeneratorInfo, result *compute.Result) *apiv1.GeneratorInfo {
+func (t *generatorTrainer) describeResult(info *apiv1.GeneratorInfo, result *compute.Result) *apiv1.GeneratorInfo {
 	info = proto.CloneOf(info)
 	info.IsConverged = result.Output.GetGenerator().GetIsConverged()
 	for i, trained := range result.Output.GetGenerator().GetStyles() {
@@ -189,7 +249,7 @@ func (r *Runner) describeResult(info *apiv1.GeneratorInfo, result *compute.Resul
 		style.HeldOutError = trained.GetHeldOutError()
 		style.QualityProblem = cmp.Or(style.GetQualityProblem(), trained.GetQualityProblem())
 		info.IsConverged = info.GetIsConverged() && style.GetQualityProblem() == ""
-		if style.GetStudio() == r.studio {
+		if style.GetStudio() == t.config.Studio {
 			style.Revision = result.Revisions[style.GetStyle()]
 		}
 	}

@@ -102,6 +102,10 @@ func (m *liveMix) getModelName() string { return m.spec.GetRequest().GetModel() 
 // getStyle returns the studio's style that trains in the rounds.
 func (m *liveMix) getStyle() string { return m.spec.GetRequest().GetCohort()[m.memberIndex].GetStyle() }
 
+func (m *liveMix) getBudgetBytes() int {
+	return min(int(m.spec.GetRequest().GetBudgetBytes()), model.MaxPayloadBytes)
+}
+
 func (m *liveMix) isBuiltIn() bool { return m.runner.compute.GetImageSize(m.getModelName()) > 0 }
 
 // explainDelay covers the requester's further styles once the generator needs them.
@@ -159,7 +163,7 @@ func (m *liveMix) collectInputs() mixInputs {
 	runner := m.runner
 	inputs := mixInputs{
 		spec: m.spec, status: m.getStatus(), memberIndex: m.memberIndex, isCurrent: m.isCurrent,
-		plan: m.plan, isBuiltIn: m.isBuiltIn(), blockingReason: m.modelProblem,
+		plan: m.plan, isBuiltIn: m.isBuiltIn(), hasDepositModel: runner.compute.UsesDeposits(m.getModelName()), blockingReason: m.modelProblem,
 		delayReason:   m.explainDelay().Reason,
 		roundDuration: m.getRoundDuration(), hasTrained: len(m.training.localState) > 0, hasSentHead: m.hasSentHead,
 	}
@@ -229,6 +233,9 @@ func (m *liveMix) replaceWork() {
 	case workDelta, workHead:
 		job := m.getMembership().NewRoundJob(m.getStatus(), m.getStatus().GetVersion())
 		m.startWork(ctx, func() error { return m.deliverPayload(ctx, key, job) })
+	case workZeroDelta:
+		job := m.getMembership().NewRoundJob(m.getStatus(), m.getStatus().GetVersion())
+		m.startWork(ctx, func() error { return m.deliverZeroDelta(ctx, key, job) })
 	case workGenerator:
 		m.startWork(ctx, func() error { return m.deliverGenerator(ctx) })
 	case workWithdrawal:

@@ -7,6 +7,8 @@ import (
 	"context"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 const (
@@ -21,24 +23,27 @@ func decidePrivateWork(inputs mixInputs) decision {
 	case isAllowed:
 	case inputs.isBuiltIn && inputs.status.GetIsCatchUp(): // The requester's head is empty.
 		return decision{work: selectWork(inputs), preview: selectPreview(inputs), reason: inputs.delayReason}
-	case !inputs.isBuiltIn || inputs.status.CountActiveMembers() <= apiv1.MinCohortSize:
+	case !inputs.isBuiltIn:
 		return decision{work: workKey{kind: workWithdrawal}, reason: reasonPrivateIsNeeded}
+	case inputs.status.CountActiveMembers() <= apiv1.MinCohortSize:
+		work := selectWork(inputs)
+		if work.kind == workDelta {
+			work.kind = workZeroDelta
+		}
+		return decision{work: work, preview: selectPreview(inputs), reason: inputs.delayReason}
 	}
 	return decision{preview: selectPreview(inputs), reason: reasonPrivate}
 }
 
-// checkPrivateQuorum refuses a private request with one partner below feature level 4, where every quorum is at least 2.
-func (r *Runner) checkPrivateQuorum(ctx context.Context, request *apiv1.MixRequest) error {
-	cohort := request.GetCohort()
-	if r.client.GetFeatureLevel() >= 4 || len(cohort) != apiv1.MinCohortSize ||
-		!r.getPolicy().DecideMix(&apiv1.MixSpec{Request: request}).IsPrivate {
-		return nil
+// deliverZeroDelta uploads a delta that depends on no pair, to a round that has no quorum without the requester.
+func (m *liveMix) deliverZeroDelta(ctx context.Context, key workKey, job *scheduler.Job) error {
+	defer m.runner.compute.RemoveJob(job)
+	m.runner.mutex.Lock()
+	shared := m.weights.GetShared()
+	m.runner.mutex.Unlock()
+	encoded, err := m.codec.EncodeDeltaWithFeedback(key.phase, shared, shared, nil, m.getBudgetBytes())
+	if err != nil {
+		return err
 	}
-	_, err := r.client.GetCommitPoint(ctx, nil) // The client may not have had a session yet.
-	if apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED {
-		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED, "style %s is not shared with %s, and such a mix needs "+
-			"two partners until the administrator has upgraded every coordinator node; add a partner, or ask your owner to share the style",
-			apiv1.FormatLabel(cohort[0]), cohort[1].GetStudio())
-	}
-	return err
+	return m.uploadToRounds(ctx, job, &storepb.Delta{Phase: key.phase, Base: key.base, Payload: encoded.Payload})
 }

@@ -25,8 +25,8 @@ const (
 	scrubInterval = 24 * time.Hour
 )
 
-// generatorTrainer is the part of the Runner that trains generators and records them.
-type generatorTrainer interface {
+// generatorRecorder is the part of the Runner that stores generators and records them.
+type generatorRecorder interface {
 	UpdateRecord(number uint64, update func(*storepb.MixRecord) error) error
 	ReadGenerator(number uint64) (*storepb.Generator, error)
 	adoptStoredGenerator(mix *apiv1.Mix) (bool, error)
@@ -37,16 +37,16 @@ type generatorTrainer interface {
 
 // generatorRecovery finds the missing and damaged generators of finished mixes, and has them trained again.
 type generatorRecovery struct {
-	config  *Config
-	trainer generatorTrainer
+	config   *Config
+	recorder generatorRecorder
 	// recoveryTrigger wakes runRecoveryLoop.
 	recoveryTrigger chan struct{}
 	// recoveringMixes holds, by number, the model's name of each mix for which recoverWithRetry runs.
 	recoveringMixes sync.Map
 }
 
-func newGeneratorRecovery(config *Config, trainer generatorTrainer) *generatorRecovery {
-	return &generatorRecovery{config: config, trainer: trainer, recoveryTrigger: make(chan struct{}, 1)}
+func newGeneratorRecovery(config *Config, recorder generatorRecorder) *generatorRecovery {
+	return &generatorRecovery{config: config, recorder: recorder, recoveryTrigger: make(chan struct{}, 1)}
 }
 
 // NeedsRecovery reports whether the mix was completed with a generator that this agent does not have.
@@ -61,9 +61,9 @@ func (g *generatorRecovery) runScrubLoop(ctx context.Context) error {
 	for {
 		err := g.config.Store.VisitMixes(func(record *storepb.MixRecord) (err error) {
 			if record.GetIsSuccessRebuilt() && g.NeedsRecovery(record) {
-				err = g.trainer.UpdateRecord(record.GetMix().GetSpec().GetNumber(), g.recoverRebuiltRecord)
+				err = g.recorder.UpdateRecord(record.GetMix().GetSpec().GetNumber(), g.recoverRebuiltRecord)
 			} else if record.GetRecoveryError() != "" && g.NeedsRecovery(record) {
-				_, err = g.trainer.adoptStoredGenerator(record.GetMix()) // The owner may have copied the file back.
+				_, err = g.recorder.adoptStoredGenerator(record.GetMix()) // The owner may have copied the file back.
 			} else if record.GetGenerator() != nil {
 				err = g.scrubGenerator(record.GetMix().GetSpec().GetNumber())
 			}
@@ -124,7 +124,7 @@ func (g *generatorRecovery) recoverWithRetry(ctx context.Context, number uint64,
 		groupMutex.Unlock()
 		if _, isHeadError := errors.AsType[headError](err); isHeadError || isPermanentRefusal(err) {
 			cause := cmp.Or(apiv1.FindRefusal(err).GetMessage(), err.Error())
-			err = g.trainer.UpdateRecord(number, func(record *storepb.MixRecord) error {
+			err = g.recorder.UpdateRecord(number, func(record *storepb.MixRecord) error {
 				record.RecoveryError = cause
 				return nil
 			})
@@ -147,13 +147,13 @@ func isPermanentRefusal(err error) bool {
 // rereadGenerator is adoptStoredGenerator, repeated once after a delay if the file exists. A read error may be temporary, and a
 // generator that is trained again draws other sketches.
 func (g *generatorRecovery) rereadGenerator(ctx context.Context, mix *apiv1.Mix) (bool, error) {
-	if isStored, err := g.trainer.adoptStoredGenerator(mix); isStored || err != nil || !g.config.Store.Generators.HasGeneratorFile(mix.GetSpec().GetNumber()) {
+	if isStored, err := g.recorder.adoptStoredGenerator(mix); isStored || err != nil || !g.config.Store.Generators.HasGeneratorFile(mix.GetSpec().GetNumber()) {
 		return isStored, err
 	}
 	if err := clock.Sleep(ctx, lifecycle.RetryInterval); err != nil {
 		return false, err
 	}
-	return g.trainer.adoptStoredGenerator(mix)
+	return g.recorder.adoptStoredGenerator(mix)
 }
 
 func (g *generatorRecovery) recoverGenerator(ctx context.Context, number uint64) error {
@@ -165,13 +165,13 @@ func (g *generatorRecovery) recoverGenerator(ctx context.Context, number uint64)
 		return err
 	}
 	if record.GetIsSuccessRebuilt() {
-		return g.trainer.UpdateRecord(number, g.recoverRebuiltRecord)
+		return g.recorder.UpdateRecord(number, g.recoverRebuiltRecord)
 	}
 	spec := record.GetMix().GetSpec()
 	if name := spec.GetRequest().GetModel(); slices.Contains(g.config.RetiredModels, name) {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_RETIRED, "its model %s is retired", name)
 	}
-	layout, err := g.trainer.findLayout(spec)
+	layout, err := g.recorder.findLayout(spec)
 	if err != nil {
 		return err
 	}
@@ -183,7 +183,7 @@ func (g *generatorRecovery) recoverGenerator(ctx context.Context, number uint64)
 			return err
 		}
 	}
-	return g.trainer.createGenerator(ctx, scheduler.KindRecovery, newGeneratorInputs(record, plan, codec, weights), nil)
+	return g.recorder.createGenerator(ctx, scheduler.KindRecovery, newGeneratorInputs(record, plan, codec, weights), nil)
 }
 
 func (g *generatorRecovery) downloadWeights(ctx context.Context, mix *apiv1.Mix, plan *model.Layout, weights Weights) error {
@@ -236,7 +236,7 @@ func (g *generatorRecovery) recoverRebuiltRecord(record *storepb.MixRecord) erro
 	if info := stored.GetGenerator(); isGeneratorCurrent(info, status) && !hasDroppedStyle(info, record.GetMix()) &&
 		status.GetVersion() >= rebuilt.GetVersion() {
 		record.Mix.Status, record.Generator = status, nil
-		g.trainer.setGenerator(record, info, nil)
+		g.recorder.setGenerator(record, info, nil)
 	}
 	return nil
 }

@@ -159,7 +159,7 @@ func (m *liveMix) buildTask(key workKey, localState []byte, isPreview bool) *api
 // encodePayload is the only path from a trainer's output to an upload.
 // It takes the manifest's tensors and a head's status bit, and nothing else.
 func (m *liveMix) encodePayload(result *compute.Result, residual []float32) (encoded model.Delta, err error) {
-	budgetBytes := min(int(m.spec.GetRequest().GetBudgetBytes()), model.MaxPayloadBytes)
+	budgetBytes := m.getBudgetBytes()
 	if task := result.Task.GetRound(); task != nil {
 		base := task.GetShared()
 		if m.plan.IsPerMember(task.GetPhase()) {

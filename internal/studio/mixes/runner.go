@@ -59,6 +59,7 @@ type Config struct {
 // Runner holds the studio's session and is the only writer of its mix records. It is safe for concurrent use.
 type Runner struct {
 	*recordKeeper
+	*generatorTrainer
 	*generatorRecovery
 
 	config  Config
@@ -107,6 +108,7 @@ func Open(config Config) (*Runner, error) {
 		depositUploads: map[*openUpload]struct{}{},
 	}
 	runner.recordKeeper, runner.generatorRecovery = newRecordKeeper(&runner.config), newGeneratorRecovery(&runner.config, runner)
+	runner.generatorTrainer = newGeneratorTrainer(&runner.config)
 	if err := errors.Join(runner.applyMigratedFacts()); err != nil {
 		return nil, err
 	}
@@ -124,6 +126,7 @@ func (r *Runner) Run(ctx context.Context) error {
 	r.group.StartLoop(r.runHistoryLoop)
 	r.group.StartLoop(r.runRecoveryLoop)
 	r.group.StartLoop(r.runScrubLoop)
+	r.group.StartLoop(r.partners.Run)
 	r.group.StartLoop(r.runStateLoop)
 	r.group.StartLoop(r.runPauseLoop)
 	r.group.StartLoop(r.runConflictLoop)

@@ -135,6 +135,7 @@ func (r *Runner) HandleSynchronized(unknownMixes []uint64) {
 	r.config.Decisions.BeginSession()
 	lifecycle.SendTrigger(r.historyTrigger)
 	lifecycle.SendTrigger(r.recoveryTrigger)
+	r.partners.RequestSweep()
 }
 
 // HandleDisconnect implements client.SessionHandler.

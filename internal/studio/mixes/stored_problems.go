@@ -7,7 +7,7 @@ import (
 
 // scrubGenerator reads the generator of a mix, and marks the mix poor if the generator has a problem that its verdict lacks.
 func (g *generatorRecovery) scrubGenerator(number uint64) error {
-	stored, err := g.trainer.ReadGenerator(number)
+	stored, err := g.recorder.ReadGenerator(number)
 	if stored == nil {
 		return err
 	}
@@ -18,7 +18,7 @@ func (g *generatorRecovery) scrubGenerator(number uint64) error {
 	if err := g.config.Store.Generators.DeleteWarmStarts(number); err != nil {
 		return err
 	}
-	return g.trainer.UpdateRecord(number, func(record *storepb.MixRecord) error {
+	return g.recorder.UpdateRecord(number, func(record *storepb.MixRecord) error {
 		if styles := record.GetGenerator().GetStyles(); len(styles) > 0 {
 			styles[0].QualityProblem, record.Generator.IsConverged = problem, false // The finder is that of the first style.
 		}

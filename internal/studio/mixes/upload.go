@@ -37,9 +37,10 @@ type openUpload struct {
 	isInterrupted bool
 }
 
-// describeUpload returns what policy.Policy.CheckUpload needs to know of delta. A built-in model's requester has an empty head.
+// describeUpload returns what policy.Policy.CheckUpload needs to know of delta. A built-in model's requester has an empty head, and
+// only its zero delta has no sources.
 func (m *liveMix) describeUpload(delta *storepb.Delta) policy.Upload {
-	isEmpty := m.memberIndex == 0 && m.isBuiltIn() && m.plan.IsPerMember(delta.GetPhase())
+	isEmpty := m.memberIndex == 0 && m.isBuiltIn() && (m.plan.IsPerMember(delta.GetPhase()) || len(delta.GetSources()) == 0)
 	return policy.Upload{Mix: m.spec, Style: m.getStyle(), Sources: delta.GetSources(), IsEmpty: isEmpty}
 }
 

@@ -32,10 +32,10 @@ func hasSameAncestry(earlier, mix *apiv1.Mix) bool {
 }
 
 // addWarmStarts gives each member of task the newest warm start that it may use. styles describes the members.
-func (r *Runner) addWarmStarts(task *apiv1.GeneratorTask, mix *apiv1.Mix, styles []*apiv1.GeneratorStyle) {
-	numbers, _ := r.store.Generators.ListWarmStartMixes() // Training works without warm starts.
+func (t *generatorTrainer) addWarmStarts(task *apiv1.GeneratorTask, mix *apiv1.Mix, styles []*apiv1.GeneratorStyle) {
+	numbers, _ := t.config.Store.Generators.ListWarmStartMixes() // Training works without warm starts.
 	for _, number := range numbers {
-		record, _ := r.store.GetMix(number)
+		record, _ := t.config.Store.GetMix(number)
 		if record.GetMix().GetSpec().GetRequest().GetModel() != task.GetModel() ||
 			hasDroppedContributor(record.GetMix().GetStatus()) || !hasSameAncestry(record.GetMix(), mix) {
 			continue
@@ -44,7 +44,7 @@ func (r *Runner) addWarmStarts(task *apiv1.GeneratorTask, mix *apiv1.Mix, styles
 		if !slices.ContainsFunc(indexes, func(index int) bool { return len(task.GetMembers()[index].GetWarmStart()) == 0 }) {
 			continue
 		}
-		warmStarts := r.store.Generators.GetWarmStarts(number)
+		warmStarts := t.config.Store.Generators.GetWarmStarts(number)
 		for i, index := range indexes[:min(len(indexes), len(warmStarts))] {
 			if member := task.GetMembers()[index]; len(member.GetWarmStart()) == 0 {
 				member.WarmStart = warmStarts[i]
@@ -61,18 +61,18 @@ func hasDroppedContributor(status *apiv1.MixStatus) bool {
 }
 
 // storeWarmStarts keeps what was learned of each style whose result is good.
-func (r *Runner) storeWarmStarts(number uint64, result *apiv1.GeneratorResult, info *apiv1.GeneratorInfo) {
+func (t *generatorTrainer) storeWarmStarts(number uint64, result *apiv1.GeneratorResult, info *apiv1.GeneratorInfo) {
 	warmStarts, hasWarmStart := make([][]byte, len(result.GetStyles())), false
 	for i, style := range result.GetStyles() {
 		if info.GetStyles()[i].GetQualityProblem() == "" && len(style.GetWarmStart()) > 0 {
 			warmStarts[i], hasWarmStart = style.GetWarmStart(), true
 		}
 	}
-	err := r.store.Generators.DeleteWarmStarts(number)
+	err := t.config.Store.Generators.DeleteWarmStarts(number)
 	if hasWarmStart {
-		err = r.store.Generators.PutWarmStarts(number, warmStarts)
+		err = t.config.Store.Generators.PutWarmStarts(number, warmStarts)
 	}
 	if err != nil {
-		r.logger.Warn("cannot store warm starts", "mix", number, "error", err)
+		t.config.Logger.Warn("cannot store warm starts", "mix", number, "error", err)
 	}
 }

@@ -42,6 +42,21 @@ func (m Membership) NewRoundJob(status *apiv1.MixStatus, baseVersion uint32) *Jo
 	return job
 }
 
+// The values of Job.Phase in a mix of deposits, whose tasks differ in cost. The assembly has 0.
+const (
+	phaseTraining = iota + 1
+	phaseVerification
+)
+
+// NewPartnerJob returns the job that learns one partner of a mix of deposits. kind is KindGenerator or KindRecovery.
+func NewPartnerJob(mix *apiv1.Mix, kind Kind, hasKeptGenerator bool) *Job {
+	job := NewGeneratorJob(mix, "")
+	if job.Kind, job.Phase, job.PartnerCount = kind, phaseTraining, 1; hasKeptGenerator {
+		job.Phase = phaseVerification
+	}
+	return job
+}
+
 // NewGeneratorJob returns the requester's job after the last round.
 func NewGeneratorJob(mix *apiv1.Mix, pool string) *Job {
 	spec := mix.GetSpec()
@@ -74,9 +89,9 @@ type futureJobs struct {
 	count int
 }
 
-// BuildForecast returns nil for a mix that is not running.
+// BuildForecast returns nil for a mix that is not running live rounds.
 func (m Membership) BuildForecast(status *apiv1.MixStatus) (forecast Forecast) {
-	if status.GetState() != apiv1.MixState_MIX_STATE_RUNNING || status.GetHasFinishedRounds() ||
+	if status.GetState() != apiv1.MixState_MIX_STATE_RUNNING || status.GetHasFinishedRounds() || m.Spec.UsesDeposits() ||
 		!status.GetMembers()[m.MemberIndex].IsActive() {
 		return nil
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	// PreparedModels are trained for every style before a mix needs them, and the first is each style's default. If it is
 	// empty, that is the model that suits the style's image size.
 	PreparedModels []string
+	// GetFeatureLevel, if set, returns the cluster's level, or 0 if that is unknown. Below level 4, the default models have live rounds.
+	GetFeatureLevel func() uint32
 	// RunInSlot runs an import or a one-time training within the studio's compute limits. isAwaited, if not nil, reports
 	// without blocking whether a mix waits for the work.
 	RunInSlot func(ctx context.Context, kind string, isAwaited func() bool, work func(context.Context) error) error
@@ -92,6 +94,7 @@ func Open(config Config) (*Library, error) {
 		&pairReader{state: shared, pageOrders: map[string][]*pageOrder{}}, catalog{shared}, lineage{shared}, shared,
 	}
 	shared.reconcileWork = func(next *view) {
+		next.updateDefaultModels()
 		importer{shared}.reconcileImports(next)
 		library.reconcilePreparations(next)
 	}

@@ -31,7 +31,44 @@ func (c *Config) selectDefaultModel(imageSize int) training.Model {
 	if len(c.PreparedModels) > 0 {
 		return c.findModel(c.PreparedModels[0])
 	}
-	return findModelBySize(c.Models, imageSize)
+	return c.selectMethod(findModelBySize(c.Models, imageSize), true)
+}
+
+// selectMethod returns the model of the size of sized that has deposits if they are possible and the owner has prepared no other, and
+// otherwise the one with live rounds. It returns sized if that model does not exist.
+func (c *Config) selectMethod(sized training.Model, allowsDeposits bool) training.Model {
+	if c.GetFeatureLevel != nil {
+		level := c.GetFeatureLevel()
+		allowsDeposits = allowsDeposits && (level == 0 || level >= 4)
+	}
+	if sized.UsesDeposits() == allowsDeposits || allowsDeposits && slices.Contains(c.PreparedModels, sized.GetName()) {
+		return sized
+	}
+	for _, candidate := range c.Models {
+		if candidate.ImageSize == sized.ImageSize && candidate.UsesDeposits() == allowsDeposits {
+			return candidate
+		}
+	}
+	return sized
+}
+
+// SelectMethod is Config.selectMethod for the name of a built-in model.
+func (c catalog) SelectMethod(name string, allowsDeposits bool) string {
+	return c.config.selectMethod(c.config.findModel(name), allowsDeposits).GetName()
+}
+
+// updateDefaultModels follows the cluster's feature level.
+func (v *view) updateDefaultModels() {
+	for _, target := range v.styles {
+		if target.revision == nil {
+			continue
+		}
+		name := v.config.selectDefaultModel(v.config.findModel(target.revision.defaultModel).ImageSize).GetName()
+		if name != target.revision.defaultModel {
+			target.revision = new(*target.revision)
+			target.revision.defaultModel = name
+		}
+	}
 }
 
 // findModel takes the name of one of Models.

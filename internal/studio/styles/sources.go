@@ -28,6 +28,15 @@ func (g *uploadGuard) CheckSources(ctx context.Context, styleName string, source
 	return g.waitForValidity(ctx, styleName, sources, (*view).validateSources)
 }
 
+// AreSourcesIntact reports whether no pair of sources has been deleted, for a result that stays in the studio. It does not wait.
+func (g *uploadGuard) AreSourcesIntact(sources []*apiv1.PairSource) (isIntact, isKnown bool) {
+	current, result := g.getView(), sourcesValid
+	for index, source := range sources {
+		result = max(result, current.validateSources(source.GetStyle(), sources[index:index+1]))
+	}
+	return result == sourcesValid, result != sourcesUnknown
+}
+
 func (g *uploadGuard) waitForValidity(
 	ctx context.Context, styleName string, sources []*apiv1.PairSource, validate func(*view, string, []*apiv1.PairSource) validity,
 ) (err error) {

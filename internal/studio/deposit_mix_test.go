@@ -1,0 +1,240 @@
+package studio
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+func TestMixOfDepositsNeedsNoPartnerOnline(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 3)
+	startAndDeposit(studios...)
+	studios[1].stopAgent()
+	studios[2].stopAgent()
+	requester := studios[0]
+	require.Equal(t, testDepositModelName, requester.createMix("m", "b", "c").GetMix().GetSpec().GetRequest().GetModel())
+	mix := requester.requirePartners("m", "head 2 average 2.0", "head 3 average 2.0")
+	require.Equal(t, stateComplete, mix.GetMix().GetStatus().GetState())
+	require.Equal(t, []uint64{0, 1, 1}, requester.getUsage(mix).GetDeliveryCounts())
+	for _, studio := range studios {
+		rounds, _ := studio.trainer.getTasks()
+		require.Empty(t, rounds)
+		require.Equal(t, 1, studio.trainer.pretrainCount, "only the model with deposits is prepared")
+	}
+}
+
+func TestPrivateRequesterLearnsFromPartnersAlone(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 2)
+	startAndDeposit(studios...)
+	studios[0].setSharing(&apiv1.Sharing{})
+	studios[0].createMix("m", "b")
+	mix := studios[0].requirePartners("m", "head 2 average 2.0")
+	require.Zero(t, studios[0].getUsage(mix).GetAcceptedBytes()[0])
+}
+
+func TestMixSaysWhichDepositItWaitsFor(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 3)
+	startAndDeposit(studios[:2]...)
+	requester := studios[0]
+	for _, id := range []string{"finished", "cancelled", "awaited"} {
+		requester.createMix(id, "b", "c")
+	}
+	requester.waitForMix("awaited", "names the deposit", func(mix *apiv1.LocalMix) bool {
+		return strings.Contains(mix.GetExplanation(), "Waiting for c (offline; it has not deposited its style yet)")
+	})
+	callAgent(requester.testStudio, requester.api.CancelMix, &apiv1.MixSelector{Mix: "cancelled"})
+	callAgent(requester.testStudio, requester.api.FinishMix, &apiv1.FinishMixRequest{Mix: "finished", WithoutStudios: []string{"c"}})
+	require.Equal(t, statePartial, requester.requirePartners("finished", "head 2 average 1.5").GetMix().GetStatus().GetState())
+	startAgents(studios[2].testStudio)
+	requester.requirePartners("awaited", "head 2 average 1.5", "head 3 average 2.0")
+	require.Nil(t, requester.requireFinalState("cancelled", stateCancelled).GetGenerator())
+}
+
+func TestRoundCountSelectsLiveRoundsAndRefreshKeepsThem(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 2)
+	startAndDeposit(studios...)
+	requester := studios[0]
+	limited, named := newCreateRequest("limited", "b"), newCreateRequest("named", "b")
+	limited.RoundCount, named.Model = averagedRoundCount, testModelName
+	for request, expected := range map[*apiv1.CreateLocalMixRequest]string{limited: testModelName, named: testDepositModelName} {
+		callAgent(requester.testStudio, requester.api.CreateMix, request)
+		requester.requireGenerator(request.GetId(), "a", "b")
+		requester.requireFinalState(request.GetId(), stateComplete)
+		refresh := &apiv1.RepeatMixRequest{Mix: request.GetId(), Id: request.GetId() + "-2"}
+		for range 2 {
+			require.Equal(t, expected, callAgent(requester.testStudio, requester.api.RepeatMix, refresh).GetMix().GetSpec().GetRequest().GetModel())
+		}
+		requester.requireFinalState(refresh.GetId(), stateComplete)
+	}
+	limited.Id, limited.Model = "refused", testDepositModelName
+	require.ErrorContains(t, getCallError(requester.testStudio, requester.api.CreateMix, limited), "no round count")
+}
+
+func TestClusterWithoutTheDepositModelRunsLiveRounds(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 2)
+	studios[0].config.Models[1].Definition = newTestModel(t, "unregistered", 1e12)
+	startAgents(studios[0].testStudio, studios[1].testStudio)
+	studios[0].createMix("m", "b")
+	studios[0].requireGenerator("m", "a", "b")
+}
+
+func TestMixOfOwnStylesUsesTheBasesOfDeposits(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 1)
+	requester := studios[0]
+	requester.useDefaultAndNamedStyle()
+	startAgents(requester.testStudio)
+	request := &apiv1.CreateLocalMixRequest{Id: "m", Weights: []*apiv1.StudioWeight{{Studio: "a", Style: "anna"}}}
+	callAgent(requester.testStudio, requester.api.CreateMix, request)
+	mix := requester.requirePartners("m")
+	require.Len(t, mix.GetGenerator().GetStyles(), 2)
+	require.Equal(t, testDepositModelName, mix.GetMix().GetSpec().GetRequest().GetModel())
+}
+
+func TestLaterMixReusesAndRecordsEachUse(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 3)
+	startAndDeposit(studios...)
+	requester := studios[0]
+	requester.createMix("origin", "b", "c")
+	origin := requester.requirePartners("origin", "head 2 average 2.0", "head 3 average 2.0")
+	requester.stopAgent()
+	startAgents(requester.testStudio)
+	requester.createMix("later", "b")
+	later := requester.requirePartners("later", "head 2 average 2.0")
+	require.Equal(t, origin.GetMix().GetSpec().GetNumber(), later.GetGenerator().GetStyles()[1].GetOriginMix())
+	require.Equal(t, []uint64{0, 1}, requester.getUsage(later).GetDeliveryCounts())
+	require.Equal(t, []uint64{later.GetMix().GetSpec().GetNumber()}, studios[2].getUsage(origin).GetReusingMixes())
+
+	studios[2].withdrawDeposits()
+	requester.createMix("last", "b")
+	require.Zero(t, requester.requirePartners("last", "head 2 average 1.5").GetGenerator().GetStyles()[1].GetOriginMix())
+	requester.stopAgent()
+	startAgents(requester.testStudio)
+	coordinatortest.WaitUntil(t, "the style of c is deleted", func() bool { return len(requester.listKeptFiles()) == 1 })
+}
+
+func TestConcurrentMixesTrainAStyleOnce(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 2)
+	requester, blocker := studios[0], newBarrier()
+	requester.learner.trainingHook = blocker.waitUntilOpen
+	startAndDeposit(studios...)
+	requester.createMix("cancelled", "b")
+	blocker.waitUntilReached(t)
+	for _, id := range []string{"first", "second", "third"} {
+		mix := requester.createMix(id, "b")
+		coordinatortest.WaitUntil(t, id+" waits for the generator", func() bool { return len(requester.getUsage(mix).GetDeliveryCounts()) > 0 })
+	}
+	callAgent(requester.testStudio, requester.api.CancelMix, &apiv1.MixSelector{Mix: "cancelled"})
+	blocker.waitUntilReached(t)
+	close(blocker.opened)
+	for _, id := range []string{"first", "second", "third"} {
+		requester.requirePartners(id, "head 2 average 1.5")
+	}
+	require.EqualValues(t, 1, requester.learner.trainedCount.Load())
+	require.EqualValues(t, 2, requester.learner.reusedCount.Load())
+}
+
+func TestDepositThatEndsAfterTheCommitDropsItsMember(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 3)
+	requester, blocker := studios[0], newBarrier()
+	requester.learner.assemblyHook = blocker.waitUntilOpen
+	startAndDeposit(studios...)
+	requester.createMix("m", "b", "c")
+	blocker.waitUntilReached(t)
+	requester.stopAgent()
+	studios[2].withdrawDeposits()
+	close(blocker.opened)
+	startAgents(requester.testStudio)
+	mix := requester.requirePartners("m", "head 2 average 2.0")
+	require.Equal(t, statePartial, mix.GetMix().GetStatus().GetState())
+	require.Contains(t, mix.GetExplanation(), "c (its deposit was withdrawn")
+}
+
+func TestMixOfDepositsSurvivesEachInterruption(t *testing.T) {
+	for name, interrupt := range map[string]func(learningStudio){
+		"restart":    func(learningStudio) {},
+		"lost state": func(s learningStudio) { s.removeState() },
+		"damaged kept style": func(s learningStudio) {
+			for _, path := range s.listKeptFiles() {
+				require.NoError(s.t, os.Truncate(path, 20))
+			}
+		},
+	} {
+		for _, step := range []string{"training", "assembly"} {
+			t.Run(name+" in the "+step, func(t *testing.T) {
+				_, studios := enrollLearningStudios(t, 2)
+				requester, blocker := studios[0], newBarrier()
+				if requester.learner.trainingHook = blocker.waitUntilOpen; step == "assembly" {
+					requester.learner.trainingHook, requester.learner.assemblyHook = nil, blocker.waitUntilOpen
+				}
+				startAndDeposit(studios...)
+				studios[1].stopAgent()
+				requester.createMix("m", "b")
+				blocker.waitUntilReached(t)
+				requester.stopAgent()
+				interrupt(requester)
+				close(blocker.opened)
+				startAgents(requester.testStudio)
+				require.Equal(t, stateComplete, requester.requirePartners("m", "head 2 average 1.5").GetMix().GetStatus().GetState())
+			})
+		}
+	}
+}
+
+func TestLostGeneratorNeedsItsDeposits(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 2)
+	startAndDeposit(studios...)
+	requester := studios[0]
+	requester.createMix("m", "b")
+	mix := requester.requirePartners("m", "head 2 average 1.5")
+	loseGenerator := func() {
+		requester.removeGeneratorFile(mix)
+		stored, err := requester.agent.mixes.ReadGenerator(mix.GetMix().GetSpec().GetNumber())
+		require.NoError(t, err)
+		require.Nil(t, stored)
+	}
+	loseGenerator()
+	requester.requirePartners("m", "head 2 average 1.5")
+	require.Equal(t, []uint64{0, 2}, requester.getUsage(mix).GetDeliveryCounts())
+	studios[1].withdrawDeposits()
+	loseGenerator()
+	mix = requester.waitForMix("m", "is unrecoverable", (*apiv1.LocalMix).GetIsGeneratorUnrecoverable)
+	require.Contains(t, mix.GetExplanation(), "was withdrawn")
+}
+
+func TestChangedHeadKeyWaitsForThePartnersApproval(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 2)
+	startAndDeposit(studios...)
+	requester, partner := studios[0], studios[1]
+	requester.createMix("before", "b")
+	requester.requirePartners("before", "head 2 average 1.5")
+	requester.restartWithoutKeys()
+	mix := requester.createMix("after", "b")
+	waiting := requester.waitForPause("after", 1, mixes.ReasonKeyChanged)
+	require.Contains(t, waiting.GetExplanation(), "it has not sent a the key of its deposit yet")
+	_, err := partner.agent.mixes.ApproveMix(partner.ctx, "owner", mix.GetMix().GetSpec(), true)
+	require.NoError(t, err)
+	requester.requirePartners("after", "head 2 average 1.5")
+}
+
+func TestWorkerLearnsPartners(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 2)
+	requester, onWorker := studios[0], &fakeLearner{}
+	requester.openWorkerPort()
+	startAndDeposit(studios...)
+	added := requester.addWorker("w")
+	added.config.Models = append(added.config.Models, requester.config.Models[1])
+	added.config.Models[1].NewDepositTrainer = func([]byte) (training.DepositTrainer, error) { return onWorker, nil }
+	added.startWorker()
+	added.waitUntilOnline()
+	requester.createMix("m", "b")
+	requester.requirePartners("m", "head 2 average 1.5")
+	require.EqualValues(t, 1, onWorker.trainedCount.Load())
+	require.Zero(t, requester.learner.trainedCount.Load())
+}
