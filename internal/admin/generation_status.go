@@ -2,13 +2,10 @@ package admin
 
 import (
 	"fmt"
-	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/generation"
 )
-
-// maxNamedStudioCount bounds the studios that a warning names.
-const maxNamedStudioCount = 10
 
 // GenerationReport says how many studios remember the cluster's latest recovery or growth.
 type GenerationReport struct {
@@ -29,9 +26,9 @@ func (r GenerationReport) String() string {
 
 func (s *ClusterStatus) describePins(pins *apiv1.PinReport) {
 	unpinned, witnessCount := append([]string{}, pins.GetUnpinnedStudios()...), int(pins.GetWitnessCount())
-	s.Generation = GenerationReport{pins.GetGeneration(), witnessCount, unpinned, 2*len(unpinned) < witnessCount}
+	s.Generation = GenerationReport{pins.GetGeneration(), witnessCount, unpinned, pins.GetIsPinned()}
 	if witnessCount > 0 && !s.Generation.IsPinned {
 		s.addWarning("start no retired node and no old copy of a node until most studios have pinned the generation; "+
-			"%d of %d have not, such as %s", len(unpinned), witnessCount, strings.Join(unpinned[:min(len(unpinned), maxNamedStudioCount)], ", "))
+			"%d of %d have not: %s", len(unpinned), witnessCount, generation.FormatStudios(unpinned))
 	}
 }

@@ -36,7 +36,10 @@ func (c *Client) readSeals() (map[string][]protocol.Seal, error) {
 	}
 	rollbackCounts := map[string]uint32{}
 	for _, record := range stored.Version1Records {
-		seal := protocol.BuildLapsedSeal(record.Term, record.SurvivorIDs)
+		seal := protocol.BuildLapsedSeal(record.Term)
+		for name, id := range record.SurvivorIDs { // The record does not say which were voters.
+			seal.VoterSets = append(seal.VoterSets, map[string]uint64{name: id})
+		}
 		rollbackCounts[record.ClusterID] += seal.RollbackCount
 		seal.RollbackCount = rollbackCounts[record.ClusterID]
 		stored.Seals[record.ClusterID] = append(stored.Seals[record.ClusterID], seal)

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
 func TestStoredRecoveriesVersion1BecomeLapsedSeals(t *testing.T) {
@@ -17,6 +15,6 @@ func TestStoredRecoveriesVersion1BecomeLapsedSeals(t *testing.T) {
 		require.Len(t, seals, 1)
 		require.True(t, seals[0].IsLapsed)
 		require.Greater(t, seals[0].Epoch, uint64(1))
-		require.Equal(t, []protocol.NodeID{{Name: "node-1", ID: 1}}, seals[0].Survivors)
+		require.Equal(t, []map[string]uint64{{"node-1": 1}}, seals[0].VoterSets)
 	}
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/generation"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -11,10 +12,10 @@ func (n *node) getAnnouncement() pki.Announcement {
 	return pki.Announcement{Generation: status.Generation, IsWaiting: status.Wait.Cause != ""}
 }
 
-func (n *node) listWitnesses() (studioIDs []string) {
+func (n *node) getWitnesses() (witnesses generation.Witnesses) {
 	_ = n.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error { // It fails only before the replica has loaded it.
-		studioIDs = machine.ListWitnesses()
+		witnesses = machine.GetWitnesses()
 		return nil
 	})
-	return studioIDs
+	return witnesses
 }

@@ -132,7 +132,7 @@ func (n *node) openReplica(listener net.Listener) (err error) {
 		GetPeerName:     pki.GetNodeName,
 		StateMachine:    n.stateMachine,
 		CanLoadState:    n.stateMachine.CanLoadState,
-		ListWitnesses:   n.listWitnesses,
+		GetWitnesses:    n.getWitnesses,
 		Logger:          n.config.Logger,
 		ResolvePeer:     func(peer replica.Peer) replica.Peer { return replica.Peer(profile.ResolveNode(pki.Node(peer))) },
 		OnStatusChange: func(replica.Status) {
@@ -187,6 +187,7 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 	startTask("revocation", n.watchRevocations)
 	startTask("replicate revocations", n.runRevocationReplication)
 	startTask("announce the restore", n.announceRestore)
+	startTask("witnesses", n.adminServer.RunWitnessSteps)
 	startTask("heap", n.tuneHeap)
 	startTask("client port", func(context.Context) error { return server.ServeTLS(httpServer, listener) })
 	startTask("shutdown", func(ctx context.Context) error {

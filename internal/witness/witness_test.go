@@ -1,6 +1,7 @@
 package witness_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -72,6 +73,20 @@ func pinGeneration(t *testing.T, cluster *coordinatortest.Cluster, homes ...stri
 	}
 }
 
+// waitForWitnesses returns once both sets of witnesses have count studios on every node.
+func waitForWitnesses(t *testing.T, cluster *coordinatortest.Cluster, count int) {
+	coordinatortest.WaitUntil(t, "the studios are witnesses", func() bool {
+		report := cluster.Admin.GetClusterStatus(t.Context()).Generation
+		return report.WitnessCount == count && report.IsPinned
+	})
+	var waitedIndex uint64
+	coordinatortest.WaitUntil(t, "node-3 has stored the last step", func() bool {
+		status, _ := cluster.Admin.GetNodeStatus(t.Context(), "node-3")
+		waitedIndex = cmp.Or(waitedIndex, status.GetAppliedIndex())
+		return status.GetAppliedIndex() > waitedIndex+10
+	})
+}
+
 // stopBesideSuspendedNode returns a stopped cluster with three witnesses, in which node-3 is suspended.
 func stopBesideSuspendedNode(t *testing.T) (cluster *coordinatortest.Cluster, homes []string) {
 	cluster = coordinatortest.StartCluster(t, 3)
@@ -79,6 +94,7 @@ func stopBesideSuspendedNode(t *testing.T) (cluster *coordinatortest.Cluster, ho
 		homes = append(homes, cluster.EnrollStudio(id).Home)
 	}
 	pinGeneration(t, cluster, homes...)
+	waitForWitnesses(t, cluster, len(homes))
 	cluster.StopNode("node-3")
 	coordinatortest.WaitUntil(t, "node-3 is suspended", func() bool {
 		status, _ := cluster.Admin.GetNodeStatus(t.Context(), "node-1")

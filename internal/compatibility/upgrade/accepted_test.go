@@ -90,7 +90,7 @@ func TestAcceptedPlansOfAKilledNodeBecomeASeal(t *testing.T) {
 		state := disk.GetState()
 		require.NoError(t, disk.Close())
 		require.True(t, state.Seal.IsLapsed)
-		require.Equal(t, []protocol.NodeID{{Name: "node-1", ID: 1}, {Name: "node-2", ID: 2}}, state.Seal.Survivors)
-		require.Greater(t, state.Seal.Epoch, protocol.BuildLapsedSeal(state.Last.Term, nil).Epoch)
+		require.Equal(t, []map[string]uint64{{"node-1": 1, "node-2": 2}}, state.Seal.VoterSets)
+		require.Greater(t, state.Seal.Epoch, protocol.BuildLapsedSeal(state.Last.Term).Epoch)
 	}
 }

@@ -9,12 +9,16 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/generation"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
+
+// witnessCheckInterval is the period at which the leader looks for a change of the witnesses.
+const witnessCheckInterval = 250 * time.Millisecond
 
 // PresentPin implements GenerationService.
 func (s *Server) PresentPin(
@@ -48,6 +52,7 @@ func (s *Server) fenceIfOutdated(ctx context.Context, pin *apiv1.Pin) error {
 func (s *Server) countWitness(ctx context.Context, request *apiv1.PresentPinRequest, response *apiv1.PresentPinResponse) error {
 	pinned := generation.Generation{Epoch: request.GetPin().GetEpoch(), PromotionCount: request.GetPin().GetPromotionCount()}
 	caller, record, hasPinned := getCaller(ctx), s.encodeGeneration(pinned), false
+	record.Key = state.FormatWitnessKey(caller.KeyFingerprint)
 	err := s.config.StateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
 		response.IsIneligible = !machine.HasLevel4() || !bytes.Equal(machine.GetStudio(caller.Name).GetKeyFingerprint(), caller.KeyFingerprint)
 		hasPinned = machine.HasPinned(caller.Name, record)
@@ -57,7 +62,7 @@ func (s *Server) countWitness(ctx context.Context, request *apiv1.PresentPinRequ
 	case err != nil || response.IsIneligible:
 		return err
 	case request.GetWitnessNonce() != 0:
-		return s.config.Node.HandleTestimony(ctx, caller.Name, pinned, request.GetWitnessNonce())
+		return s.config.Node.HandleTestimony(ctx, caller.Name, record.Key, pinned, request.GetWitnessNonce())
 	case s.checkServing() != nil || pinned != s.config.Node.GetStatus().Generation:
 		return nil
 	case !hasPinned:
@@ -65,6 +70,21 @@ func (s *Server) countWitness(ctx context.Context, request *apiv1.PresentPinRequ
 	}
 	response.IsRecorded = err == nil
 	return err
+}
+
+// RunWitnessSteps makes the witnesses follow the enrolled studios while this node leads, until ctx ends.
+func (s *Server) RunWitnessSteps(ctx context.Context) error {
+	for clock.Sleep(ctx, witnessCheckInterval) == nil {
+		var step uint64
+		_ = s.config.StateMachine.View(func(machine *state.Machine, _ kv.Reader) error { // The next check repeats whatever fails.
+			step = machine.FindWitnessStep()
+			return nil
+		})
+		if step > 0 && s.config.Node.WaitForAllMembers(ctx) == nil {
+			_, _ = s.proposeCommand(ctx, &statepb.Command{Operation: &statepb.Command_AdvanceWitnesses{AdvanceWitnesses: step}})
+		}
+	}
+	return nil
 }
 
 func (s *Server) encodeGeneration(pinned generation.Generation) *statepb.PinnedGeneration {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
+	"github.com/sketchmix/sketchmix/internal/generation"
 )
 
 type (
@@ -88,8 +89,8 @@ type Config struct {
 	ResolvePeer func(Peer) Peer
 	// CanLoadState is protocol.Config.CanLoadState. It must not block.
 	CanLoadState func(metadata []byte) bool
-	// ListWitnesses is protocol.Config.ListWitnesses. It is called only while no entry is being applied.
-	ListWitnesses func() []string
+	// GetWitnesses is protocol.Config.GetWitnesses. It is called only while no entry is being applied.
+	GetWitnesses func() generation.Witnesses
 
 	// These replace the defaults in tests.
 	fs        vfs.FS

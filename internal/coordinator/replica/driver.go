@@ -54,7 +54,7 @@ func newDriver(node *Node) *driver {
 		core: protocol.NewCore(protocol.Config{
 			Name: config.Name, Seeds: config.Seeds, KnownMembership: config.KnownMembership, Logger: config.Logger,
 			Retention: config.retention, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-			CanLoadState: config.CanLoadState, ListWitnesses: config.ListWitnesses,
+			CanLoadState: config.CanLoadState, GetWitnesses: config.GetWitnesses,
 		}),
 		inputs:      make(chan func(*protocol.Core), maxQueuedInputs),
 		failure:     make(chan error, 1),

@@ -96,11 +96,16 @@ func (n *Node) HandlePin(ctx context.Context, pinned protocol.Generation, signer
 }
 
 // HandleTestimony counts studio as a witness of this node's restart, unless it has pinned a later generation.
-func (n *Node) HandleTestimony(ctx context.Context, studio string, pinned protocol.Generation, nonce uint64) error {
+func (n *Node) HandleTestimony(ctx context.Context, studio, key string, pinned protocol.Generation, nonce uint64) error {
 	return n.callCore(ctx, func(core *protocol.Core) error {
-		core.HandleTestimony(studio, pinned, nonce)
+		core.HandleTestimony(studio, key, pinned, nonce)
 		return nil
 	})
+}
+
+// WaitForAllMembers returns on the leader once every member has stored that the applied entries are committed.
+func (n *Node) WaitForAllMembers(ctx context.Context) error {
+	return n.runRequest(ctx, (*protocol.Core).WaitForAllMembers)
 }
 
 // callCore runs call on the event loop.

@@ -119,6 +119,8 @@ func (t *transaction) applyCommand(command *statepb.Command, result *Result) err
 		return t.addRevocationForks(operation.AddRevocationForks)
 	case *statepb.Command_RecordPin:
 		return t.recordPin(command.Studio, operation.RecordPin)
+	case *statepb.Command_AdvanceWitnesses:
+		t.advanceWitnesses(operation.AdvanceWitnesses)
 	case *statepb.Command_Invite:
 		return t.inviteStudio(command.Studio, operation.Invite)
 	case *statepb.Command_Enroll:

@@ -1,52 +1,86 @@
 package state
 
 import (
-	"cmp"
-	"slices"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/generation"
 )
+
+// FormatWitnessKey returns the form that a key has in generation.Witnesses.
+func FormatWitnessKey(fingerprint []byte) string { return fmt.Sprintf("%.8x", fingerprint) }
 
 func (t *transaction) recordPin(studioID string, pinned *statepb.PinnedGeneration) error {
 	witness, err := t.findEnrolledStudio(studioID)
-	if err != nil {
-		return err
+	if err == nil {
+		witness.Pin = pinned
+		t.markStudioDirty(witness)
 	}
-	witness.Witness = &statepb.WitnessRecord{First: cmp.Or(witness.Witness.GetFirst(), pinned), Latest: pinned}
-	t.markStudioDirty(witness)
-	return nil
+	return err
 }
 
 // HasPinned reports whether pinned is the studio's latest recorded pin.
 func (m *Machine) HasPinned(studioID string, pinned *statepb.PinnedGeneration) bool {
-	return m.studios[studioID] != nil && proto.Equal(m.studios[studioID].Witness.GetLatest(), pinned)
+	return m.studios[studioID] != nil && proto.Equal(m.studios[studioID].Pin, pinned)
 }
 
-// ListWitnesses returns the enrolled studios that have recorded a pin, in order.
-func (m *Machine) ListWitnesses() (studioIDs []string) {
-	for studioID, member := range m.studios {
-		if member.isEnrolled() && member.Witness != nil {
-			studioIDs = append(studioIDs, studioID)
+// findWitnessKey returns the key with which the studio belongs in the next set of witnesses, or "".
+func (s *studio) findWitnessKey() string {
+	if s.Pin.GetKey() != FormatWitnessKey(s.Studio.KeyFingerprint) {
+		return ""
+	}
+	return s.Pin.GetKey()
+}
+
+// FindWitnessStep returns the step that the witnesses need, or 0 if both sets hold exactly the enrolled studios with a pin.
+func (m *Machine) FindWitnessStep() uint64 {
+	for _, member := range m.studios {
+		if key := member.findWitnessKey(); member.OlderWitnessKey != key || member.NewerWitnessKey != key {
+			return m.globals.WitnessStep + 1
 		}
 	}
-	slices.Sort(studioIDs)
-	return studioIDs
+	return 0
 }
 
-// ReportPins says which witnesses lack current. It leaves out those whose first pin follows the latest recovery, because the
-// retired nodes do not ask them.
+func (t *transaction) advanceWitnesses(step uint64) {
+	if step == t.globals.WitnessStep+1 {
+		t.globals.WitnessStep = step
+		for _, member := range t.studios {
+			member.OlderWitnessKey, member.NewerWitnessKey = member.NewerWitnessKey, member.findWitnessKey()
+			t.markStudioDirty(member)
+		}
+	}
+}
+
+// GetWitnesses returns the present step and its sets.
+func (m *Machine) GetWitnesses() generation.Witnesses {
+	witnesses := generation.Witnesses{Step: m.globals.WitnessStep, Sets: [2]map[string]string{{}, {}}}
+	for studioID, member := range m.studios {
+		for index, key := range []string{member.OlderWitnessKey, member.NewerWitnessKey} {
+			if key != "" {
+				witnesses.Sets[index][studioID] = key
+			}
+		}
+	}
+	return witnesses
+}
+
+// ReportPins says which witnesses lack the generation of current. It counts none while a set is empty, because a retired node may
+// have only that set.
 func (m *Machine) ReportPins(current *statepb.PinnedGeneration) *apiv1.PinReport {
-	witnesses := slices.DeleteFunc(m.ListWitnesses(), func(studioID string) bool {
-		return m.studios[studioID].Witness.First.Epoch == current.Epoch
-	})
-	if len(witnesses) == 0 {
-		witnesses = m.ListWitnesses()
+	witnesses, keys := m.GetWitnesses(), map[string]string{}
+	if len(witnesses.Sets[0]) == 0 || len(witnesses.Sets[1]) == 0 {
+		return &apiv1.PinReport{}
 	}
-	return &apiv1.PinReport{
-		WitnessCount:    uint32(len(witnesses)),
-		UnpinnedStudios: slices.DeleteFunc(witnesses, func(studioID string) bool { return m.HasPinned(studioID, current) }),
+	for studioID, member := range m.studios {
+		if current.Key = member.Pin.GetKey(); proto.Equal(member.Pin, current) {
+			keys[studioID] = current.Key
+		}
 	}
+	_, all := witnesses.CountMissing(nil)
+	missingCount, unpinned := witnesses.CountMissing(keys)
+	return &apiv1.PinReport{WitnessCount: uint32(len(all)), UnpinnedStudios: unpinned, IsPinned: missingCount == 0}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
 // silenceDuration is far above every wait of the protocol.
@@ -14,6 +16,28 @@ func (s *scenario) requireNotServing(nodes ...*node) {
 	if s.runUntil(silenceDuration, func() bool { return slices.ContainsFunc(nodes, (*node).canServe) }) {
 		s.failRun("stale history: a node of an earlier generation serves")
 	}
+}
+
+// requireWaitForStudios is requireNotServing for nodes that have every report, so that only the studios keep them from serving.
+func (s *scenario) requireWaitForStudios(nodes ...*node) {
+	s.t.Helper()
+	s.requireNotServing(nodes...)
+	if !slices.ContainsFunc(nodes, func(member *node) bool {
+		return member.process.core.GetStatus().Wait.Cause == protocol.WaitForGeneration
+	}) &&
+		slices.ContainsFunc(nodes, func(member *node) bool {
+			return member.process.core.GetStatus().Wait.Cause != protocol.WaitForWitnesses
+		}) {
+		s.failRun("stale history: a node is neither fenced nor waiting for witnesses")
+	}
+}
+
+// suspendNode stops target, and returns once the other members have stored that its suspension is committed.
+func (s *scenario) suspendNode(target *node) {
+	others := excludeNodes(s.members, []*node{target})
+	s.stopUntilSuspended([]*node{target}, others[0])
+	s.advanceTime(resumeTimeout) // Until then, the node's last answer can resume it.
+	s.requireWrites(others...)
 }
 
 func (a *administrator) requireRecovery(survivors ...*node) {
@@ -41,27 +65,25 @@ func runWithStudios(t *testing.T, memberCount int, run func(a *administrator)) {
 func TestRetiredNodesThatSuspendedTheSurvivorNeverServe(t *testing.T) {
 	runWithStudios(t, 3, func(a *administrator) {
 		retired, survivor := a.members[:2], a.members[2]
-		a.stopUntilSuspended([]*node{survivor}, retired[0])
-		a.requireWrites(retired...)
+		a.suspendNode(survivor)
 		a.requireRecovery(survivor)
 		a.stopNodes(survivor)
 		a.startNodes(retired...)
-		a.requireNotServing(retired...)
+		a.requireWaitForStudios(retired...)
 	})
 }
 
 func TestOldHomeOfASurvivorNeverServesWithTheMissingNode(t *testing.T) {
 	runWithStudios(t, 3, func(a *administrator) {
 		old, missing, suspended := a.members[0], a.members[1], a.members[2]
-		a.stopUntilSuspended([]*node{suspended}, old)
-		a.requireWrites(old, missing)
+		a.suspendNode(suspended)
 		a.copyDisks()
 		oldMembership := old.knownMembership
 		a.requireRecovery(old, suspended)
 		a.stopNodes(old, suspended)
 		old.fs, old.knownMembership, old.hasLostData = a.oldDisks[old], oldMembership, true
 		a.startNodes(old, missing)
-		a.requireNotServing(old, missing)
+		a.requireWaitForStudios(old, missing)
 	})
 }
 
@@ -99,8 +121,7 @@ func TestPinFencesAWholeHomeFromBeforeAGrowth(t *testing.T) {
 func TestWitnessesOfAColdStartMayArriveOneAfterAnother(t *testing.T) {
 	runWithStudios(t, 3, func(a *administrator) {
 		active := a.members[:2]
-		a.stopUntilSuspended(a.members[2:], active[0])
-		a.advanceTime(resumeTimeout) // Until then, the node's last answer can resume it.
+		a.suspendNode(a.members[2])
 		a.setStudiosAsleep(true)
 		for _, restarted := range active {
 			a.crashNode(restarted, true, 0)
@@ -173,5 +194,77 @@ func TestEarlierSurvivorNeverServesBesideAnUnknownLaterOne(t *testing.T) {
 		a.advanceTime(exchangeDuration)
 		a.startNodes(a.members[:3]...)
 		a.requireNotServing(earlier)
+	})
+}
+
+// The survivor lacks two enrollments, two revocations or a replaced key, and only studios that it does not ask stay unpinned.
+func TestLostChangesOfStudiosLeaveNoSecondQuorum(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) *simulation {
+		a := newAdministrator(t, seed, 3, 300*time.Millisecond)
+		a.enrollStudios(3)
+		retired, survivor := a.members[:2], a.members[2]
+		a.suspendNode(survivor)
+		switch seed % 3 {
+		case 0:
+			a.addStudio(retired[0], "studio-4")
+			a.addStudio(retired[0], "studio-5")
+		case 1:
+			a.revokeStudio(retired[0], "studio-1")
+			a.revokeStudio(retired[0], "studio-2")
+		default:
+			a.addStudio(retired[0], "studio-1")
+		}
+		a.advanceTime(resumeTimeout)
+		a.requireWrites(retired...)
+		a.requireRecovery(survivor)
+		a.studios[0].isAsleep, a.studios[1].isAsleep = true, true
+		a.stopNodes(survivor)
+		a.startNodes(retired...)
+		a.requireWaitForStudios(retired...)
+		return a.simulation
+	})
+}
+
+// The old home knows only the first studio as a witness, which has not pinned the recovery.
+func TestOldHomeCountsTheLatestReportedWitnesses(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) *simulation {
+		a := newAdministrator(t, seed, 3, 300*time.Millisecond)
+		a.enrollStudios(1)
+		old, retired, survivor := a.members[1], a.members[:2], a.members[2]
+		a.copyDisks()
+		a.addStudio(old, "studio-2")
+		a.addStudio(old, "studio-3")
+		a.waitForWitnesses(a.members...)
+		a.suspendNode(survivor)
+		slices.Reverse(a.studios)
+		a.requireRecovery(survivor)
+		a.studios[0].isAsleep, a.studios[1].isAsleep = true, true
+		a.stopNodes(survivor)
+		old.fs, old.hasLostData = a.oldDisks[old], true
+		a.startNodes(retired...)
+		a.requireWaitForStudios(retired...)
+		return a.simulation
+	})
+}
+
+// The survivor stops at the first of the two steps that add witnesses, which it may or may not have stored.
+func TestQuorumOfOneSetOfWitnessesDoesNotSuffice(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) *simulation {
+		a := newAdministrator(t, seed, 3, 300*time.Millisecond)
+		a.enrollStudios(1)
+		retired, survivor := a.members[:2], a.members[2]
+		a.addStudio(retired[0], "studio-2")
+		a.addStudio(retired[0], "studio-3")
+		stepCount := a.counts["witness step"]
+		a.runUntil(resumeTimeout, func() bool { return a.counts["witness step"] > stepCount })
+		a.suspendNode(survivor)
+		a.requireRecovery(survivor)
+		for _, witness := range a.studios {
+			witness.isAsleep = !witness.isCutOff
+		}
+		a.stopNodes(survivor)
+		a.startNodes(retired...)
+		a.requireWaitForStudios(retired...)
+		return a.simulation
 	})
 }

@@ -125,7 +125,7 @@ func (n *node) startProcess() {
 		Logger:          s.newLogger(n.peer.Name),
 		Retention:       s.retention,
 		SuspensionDelay: s.suspensionDelay,
-		ListWitnesses:   p.listWitnesses,
+		GetWitnesses:    p.getWitnesses,
 		Random:          rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 	})
 	n.process, n.pausedUntil = p, 0

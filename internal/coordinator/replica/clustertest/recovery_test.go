@@ -16,8 +16,8 @@ import (
 const (
 	recoveryEpisodeCount    = 4
 	maxRecoveredMemberCount = 6
-	// maxCommandCount allows for late pings of the missing nodes, each of which makes a survivor refuse.
-	maxCommandCount = 50
+	// pingLifetime is how long a late ping makes its sender appear to run.
+	pingLifetime = 1600 * time.Millisecond
 )
 
 // Nodes fall behind, the membership changes, nodes are lost, and the administrator's command completes or is interrupted.
@@ -46,6 +46,8 @@ type administrator struct {
 	*scenario
 	usesSeveralHomes bool
 	recordedPlans    []protocol.RecoveryPlan
+	// isInterrupted reports that the latest command that has sealed a node was interrupted.
+	isInterrupted bool
 }
 
 func newAdministrator(t *testing.T, seed uint64, memberCount int, suspensionDelay time.Duration) *administrator {
@@ -190,7 +192,8 @@ func (a *administrator) runEpisode() {
 	isFenced := func(member *node) bool {
 		return member.process != nil && member.process.core.GetStatus().Log.IsFenced()
 	}
-	if slices.ContainsFunc(a.members, isFenced) {
+	// Only an interrupted command may need a repetition. After any other, every node must rejoin by itself.
+	if a.isInterrupted && slices.ContainsFunc(a.members, isFenced) {
 		a.runCommand(a.members, false)
 	}
 	a.restoreMembers()
@@ -221,8 +224,8 @@ func (a *administrator) leaveNodesBehind() {
 	behind := a.drawNodes(a.members, a.random.IntN(len(a.members)/2+1))
 	others := excludeNodes(a.members, behind)
 	a.separateNodes(behind, time.Hour, true, true)
-	if len(a.studios) > 0 && a.drawBernoulli(0.3) {
-		a.addStudio(others[0])
+	if len(a.studios) > 0 && a.drawBernoulli(0.6) {
+		a.changeStudios(others[0])
 	}
 	for range a.random.IntN(4) {
 		a.advanceTime(a.drawDuration(2 * time.Second))
@@ -281,26 +284,36 @@ func (n *node) hasMember(member *node) bool {
 	return isMember
 }
 
-// runCommand plays `cluster recover`, repeats it after a refusal, and reports whether it has made the survivors serve.
+// runCommand plays `cluster recover`, and reports whether it has made the survivors serve. A refusal fails the run, unless an event
+// that the simulation has seen explains it.
 func (a *administrator) runCommand(survivors []*node, isInterrupted bool) bool {
 	hasStatus := func(isMatch func(protocol.Status) bool) bool {
 		return slices.ContainsFunc(survivors, func(survivor *node) bool { return isMatch(survivor.process.core.GetStatus()) })
 	}
-	var err error
-	for range maxCommandCount {
+	hasLeader := func() bool { return hasStatus(func(status protocol.Status) bool { return status.LeaderName != "" }) }
+	for isRebuilt := false; ; {
 		a.advanceTime(resumeTimeout)
 		survivors = slices.DeleteFunc(slices.Clone(survivors), func(survivor *node) bool { return survivor.process == nil })
-		hasLeader := hasStatus(func(status protocol.Status) bool { return status.LeaderName != "" })
 		hasSeal := hasStatus(func(status protocol.Status) bool { return status.Log.IsFenced() })
-		if hasLeader && !hasSeal || !hasStatus(func(status protocol.Status) bool { return !status.HasNoData }) {
+		if hasLeader() && !hasSeal || !hasStatus(func(status protocol.Status) bool { return !status.HasNoData }) {
 			return false
 		}
-		plan := a.planRecovery(survivors, a.listHomeSeals(survivors))
-		if err = a.runPlan(plan, survivors, isInterrupted); err != nil {
-			a.recordEvent("recovery refused", err)
+		plan, planTime := a.planRecovery(survivors, a.listHomeSeals(survivors)), a.now
+		switch err := a.runPlan(plan, survivors, isInterrupted); {
+		case err == nil:
+		case a.network.lateArrivalTime > planTime-pingLifetime:
+			a.recordEvent("recovery refused after a late message", err)
 			continue
+		case errors.Is(err, errLogChanged) && hasSeal && !isRebuilt:
+			isRebuilt = true // The command plans again, once, from the logs that its seals have frozen.
+			continue
+		case !a.isInterrupted && a.runUntil(electionTimeout, hasLeader):
+			a.recordEvent("recovery refused for an election", err)
+			return false
+		default:
+			a.failRun("the command failed: %v", err)
 		}
-		if isInterrupted {
+		if a.isInterrupted = isInterrupted; isInterrupted {
 			a.recordEvent("recovery interrupted")
 			a.advanceTime(a.drawSkewedDuration(exchangeDuration))
 			a.stopNodes(a.drawNodes(survivors, a.random.IntN(2))...)
@@ -312,20 +325,27 @@ func (a *administrator) runCommand(survivors []*node, isInterrupted bool) bool {
 		a.requireWrites(slices.DeleteFunc(slices.Clone(survivors), func(other *node) bool { return !source.hasMember(other) })...)
 		return true
 	}
-	a.failRun("the command failed %d times: %v", maxCommandCount, err)
-	return false
 }
 
 func (a *administrator) runPlan(plan protocol.RecoveryPlan, survivors []*node, isInterrupted bool) error {
 	var steps []func() error
+	var rebuildErr error
 	for _, survivor := range survivors {
 		if !survivor.process.core.GetStatus().HasNoData {
-			steps = append(steps, func() error { return a.sealNode(survivor, plan) })
+			steps = append(steps, func() error {
+				err := a.sealNode(survivor, plan)
+				if a.isInterrupted = a.isInterrupted || err == nil; errors.Is(err, errLogChanged) {
+					rebuildErr, err = err, nil
+				}
+				return err
+			})
 		}
 	}
 	steps = append(steps, func() error {
-		a.recordedPlans = append(a.recordedPlans, plan)
-		return nil
+		if rebuildErr == nil {
+			a.recordedPlans = append(a.recordedPlans, plan)
+		}
+		return rebuildErr
 	}, func() error { return a.startPlan(plan, a.findNode(plan.Source.Name), survivors) })
 	if isInterrupted {
 		steps = steps[:1+a.random.IntN(len(steps))]

@@ -36,8 +36,8 @@ func TestRecoveryWarnsOfOneThatASurvivorNeverApplied(t *testing.T) {
 		if !(&administrator{scenario: s}).runCommand(survivors, false) {
 			s.failRun("the recovery did not complete")
 		}
-		if s.counts["loss announced"] == 0 {
-			s.failRun("with %d lost nodes, there is no warning", len(lost))
+		if hasWarned := s.counts["loss announced"] > 0; hasWarned != (len(lost) == 2) {
+			s.failRun("with %d lost nodes, the presence of a warning is %v", len(lost), hasWarned)
 		}
 		s.startNodes(lost...)
 		s.requireWrites(s.members...)

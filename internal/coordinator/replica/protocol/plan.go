@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -110,7 +111,11 @@ func BuildRecoveryPlan(survivors []LogSummary, homeSeals map[string][]Seal, now 
 	})...)
 	lastEpoch := findLastEpoch(survivors, seals)
 	plan.listMissingMembers(memberships)
-	plan.inheritSeals(seals, memberships[len(memberships)-1])
+	for _, seal := range seals {
+		if seal.isUnfinishedIn(memberships[len(memberships)-1]) {
+			plan.Seal.Inherit(seal)
+		}
+	}
 	plan.listRisks(memberships, lastEpoch > 0 && committed.Version < generationVersion)
 	plan.buildReplacement(committed)
 
@@ -167,19 +172,8 @@ func appendDistinct[Value comparable](values []Value, additions ...Value) []Valu
 	return values
 }
 
-// inheritSeals adds to p.Seal those of seals that are unfinished in last, the last membership in the log of Source.
-func (p *RecoveryPlan) inheritSeals(seals []Seal, last Membership) {
-	for _, seal := range seals {
-		if seal.isUnfinishedIn(last) {
-			p.Seal.Survivors = appendDistinct(p.Seal.Survivors, seal.Survivors...)
-			p.Seal.LastMixNumber = max(p.Seal.LastMixNumber, seal.LastMixNumber)
-			p.Seal.RollbackCount = max(p.Seal.RollbackCount, seal.RollbackCount)
-		}
-	}
-}
-
 // listRisks relies on this argument. The first committed entry that Source lacks either had a quorum in one of memberships,
-// without any survivor, or is the Replacement of an unfinished seal. A suspended voter was no part of that quorum, unless it
+// without any survivor, or among the voters of an unfinished seal. A suspended voter was no part of that quorum, unless it
 // is resuming in a later membership, or mayCountSuspended reports a recovery under protocol version 2.
 func (p *RecoveryPlan) listRisks(memberships []Membership, mayCountSuspended bool) {
 	isLostAndCounted := func(member Member) bool {
@@ -195,9 +189,10 @@ func (p *RecoveryPlan) listRisks(memberships []Membership, mayCountSuspended boo
 		p.Risks = append(p.Risks, fmt.Sprintf("no survivor has the committed entry %d of term %d", position.Index, position.Term))
 	}
 	var lostNames []string
-	for _, sealed := range p.Seal.Survivors {
-		if !p.isRetained(sealed.Name, sealed.ID) {
-			lostNames = appendDistinct(lostNames, sealed.Name)
+	for _, voters := range p.Seal.VoterSets {
+		names := slices.DeleteFunc(slices.Sorted(maps.Keys(voters)), func(name string) bool { return p.isRetained(name, voters[name]) })
+		if 2*len(names) > len(voters) {
+			lostNames = appendDistinct(lostNames, names...)
 		}
 	}
 	if len(lostNames) > 0 {
@@ -210,7 +205,7 @@ func (p *RecoveryPlan) listRisks(memberships []Membership, mayCountSuspended boo
 
 func (p *RecoveryPlan) buildReplacement(committed Membership) {
 	p.Replacement.Version = Version
-	members := committed.Members
+	members, voters := committed.Members, map[string]uint64{}
 	if _, isMember := committed.FindByName(p.Source.Name); !isMember {
 		source, _ := p.Source.Committed.FindByName(p.Source.Name)
 		members = append(slices.Clone(members), source)
@@ -227,8 +222,9 @@ func (p *RecoveryPlan) buildReplacement(committed Membership) {
 		default:
 			next = member
 		}
-		if p.Replacement.Members = append(p.Replacement.Members, next); next.ID != 0 {
-			p.Seal.Survivors = appendDistinct(p.Seal.Survivors, NodeID{Name: next.Name, ID: next.ID})
+		if p.Replacement.Members = append(p.Replacement.Members, next); next.IsVoter {
+			voters[next.Name] = next.ID
 		}
 	}
+	p.Seal.Inherit(Seal{VoterSets: []map[string]uint64{voters}})
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -54,7 +55,7 @@ func TestSuspendedVoterCountsAsLostIfItMayHaveVoted(t *testing.T) {
 	survivor := buildSummary("a", Position{2, 20}, "abC")
 	require.Empty(t, requirePlan(t, nil, survivor).Risks)
 
-	seal := Seal{Generation: Generation{Epoch: 7}, Survivors: []NodeID{{"c", 3}}}
+	seal := Seal{Generation: Generation{Epoch: 7}, VoterSets: []map[string]uint64{{"c": 3}}}
 	plan := requirePlan(t, []Seal{seal}, survivor, buildSummary("b", Position{2, 20}, "abC"))
 	require.Len(t, plan.Risks, 1)
 	require.Equal(t, []string{"c"}, plan.RetiredNames)
@@ -163,27 +164,27 @@ func TestEveryRecoveryRetiresTheMissingNodes(t *testing.T) {
 	require.Empty(t, plan.Risks)
 	require.Equal(t, []string{"b"}, plan.RetiredNames)
 	require.Equal(t, StageActive, plan.Replacement.Members[2].Stage)
-	require.Equal(t, Seal{Generation: Generation{Epoch: 1}, Survivors: []NodeID{{"a", 1}, {"c", 3}}}, plan.Seal)
+	require.Equal(t, Seal{Generation: Generation{Epoch: 1}, VoterSets: []map[string]uint64{{"a": 1, "c": 3}}}, plan.Seal)
 }
 
-func TestUnfinishedSealIsARiskIfItNamesALostNode(t *testing.T) {
+func TestUnfinishedSealIsARiskIfMostVotersAreLost(t *testing.T) {
 	first := requirePlan(t, nil, buildSummaries("abc", Position{2, 20}, "abcde")...)
-	for names, hasRisk := range map[string]bool{"abc": false, "abcde": false, "abd": true} {
+	for names, hasRisk := range map[string]bool{"abc": false, "abcde": false, "abd": false, "ade": true} {
 		survivors := buildSummaries(names, Position{2, 20}, "abcde")
 		require.Equal(t, hasRisk, len(requirePlan(t, []Seal{first.Seal}, survivors...).Risks) > 0, "%s, by the home's seal", names)
 		survivors[0].Seal = first.Seal
 		second := requirePlan(t, nil, survivors...)
 		require.Equal(t, hasRisk, len(second.Risks) > 0, "%s, by a survivor's seal", names)
-		require.Subset(t, second.Seal.Survivors, first.Seal.Survivors)
+		require.Subset(t, second.Seal.VoterSets, first.Seal.VoterSets)
 		require.Greater(t, second.Seal.Epoch, first.Seal.Epoch)
 
-		survivors[1] = buildSummary("b", Position{first.Term, 21}, "abc")
-		require.Empty(t, requirePlan(t, []Seal{first.Seal}, survivors...).Risks, "%s, once a log has reached the seal", names)
+		survivors[0] = buildSummary("a", Position{first.Term, 21}, "abc")
+		require.NotContains(t, fmt.Sprint(requirePlan(t, []Seal{first.Seal}, survivors...).Risks), "predates", "%s, once a log has reached the seal", names)
 	}
 }
 
 func TestSealOfAnotherClusterIsNoRisk(t *testing.T) {
-	homeSeals := map[string][]Seal{"another": {{Generation: Generation{Epoch: 7}, Survivors: []NodeID{{"c", 3}}}}}
+	homeSeals := map[string][]Seal{"another": {{Generation: Generation{Epoch: 7}, VoterSets: []map[string]uint64{{"c": 3}}}}}
 	plan, err := BuildRecoveryPlan(buildSummaries("ab", Position{2, 20}, "abc"), homeSeals, time.Time{})
 	require.NoError(t, err)
 	require.Empty(t, plan.Risks)
@@ -212,7 +213,7 @@ func TestClocksBehindTheLastEpochChooseDifferentEpochs(t *testing.T) {
 func TestLapsedSealCountsUntilAllMembersAreUpgraded(t *testing.T) {
 	for name, seal := range map[string]Seal{
 		"none":        {},
-		"waiver":      BuildLapsedSeal(0, nil),
+		"waiver":      BuildLapsedSeal(0),
 		"replacement": BuildLapsedSeal(7*termsPerEpoch, map[string]uint64{"b": 2}),
 	} {
 		survivor := buildSummary("a", Position{2, 20}, "abC")

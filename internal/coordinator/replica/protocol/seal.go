@@ -17,8 +17,9 @@ var ErrNotSealed = errors.New("the node is not sealed for this recovery; repeat 
 // Seal is a node's durable promise to serve no generation below its own, and to take no part in an earlier epoch.
 type Seal struct {
 	Generation
-	// Survivors may hold writes of Generation, or of an earlier seal that was unfinished. One with ID 0 is never retained.
-	Survivors []NodeID `json:"survivors,omitempty"`
+	// VoterSets hold Raft IDs by name. A majority of any set may hold writes of Generation, or of an earlier seal that was unfinished.
+	// A voter with ID 0 is never retained.
+	VoterSets []map[string]uint64 `json:"voter_sets,omitempty"`
 	// The mix numbers of those writes are at most RollbackCount skipped ranges above LastMixNumber.
 	LastMixNumber uint64 `json:"last_mix_number,omitempty"`
 	RollbackCount uint32 `json:"rollback_count,omitempty"`
@@ -27,22 +28,23 @@ type Seal struct {
 	IsLapsed bool `json:"is_lapsed,omitempty"`
 }
 
-// NodeID identifies a data directory.
-type NodeID struct {
-	Name string `json:"name"`
-	ID   uint64 `json:"id"`
-}
-
-// BuildLapsedSeal converts a plan of protocol version 2. term is 0 if it is unknown, and survivorIDs holds Raft IDs by name.
-func BuildLapsedSeal(term uint64, survivorIDs map[string]uint64) Seal {
-	seal := Seal{Generation: Generation{Epoch: max(getEpoch(term), 1)}, IsLapsed: true}
-	for _, name := range slices.Sorted(maps.Keys(survivorIDs)) {
-		seal.Survivors = append(seal.Survivors, NodeID{Name: name, ID: survivorIDs[name]})
-	}
+// BuildLapsedSeal converts a plan of protocol version 2. term is 0 if it is unknown.
+func BuildLapsedSeal(term uint64, voterSets ...map[string]uint64) Seal {
+	seal := Seal{Generation: Generation{Epoch: max(getEpoch(term), 1)}, VoterSets: voterSets, IsLapsed: true}
 	if IsRollbackBetween(0, term) {
 		seal.RollbackCount = 1
 	}
 	return seal
+}
+
+// Inherit makes the seal cover the writes that may have followed other.
+func (s *Seal) Inherit(other Seal) {
+	for _, voters := range other.VoterSets {
+		if !slices.ContainsFunc(s.VoterSets, func(known map[string]uint64) bool { return maps.Equal(known, voters) }) {
+			s.VoterSets = append(slices.Clip(s.VoterSets), voters)
+		}
+	}
+	s.LastMixNumber, s.RollbackCount = max(s.LastMixNumber, other.LastMixNumber), max(s.RollbackCount, other.RollbackCount)
 }
 
 // isUnfinishedIn reports whether the seal may have been followed by writes that a log with membership lacks.
@@ -137,9 +139,8 @@ func (c *Core) HandlePin(pinned Generation, signerName string) {
 	}
 	c.config.Logger.Warn("a client has seen a later generation of the cluster", "generation", pinned, "on", signerName)
 	c.dropFinishedSeal()
-	seal := c.seal
-	seal.Generation, seal.IsLapsed, seal.Survivors = pinned, false, append(slices.Clip(seal.Survivors), NodeID{Name: signerName})
-	seal.RollbackCount++
+	seal := Seal{Generation: pinned, VoterSets: []map[string]uint64{{signerName: 0}}, RollbackCount: c.seal.RollbackCount + 1}
+	seal.Inherit(c.seal)
 	c.storeSeal(seal)
 }
 

@@ -83,12 +83,10 @@ func (c *Core) GetStatus() Status {
 		CanServe: c.canServe(), IsRecovering: c.recovery.phase != phaseRecovered, HasNoData: c.last.Index == 0,
 		Incarnation: c.incarnation, LastTerm: c.last.Term, MembershipIndex: c.latestMembership.Position.Index, Log: c.summarizeLog(),
 		Degradation: c.health.degradation, IsDraining: c.isDraining(), IsKeepingUp: c.canServe() && c.health.lag.isKeepingUp(),
+		WitnessNonce: c.recovery.witnessNonce,
 	}
 	if status.IsRecovering {
 		status.WaitingFor = c.listAwaitedPeers()
-	}
-	if c.recovery.testimonies != nil {
-		status.WitnessNonce = c.recovery.witnessNonce
 	}
 	if status.Wait = c.describeWait(); c.latestMembership.Version >= generationVersion {
 		status.Generation = c.latestMembership.getGeneration()

@@ -3,6 +3,8 @@ package protocol
 import (
 	"fmt"
 	"strings"
+
+	"github.com/sketchmix/sketchmix/internal/generation"
 )
 
 // The values of Wait.Cause.
@@ -11,9 +13,6 @@ const (
 	WaitForWitnesses  = "witnesses"
 	WaitForGeneration = "generation"
 )
-
-// maxListedWitnessCount bounds the studios that a Wait names.
-const maxListedWitnessCount = 10
 
 // Wait describes why a node does not serve, if no timeout will change that. Otherwise it is zero.
 type Wait struct {
@@ -47,17 +46,18 @@ func (c *Core) describeWait() Wait {
 			"start the missing nodes, or if they are lost, run `sketchmix cluster recover`",
 		}
 	}
-	if count := c.countMissingTestimonies(); count > 0 {
-		studios := c.listSilentWitnesses()
-		if len(studios) > maxListedWitnessCount {
-			studios = append(studios[:maxListedWitnessCount], fmt.Sprintf("and %d more", len(studios)-maxListedWitnessCount))
-		}
-		return Wait{
-			WaitForWitnesses,
-			fmt.Sprintf("has restarted and waits for %s, or for %d more of %d studios to confirm that its history is current",
-				strings.Join(c.summarizeReports().silentNames, ", "), count, len(c.recovery.testimonies)),
-			fmt.Sprintf("start those nodes or the studios' agents (%s), or else run `sketchmix cluster recover`", strings.Join(studios, ", ")),
-		}
+	if c.recovery.witnessNonce == 0 {
+		return Wait{}
 	}
-	return Wait{}
+	missingCount, studios := c.recovery.witnesses.CountMissing(c.recovery.testimonies)
+	if missingCount == 0 {
+		return Wait{}
+	}
+	_, all := c.recovery.witnesses.CountMissing(nil)
+	return Wait{
+		WaitForWitnesses,
+		fmt.Sprintf("has restarted and waits for %s, or for %d more of %d studios to confirm that its history is current",
+			strings.Join(c.summarizeReports().silentNames, ", "), missingCount, len(all)),
+		fmt.Sprintf("start those nodes or the studios' agents (%s), or else run `sketchmix cluster recover`", generation.FormatStudios(studios)),
+	}
 }

@@ -4,11 +4,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/generation"
 )
 
 func newWitnessedNode(t *testing.T) restartedNode {
 	node := newRestartedNode(t, "abc")
-	node.config.ListWitnesses = func() []string { return []string{"milan", "oslo", "paris"} }
+	set := map[string]string{"milan": "key", "oslo": "key", "paris": "key"}
+	node.config.GetWitnesses = func() generation.Witnesses { return generation.Witnesses{Sets: [2]map[string]string{set, set}} }
 	return node
 }
 
@@ -17,18 +20,18 @@ func TestColdStartBesideASilentMemberNeedsMostWitnesses(t *testing.T) {
 	require.Zero(t, node.GetStatus().WitnessNonce, "before the last report")
 	node.receiveReport("b", 2, node.last, getMemberID("c"))
 	nonce := node.GetStatus().WitnessNonce
-	node.HandleTestimony("milan", Generation{}, nonce)
-	node.HandleTestimony("milan", Generation{}, nonce)
-	node.HandleTestimony("unknown", Generation{}, nonce)
-	node.HandleTestimony("oslo", Generation{}, nonce+1)
-	node.HandleTestimony("oslo", Generation{PromotionCount: 1}, nonce)
+	node.HandleTestimony("milan", "key", Generation{}, nonce)
+	node.HandleTestimony("milan", "key", Generation{}, nonce)
+	node.HandleTestimony("unknown", "key", Generation{}, nonce)
+	node.HandleTestimony("oslo", "key", Generation{}, nonce+1)
+	node.HandleTestimony("oslo", "key", Generation{PromotionCount: 1}, nonce)
 	node.advanceClock(10 * minuteTicks)
 	require.False(t, node.isVerified())
 	wait := node.GetStatus().Wait
 	require.Contains(t, wait.Description, "waits for c, or for 1 more of 3 studios")
 	require.Contains(t, wait.Remedy, "(oslo, paris), or else run `sketchmix cluster recover`")
 
-	node.HandleTestimony("paris", Generation{}, nonce)
+	node.HandleTestimony("paris", "key", Generation{}, nonce)
 	node.advanceClock(1)
 	require.True(t, node.isVerified())
 }

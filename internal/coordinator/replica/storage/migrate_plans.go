@@ -18,15 +18,14 @@ func (d *Disk) migrateAcceptedPlans() error {
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	seal := protocol.BuildLapsedSeal(0, nil)
+	seal := protocol.BuildLapsedSeal(0)
 	for _, name := range names {
 		accepted, err := d.readAcceptedPlan(name)
 		if err != nil {
 			return err
 		}
-		seal.Epoch, seal.Survivors = max(seal.Epoch, accepted.Epoch), append(seal.Survivors, accepted.Survivors...)
-		seal.LastMixNumber = max(seal.LastMixNumber, accepted.LastMixNumber)
-		seal.RollbackCount = max(seal.RollbackCount, accepted.RollbackCount)
+		seal.Epoch = max(seal.Epoch, accepted.Epoch)
+		seal.Inherit(accepted)
 	}
 	if d.log.seal.Generation == (protocol.Generation{}) { // A power loss can return the files after a later seal.
 		if err := d.log.appendTask(protocol.AppendTask{HardState: d.log.state.HardState, Seal: seal}); err != nil {
@@ -44,7 +43,7 @@ func (d *Disk) readAcceptedPlan(name string) (protocol.Seal, error) {
 	var term uint64
 	_, _ = fmt.Sscanf(name[strings.LastIndex(name, "-")+1:], "%d", &term)
 	if !strings.HasSuffix(name, ".json") {
-		return protocol.BuildLapsedSeal(term, nil), nil
+		return protocol.BuildLapsedSeal(term), nil
 	}
 	data, err := readFile(d.options.FS, d.options.joinPath(replicaName, name))
 	var stored struct {

@@ -28,7 +28,7 @@ func reopenAfterPowerLoss(t *testing.T, options *Options, tasks ...protocol.Appe
 func TestSealSurvivesPowerLossesAndNewSegments(t *testing.T) {
 	options := buildOptions(vfs.NewCrashableMem(), "/data")
 	createTestReplica(t, options)
-	seal := protocol.Seal{Generation: protocol.Generation{Epoch: 7}, Survivors: []protocol.NodeID{{Name: testName, ID: 1}}}
+	seal := protocol.Seal{Generation: protocol.Generation{Epoch: 7}, VoterSets: []map[string]uint64{{testName: 1}}}
 	require.Zero(t, reopenAfterPowerLoss(t, &options, protocol.AppendTask{Seal: seal}))
 	require.Equal(t, seal, reopenAfterPowerLoss(t, &options, protocol.AppendTask{Seal: seal, ShouldStartPurge: true}))
 	require.Equal(t, seal, reopenAfterPowerLoss(t, &options))
@@ -48,7 +48,7 @@ func TestAcceptedPlansOfVersion4BecomeALapsedSeal(t *testing.T) {
 			rewriteFile(t, options.FS, "/data/replica/accepted-replacement-1886908638035968.json", func(data []byte) []byte {
 				return bytes.Replace(data, []byte(`"node-2":2`), []byte(`"node-2":3`), 1)
 			})
-			expected.Survivors = []protocol.NodeID{{Name: "unknown nodes"}}
+			expected.VoterSets = []map[string]uint64{{"unknown nodes": 0}}
 		}
 		for range 2 {
 			require.Equal(t, expected, reopenAfterPowerLoss(t, &options))

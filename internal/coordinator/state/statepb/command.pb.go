@@ -75,6 +75,7 @@ type Command struct {
 	//	*Command_AddRevocationForks
 	//	*Command_CommitDecisions
 	//	*Command_RecordPin
+	//	*Command_AdvanceWitnesses
 	//	*Command_AddDepositKeys
 	//	*Command_RecordDelivery
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
@@ -445,6 +446,15 @@ func (x *Command) GetRecordPin() *PinnedGeneration {
 	return nil
 }
 
+func (x *Command) GetAdvanceWitnesses() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AdvanceWitnesses); ok {
+			return x.AdvanceWitnesses
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetAddDepositKeys() *v1.AddDepositKeysRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_AddDepositKeys); ok {
@@ -591,6 +601,11 @@ type Command_RecordPin struct {
 	RecordPin *PinnedGeneration `protobuf:"bytes,140,opt,name=record_pin,json=recordPin,proto3,oneof"`
 }
 
+type Command_AdvanceWitnesses struct {
+	// The step that the witnesses take, if it is their next. Every member must have stored the previous one.
+	AdvanceWitnesses uint64 `protobuf:"varint,141,opt,name=advance_witnesses,json=advanceWitnesses,proto3,oneof"`
+}
+
 type Command_AddDepositKeys struct {
 	AddDepositKeys *v1.AddDepositKeysRequest `protobuf:"bytes,61,opt,name=add_deposit_keys,json=addDepositKeys,proto3,oneof"`
 }
@@ -658,6 +673,8 @@ func (*Command_AddRevocationForks) isCommand_Operation() {}
 func (*Command_CommitDecisions) isCommand_Operation() {}
 
 func (*Command_RecordPin) isCommand_Operation() {}
+
+func (*Command_AdvanceWitnesses) isCommand_Operation() {}
 
 func (*Command_AddDepositKeys) isCommand_Operation() {}
 
@@ -1908,7 +1925,7 @@ var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescr
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x14api/v1/deposit.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\xb5\x13\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x14api/v1/deposit.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\xe5\x13\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
 	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x12\x1a\n" +
@@ -1961,7 +1978,8 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x14add_revocation_forks\x185 \x01(\v2#.sketchmix.state.v1.RevocationForksH\x00R\x12addRevocationForks\x12Q\n" +
 	"\x10commit_decisions\x18< \x01(\v2$.sketchmix.v1.CommitDecisionsRequestH\x00R\x0fcommitDecisions\x12F\n" +
 	"\n" +
-	"record_pin\x18\x8c\x01 \x01(\v2$.sketchmix.state.v1.PinnedGenerationH\x00R\trecordPin\x12O\n" +
+	"record_pin\x18\x8c\x01 \x01(\v2$.sketchmix.state.v1.PinnedGenerationH\x00R\trecordPin\x12.\n" +
+	"\x11advance_witnesses\x18\x8d\x01 \x01(\x04H\x00R\x10advanceWitnesses\x12O\n" +
 	"\x10add_deposit_keys\x18= \x01(\v2#.sketchmix.v1.AddDepositKeysRequestH\x00R\x0eaddDepositKeys\x12J\n" +
 	"\x0frecord_delivery\x18> \x01(\v2\x1f.sketchmix.v1.GetDepositRequestH\x00R\x0erecordDeliveryB\v\n" +
 	"\toperationB\x10\n" +
@@ -2213,6 +2231,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_AddRevocationForks)(nil),
 		(*Command_CommitDecisions)(nil),
 		(*Command_RecordPin)(nil),
+		(*Command_AdvanceWitnesses)(nil),
 		(*Command_AddDepositKeys)(nil),
 		(*Command_RecordDelivery)(nil),
 	}

@@ -325,6 +325,15 @@ func (m *Command_RecordPin) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_AdvanceWitnesses) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_AdvanceWitnesses)(nil)
+	}
+	r := new(Command_AdvanceWitnesses)
+	r.AdvanceWitnesses = m.AdvanceWitnesses
+	return r
+}
+
 func (m *Command_AddDepositKeys) CloneVT() isCommand_Operation {
 	if m == nil {
 		return (*Command_AddDepositKeys)(nil)
@@ -1601,6 +1610,20 @@ func (m *Command_RecordPin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_AdvanceWitnesses) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AdvanceWitnesses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdvanceWitnesses))
+	i--
+	dAtA[i] = 0x8
+	i--
+	dAtA[i] = 0xe8
 	return len(dAtA) - i, nil
 }
 func (m *Upload) MarshalVT() (dAtA []byte, err error) {
@@ -3133,6 +3156,15 @@ func (m *Command_RecordPin) SizeVT() (n int) {
 		l = m.RecordPin.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Command_AdvanceWitnesses) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.AdvanceWitnesses))
 	return n
 }
 func (m *Upload) SizeVT() (n int) {
@@ -5087,6 +5119,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Command_RecordPin{RecordPin: v}
 			}
 			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdvanceWitnesses", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operation = &Command_AdvanceWitnesses{AdvanceWitnesses: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9322,6 +9374,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &Command_RecordPin{RecordPin: v}
 			}
 			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdvanceWitnesses", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operation = &Command_AdvanceWitnesses{AdvanceWitnesses: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

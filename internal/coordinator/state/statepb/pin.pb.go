@@ -27,8 +27,10 @@ type PinnedGeneration struct {
 	RestoreSequence uint64                 `protobuf:"varint,1,opt,name=restore_sequence,json=restoreSequence,proto3" json:"restore_sequence,omitempty"`
 	Epoch           uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	PromotionCount  uint64                 `protobuf:"varint,3,opt,name=promotion_count,json=promotionCount,proto3" json:"promotion_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// See state.FormatWitnessKey.
+	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinnedGeneration) Reset() {
@@ -82,71 +84,23 @@ func (x *PinnedGeneration) GetPromotionCount() uint64 {
 	return 0
 }
 
-// WitnessRecord makes an enrolled studio a witness of restarts.
-type WitnessRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         *PinnedGeneration      `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
-	Latest        *PinnedGeneration      `protobuf:"bytes,2,opt,name=latest,proto3" json:"latest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WitnessRecord) Reset() {
-	*x = WitnessRecord{}
-	mi := &file_internal_coordinator_state_statepb_pin_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WitnessRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WitnessRecord) ProtoMessage() {}
-
-func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_pin_proto_msgTypes[1]
+func (x *PinnedGeneration) GetKey() string {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.Key
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
-func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_pin_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *WitnessRecord) GetFirst() *PinnedGeneration {
-	if x != nil {
-		return x.First
-	}
-	return nil
-}
-
-func (x *WitnessRecord) GetLatest() *PinnedGeneration {
-	if x != nil {
-		return x.Latest
-	}
-	return nil
+	return ""
 }
 
 var File_internal_coordinator_state_statepb_pin_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_state_statepb_pin_proto_rawDesc = "" +
 	"\n" +
-	",internal/coordinator/state/statepb/pin.proto\x12\x12sketchmix.state.v1\"|\n" +
+	",internal/coordinator/state/statepb/pin.proto\x12\x12sketchmix.state.v1\"\x8e\x01\n" +
 	"\x10PinnedGeneration\x12)\n" +
 	"\x10restore_sequence\x18\x01 \x01(\x04R\x0frestoreSequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
-	"\x0fpromotion_count\x18\x03 \x01(\x04R\x0epromotionCount\"\x89\x01\n" +
-	"\rWitnessRecord\x12:\n" +
-	"\x05first\x18\x01 \x01(\v2$.sketchmix.state.v1.PinnedGenerationR\x05first\x12<\n" +
-	"\x06latest\x18\x02 \x01(\v2$.sketchmix.state.v1.PinnedGenerationR\x06latestBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
+	"\x0fpromotion_count\x18\x03 \x01(\x04R\x0epromotionCount\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03keyBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
 
 var (
 	file_internal_coordinator_state_statepb_pin_proto_rawDescOnce sync.Once
@@ -160,19 +114,16 @@ func file_internal_coordinator_state_statepb_pin_proto_rawDescGZIP() []byte {
 	return file_internal_coordinator_state_statepb_pin_proto_rawDescData
 }
 
-var file_internal_coordinator_state_statepb_pin_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_coordinator_state_statepb_pin_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_internal_coordinator_state_statepb_pin_proto_goTypes = []any{
 	(*PinnedGeneration)(nil), // 0: sketchmix.state.v1.PinnedGeneration
-	(*WitnessRecord)(nil),    // 1: sketchmix.state.v1.WitnessRecord
 }
 var file_internal_coordinator_state_statepb_pin_proto_depIdxs = []int32{
-	0, // 0: sketchmix.state.v1.WitnessRecord.first:type_name -> sketchmix.state.v1.PinnedGeneration
-	0, // 1: sketchmix.state.v1.WitnessRecord.latest:type_name -> sketchmix.state.v1.PinnedGeneration
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // [0:0] is the sub-list for method output_type
+	0, // [0:0] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_pin_proto_init() }
@@ -186,7 +137,7 @@ func file_internal_coordinator_state_statepb_pin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_state_statepb_pin_proto_rawDesc), len(file_internal_coordinator_state_statepb_pin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,7 +56,9 @@ type Globals struct {
 	// The models whose last piece has not arrived. Feature level 3.
 	PartialModels []*PartialModel `protobuf:"bytes,30,rep,name=partial_models,json=partialModels,proto3" json:"partial_models,omitempty"`
 	// See CommitPoint.generation. Feature level 4.
-	Generation    uint64 `protobuf:"fixed64,40,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"fixed64,40,opt,name=generation,proto3" json:"generation,omitempty"`
+	// See generation.Witnesses. Feature level 4.
+	WitnessStep   uint64 `protobuf:"varint,140,opt,name=witness_step,json=witnessStep,proto3" json:"witness_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,13 @@ func (x *Globals) GetPartialModels() []*PartialModel {
 func (x *Globals) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Globals) GetWitnessStep() uint64 {
+	if x != nil {
+		return x.WitnessStep
 	}
 	return 0
 }
@@ -430,8 +439,11 @@ type StudioRecord struct {
 	// The studio has a CommittedLog. Nothing clears it. Feature level 4.
 	HasCommitted bool `protobuf:"varint,30,opt,name=has_committed,json=hasCommitted,proto3" json:"has_committed,omitempty"`
 	// See CommitPoint.is_reported.
-	IsReported bool           `protobuf:"varint,31,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
-	Witness    *WitnessRecord `protobuf:"bytes,140,opt,name=witness,proto3" json:"witness,omitempty"`
+	IsReported bool              `protobuf:"varint,31,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	Pin        *PinnedGeneration `protobuf:"bytes,141,opt,name=pin,proto3" json:"pin,omitempty"`
+	// Its keys in the two sets of generation.Witnesses. Empty if a set lacks the studio.
+	OlderWitnessKey string `protobuf:"bytes,142,opt,name=older_witness_key,json=olderWitnessKey,proto3" json:"older_witness_key,omitempty"`
+	NewerWitnessKey string `protobuf:"bytes,143,opt,name=newer_witness_key,json=newerWitnessKey,proto3" json:"newer_witness_key,omitempty"`
 	// When its deposits are next checked for expiry. 0 if and only if it has none.
 	NextDepositSweepMs uint64 `protobuf:"varint,32,opt,name=next_deposit_sweep_ms,json=nextDepositSweepMs,proto3" json:"next_deposit_sweep_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -566,11 +578,25 @@ func (x *StudioRecord) GetIsReported() bool {
 	return false
 }
 
-func (x *StudioRecord) GetWitness() *WitnessRecord {
+func (x *StudioRecord) GetPin() *PinnedGeneration {
 	if x != nil {
-		return x.Witness
+		return x.Pin
 	}
 	return nil
+}
+
+func (x *StudioRecord) GetOlderWitnessKey() string {
+	if x != nil {
+		return x.OlderWitnessKey
+	}
+	return ""
+}
+
+func (x *StudioRecord) GetNewerWitnessKey() string {
+	if x != nil {
+		return x.NewerWitnessKey
+	}
+	return ""
 }
 
 func (x *StudioRecord) GetNextDepositSweepMs() uint64 {
@@ -1264,7 +1290,7 @@ var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescri
 
 const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x14api/v1/deposit.proto\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\x8c\a\n" +
+	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x14api/v1/deposit.proto\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\xb0\a\n" +
 	"\aGlobals\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\bsettings\x18\x02 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12&\n" +
@@ -1290,7 +1316,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x0epartial_models\x18\x1e \x03(\v2 .sketchmix.state.v1.PartialModelR\rpartialModels\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x06R\n" +
-	"generation\"Y\n" +
+	"generation\x12\"\n" +
+	"\fwitness_step\x18\x8c\x01 \x01(\x04R\vwitnessStep\"Y\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1b\n" +
 	"\tafter_mix\x18\x02 \x01(\x04R\bafterMix\x12\x19\n" +
@@ -1303,7 +1330,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xef\x05\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xcc\x06\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1321,9 +1348,11 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x11sharing_change_id\x18\x16 \x01(\x06R\x0fsharingChangeId\x12#\n" +
 	"\rhas_committed\x18\x1e \x01(\bR\fhasCommitted\x12\x1f\n" +
 	"\vis_reported\x18\x1f \x01(\bR\n" +
-	"isReported\x12<\n" +
-	"\awitness\x18\x8c\x01 \x01(\v2!.sketchmix.state.v1.WitnessRecordR\awitness\x121\n" +
-	"\x15next_deposit_sweep_ms\x18  \x01(\x04R\x12nextDepositSweepMs\"\x94\x05\n" +
+	"isReported\x127\n" +
+	"\x03pin\x18\x8d\x01 \x01(\v2$.sketchmix.state.v1.PinnedGenerationR\x03pin\x12+\n" +
+	"\x11older_witness_key\x18\x8e\x01 \x01(\tR\x0folderWitnessKey\x12+\n" +
+	"\x11newer_witness_key\x18\x8f\x01 \x01(\tR\x0fnewerWitnessKey\x121\n" +
+	"\x15next_deposit_sweep_ms\x18  \x01(\x04R\x12nextDepositSweepMsJ\x06\b\x8c\x01\x10\x8d\x01\"\x94\x05\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
@@ -1421,7 +1450,7 @@ var file_internal_coordinator_state_statepb_record_proto_goTypes = []any{
 	(*v1.Studio)(nil),        // 15: sketchmix.v1.Studio
 	(*Invite)(nil),           // 16: sketchmix.state.v1.Invite
 	(*ClientEpoch)(nil),      // 17: sketchmix.state.v1.ClientEpoch
-	(*WitnessRecord)(nil),    // 18: sketchmix.state.v1.WitnessRecord
+	(*PinnedGeneration)(nil), // 18: sketchmix.state.v1.PinnedGeneration
 	(*v1.MixSpec)(nil),       // 19: sketchmix.v1.MixSpec
 	(*v1.MixStatus)(nil),     // 20: sketchmix.v1.MixStatus
 	(*v1.MixUsage)(nil),      // 21: sketchmix.v1.MixUsage
@@ -1437,7 +1466,7 @@ var file_internal_coordinator_state_statepb_record_proto_depIdxs = []int32{
 	15, // 6: sketchmix.state.v1.StudioRecord.studio:type_name -> sketchmix.v1.Studio
 	16, // 7: sketchmix.state.v1.StudioRecord.invitation:type_name -> sketchmix.state.v1.Invite
 	17, // 8: sketchmix.state.v1.StudioRecord.epochs:type_name -> sketchmix.state.v1.ClientEpoch
-	18, // 9: sketchmix.state.v1.StudioRecord.witness:type_name -> sketchmix.state.v1.WitnessRecord
+	18, // 9: sketchmix.state.v1.StudioRecord.pin:type_name -> sketchmix.state.v1.PinnedGeneration
 	19, // 10: sketchmix.state.v1.MixRecord.spec:type_name -> sketchmix.v1.MixSpec
 	20, // 11: sketchmix.state.v1.MixRecord.status:type_name -> sketchmix.v1.MixStatus
 	10, // 12: sketchmix.state.v1.MixRecord.slots:type_name -> sketchmix.state.v1.Slot

@@ -43,6 +43,7 @@ func (m *Globals) CloneVT() *Globals {
 	r.IsErasingUnsealedRows = m.IsErasingUnsealedRows
 	r.UnsealedErasureCount = m.UnsealedErasureCount
 	r.Generation = m.Generation
+	r.WitnessStep = m.WitnessStep
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -155,7 +156,9 @@ func (m *StudioRecord) CloneVT() *StudioRecord {
 	r.SharingChangeId = m.SharingChangeId
 	r.HasCommitted = m.HasCommitted
 	r.IsReported = m.IsReported
-	r.Witness = m.Witness.CloneVT()
+	r.Pin = m.Pin.CloneVT()
+	r.OlderWitnessKey = m.OlderWitnessKey
+	r.NewerWitnessKey = m.NewerWitnessKey
 	r.NextDepositSweepMs = m.NextDepositSweepMs
 	if rhs := m.RedeemedFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -442,6 +445,13 @@ func (m *Globals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WitnessStep != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessStep))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Generation != 0 {
 		i -= 8
@@ -778,8 +788,26 @@ func (m *StudioRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Witness != nil {
-		size, err := m.Witness.MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.NewerWitnessKey) > 0 {
+		i -= len(m.NewerWitnessKey)
+		copy(dAtA[i:], m.NewerWitnessKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NewerWitnessKey)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xfa
+	}
+	if len(m.OlderWitnessKey) > 0 {
+		i -= len(m.OlderWitnessKey)
+		copy(dAtA[i:], m.OlderWitnessKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OlderWitnessKey)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf2
+	}
+	if m.Pin != nil {
+		size, err := m.Pin.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -788,7 +816,7 @@ func (m *StudioRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x8
 		i--
-		dAtA[i] = 0xe2
+		dAtA[i] = 0xea
 	}
 	if m.NextDepositSweepMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextDepositSweepMs))
@@ -1593,6 +1621,9 @@ func (m *Globals) SizeVT() (n int) {
 	if m.Generation != 0 {
 		n += 10
 	}
+	if m.WitnessStep != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WitnessStep))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1715,8 +1746,16 @@ func (m *StudioRecord) SizeVT() (n int) {
 	if m.NextDepositSweepMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextDepositSweepMs))
 	}
-	if m.Witness != nil {
-		l = m.Witness.SizeVT()
+	if m.Pin != nil {
+		l = m.Pin.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.OlderWitnessKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.NewerWitnessKey)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2461,6 +2500,25 @@ func (m *Globals) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Generation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessStep", wireType)
+			}
+			m.WitnessStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessStep |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3219,9 +3277,9 @@ func (m *StudioRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 140:
+		case 141:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Pin", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3248,12 +3306,76 @@ func (m *StudioRecord) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Witness == nil {
-				m.Witness = &WitnessRecord{}
+			if m.Pin == nil {
+				m.Pin = &PinnedGeneration{}
 			}
-			if err := m.Witness.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Pin.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 142:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OlderWitnessKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OlderWitnessKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 143:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewerWitnessKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewerWitnessKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5318,6 +5440,25 @@ func (m *Globals) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Generation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessStep", wireType)
+			}
+			m.WitnessStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessStep |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6079,9 +6220,9 @@ func (m *StudioRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 140:
+		case 141:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Pin", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6108,12 +6249,84 @@ func (m *StudioRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Witness == nil {
-				m.Witness = &WitnessRecord{}
+			if m.Pin == nil {
+				m.Pin = &PinnedGeneration{}
 			}
-			if err := m.Witness.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Pin.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 142:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OlderWitnessKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.OlderWitnessKey = stringValue
+			iNdEx = postIndex
+		case 143:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewerWitnessKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.NewerWitnessKey = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
