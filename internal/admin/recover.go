@@ -90,7 +90,7 @@ func (c *Client) findLeaderlessSurvivors(ctx context.Context) ([]survivor, error
 		if err := c.checkCertificates(survivors); err != nil {
 			return nil, err
 		}
-		if !slices.ContainsFunc(survivors, survivor.hasLeader) || hasUnfinishedSeal(survivors) {
+		if !slices.ContainsFunc(survivors, survivor.hasLeader) || slices.ContainsFunc(survivors, survivor.isFenced) {
 			return survivors, nil
 		}
 		c.reportProgress("Checking that the leader has a quorum.")
@@ -109,19 +109,9 @@ func (c *Client) findLeaderlessSurvivors(ctx context.Context) ([]survivor, error
 
 func (s survivor) hasLeader() bool { return s.status.GetReplica().GetLeader() != "" }
 
-// hasUnfinishedSeal reports whether a survivor is sealed for a generation that no survivor can tell it of.
-func hasUnfinishedSeal(survivors []survivor) bool {
-	var latest protocol.LogSummary
-	for _, node := range survivors {
-		summary, _ := node.decodeSummary() // A node of an older release has no seal.
-		if latest.Committed.Position.IsBefore(summary.Committed.Position) {
-			latest.Committed = summary.Committed
-		}
-		if summary.IsFenced() && latest.Seal.IsBefore(summary.Seal.Generation) {
-			latest.Seal = summary.Seal
-		}
-	}
-	return latest.IsFenced()
+func (s survivor) isFenced() bool {
+	summary, _ := s.decodeSummary() // A node of an older release has no seal.
+	return summary.IsFenced()
 }
 
 // checkCertificates refuses a recovery while a certificate of the home or a survivor makes running nodes appear stopped.

@@ -104,34 +104,51 @@ func (c *Client) sealNodes(ctx context.Context, nodes []pki.Node, request *apiv1
 	return changeCount.Load() > 0, err
 }
 
-// waitForSurvivors returns once every survivor that keeps its data serves, or once one has served for leaderTimeout. The others
-// are sealed, so they cannot serve the earlier history. It fails if the survivors have no leader for that long.
+// waitForSurvivors returns once every survivor that keeps its data serves. After leaderTimeout it suffices that one serves and the
+// others have learned of the recovery. It fails if the survivors have no leader for that long.
 func (c *Client) waitForSurvivors(ctx context.Context, plan *RecoveryPlan) error {
 	retained := slices.DeleteFunc(slices.Clone(plan.nodes), func(node pki.Node) bool {
 		member, _ := protocol.Membership{Members: plan.Replacement.Members}.FindByName(node.Name)
 		return member.ID == 0
 	})
 	for deadline := time.Now().Add(leaderTimeout); ; {
-		var waits []string
-		hasLeader := false
-		for i, status := range c.probeNodes(ctx, retained, c.credentials.GetNodeClientTLS) {
-			if hasLeader = hasLeader || status.GetReplica().GetLeader() != ""; !status.GetCanServe() || status.GetTerm() <= plan.Term {
-				waits = append(waits, retained[i].Name+" "+describeWait(status))
-			} else {
-				c.pool.PreferAddress(retained[i].ClientAddress)
-			}
-		}
-		isServing, isOverdue := len(waits) < len(retained), time.Now().After(deadline)
-		if len(waits) == 0 || isServing && isOverdue {
+		progress := c.summarizeProgress(retained, c.probeNodes(ctx, retained, c.credentials.GetNodeClientTLS), plan.Term)
+		isOverdue, waits := time.Now().After(deadline), strings.Join(progress.waits, "; ")
+		if progress.isComplete(isOverdue) {
 			return nil
-		} else if hasLeader && !isServing {
+		} else if progress.hasLeader && !progress.isServing {
 			deadline = time.Now().Add(leaderTimeout) // A survivor may be copying a snapshot.
 		}
-		c.reportProgress("Waiting: %s.", strings.Join(waits, "; "))
+		c.reportProgress("Waiting: %s.", waits)
 		if isOverdue || clock.Sleep(ctx, recoveryPollInterval) != nil {
-			return fmt.Errorf("%s; check that the survivors run and reach each other's peer ports", strings.Join(waits, "; "))
+			return fmt.Errorf("%s; check that the survivors run and reach each other's peer ports", waits)
 		}
 	}
+}
+
+type recoveryProgress struct {
+	// waits has a sentence for each survivor that does not serve.
+	waits                                []string
+	hasLeader, isServing, hasUnawareNode bool
+}
+
+func (p recoveryProgress) isComplete(isOverdue bool) bool {
+	return len(p.waits) == 0 || isOverdue && p.isServing && !p.hasUnawareNode
+}
+
+// summarizeProgress evaluates the status of each of nodes, which is nil without an answer, after the start of a recovery in term.
+func (c *Client) summarizeProgress(nodes []pki.Node, statuses []*apiv1.NodeStatus, term uint64) (progress recoveryProgress) {
+	for i, status := range statuses {
+		progress.hasLeader = progress.hasLeader || status.GetReplica().GetLeader() != ""
+		progress.hasUnawareNode = progress.hasUnawareNode || status == nil || survivor{status: status}.isFenced()
+		if status.GetCanServe() && status.GetTerm() > term {
+			progress.isServing = true
+			c.pool.PreferAddress(nodes[i].ClientAddress)
+		} else {
+			progress.waits = append(progress.waits, nodes[i].Name+" "+describeWait(status))
+		}
+	}
+	return progress
 }
 
 // callNodes calls all nodes at once, and returns the first error.

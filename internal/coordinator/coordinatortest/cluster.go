@@ -34,6 +34,8 @@ type Cluster struct {
 	Directory string
 	Nodes     []pki.Node
 	Admin     *admin.Client
+	// ConfigureNode, if set, changes the configuration of each node that starts later.
+	ConfigureNode func(name string, config *coordinator.Config)
 
 	t testing.TB
 	// config lacks the fields that StartNode sets.
@@ -122,6 +124,9 @@ func (c *Cluster) StartNode(name string) {
 	stopped := make(chan error, 1)
 	config := c.config
 	config.Home, config.Listen, config.Logger, config.Release = c.GetHome(name), c.openListener, logger, "test"
+	if c.ConfigureNode != nil {
+		c.ConfigureNode(name, &config)
+	}
 	go func() {
 		defer close(stopped)
 		stopped <- coordinator.Run(ctx, config)
