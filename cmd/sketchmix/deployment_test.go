@@ -101,7 +101,7 @@ func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 
 func TestDemoServesBothPagesAndRestartsKilledProcessesUntilInterrupted(t *testing.T) {
 	t.Parallel()
-	shell := newShell(t, "exec sketchmix demo --serve")
+	shell := newShell(t, "exec sketchmix demo --serve --quick")
 	output, err := shell.StdoutPipe()
 	require.NoError(t, err)
 	shell.Stderr = t.Output()

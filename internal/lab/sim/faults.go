@@ -88,10 +88,10 @@ func (s *Simulation) recordFault(fault *scenario.Fault, target string) *faultRec
 
 // countRounds counts the rounds of all mixes as their requesters last reported them.
 func (s *Simulation) countRounds() (committedCount, openCount int) {
-	for _, mix := range s.listProgress() {
-		committedCount += int(mix.Status.GetVersion())
-		state := mix.Status.GetState()
-		if (state == apiv1.MixState_MIX_STATE_RUNNING || state == apiv1.MixState_MIX_STATE_WAITING) && !mix.Status.GetHasFinishedRounds() {
+	for _, status := range s.listStatuses() {
+		committedCount += int(status.GetVersion())
+		state := status.GetState()
+		if (state == apiv1.MixState_MIX_STATE_RUNNING || state == apiv1.MixState_MIX_STATE_WAITING) && !status.GetHasFinishedRounds() {
 			openCount++
 		}
 	}

@@ -21,26 +21,19 @@ import (
 // coordinatorPollInterval is how often the coordinator is asked about a mix whose requester never returns.
 const coordinatorPollInterval = 2 * time.Second
 
-// MixProgress is the state of one mix as its requester last reported it.
-type MixProgress struct {
-	// Status is nil until the mix has been created.
-	Status            *apiv1.MixStatus
-	PlannedRoundCount uint32
-}
-
 // FormatProgressCounts summarizes any number of mixes in one line.
-func FormatProgressCounts(mixes []MixProgress) string {
+func FormatProgressCounts(statuses []*apiv1.MixStatus) string {
 	var roundCount uint32
 	var endedCount, waitingCount int
-	for _, mix := range mixes {
-		roundCount += mix.Status.GetVersion()
-		if state := mix.Status.GetState(); state.IsFinal() {
+	for _, status := range statuses {
+		roundCount += status.GetVersion()
+		if state := status.GetState(); state.IsFinal() {
 			endedCount++
 		} else if state == apiv1.MixState_MIX_STATE_WAITING {
 			waitingCount++
 		}
 	}
-	return fmt.Sprintf("%d of %d mixes ended, %d waiting, %d rounds committed", endedCount, len(mixes), waitingCount, roundCount)
+	return fmt.Sprintf("%d of %d mixes ended, %d waiting, %d rounds committed", endedCount, len(statuses), waitingCount, roundCount)
 }
 
 // mixTracker follows one mix of the scenario.
@@ -65,13 +58,13 @@ func (s *Simulation) newMixTracker(mixIndex int) *mixTracker {
 	return tracker
 }
 
-func (s *Simulation) listProgress() []MixProgress {
-	progress := make([]MixProgress, len(s.mixes))
+// listStatuses returns each mix's status as its requester last reported it, or nil until the mix has been created.
+func (s *Simulation) listStatuses() []*apiv1.MixStatus {
+	statuses := make([]*apiv1.MixStatus, len(s.mixes))
 	for i, mix := range s.mixes {
-		latest := mix.latest.Load()
-		progress[i] = MixProgress{Status: latest.GetMix().GetStatus(), PlannedRoundCount: latest.GetPlannedRoundCount()}
+		statuses[i] = mix.latest.Load().GetMix().GetStatus()
 	}
-	return progress
+	return statuses
 }
 
 // runMix requests the mix at its time, whatever the load, and returns when it has ended or ctx ends.

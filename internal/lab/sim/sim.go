@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
@@ -54,7 +55,7 @@ type Config struct {
 	// Progress receives one line per fault, and one line of FormatProgress per ProgressInterval if it has changed.
 	Progress         io.Writer
 	ProgressInterval time.Duration
-	FormatProgress   func(mixes []MixProgress) string
+	FormatProgress   func(statuses []*apiv1.MixStatus) string
 	// BeforeStop, if set, is called after every mix has ended, while the processes still run.
 	BeforeStop func(ctx context.Context, simulation *Simulation) error
 }
@@ -215,7 +216,7 @@ func (s *Simulation) runTimedPart(ctx, timedCtx context.Context, fail context.Ca
 	backgroundGroup.Go(func() { s.killWorkers(activeCtx) })
 	var previousLine string
 	printProgress := func() {
-		if line := s.config.FormatProgress(s.listProgress()); line != previousLine {
+		if line := s.config.FormatProgress(s.listStatuses()); line != previousLine {
 			previousLine = line
 			s.printEvent("%s", line)
 		}

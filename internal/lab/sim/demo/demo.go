@@ -1,30 +1,38 @@
-// Package demo runs a small consortium through a leader failure and draws a sheet of the resulting blends.
+// Package demo runs a small consortium: through a leader failure to a sheet of blends, or with its pages until it is stopped.
 package demo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lab/freehand"
 	"github.com/sketchmix/sketchmix/internal/lab/sim"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
-	"github.com/sketchmix/sketchmix/internal/outputfile"
+	"github.com/sketchmix/sketchmix/internal/training"
 )
-
-// SheetName is the name of the sheet in the output directory.
-const SheetName = "sheet.png"
 
 const (
 	// seed gives the three studios styles that are easy to tell apart at 16×16 pixels.
 	seed       = 1
 	photoCount = 10
-	timeout    = 10 * time.Minute
+	timeout    = 20 * time.Minute
+	// colorImageSize selects the model that draws real photos.
+	colorImageSize = 256
 )
+
+var studioIDs = []string{"paris", "lagos", "seoul"}
+
+// colorStyles holds the style of package freehand of each studio.
+var colorStyles = []string{"fineliner", "hatch", "wash"}
 
 // Config describes a demo.
 type Config struct {
@@ -33,11 +41,9 @@ type Config struct {
 	OutputDirectory string
 	// Output receives the progress and the summary.
 	Output io.Writer
-	// ServesPages keeps the consortium running until the context ends. The demo then writes no report and no history.
-	ServesPages bool
 }
 
-func newScenario() *scenario.Scenario {
+func (c Config) newSimulation() sim.Config {
 	consortium := &scenario.Scenario{
 		Name: "demo", Seed: seed, CoordinatorNodes: 3,
 		Mixes: []scenario.Mix{
@@ -45,53 +51,96 @@ func newScenario() *scenario.Scenario {
 			{Requester: "lagos", Weights: map[string]float64{"lagos": 0.5, "seoul": 0.5}},
 			{Requester: "seoul", Weights: map[string]float64{"seoul": 0.4, "paris": 0.3, "lagos": 0.3}},
 		},
-		Faults: []scenario.Fault{{Action: scenario.ActionKill, Target: scenario.TargetLeader, AfterRounds: 9, DurationSeconds: new(2.0)}},
 	}
-	for _, id := range []string{"paris", "lagos", "seoul"} {
+	for _, id := range studioIDs {
 		consortium.Studios = append(consortium.Studios, scenario.Studio{
-			ID: id, Pairs: 2000, Workstations: 1, ComputeSlots: 2, ComputeSlowdown: 1, UplinkKbps: 1000, DownlinkKbps: 8000, RoundTripMs: 80,
+			ID: id, Pairs: 2000, Workstations: 1, ComputeSlots: 3, ComputeSlowdown: 1, UplinkKbps: 1000, DownlinkKbps: 8000, RoundTripMs: 80,
 		})
 	}
-	return consortium
+	return sim.Config{
+		Scenario: consortium, Executable: c.Executable, OutputDirectory: c.OutputDirectory, Timeout: timeout,
+		Progress: c.Output, ProgressInterval: 100 * time.Millisecond, FormatProgress: formatStages,
+	}
 }
 
-// Run runs the demo, and returns the sheet's path. It fails unless every mix completed and the history verified.
-func Run(ctx context.Context, config Config) (sheetPath string, err error) {
-	consortium := newScenario()
-	sheetPath = filepath.Join(config.OutputDirectory, SheetName)
-	introduction := "Starting 3 coordinator nodes and 3 studios, each with its own drawn sketches behind a 1 Mbps uplink.\n"
+func (c Config) printIntroduction(consortium *scenario.Scenario, imageSize int) error {
+	text := fmt.Sprintf("Starting 3 coordinator nodes and 3 studios behind 1 Mbps uplinks. Each studio learns its style from drawn\n"+
+		"pairs of %d pixels, and deposits its discriminator. Then each requests a mix:\n", imageSize)
 	for i, mix := range consortium.Mixes {
-		introduction += fmt.Sprintf("  mix %d: %s\n", i, formatWeights(consortium, mix))
+		text += fmt.Sprintf("  mix %d: %s\n", i, formatWeights(consortium, mix))
 	}
-	if _, err := io.WriteString(config.Output, introduction); err != nil {
+	_, err := io.WriteString(c.Output, text)
+	return err
+}
+
+// Run requests the mixes while the leader crashes and one studio is paused, and returns the path of their sheet. It fails
+// unless every mix completed and the history verified.
+func Run(ctx context.Context, config Config) (sheetPath string, err error) {
+	simulation := config.newSimulation()
+	simulation.Scenario.Faults = []scenario.Fault{
+		{Action: scenario.ActionPause, Target: "seoul", DurationSeconds: new(3.0)},
+		{Action: scenario.ActionKill, Target: scenario.TargetLeader, DurationSeconds: new(2.0)},
+	}
+	simulation.BeforeStop = func(ctx context.Context, running *sim.Simulation) (err error) {
+		sheetPath, err = writeSheet(ctx, running, simulation.Scenario, filepath.Join(config.OutputDirectory, SheetName))
+		return err
+	}
+	if err := config.printIntroduction(simulation.Scenario, sim.ImageSize); err != nil {
 		return "", err
 	}
-	isServing := false
-	report, err := sim.Run(ctx, sim.Config{
-		Scenario: consortium, Executable: config.Executable, OutputDirectory: config.OutputDirectory, Timeout: timeout,
-		Progress: config.Output, ProgressInterval: 400 * time.Millisecond, FormatProgress: formatProgressBars,
-		BeforeStop: func(ctx context.Context, simulation *sim.Simulation) (err error) {
-			if sheetPath, err = writeSheet(ctx, simulation, consortium, sheetPath); err != nil || !config.ServesPages {
-				return err
-			}
-			isServing = true
-			return servePages(ctx, config, simulation)
-		},
-	})
-	if isServing && ctx.Err() != nil {
-		return sheetPath, nil
-	}
+	report, err := sim.Run(ctx, simulation)
 	if err != nil {
 		return "", err
 	}
-	if err := report.WriteSummary(config.Output); err != nil {
-		return "", err
-	}
-	if err := report.FindFailure(); err != nil {
+	if err := errors.Join(report.WriteSummary(config.Output), report.FindFailure()); err != nil {
 		return "", err
 	}
 	_, err = fmt.Fprintf(config.Output, "The history verifies. Open %s to see the styles and their blends.\n", sheetPath)
 	return sheetPath, err
+}
+
+// Serve keeps the consortium running until ctx ends, and writes no report and no history. Unless isQuick, the studios
+// train the model that draws real photos.
+func Serve(ctx context.Context, config Config, isQuick bool) (err error) {
+	simulation, imageSize := config.newSimulation(), colorImageSize
+	if isQuick {
+		imageSize = sim.ImageSize
+	}
+	if err := config.printIntroduction(simulation.Scenario, imageSize); err != nil {
+		return err
+	}
+	if !isQuick {
+		if simulation.DataDirectory, err = os.MkdirTemp("", "sketchmix-demo-"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(simulation.DataDirectory)) }()
+		if err := writeColorPairs(ctx, simulation.DataDirectory); err != nil {
+			return err
+		}
+	}
+	isServing := false
+	simulation.BeforeStop = func(ctx context.Context, running *sim.Simulation) error {
+		isServing = true
+		return servePages(ctx, config, running, imageSize)
+	}
+	report, err := sim.Run(ctx, simulation)
+	switch {
+	case isServing && ctx.Err() != nil:
+		return nil
+	case err != nil:
+		return err
+	}
+	return report.FindFailure()
+}
+
+// writeColorPairs writes the smallest usable data sets, because the length of a teacher's training grows with their size.
+func writeColorPairs(ctx context.Context, dataDirectory string) error {
+	stylesByDirectory := map[string]string{}
+	for i, id := range studioIDs {
+		stylesByDirectory[filepath.Join(dataDirectory, id)] = colorStyles[i]
+	}
+	ctx = training.WithThreadCount(ctx, runtime.GOMAXPROCS(0))
+	return freehand.WriteDrawnPairs(ctx, stylesByDirectory, dataset.MinPairCount, colorImageSize, seed)
 }
 
 func formatWeights(consortium *scenario.Scenario, mix scenario.Mix) string {
@@ -102,44 +151,16 @@ func formatWeights(consortium *scenario.Scenario, mix scenario.Mix) string {
 	return strings.Join(shares, " + ")
 }
 
-func formatProgressBars(mixes []sim.MixProgress) string {
-	var bars []string
-	for i, mix := range mixes {
-		stage := "rounds"
-		if mix.Status.GetState().IsFinal() {
-			stage = "ended"
-		} else if mix.Status.GetHasFinishedRounds() {
-			stage = "generator"
+func formatStages(statuses []*apiv1.MixStatus) string {
+	var stages []string
+	for i, status := range statuses {
+		stage := "requested"
+		if status.GetState().IsFinal() {
+			stage = status.GetState().GetName()
+		} else if status.GetHasFinishedRounds() {
+			stage = "averaged"
 		}
-		committedCount := min(mix.Status.GetVersion(), mix.PlannedRoundCount)
-		bar := strings.Repeat("#", int(committedCount)) + strings.Repeat(".", int(mix.PlannedRoundCount-committedCount))
-		bars = append(bars, fmt.Sprintf("mix %d [%s] %-9s", i, bar, stage))
+		stages = append(stages, fmt.Sprintf("mix %d %-9s", i, stage))
 	}
-	return strings.TrimSpace(strings.Join(bars, " "))
-}
-
-// writeSheet shows photos that are in no training set, each studio's own sketches of them, and each mix's output.
-func writeSheet(ctx context.Context, simulation *sim.Simulation, consortium *scenario.Scenario, path string) (string, error) {
-	garments := simulation.GetDrawnStudio(consortium.Studios[0].ID).RenderEvaluationGarments(photoCount, sim.ImageSize)
-	var photos []uint8
-	for _, garment := range garments {
-		photos = append(photos, garment.Photo...)
-	}
-	rows := []dataset.SheetRow{dataset.NewPhotoRow("new photos", photos)}
-	random := rand.New(rand.NewPCG(seed, 0))
-	for _, studio := range consortium.Studios {
-		var sketches []uint8
-		for _, garment := range garments {
-			sketches = append(sketches, simulation.GetDrawnStudio(studio.ID).Style.RenderSketch(garment, random)...)
-		}
-		rows = append(rows, dataset.NewSketchRow("own style of "+studio.ID, sketches))
-	}
-	for i, mix := range consortium.Mixes {
-		sketches, err := simulation.DrawPixels(ctx, i, photos)
-		if err != nil {
-			return "", fmt.Errorf("draw with mix %d: %w", i, err)
-		}
-		rows = append(rows, dataset.NewSketchRow("mix: "+formatWeights(consortium, mix), sketches))
-	}
-	return outputfile.WriteContactSheet(path, rows, sim.ImageSize, photoCount)
+	return strings.TrimSpace(strings.Join(stages, "  "))
 }

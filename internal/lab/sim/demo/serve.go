@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/admin/dashboard"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lab/freehand"
 	"github.com/sketchmix/sketchmix/internal/lab/sim"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
 	"github.com/sketchmix/sketchmix/internal/outputfile"
@@ -19,9 +21,9 @@ import (
 )
 
 // servePages prints the links of each studio's page and of the dashboard, and restarts killed processes until ctx ends.
-func servePages(ctx context.Context, config Config, simulation *sim.Simulation) error {
+func servePages(ctx context.Context, config Config, simulation *sim.Simulation, imageSize int) error {
 	photoDirectory := filepath.Join(config.OutputDirectory, "photos")
-	if err := writePhotos(simulation, photoDirectory); err != nil {
+	if err := writePhotos(simulation, photoDirectory, imageSize); err != nil {
 		return err
 	}
 	var supervisors sync.WaitGroup
@@ -48,7 +50,7 @@ func servePages(ctx context.Context, config Config, simulation *sim.Simulation) 
 	}
 	return dashboard.Serve(ctx, 0, simulation.Consortium.Admin.GetClusterStatus, func(link string) {
 		fmt.Fprintf(config.Output, "%s\n  administrator's dashboard  %s\nKill a process to watch the recovery: %s\n"+
-			"%s has photos to drop in. Press Ctrl-C to stop, which deletes the demo's mixes.\n",
+			"Drop a garment photo on a page; %s has examples. Press Ctrl-C to stop, which deletes the demo's mixes.\n",
 			text, link, strings.Join(processes, " "), photoDirectory)
 	})
 }
@@ -58,13 +60,18 @@ func describePage(studio *consortium.Studio) (string, error) {
 	return fmt.Sprintf("\n  designer's page of %-7s %s", studio.Target, web.FormatSignInLink(url, token)), err
 }
 
-func writePhotos(simulation *sim.Simulation, directory string) error {
+func writePhotos(simulation *sim.Simulation, directory string, imageSize int) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	for i, garment := range simulation.GetDrawnStudio(simulation.Consortium.Studios[0].Target).RenderEvaluationGarments(photoCount, sim.ImageSize) {
+	const exampleCount = 3
+	random := rand.New(rand.NewPCG(seed+1, 0))
+	for i, garment := range simulation.GetDrawnStudio(studioIDs[0]).RenderEvaluationGarments(exampleCount, sim.ImageSize) {
+		if imageSize == colorImageSize {
+			garment.Photo = freehand.DrawPhoto(imageSize, random)
+		}
 		var encoded bytes.Buffer
-		if err := dataset.WritePhoto(&encoded, garment.Photo, sim.ImageSize); err != nil {
+		if err := dataset.WritePhoto(&encoded, garment.Photo, imageSize); err != nil {
 			return err
 		}
 		if _, err := outputfile.WritePNG(filepath.Join(directory, fmt.Sprintf("garment-%02d.png", i+1)), encoded.Bytes()); err != nil {
