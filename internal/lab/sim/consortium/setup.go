@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/gan"
 )
 
 // setupPollInterval separates the reads of an agent's status during the setup.
@@ -33,7 +35,14 @@ func (c *Consortium) setUpStudios(ctx, networkCtx context.Context) error {
 		err = c.trainStudios(ctx, networkCtx)
 	}
 	if err == nil {
-		err = c.applyToStudios(ctx, len(c.Studios), func(ctx context.Context, studio *Studio) error { return studio.shareStyles(ctx) })
+		err = c.applyToStudios(ctx, len(c.Studios), func(ctx context.Context, studio *Studio) error {
+			if err := studio.shareStyles(ctx); err != nil || c.config.IsCold || c.config.SyntheticDeltaBytes > 0 {
+				return err
+			}
+			return studio.waitForStatus(ctx, func(status *apiv1.AgentStatus) bool {
+				return status.GetIsReady() && hasAllDeposits(status, len(c.Studios)-1)
+			})
+		})
 	}
 	if err != nil || c.Manifest != nil || len(c.Studios) == 0 {
 		return err
@@ -92,6 +101,22 @@ func (c *Consortium) trainStudios(ctx, networkCtx context.Context) error {
 		}
 		return trainFromCache()
 	})
+}
+
+// hasAllDeposits reports whether each of partnerCount studios can use each shared style without the agent.
+func hasAllDeposits(status *apiv1.AgentStatus, partnerCount int) bool {
+	if model, isBuiltIn := gan.GetConfig(status.GetModels()[0]); !isBuiltIn || !model.HasDeposits {
+		return true
+	}
+	for _, style := range status.GetStyles() {
+		isDeposited := slices.ContainsFunc(status.GetDeposits(), func(deposit *apiv1.StyleDeposit) bool {
+			return deposit.GetStyle() == style.GetName() && deposit.GetIsCurrent() && int(deposit.GetKeyCount()) >= partnerCount
+		})
+		if style.GetSharing().GetIsSharedWithAll() && style.GetRevision() != 0 && !isDeposited {
+			return false
+		}
+	}
+	return true
 }
 
 // waitForStatus fails if the agent reports a problem first.
