@@ -68,14 +68,14 @@ func writeDataSets(t *testing.T, directory string, pairCount int) {
 	}
 }
 
-func TestMixesCompleteAfterLeaderKill(t *testing.T) {
+func TestLiveRoundsCompleteAfterLeaderKill(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	writeDataSets(t, directory, 2*dataset.MinPairCount)
 	require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(2, 0).RenderPairs(2, sim.ImageSize)))
 	report, output, err := runSimulation(t, directory,
 		`{"at_s": 0, "after_rounds": 4, "action": "kill", "target": "coordinator:leader", "duration_s": 1},
-		 {"at_s": 3600, "action": "kill", "target": "c"}`, "--data", "data", "--photos", "photos")
+		 {"at_s": 3600, "action": "kill", "target": "c"}`, "--data", "data", "--photos", "photos", "--model", "sketch16-v2")
 	require.NoError(t, err, output)
 
 	require.Len(t, report.Mixes, 2)

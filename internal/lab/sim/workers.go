@@ -8,6 +8,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/process"
 )
 
@@ -34,8 +35,11 @@ func (s *Simulation) killWorkers(ctx context.Context) {
 	report.ProcessCount = len(workers)
 	killCount := int(math.Round(s.config.KilledWorkerFraction * float64(len(workers))))
 	plannedRoundCount := float64(len(s.mixes)) * float64(admin.CountRounds(s.Consortium.Manifest))
+	if model, isBuiltIn := gan.GetConfig(s.Consortium.Manifest.GetName()); isBuiltIn && model.HasDeposits {
+		plannedRoundCount = float64(len(s.mixes))
+	}
 	for _, index := range rand.New(rand.NewPCG(uint64(s.config.Scenario.Seed), 0)).Perm(len(workers))[:killCount] {
-		dueRoundCount := int(lastKillProgress * plannedRoundCount * float64(report.KilledCount+1) / float64(killCount))
+		dueRoundCount := int(math.Ceil(lastKillProgress * plannedRoundCount * float64(report.KilledCount+1) / float64(killCount)))
 		for committedCount, _ := s.countRounds(); committedCount < dueRoundCount; committedCount, _ = s.countRounds() {
 			if clock.SleepUntil(ctx, time.Now().Add(roundPollInterval)) != nil {
 				return
