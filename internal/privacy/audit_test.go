@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -74,12 +75,18 @@ func (a *audit) isExplained(source string, field protoreflect.FieldDescriptor, v
 	switch kind := field.Kind(); {
 	case kind == protoreflect.MessageKind || field.FullName() == "sketchmix.v1.Tensor.shape":
 		return true
+	case field.FullName() == "sketchmix.state.v1.PinnedGeneration.key" || strings.HasSuffix(string(field.Name()), "_witness_key"):
+		return len(value.String()) == len(state.FormatWitnessKey(make([]byte, sha256.Size)))
+	case field.FullName() == "sketchmix.v1.Share.style":
+		return value.String() == "bridal" // A request names the requester's style, also a private one.
+	case field.FullName() == "sketchmix.v1.MixUsage.reusing_mixes":
+		return value.List().Len() == 1
 	case source == sourceState && field.Parent().Name() == "MixUsage" && field.IsList():
 		return kind == protoreflect.Uint64Kind && value.List().Len() == a.memberCount
 	case field.FullName() == "sketchmix.v1.PauseMixesRequest.mixes":
 		return value.List().Len() == 1 // An audit covers one mix.
 	case field.Name() == "ids":
-		const maxRecordCount = 8 // A studio's join, its first scan and a few commands. The IDs are random.
+		const maxRecordCount = 16 // A studio's join, its first scan, its pinned keys and a few commands. The IDs are random.
 		return value.List().Len() <= maxRecordCount
 	case kind == protoreflect.BytesKind && (field.Parent().Name() == "DecisionDigests" || field.Parent().Name() == "StyleDigest"):
 		return len(value.Bytes()) <= sha256.Size
