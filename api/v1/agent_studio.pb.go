@@ -43,9 +43,11 @@ type LocalStyle struct {
 	FileProblemCount uint32         `protobuf:"varint,9,opt,name=file_problem_count,json=fileProblemCount,proto3" json:"file_problem_count,omitempty"`
 	FileProblems     []*FileProblem `protobuf:"bytes,10,rep,name=file_problems,json=fileProblems,proto3" json:"file_problems,omitempty"`
 	// Two or more if the pairs form clearly different groups, and otherwise none. Only ListStyles fills them, for an owner.
-	Groups        []*StyleGroup `protobuf:"bytes,11,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Groups []*StyleGroup `protobuf:"bytes,11,rep,name=groups,proto3" json:"groups,omitempty"`
+	// What the one-time training lost of the style's drawings, if its verdict is poor. The style can still be mixed.
+	QualityProblem string `protobuf:"bytes,30,opt,name=quality_problem,json=qualityProblem,proto3" json:"quality_problem,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LocalStyle) Reset() {
@@ -153,6 +155,13 @@ func (x *LocalStyle) GetGroups() []*StyleGroup {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *LocalStyle) GetQualityProblem() string {
+	if x != nil {
+		return x.QualityProblem
+	}
+	return ""
 }
 
 type FileProblem struct {
@@ -910,7 +919,7 @@ var File_api_v1_agent_studio_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/v1/agent_studio.proto\x12\fsketchmix.v1\x1a\x13api/v1/studio.proto\"\xa5\x03\n" +
+	"\x19api/v1/agent_studio.proto\x12\fsketchmix.v1\x1a\x13api/v1/studio.proto\"\xce\x03\n" +
 	"\n" +
 	"LocalStyle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -926,7 +935,8 @@ const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\x12file_problem_count\x18\t \x01(\rR\x10fileProblemCount\x12>\n" +
 	"\rfile_problems\x18\n" +
 	" \x03(\v2\x19.sketchmix.v1.FileProblemR\ffileProblems\x120\n" +
-	"\x06groups\x18\v \x03(\v2\x18.sketchmix.v1.StyleGroupR\x06groups\"9\n" +
+	"\x06groups\x18\v \x03(\v2\x18.sketchmix.v1.StyleGroupR\x06groups\x12'\n" +
+	"\x0fquality_problem\x18\x1e \x01(\tR\x0equalityProblem\"9\n" +
 	"\vFileProblem\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"u\n" +

@@ -112,6 +112,9 @@ func printStyles(output io.Writer, response *apiv1.ListStylesResponse) error {
 	var notes []string
 	for _, style := range response.GetStyles() {
 		name := formatStyleName(style.GetName())
+		if style.GetQualityProblem() != "" {
+			notes = append(notes, fmt.Sprintf("Style %s is poor. %s", name, style.GetQualityProblem()))
+		}
 		rows = append(rows, []any{
 			name, style.GetPairCount(), formatRevision(style.GetRevision()), enrollment.DescribeSharing(style.GetSharing()),
 			cmp.Or(style.GetProblem(), style.GetActivity(), "ready"),

@@ -126,6 +126,11 @@ func TestStyleThatWasNotLearnedIsReportedAsPoor(t *testing.T) {
 	require.NoError(t, dataset.WritePairs(filepath.Join(data, "incoming", "dots"), pairs))
 	require.NoError(t, os.Rename(filepath.Join(data, "incoming"), filepath.Join(data, dataset.StylesDirectory)))
 
+	coordinatortest.WaitUntil(t, "the owner is told before any mix", func() bool {
+		return strings.Contains(designer.requireSuccess("studio", "events"), "a/dots: The style was learned poorly")
+	})
+	require.Contains(t, designer.requireSuccess("studio", "status"), "Style dots is poor. ")
+
 	designer.requireSuccess("mix", "create", "--with", "a/dots", "--id", "dots", "--wait")
 	require.Regexp(t, `(?s)The result is poor: .*for a/dots, .*Generator +stored .*, poor\n`,
 		designer.requireSuccess("mix", "status", "dots"))

@@ -26,6 +26,7 @@ const (
 	kindStyleDelivered    = "style_delivered"
 	kindStudioDropped     = "studio_dropped"
 	kindStyleChanged      = "style_changed"
+	kindStylePoor         = "style_poor"
 	kindProblem           = "problem"
 	kindProblemResolved   = "problem_resolved"
 	kindDisconnected      = "disconnected"
@@ -44,6 +45,8 @@ type Condition struct {
 	IsReady bool
 	// Revisions holds the revision of each usable style.
 	Revisions map[string]uint64
+	// QualityProblems holds the verdict of each trained style, which is empty for a good one.
+	QualityProblems map[string]string
 }
 
 type waitingMix struct {
@@ -268,5 +271,21 @@ func (d *Detector) compareCondition(now time.Time, condition Condition) (events 
 		d.reported.Revisions = map[string]uint64{}
 	}
 	maps.Copy(d.reported.Revisions, condition.Revisions)
+	d.compareQuality(condition.QualityProblems, addEvent)
 	return events
+}
+
+// compareQuality reports each new verdict of a poor style. A style that is in training keeps its reported verdict.
+func (d *Detector) compareQuality(problems map[string]string, addEvent func(kind, message string)) {
+	if d.reported.QualityProblems == nil {
+		d.reported.QualityProblems = map[string]string{}
+	}
+	for _, style := range slices.Sorted(maps.Keys(problems)) {
+		if problem := problems[style]; problem == "" {
+			delete(d.reported.QualityProblems, style)
+		} else if problem != d.reported.QualityProblems[style] {
+			d.reported.QualityProblems[style] = problem
+			addEvent(kindStylePoor, apiv1.FormatLabel(&apiv1.Share{Studio: d.studio, Style: style})+": "+problem)
+		}
+	}
 }

@@ -53,7 +53,12 @@ func (s *Server) runEventLoop(ctx context.Context) error {
 		session := s.mixes.GetSessionStatus()
 		condition := events.Condition{
 			Problems: append(s.listProblems(), s.listBackupProblems()...), IsConnected: session.IsConnected, Revisions: map[string]uint64{},
-			IsReady: s.compute.IsReady() && session.HasSynchronized,
+			IsReady: s.compute.IsReady() && session.HasSynchronized, QualityProblems: map[string]string{},
+		}
+		for _, style := range s.compute.Styles.ListStyles() {
+			if style.Revision != 0 {
+				condition.QualityProblems[style.Name] = style.QualityProblem
+			}
 		}
 		for _, style := range s.listStyleNames() {
 			if revision := s.compute.Styles.GetLatestRevision(style); revision != 0 {

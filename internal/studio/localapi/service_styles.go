@@ -100,6 +100,7 @@ func (s *Server) listStyles() (listed []*apiv1.LocalStyle) {
 			Sharing: policy.ExtractStyle(sharing, status.Name), SharingTag: policy.ComputeTag(sharing, status.Name),
 			Description: descriptions[status.Name], Problem: strings.ToValidUTF8(status.Problem, "?"),
 			Activity: status.Progress.Describe(), FileProblemCount: uint32(len(status.Holds) + len(status.FileProblems)),
+			QualityProblem: status.QualityProblem,
 		}
 		for _, problem := range slices.Concat(status.Holds[:min(len(status.Holds), maxHoldCount)],
 			status.FileProblems[:min(len(status.FileProblems), maxFileProblemCount)]) {

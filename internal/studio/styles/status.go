@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -48,9 +49,11 @@ type Status struct {
 	// ImageSize is that of the largest model for which the files have enough pixels. It is 0 until a scan has found a pair.
 	ImageSize int
 	// Problem says why the style cannot train.
-	Problem  string
-	Progress Progress
-	// FileProblems lists the files that are skipped or suspect, and the warnings of the one-time training.
+	Problem string
+	// QualityProblem is the verdict of the one-time training of Revision, if that is poor.
+	QualityProblem string
+	Progress       Progress
+	// FileProblems lists the files that are skipped or suspect.
 	FileProblems []dataset.Problem
 	// Holds lists the photos and directories that belong to another style, and how to release them.
 	Holds []dataset.Problem
@@ -101,11 +104,7 @@ func (v *view) describeStyle(target *style) Status {
 		status.PairCount, status.DistinctSketchCount = len(imported.index.Entries), imported.index.DistinctSketchCount
 		status.DefaultModel = imported.defaultModel
 		if base := v.findBase(imported.defaultModel, target.name); base != nil {
-			status.Revision = base.GetRevision()
-			for _, warning := range base.Result.GetWarnings() {
-				status.FileProblems = append(status.FileProblems,
-					dataset.Problem{Path: ".", Reason: fmt.Sprintf("style %s: %s", formatStyleName(target.name), warning)})
-			}
+			status.Revision, status.QualityProblem = base.GetRevision(), strings.Join(base.Result.GetWarnings(), " ")
 		}
 		status.FileProblems = slices.Concat(status.FileProblems, imported.index.Problems, imported.index.Warnings)
 	} else if target.snapshot != nil {

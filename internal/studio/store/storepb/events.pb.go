@@ -87,9 +87,11 @@ type ReportedCondition struct {
 	// The numbers of the mixes whose current wait has had its event.
 	WaitingMixes []uint64 `protobuf:"varint,4,rep,packed,name=waiting_mixes,json=waitingMixes,proto3" json:"waiting_mixes,omitempty"`
 	// The reported message of each problem, by its source.
-	Problems      map[string]string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems map[string]string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The reported quality problem of each poor style.
+	QualityProblems map[string]string `protobuf:"bytes,6,rep,name=quality_problems,json=qualityProblems,proto3" json:"quality_problems,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReportedCondition) Reset() {
@@ -153,6 +155,13 @@ func (x *ReportedCondition) GetWaitingMixes() []uint64 {
 func (x *ReportedCondition) GetProblems() map[string]string {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *ReportedCondition) GetQualityProblems() map[string]string {
+	if x != nil {
+		return x.QualityProblems
 	}
 	return nil
 }
@@ -228,17 +237,21 @@ const file_internal_studio_store_storepb_events_proto_rawDesc = "" +
 	"*internal/studio/store/storepb/events.proto\x12\x16sketchmix.studio.store\x1a\x19api/v1/agent_studio.proto\x1a+internal/studio/store/storepb/records.proto\"s\n" +
 	"\x05Event\x12/\n" +
 	"\x05event\x18\x01 \x01(\v2\x19.sketchmix.v1.StudioEventR\x05event\x129\n" +
-	"\x06record\x18\x02 \x01(\v2!.sketchmix.studio.store.MixRecordR\x06record\"\xa3\x03\n" +
+	"\x06record\x18\x02 \x01(\v2!.sketchmix.studio.store.MixRecordR\x06record\"\xd2\x04\n" +
 	"\x11ReportedCondition\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12'\n" +
 	"\x0fis_disconnected\x18\x02 \x01(\bR\x0eisDisconnected\x12V\n" +
 	"\trevisions\x18\x03 \x03(\v28.sketchmix.studio.store.ReportedCondition.RevisionsEntryR\trevisions\x12#\n" +
 	"\rwaiting_mixes\x18\x04 \x03(\x04R\fwaitingMixes\x12S\n" +
-	"\bproblems\x18\x05 \x03(\v27.sketchmix.studio.store.ReportedCondition.ProblemsEntryR\bproblems\x1a<\n" +
+	"\bproblems\x18\x05 \x03(\v27.sketchmix.studio.store.ReportedCondition.ProblemsEntryR\bproblems\x12i\n" +
+	"\x10quality_problems\x18\x06 \x03(\v2>.sketchmix.studio.store.ReportedCondition.QualityProblemsEntryR\x0fqualityProblems\x1a<\n" +
 	"\x0eRevisionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a;\n" +
 	"\rProblemsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +
+	"\x14QualityProblemsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x01\n" +
 	"\tHookState\x12\x1f\n" +
@@ -259,27 +272,29 @@ func file_internal_studio_store_storepb_events_proto_rawDescGZIP() []byte {
 	return file_internal_studio_store_storepb_events_proto_rawDescData
 }
 
-var file_internal_studio_store_storepb_events_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_studio_store_storepb_events_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_studio_store_storepb_events_proto_goTypes = []any{
 	(*Event)(nil),             // 0: sketchmix.studio.store.Event
 	(*ReportedCondition)(nil), // 1: sketchmix.studio.store.ReportedCondition
 	(*HookState)(nil),         // 2: sketchmix.studio.store.HookState
 	nil,                       // 3: sketchmix.studio.store.ReportedCondition.RevisionsEntry
 	nil,                       // 4: sketchmix.studio.store.ReportedCondition.ProblemsEntry
-	(*v1.StudioEvent)(nil),    // 5: sketchmix.v1.StudioEvent
-	(*MixRecord)(nil),         // 6: sketchmix.studio.store.MixRecord
+	nil,                       // 5: sketchmix.studio.store.ReportedCondition.QualityProblemsEntry
+	(*v1.StudioEvent)(nil),    // 6: sketchmix.v1.StudioEvent
+	(*MixRecord)(nil),         // 7: sketchmix.studio.store.MixRecord
 }
 var file_internal_studio_store_storepb_events_proto_depIdxs = []int32{
-	5, // 0: sketchmix.studio.store.Event.event:type_name -> sketchmix.v1.StudioEvent
-	6, // 1: sketchmix.studio.store.Event.record:type_name -> sketchmix.studio.store.MixRecord
+	6, // 0: sketchmix.studio.store.Event.event:type_name -> sketchmix.v1.StudioEvent
+	7, // 1: sketchmix.studio.store.Event.record:type_name -> sketchmix.studio.store.MixRecord
 	3, // 2: sketchmix.studio.store.ReportedCondition.revisions:type_name -> sketchmix.studio.store.ReportedCondition.RevisionsEntry
 	4, // 3: sketchmix.studio.store.ReportedCondition.problems:type_name -> sketchmix.studio.store.ReportedCondition.ProblemsEntry
-	5, // 4: sketchmix.studio.store.HookState.failed_events:type_name -> sketchmix.v1.StudioEvent
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 4: sketchmix.studio.store.ReportedCondition.quality_problems:type_name -> sketchmix.studio.store.ReportedCondition.QualityProblemsEntry
+	6, // 5: sketchmix.studio.store.HookState.failed_events:type_name -> sketchmix.v1.StudioEvent
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_studio_store_storepb_events_proto_init() }
@@ -294,7 +309,7 @@ func file_internal_studio_store_storepb_events_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_studio_store_storepb_events_proto_rawDesc), len(file_internal_studio_store_storepb_events_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,7 @@ export function createStyleData(container) {
     const { pairCount = 0, revision, activity, problem, fileProblems = [], fileProblemCount = 0, groups = [] } = style;
     setText(view.summary, [`${pairCount} drawings`, revision && `revision ${revision}`, activity].filter(Boolean).join(" · "));
     setMessage(view.problem, problem ? `This style cannot train: ${problem}.` : "");
+    setMessage(view.quality, style.qualityProblem ?? "");
     view.files.hidden = fileProblemCount === 0;
     setText(view.fileCount, `Files with a problem: ${fileProblemCount}`);
     if (JSON.stringify(fileProblems) !== JSON.stringify(shown.fileProblems)) {
