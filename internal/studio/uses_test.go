@@ -56,7 +56,7 @@ func TestMixWhoseRevisionTheHistoryHasLostIsListedForAllPairs(t *testing.T) {
 			table.Delete(batch, key)
 		}
 	})
-	writeStyle(t, directory, 1, dataset.MinPairCount+1)
+	writeStyle(t, directory, 2, dataset.MinPairCount+1) // With the same pairs, an import before the first commit finds the lost revision.
 	startAgents(member)
 	member.waitForBase("", dataset.MinPairCount+1, hasSourceCount(1))
 	uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Paths: []string{"photos"}})

@@ -2,7 +2,6 @@ package mixes
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -10,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 )
 
@@ -51,7 +49,7 @@ type Instance struct {
 	Numbers []uint64
 
 	isTentative atomic.Bool
-	// firstRefusalTime and firstHeardMs, which is the first apiv1.Refusal.LastHeardMs, are guarded by the runner's mutex.
+	// firstRefusalTime and firstHeardMs, which is the first apiv1.Refusal.LastHeardMs, are guarded by the session's mutex.
 	firstRefusalTime time.Time
 	firstHeardMs     uint64
 }
@@ -89,29 +87,4 @@ func RegisterInstance(home string) (*Instance, error) {
 	instance := &Instance{Numbers: next.Instances}
 	instance.isTentative.Store(true)
 	return instance, jsonfile.WriteFileWithoutChecksum(path, next)
-}
-
-// runConflictLoop tells the owner of the acting agent that the coordinator keeps refusing another one. It compares no clocks.
-func (r *Runner) runConflictLoop(ctx context.Context) error {
-	var conflictUnixMs int64
-	for isFirstCheck := true; clock.Sleep(ctx, r.config.ConflictCheckInterval) == nil; {
-		if !r.GetSessionStatus().IsConnected {
-			continue
-		}
-		response, err := r.client.GetSharing(ctx)
-		if err != nil {
-			continue
-		}
-		hasConflict := !isFirstCheck && response.GetInstanceConflictUnixMs() > conflictUnixMs
-		isFirstCheck, conflictUnixMs = false, response.GetInstanceConflictUnixMs()
-		r.mutex.Lock()
-		if hasConflict && r.conflictProblem == "" {
-			r.logger.Error(conflictProblem)
-		}
-		if r.conflictProblem = ""; hasConflict {
-			r.conflictProblem = conflictProblem
-		}
-		r.mutex.Unlock()
-	}
-	return nil
 }

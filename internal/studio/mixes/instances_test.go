@@ -56,7 +56,7 @@ func TestInstancesOfANewerFormatAreRefused(t *testing.T) {
 }
 
 func TestTentativeProcessIsFencedOnlyAfterARefusal(t *testing.T) {
-	runner := &Runner{config: Config{Instance: &Instance{}}}
+	runner := &session{config: &Config{Instance: &Instance{}}}
 	runner.config.Instance.isTentative.Store(true)
 	require.False(t, runner.IsTentativelyFenced())
 	runner.config.Instance.recordRefusal(time.Now(), 0)

@@ -1,54 +1,20 @@
 package mixes
 
 import (
-	"cmp"
 	"time"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-// SessionStatus describes the session to the coordinator.
-type SessionStatus struct {
-	// HasSynchronized stays set once IsConnected has been.
-	IsConnected, HasSynchronized bool
-	// Problem says why the coordinator refuses the session.
-	Problem      string
-	LiveMixCount int
-}
-
 // GetSessionStatus returns the state of the session.
 func (r *Runner) GetSessionStatus() SessionStatus {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return SessionStatus{
-		IsConnected: r.isConnected, HasSynchronized: r.hasSynchronized, LiveMixCount: len(r.liveMixes),
-		Problem: cmp.Or(r.sessionProblem, r.conflictProblem, r.config.Decisions.GetProblem()),
-	}
-}
-
-// GetSessionRefusal returns why the coordinator has refused the session, or "". It outlasts the process: only a synchronized
-// session resets it, and for later processes also a new key. It is "" after a removal, because no agent then acts for the studio.
-func (r *Runner) GetSessionRefusal() string {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	stored, err := r.store.GetSessionRefusal(r.config.Credentials.GetIdentity().KeyFingerprint)
-	r.group.StopOnError(err)
-	return cmp.Or(r.sessionRefusal, stored)
-}
-
-// IsFenced reports whether the coordinator has refused the session because another agent acts as the studio.
-func (r *Runner) IsFenced() bool {
-	return r.GetSessionStatus().Problem == apiv1.NewFencedRefusal(r.studio).GetMessage()
-}
-
-// IsTentativelyFenced reports whether the coordinator has refused the session for a process that may be this one's dead predecessor.
-func (r *Runner) IsTentativelyFenced() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.config.Instance.IsTentative() && !r.config.Instance.firstRefusalTime.IsZero()
+	status := r.getStatus()
+	status.LiveMixCount = len(r.liveMixes)
+	return status
 }
 
 // ListUnusableStyles returns the style of each live mix that waits because that style cannot train.
@@ -118,7 +84,7 @@ func (m *liveMix) estimateRemainingMs() *uint64 {
 
 // findProblem returns Progress.Problem. The caller holds the mutex.
 func (m *liveMix) findProblem() string {
-	runner, reason := m.runner, m.decision.reason
+	reason := m.decision.reason
 	switch delay := m.explainDelay(); {
 	case reason == "" || m.decision.work.kind == workWithdrawal:
 	case reason != delay.Reason:
@@ -126,11 +92,8 @@ func (m *liveMix) findProblem() string {
 	default:
 		return delay.Detail
 	}
-	switch {
-	case IsLocal(m.spec):
+	if IsLocal(m.spec) {
 		return ""
-	case runner.sessionProblem == "" && !runner.isConnected:
-		return "it is not connected to the coordinator, so this state may be out of date"
 	}
-	return cmp.Or(runner.sessionProblem, runner.config.Decisions.GetProblem())
+	return m.runner.explainInterruption()
 }

@@ -56,8 +56,9 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// Runner holds the studio's session and is the only writer of its mix records. It is safe for concurrent use.
+// Runner applies the session's events to the live mixes, and is the only writer of the mix records. It is safe for concurrent use.
 type Runner struct {
+	*session
 	*recordKeeper
 	*generatorTrainer
 	*generatorRecovery
@@ -85,17 +86,8 @@ type Runner struct {
 	watchers  map[*Watcher]struct{}
 	// depositUploads holds the uploads of deposits and their keys whose bytes may wait in the connection's buffers.
 	depositUploads map[*openUpload]struct{}
-	// restartSession makes the client start again from the versions that the mixes hold.
-	restartSession context.CancelFunc
 	// blockedRecoveryTimes holds, by model, since when a recovery has lacked a trainer.
 	blockedRecoveryTimes map[string]time.Time
-	// hasSynchronized stays set once isConnected has been.
-	isConnected, hasSynchronized    bool
-	sessionProblem, conflictProblem string
-	// isRemoved reports whether sessionProblem is the studio's removal.
-	isRemoved bool
-	// sessionRefusal is a tentative fence, or else sessionProblem, unless that is the studio's removal.
-	sessionRefusal string
 }
 
 // Open restores the stored mixes. None of them works before Run.
@@ -104,11 +96,11 @@ func Open(config Config) (*Runner, error) {
 		config: config, studio: config.Studio, group: config.Group, store: config.Store, ledger: config.Ledger,
 		client: config.Client, compute: config.Compute, logger: config.Logger,
 		historyTrigger: make(chan struct{}, 1), pauseTrigger: make(chan struct{}, 1),
-		liveMixes: map[uint64]*liveMix{}, watchers: map[*Watcher]struct{}{}, restartSession: func() {},
+		liveMixes: map[uint64]*liveMix{}, watchers: map[*Watcher]struct{}{},
 		depositUploads: map[*openUpload]struct{}{},
 	}
 	runner.recordKeeper, runner.generatorRecovery = newRecordKeeper(&runner.config), newGeneratorRecovery(&runner.config, runner)
-	runner.generatorTrainer = newGeneratorTrainer(&runner.config)
+	runner.session, runner.generatorTrainer = &session{config: &runner.config}, newGeneratorTrainer(&runner.config)
 	if err := errors.Join(runner.applyMigratedFacts()); err != nil {
 		return nil, err
 	}
@@ -131,7 +123,7 @@ func (r *Runner) Run(ctx context.Context) error {
 	r.group.StartLoop(r.runPauseLoop)
 	r.group.StartLoop(r.runConflictLoop)
 	r.ReconcileMixes()
-	return r.runSessionLoop(ctx)
+	return r.runSessionLoop(ctx, r, r.EndLiveMixes)
 }
 
 // ReconcileMixes aborts, before it returns, all training and uploads that the consent no longer allows. It also

@@ -16,7 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
-func newTentativeRunner(t *testing.T) *Runner {
+func newTentativeSession(t *testing.T) *session {
 	logger := slog.New(slog.DiscardHandler)
 	records, err := store.Open(vfs.Default, t.TempDir(), "b", logger)
 	require.NoError(t, err)
@@ -25,28 +25,28 @@ func newTentativeRunner(t *testing.T) *Runner {
 	require.NoError(t, err)
 	log, err := decisions.Open(decisions.Config{Store: homerecords.NewInMemory()})
 	require.NoError(t, err)
-	return &Runner{
-		studio: "b", store: records, logger: logger, group: lifecycle.NewGroup(),
-		config: Config{Decisions: log, Instance: instance, Credentials: pkitest.NewAuthority(t).IssueStudio("b")},
-	}
+	return &session{config: &Config{
+		Studio: "b", Store: records, Logger: logger, Group: lifecycle.NewGroup(),
+		Decisions: log, Instance: instance, Credentials: pkitest.NewAuthority(t).IssueStudio("b"),
+	}}
 }
 
 func TestTentativeRefusalIsStoredWithoutAProblem(t *testing.T) {
-	runner, refusal := newTentativeRunner(t), apiv1.NewFencedRefusal("b")
-	runner.HandleDisconnect(refusal)
-	require.True(t, runner.IsTentativelyFenced())
-	require.Empty(t, runner.sessionProblem)
-	restarted := &Runner{store: runner.store, group: runner.group, config: Config{Credentials: runner.config.Credentials}}
+	tested, refusal := newTentativeSession(t), apiv1.NewFencedRefusal("b")
+	tested.recordDisconnect(refusal)
+	require.True(t, tested.IsTentativelyFenced())
+	require.Empty(t, tested.sessionProblem)
+	restarted := &session{config: tested.config}
 	require.Equal(t, refusal.GetMessage(), restarted.GetSessionRefusal())
 }
 
 func TestDisconnectReportsAFenceOnlyOnceLastHeardMsHasAdvanced(t *testing.T) {
-	runner, refusal := newTentativeRunner(t), apiv1.NewFencedRefusal("b")
-	runner.config.Instance.firstRefusalTime = time.Now().Add(-DefaultConflictCheckInterval)
+	tested, refusal := newTentativeSession(t), apiv1.NewFencedRefusal("b")
+	tested.config.Instance.firstRefusalTime = time.Now().Add(-DefaultConflictCheckInterval)
 	refusal.LastHeardMs = 1000
-	runner.HandleDisconnect(refusal)
-	require.Empty(t, runner.sessionProblem)
+	tested.recordDisconnect(refusal)
+	require.Empty(t, tested.sessionProblem)
 	refusal.LastHeardMs += minHeardIntervalMs
-	runner.HandleDisconnect(refusal)
-	require.Equal(t, refusal.GetMessage(), runner.sessionProblem)
+	tested.recordDisconnect(refusal)
+	require.Equal(t, refusal.GetMessage(), tested.sessionProblem)
 }

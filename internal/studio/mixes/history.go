@@ -1,0 +1,87 @@
+package mixes
+
+// This file records the mixes that the session does not report.
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+)
+
+// runHistoryLoop runs after each connection. It records the mixes that the session does not
+// report: those that ended while the agent was away, or before its state directory was lost.
+func (r *Runner) runHistoryLoop(ctx context.Context) error {
+	_, isRecording := r.config.Observer.(client.MixListObserver)
+	var observedRestoreUnixMs, comparedRestoreUnixMs int64
+	for lifecycle.WaitForTrigger(ctx, r.historyTrigger) == nil {
+		err := errors.Join(r.CopyMixList(ctx), r.sendDeletions(ctx))
+		if restoreUnixMs := r.client.GetRestoreUnixMs(); err == nil && isRecording && restoreUnixMs != observedRestoreUnixMs {
+			if err = r.observeAllMixes(ctx); err == nil {
+				observedRestoreUnixMs = restoreUnixMs
+			}
+		}
+		if restoreUnixMs := r.client.GetRestoreUnixMs(); err == nil && restoreUnixMs != comparedRestoreUnixMs {
+			if err = r.repeatLostDeletions(ctx); err == nil {
+				comparedRestoreUnixMs = restoreUnixMs
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			r.logger.Warn("cannot synchronize with the coordinator", "error", err)
+		}
+	}
+	return nil
+}
+
+// observeAllMixes shows the observer the whole list, because a restore may have lost or failed mixes below the store's cursor.
+func (r *Runner) observeAllMixes(ctx context.Context) error {
+	for cursor := uint64(0); ; {
+		page, err := r.client.ListMixes(ctx, cursor)
+		if len(page) == 0 || err != nil {
+			return err
+		}
+		cursor = page[len(page)-1].GetSpec().GetNumber()
+	}
+}
+
+// CopyMixList records the mixes of the coordinator's list that are above the store's cursor. That cursor stays below a mix whose
+// outcome has yet to replace its final record, because no later session asks for it.
+func (r *Runner) CopyMixList(ctx context.Context) error {
+	cursor, err := r.store.GetListCursor()
+	if err == nil {
+		err = r.findEarlierConnection(ctx, cursor)
+	}
+	maxStoredCursor := uint64(math.MaxUint64)
+	for err == nil {
+		var page []*apiv1.Mix
+		if page, err = r.client.ListMixes(ctx, cursor); len(page) == 0 {
+			break
+		}
+		for _, mix := range page {
+			err := r.RecordResponse(mix)
+			if err == nil {
+				err = r.recordReportedUploads(mix)
+			}
+			if err != nil && !isRejectedMix(err) {
+				return err
+			}
+			if !mix.GetStatus().GetState().IsFinal() {
+				record, err := r.store.GetMix(mix.GetSpec().GetNumber())
+				if err != nil {
+					return err
+				} else if IsOutcomeUnknown(record, r.studio) {
+					maxStoredCursor = min(maxStoredCursor, mix.GetSpec().GetNumber()-1)
+				}
+			}
+		}
+		cursor = page[len(page)-1].GetSpec().GetNumber()
+		err = r.store.PutListCursor(min(cursor, maxStoredCursor))
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.store.AddStyleHolders(r.client.GetStyleHolders()), r.markHistoryCopied())
+}
