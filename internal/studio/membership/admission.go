@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// NewDirectoryDelay is the time in which the owner can object to a new subdirectory of a shared style.
+	// NewDirectoryDelay is the time in which the owner can object to a new subdirectory of a shared style. It applies only in a studio
+	// that defines a less shared style by its subdirectories.
 	NewDirectoryDelay = time.Hour
 	// fileNameRetention is how long the name of a pair that has disappeared holds others. Cameras and scanners reuse names.
 	fileNameRetention = 7 * 24 * time.Hour
@@ -29,14 +30,20 @@ type admission struct {
 	// movedHolds has, by directory, the verdict of a held sketch that has left its style.
 	movedHolds map[string]Verdict
 	// blocker is the reason for which no sketch can be judged yet, or the zero value.
-	blocker     Verdict
-	getEvidence func() *evidence
+	blocker Verdict
+	// delaysNewDirectories is set if a definition is less widely shared than the style.
+	delaysNewDirectories bool
+	getEvidence          func() *evidence
 }
 
-// newAdmission takes the verdicts of the style's known sketches.
-func newAdmission(d *decider, style *scannedStyle, verdicts []Verdict) *admission {
+// newAdmission follows the verdicts of the style's known sketches.
+func newAdmission(d *decider, style *scannedStyle) *admission {
+	verdicts := d.decision.Verdicts[style.Name]
 	a := &admission{decider: d, style: style, hasAssignedPair: map[string]bool{}, movedHolds: map[string]Verdict{}}
 	a.blocker, a.getEvidence = a.findBlocker(), sync.OnceValue(a.collectEvidence)
+	for _, other := range d.stylesByID {
+		a.delaysNewDirectories = a.delaysNewDirectories || (other.IsDefinition && style.sharing.IsWiderThan(other.sharing))
+	}
 	for key := range d.state.assignments {
 		if assignment := d.state.findAssignment(key, style.id); assignment.GetStatus() == statusAssigned {
 			for _, location := range assignment.GetLocations() {
@@ -98,7 +105,7 @@ func (a *admission) judgeAddition(sketch *scannedSketch) Verdict {
 	switch {
 	case a.style.hadSketch && a.state.holdsAdditions:
 		return Verdict{Outcome: Held, Reason: pb.Reason_REASON_POLICY}
-	case a.style.hadSketch && !a.hasAssignedPair[path.Dir(sketch.Path)] && !hasWaited:
+	case a.style.hadSketch && a.delaysNewDirectories && !a.hasAssignedPair[path.Dir(sketch.Path)] && !hasWaited:
 		return Verdict{Reason: pb.Reason_REASON_NEW_DIRECTORY}
 	}
 	return Verdict{Outcome: Assigned}
@@ -211,6 +218,13 @@ func (a *admission) collectEvidence() *evidence {
 			}
 			if signature != nil {
 				e.acceptedSignatures = append(e.acceptedSignatures, *signature)
+			}
+			for _, other := range assignments { // A less shared copy of the sketch may have another photo.
+				for _, location := range other.GetLocations() {
+					if a.style.sharing.IsWiderThan(a.getSharing(other.GetStyleId())) && !a.isRemoved(other) {
+						e.byDigest[string(location.GetPhotoDigest())] = newVerdict(Held, 0, other.GetStyleId(), location.GetPhotoPath())
+					}
+				}
 			}
 			continue
 		}

@@ -144,92 +144,130 @@ func (d *decider) recordSketch(pair *Pair) {
 
 // decideStyle judges the known sketches first, because their verdicts show which directories are renamed ones.
 func (d *decider) decideStyle(style *scannedStyle) {
-	verdicts := slices.Repeat([]Verdict{{Reason: pb.Reason_REASON_NOT_DECODED}}, len(style.Pairs))
-	d.decision.Verdicts[style.Name] = verdicts
-	applyVerdict := func(sketch *scannedSketch, verdict Verdict) {
-		d.recordVerdict(style, sketch, &verdict)
-		for _, index := range sketch.pairIndexes {
-			verdicts[index] = verdict
-		}
-	}
-	var unknown []*scannedSketch
+	d.decision.Verdicts[style.Name] = slices.Repeat([]Verdict{{Reason: pb.Reason_REASON_NOT_DECODED}}, len(style.Pairs))
+	d.recordCandidates(style)
+	var unknown, withNewPhoto []*scannedSketch
 	for _, sketch := range style.sketches {
 		if style.IsConflict && d.state.findLiveStyle(d.findLastAssignment(sketch.key).GetStyleId()).GetLines() != nil {
 			continue // The sketch keeps its definition until one of the two lines is removed.
 		}
-		if verdict, isKnown := d.judgeKnownSketch(style, sketch); isKnown {
-			applyVerdict(sketch, verdict)
-		} else {
+		if verdict, isKnown := d.judgeKnownSketch(style, sketch); !isKnown {
 			unknown = append(unknown, sketch)
+		} else if _, otherIndexes := d.splitByPhoto(style, sketch, true); verdict.Outcome == Assigned && len(otherIndexes) > 0 {
+			withNewPhoto = append(withNewPhoto, sketch)
+		} else {
+			d.recordVerdict(style, sketch, verdict)
 		}
 	}
-	if len(unknown) > 0 {
-		admission := newAdmission(d, style, verdicts)
-		for _, sketch := range unknown {
-			applyVerdict(sketch, admission.judgeSketch(sketch))
+	if len(unknown)+len(withNewPhoto) == 0 {
+		return
+	}
+	admission := newAdmission(d, style)
+	for _, sketch := range withNewPhoto {
+		admission.decidePhotos(sketch, true)
+	}
+	for _, sketch := range unknown {
+		if verdict := admission.judgeSketch(sketch); verdict.Outcome == Assigned {
+			admission.decidePhotos(sketch, false)
+		} else {
+			d.recordVerdict(style, sketch, verdict)
 		}
 	}
 }
 
-// recordVerdict records the assignment that verdict implies, and completes verdict.
-func (d *decider) recordVerdict(style *scannedStyle, sketch *scannedSketch, verdict *Verdict) {
+// recordCandidates gives the style a waiting assignment of each image that may be a sketch, so that a more widely shared style
+// holds its copies and edits.
+func (d *decider) recordCandidates(style *scannedStyle) {
+	for index := range style.Pairs {
+		for _, candidate := range style.Pairs[index].Candidates {
+			key := sketchKey(candidate.SketchDigest)
+			if style.sketchesByKey[key] != nil {
+				continue
+			}
+			style.sketchesByKey[key] = &scannedSketch{key: key, Pair: &candidate}
+			d.recordSketch(&candidate)
+			if own := d.state.findAssignment(key, style.id); own == nil || (own.GetStatus() == statusWaiting && own.GetIsAbsent()) {
+				d.recordAssignment(d.decision.Restriction, &pb.Assignment{
+					Sketch: []byte(key), StyleId: style.id, Status: statusWaiting, ChangeTimeNs: d.scan.Time.UnixNano(),
+					Locations: []*pb.Location{{PhotoPath: candidate.Path, PhotoDigest: []byte(candidate.PhotoDigest)}},
+				})
+			}
+		}
+	}
+}
+
+// recordVerdict records verdict for the pairs of sketch, and the assignment that it implies.
+func (d *decider) recordVerdict(style *scannedStyle, sketch *scannedSketch, verdict Verdict) {
 	previous := d.state.findAssignment(sketch.key, style.id)
 	status := [...]pb.Status{Waiting: statusWaiting, Held: statusHeld, Assigned: statusAssigned}[verdict.Outcome]
-	locations, isReleased := listLocations(style, sketch, previous), d.isReleased(style, sketch)
-	isPresent, isDelayed := previous != nil && !previous.GetIsAbsent(), verdict.Reason == pb.Reason_REASON_NEW_DIRECTORY
-	verdict.IsNew = !isPresent || status != previous.GetStatus() || (isDelayed && previous.GetReason() != verdict.Reason)
-	if !verdict.IsNew && !isReleased && slices.Equal(locations, previous.GetLocations()) {
+	locations, isDelayed := listLocations(style, sketch.pairIndexes, previous), verdict.Reason == pb.Reason_REASON_NEW_DIRECTORY
+	verdict.IsNew = previous == nil || previous.GetIsAbsent() || status != previous.GetStatus() || (isDelayed && previous.GetReason() != verdict.Reason)
+	if status == statusAssigned && verdict.IsNew {
+		d.recordEntry(style, sketch, locations)
 		return
 	}
-	next := &pb.Assignment{
-		Sketch: []byte(sketch.key), StyleId: style.id, Status: status, Locations: locations, ChangeTimeNs: d.scan.Time.UnixNano(),
-		IsReleased: isReleased || previous.GetIsReleased(),
-	}
-	if isPresent {
-		next.ChangeTimeNs = previous.GetChangeTimeNs()
-	}
-	if status == statusHeld || isDelayed {
-		next.Reason, next.OriginStyleId, next.RelatedPath = verdict.Reason, verdict.OtherStyleID, verdict.RelatedPath
-	}
-	if status == statusAssigned && verdict.IsNew {
-		d.recordEntry(style, next, verdict)
-		verdict.IsCommanded = isReleased || slices.ContainsFunc(d.state.assignments[sketch.key], d.isRemoved)
-	} else {
+	d.setVerdict(style, sketch, verdict)
+	if verdict.IsNew || d.isReleased(style, sketch) || !slices.Equal(locations, previous.GetLocations()) {
+		next := d.buildAssignment(style, sketch, status, locations)
+		if status == statusHeld || isDelayed {
+			next.Reason, next.OriginStyleId, next.RelatedPath = verdict.Reason, verdict.OtherStyleID, verdict.RelatedPath
+		}
 		d.recordAssignment(d.decision.Restriction, next)
 	}
 }
 
-// recordEntry records that a sketch enters a style.
-func (d *decider) recordEntry(style *scannedStyle, next *pb.Assignment, verdict *Verdict) {
-	change, key := d.decision.Restriction, sketchKey(next.GetSketch())
+func (d *decider) setVerdict(style *scannedStyle, sketch *scannedSketch, verdict Verdict) {
+	for _, index := range sketch.pairIndexes {
+		d.decision.Verdicts[style.Name][index] = verdict
+	}
+}
+
+func (d *decider) buildAssignment(style *scannedStyle, sketch *scannedSketch, status pb.Status, locations []*pb.Location) *pb.Assignment {
+	previous := d.state.findAssignment(sketch.key, style.id)
+	next := &pb.Assignment{
+		Sketch: []byte(sketch.key), StyleId: style.id, Status: status, Locations: locations, ChangeTimeNs: d.scan.Time.UnixNano(),
+		IsReleased: d.isReleased(style, sketch) || previous.GetIsReleased(),
+	}
+	if previous != nil && !previous.GetIsAbsent() {
+		next.ChangeTimeNs = previous.GetChangeTimeNs()
+	}
+	return next
+}
+
+func (d *decider) getWidening(style *scannedStyle) *pb.Change {
+	d.decision.Widenings[style.Name] = cmp.Or(d.decision.Widenings[style.Name], &pb.Change{})
+	return d.decision.Widenings[style.Name]
+}
+
+// recordEntry records that the pairs of sketch enter a style. locations also has those of the sketch that the style uses already.
+func (d *decider) recordEntry(style *scannedStyle, sketch *scannedSketch, locations []*pb.Location) {
+	change, next := d.decision.Restriction, d.buildAssignment(style, sketch, statusAssigned, locations)
+	verdict := Verdict{Outcome: Assigned, IsNew: true}
 	if style.sharing.IsShared() {
-		if d.state.findAssignment(key, style.id) == nil { // The sketch counts as this style's even if the widening fails.
-			waiting := proto.CloneOf(next)
-			waiting.Status = statusWaiting
-			d.recordAssignment(change, waiting)
+		if d.state.findAssignment(sketch.key, style.id) == nil { // The sketch counts as this style's even if the widening fails.
+			d.recordAssignment(change, d.buildAssignment(style, sketch, statusWaiting, locations))
 		}
-		change = cmp.Or(d.decision.Widenings[style.Name], &pb.Change{})
-		d.decision.Widenings[style.Name], verdict.Outcome = change, Admitted
+		change, verdict.Outcome = d.getWidening(style), Admitted
 	}
 	d.recordAssignment(change, next)
-	for _, other := range d.state.assignments[key] {
+	for _, other := range d.state.assignments[sketch.key] {
 		if other.GetStatus() == statusHeld && !d.isScanned(other) { // The sketch has been moved out of the style that held it.
 			d.recordAssignment(change, &pb.Assignment{Sketch: other.GetSketch(), StyleId: other.GetStyleId()})
 		} else if verdict.Outcome == Assigned && isInUse(other) && d.isScanned(other) && d.getSharing(other.GetStyleId()).IsShared() {
 			verdict.Reason, verdict.OtherStyleID = pb.Reason_REASON_OTHER_STYLE, other.GetStyleId()
 		}
 	}
+	verdict.IsCommanded = d.isReleased(style, sketch) || slices.ContainsFunc(d.state.assignments[sketch.key], d.isRemoved)
+	d.setVerdict(style, sketch, verdict)
 }
 
 // listLocations reuses those of previous that are unchanged.
-func listLocations(style *scannedStyle, sketch *scannedSketch, previous *pb.Assignment) (locations []*pb.Location) {
-	for position, index := range sketch.pairIndexes {
-		var location *pb.Location
-		if position < len(previous.GetLocations()) {
-			location = previous.GetLocations()[position]
-		}
-		pair, photoDigest := &style.Pairs[index], style.Pairs[index].PhotoDigest
-		if photoDigest == "" && location.GetContentId() == pair.ContentID {
+func listLocations(style *scannedStyle, pairIndexes []int, previous *pb.Assignment) (locations []*pb.Location) {
+	for position, index := range pairIndexes {
+		pair := &style.Pairs[index]
+		location := findLocation(previous, pair, position)
+		photoDigest := pair.PhotoDigest
+		if photoDigest == "" {
 			photoDigest = string(location.GetPhotoDigest())
 		}
 		if location.GetPhotoPath() != pair.Path || location.GetContentId() != pair.ContentID || string(location.GetPhotoDigest()) != photoDigest {
@@ -278,12 +316,16 @@ func (d *decider) recordAbsences() {
 	for _, key := range slices.Sorted(maps.Keys(missing)) {
 		for _, assignment := range missing[key] {
 			if !d.mayBePresent(assignment) {
-				assignment = proto.CloneOf(assignment)
-				assignment.IsAbsent, assignment.ChangeTimeNs = true, d.scan.Time.UnixNano()
-				d.recordAssignment(d.decision.Restriction, assignment)
+				d.recordAbsence(assignment)
 			}
 		}
 	}
+}
+
+func (d *decider) recordAbsence(assignment *pb.Assignment) {
+	assignment = proto.CloneOf(assignment)
+	assignment.IsAbsent, assignment.ChangeTimeNs = true, d.scan.Time.UnixNano()
+	d.recordAssignment(d.decision.Restriction, assignment)
 }
 
 // mayBePresent reports whether a pair that is unreadable or not decoded may still have the sketch of assignment.

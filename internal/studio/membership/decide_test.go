@@ -92,6 +92,39 @@ func TestScanTable(t *testing.T) {
 			s.runScan()
 			s.movePairs(targetPath, targetPath, redrawSketch, replacePhoto)
 		}, targetPath, "held OTHER_STYLE"},
+		"private photo beside a copy of a shared sketch": {func(s *studio) {
+			s.copyPairs(publicPath, targetPath, s.takePhoto(secretPath))
+		}, targetPath, "held SAME_PHOTO"},
+		"original of such a copy": {func(s *studio) { s.copyPairs(publicPath, targetPath, s.takePhoto(secretPath)) }, publicPath, "used"},
+		"private photo in a shared pair": {func(s *studio) {
+			s.movePairs(publicPath, publicPath, s.takePhoto(secretPath))
+		}, publicPath, "held SAME_PHOTO"},
+		"private photo beside the copy of a new sketch": {func(s *studio) {
+			s.addPairs("photos/main/new.png")
+			s.copyPairs("photos/main/new.png", targetPath, s.takePhoto(secretPath))
+		}, targetPath, "held SAME_PHOTO"},
+		"private photo beside a sketch of an equally shared style": {func(s *studio) {
+			s.sharing["anna"] = sharedWithAll
+			s.copyPairs(secretPath, targetPath, s.takePhoto(clientPath))
+		}, targetPath, "held SAME_PHOTO"},
+		"photo of a private copy of a shared sketch": {func(s *studio) {
+			s.copyPairs(publicPath, privateTargetPath, replacePhoto)
+			s.runScan()
+			s.copyPairs(privateTargetPath, targetPath)
+		}, targetPath, "held SAME_PHOTO"},
+		"new photo in a shared pair": {func(s *studio) { s.movePairs(publicPath, publicPath, replacePhoto) }, publicPath, "used"},
+		"new photo while offline": {func(s *studio) {
+			s.isOffline = true
+			s.copyPairs(publicPath, targetPath, replacePhoto)
+		}, targetPath, "uncommitted UNSPECIFIED"},
+		"original of a copy with a new photo while offline": {func(s *studio) {
+			s.isOffline = true
+			s.copyPairs(publicPath, targetPath, replacePhoto)
+		}, publicPath, "used"},
+		"new drawing in a new directory": {func(s *studio) {
+			s.sharing["client"] = sharedWithAll
+			s.addPairs("photos/2027/a.png")
+		}, "photos/2027/a.png", "used"},
 		"name of a missing private pair": {func(s *studio) {
 			s.movePairs(secretPath, "photos/main/secret.jpg", redrawSketch, replacePhoto)
 		}, "photos/main/secret.jpg", "held SAME_FILE_NAME"},
@@ -185,7 +218,32 @@ func TestOnlyAReleaseEndsAHold(t *testing.T) {
 	s.requireVerdict(t, targetPath, "used")
 }
 
-func TestNewDirectoryWaitsForItsDelayOrARelease(t *testing.T) {
+func TestHeldPhotoIsReportedOnceAndCanBeReleased(t *testing.T) {
+	s := startStudio()
+	s.movePairs(publicPath, publicPath, s.takePhoto(secretPath))
+	s.runScan()
+	require.True(t, s.verdicts[publicPath].IsNew)
+	require.Equal(t, []string{""}, s.decision.ReducedStyles)
+	s.sharing["anna"] = sharedWithAll
+	s.requireVerdict(t, publicPath, "held SAME_PHOTO")
+	require.False(t, s.verdicts[publicPath].IsNew)
+	delete(s.sharing, "anna")
+	s.releasePair(publicPath)
+	s.requireVerdict(t, publicPath, "used")
+}
+
+func TestDigestCoversThePhotos(t *testing.T) {
+	s := startStudio()
+	digest := s.state.ComputeDigest("")
+	s.movePairs("photos/main", "photos/renamed", changeMetadata)
+	s.runScan()
+	require.Equal(t, digest, s.state.ComputeDigest(""))
+	s.movePairs("photos/renamed", "photos/renamed", replacePhoto)
+	s.runScan()
+	require.NotEqual(t, digest, s.state.ComputeDigest(""))
+}
+
+func TestNewDirectoryWaitsBesideAPrivateDefinition(t *testing.T) {
 	s := startStudio()
 	s.addPairs("photos/first/a.png", "photos/second/b.png", "photos/third/c.png")
 	s.requireVerdict(t, "photos/first/a.png", "waiting NEW_DIRECTORY")

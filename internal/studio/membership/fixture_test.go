@@ -83,6 +83,12 @@ func editSketch(pair *testPair)     { pair.editCount++ }
 func redrawSketch(pair *testPair)   { pair.drawing += "redrawn" }
 func replacePhoto(pair *testPair)   { pair.photo += "replaced" }
 
+// takePhoto returns a change that gives a pair the photo at photoPath.
+func (s *studio) takePhoto(photoPath string) func(*testPair) {
+	photo := s.files[photoPath].photo
+	return func(pair *testPair) { pair.photo = photo }
+}
+
 // findStyleName returns the style that a path proposes.
 func (s *studio) findStyleName(photoPath string) string {
 	styleName, longestLine := getLayoutRoot(photoPath), ""

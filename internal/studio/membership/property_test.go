@@ -108,6 +108,24 @@ func TestNoFileChangeAddsARecipient(t *testing.T) {
 	}
 }
 
+func TestNoFileChangeSharesAPrivatePhoto(t *testing.T) {
+	t.Parallel()
+	const privatePath = "styles/vault/photos/secret.png"
+	for seed := range uint64(sequenceCount / 2) {
+		s := newSimulation(seed)
+		s.addPairs(privatePath)
+		for step := range stepCount {
+			s.runScan()
+			for photoPath, pair := range s.files {
+				isShared := s.isUsed(photoPath) && s.isShared(s.findStyleName(photoPath))
+				require.False(t, isShared && pair.photo == s.files[privatePath].photo, "seed %d, step %d: %s", seed, step, photoPath)
+			}
+			s.applyRandomChange()
+			s.copyPairs(s.selectDirectory(), s.selectDirectory(), s.takePhoto(privatePath))
+		}
+	}
+}
+
 func TestNewDrawingIsSharedAfterAnyHistory(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(sequenceCount / 4) {
@@ -121,6 +139,15 @@ func TestNewDrawingIsSharedAfterAnyHistory(t *testing.T) {
 		s.runScan()
 		s.requireVerdict(t, "styles/open/photos/new.png", "used")
 	}
+}
+
+func listPhotosInUse(state *State, styleName string) (digests []string) {
+	for _, key := range state.listKeysInUse(styleName) {
+		for _, location := range state.findAssignment(key, state.findStyleID(styleName)).GetLocations() {
+			digests = append(digests, string(location.GetPhotoDigest()))
+		}
+	}
+	return digests
 }
 
 // The stale home has missed some scans, and takes every style for private.
@@ -144,6 +171,7 @@ func TestRestrictionOfAStaleHomeAdmitsNothing(t *testing.T) {
 			builder.Apply(restriction, false, s.isShared)
 			for name := range s.sharing {
 				require.Subset(t, s.state.listKeysInUse(name), builder.Build().listKeysInUse(name), "seed %d", seed)
+				require.Subset(t, listPhotosInUse(s.state, name), listPhotosInUse(builder.Build(), name), "seed %d", seed)
 			}
 		}
 	}

@@ -47,6 +47,8 @@ type Pair struct {
 	SketchDigest, PhotoDigest string
 	// Signature is nil unless the sketch is decoded and large enough.
 	Signature *resemblance.Signature
+	// Candidates has, for a pair whose sides are not declared, one Pair without IDs for each image that may be the sketch.
+	Candidates []Pair
 	// IsPending is set until the pair's decoding has ended. IsUnreadable is set if the file system has failed.
 	IsPending, IsUnreadable bool
 }

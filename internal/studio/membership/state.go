@@ -116,15 +116,22 @@ func (s *State) IsEmptied(styleName string) bool {
 	return s.stylesByName[styleName] != nil
 }
 
-// ComputeDigest returns a hash of the set of sketches that a style may use.
+// ComputeDigest returns a hash of the sketches that a style may use, and of their photos.
 func (s *State) ComputeDigest(styleName string) [sha256.Size]byte {
 	if cached, isCached := s.digests.Load(styleName); isCached {
 		digest, _ := cached.([sha256.Size]byte)
 		return digest
 	}
 	var encoded []byte
+	styleID := s.findStyleID(styleName)
 	for _, key := range slices.Sorted(slices.Values(s.listKeysInUse(styleName))) {
-		encoded = append(append(encoded, byte(len(key))), key...)
+		var photoDigests []string
+		for _, location := range s.findAssignment(key, styleID).GetLocations() {
+			photoDigests = append(photoDigests, string(location.GetPhotoDigest()))
+		}
+		for _, image := range append(slices.Compact(slices.Sorted(slices.Values(photoDigests))), string(key), "") {
+			encoded = append(append(encoded, byte(len(image))), image...)
+		}
 	}
 	digest := sha256.Sum256(encoded)
 	s.digests.Store(styleName, digest)
@@ -225,7 +232,7 @@ func limitToRestriction(previous, next *pb.Assignment) *pb.Assignment {
 		next = proto.CloneOf(next)
 		next.Status = statusWaiting
 		return next
-	case next.GetStatus() != previous.GetStatus() || (isInUse(next) && !isInUse(previous)):
+	case next.GetStatus() != previous.GetStatus() || (isInUse(next) && (!isInUse(previous) || addsPhoto(previous, next))):
 		return previous
 	}
 	return next

@@ -95,7 +95,7 @@ func TestWaitForUpdateCoversPairsThatNoScanHasSeen(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		previous := f.getBaseText(smallModel, "")
-		f.writeDirectory(".", "", "added")
+		f.writeDirectory(".", "added", "added")
 		require.NoError(t, f.WaitForUpdate(t.Context(), smallModel, ""))
 		require.NotEqual(t, previous, f.getBaseText(smallModel, ""))
 	})
@@ -106,7 +106,7 @@ func TestWaitForUpdateCoversAStoredBaseThatIsNotLoaded(t *testing.T) {
 		f.restartLibrary()
 		_, err := f.WaitForBase(t.Context(), largeModel, "")
 		require.NoError(t, err)
-		f.writeDirectory(".", "", "added")
+		f.writeDirectory(".", "added", "added")
 		f.restartLibrary()
 		f.setPretrainHook(func(context.Context, func(*apiv1.PretrainProgress)) error {
 			time.Sleep(time.Minute)

@@ -96,7 +96,7 @@ func TestHeldPairsAreListedUntilTheyAreReleased(t *testing.T) {
 
 		// Neither an edit nor the sharing of their earlier style releases them.
 		f.shareStyles("", "client")
-		f.replaceFiles("sketches", "client-2026", ".png")
+		f.renameFile("sketches/000000.png", "sketches/client-2026/secret-0.png")
 		f.requireSeeds("", "public")
 
 		require.ErrorContains(t, f.ReleasePairs(t.Context(), "owner", []string{"client-2026", "main"}), `no pair at "main" is held back`)
@@ -267,7 +267,7 @@ func TestHeldCopyThatReturnsEditedStaysHeld(t *testing.T) {
 		f.requireSeeds("", "public")
 		f.renameFile("photos/copy", "../absent")
 		f.requireSeeds("", "public")
-		f.replaceFiles("sketches", "copy", ".png")
+		f.renameFile("sketches/000000.png", "sketches/copy/secret-0.png")
 		f.renameFile("../absent", "photos/copy")
 		f.requireSeeds("", "public")
 	})

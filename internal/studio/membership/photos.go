@@ -1,0 +1,111 @@
+package membership
+
+// This file has the rules for a new photo beside a sketch that a shared style may use. Such a pair is judged like an unknown sketch,
+// under a key of both images. Once it is admitted, it becomes a location of its sketch's assignment.
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
+)
+
+// findLocation returns the location of assignment that has the photo of pair, or nil. It tries the one at position first.
+func findLocation(assignment *pb.Assignment, pair *Pair, position int) *pb.Location {
+	locations := assignment.GetLocations()
+	for offset := range locations {
+		location := locations[(position+offset)%len(locations)]
+		if id, digest := location.GetContentId(), location.GetPhotoDigest(); len(digest) > 0 && pair.PhotoDigest != "" {
+			if string(digest) == pair.PhotoDigest {
+				return location
+			}
+		} else if id != 0 && (id == pair.ContentID || id == pair.ImportID) {
+			return location
+		}
+	}
+	return nil
+}
+
+// addsPhoto reports whether next has a photo that previous lacks.
+func addsPhoto(previous, next *pb.Assignment) bool {
+	isDecoded := !slices.ContainsFunc(previous.GetLocations(), func(location *pb.Location) bool { return len(location.GetPhotoDigest()) == 0 })
+	for position, location := range next.GetLocations() {
+		if isDecoded && findLocation(previous, &Pair{ContentID: location.GetContentId(), PhotoDigest: string(location.GetPhotoDigest())}, position) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// splitByPhoto divides the pairs of a sketch into those whose photo the sketch's verdict covers, and the others. A style's first
+// pairs have no others, as in findRelatedPair.
+func (d *decider) splitByPhoto(style *scannedStyle, sketch *scannedSketch, isKnown bool) (coveredIndexes, otherIndexes []int) {
+	if !style.sharing.IsShared() || !style.hadSketch {
+		return sketch.pairIndexes, nil
+	}
+	own, last := d.state.findAssignment(sketch.key, style.id), d.findLastAssignment(sketch.key)
+	for position, index := range sketch.pairIndexes {
+		pair := &style.Pairs[index]
+		hasPhoto := func(assignment *pb.Assignment) bool {
+			isOrigin := assignment == own || (!isInUse(own) && (assignment == last || d.isRemoved(assignment)))
+			return isOrigin && assignment.GetStatus() != statusWaiting && findLocation(assignment, pair, position) != nil
+		}
+		if (isKnown && slices.ContainsFunc(d.state.assignments[sketch.key], hasPhoto)) || (!isKnown && pair.PhotoDigest == sketch.PhotoDigest) {
+			coveredIndexes = append(coveredIndexes, index)
+		} else {
+			otherIndexes = append(otherIndexes, index)
+		}
+	}
+	return coveredIndexes, otherIndexes
+}
+
+// decidePhotos records a sketch that its style may use, with those of its pairs that pass.
+func (a *admission) decidePhotos(sketch *scannedSketch, isKnown bool) {
+	style, own := a.style, a.state.findAssignment(sketch.key, a.style.id)
+	coveredIndexes, otherIndexes := a.splitByPhoto(style, sketch, isKnown)
+	var admittedIndexes []int
+	for _, index := range otherIndexes {
+		if a.decidePhoto(index) {
+			admittedIndexes = append(admittedIndexes, index)
+		}
+	}
+	if len(coveredIndexes) == 0 && len(admittedIndexes) == 0 {
+		delete(style.sketchesByKey, sketch.key)
+	} else if len(coveredIndexes) == 0 && isInUse(own) {
+		a.recordAbsence(own) // The earlier photo is withdrawn even if the widening fails.
+	}
+	if len(coveredIndexes) > 0 && (isInUse(own) || len(admittedIndexes) == 0) {
+		a.recordVerdict(style, &scannedSketch{sketch.key, &style.Pairs[coveredIndexes[0]], coveredIndexes}, Verdict{Outcome: Assigned})
+	} else {
+		admittedIndexes, coveredIndexes = append(admittedIndexes, coveredIndexes...), nil
+	}
+	if len(admittedIndexes) > 0 {
+		admitted := &scannedSketch{sketch.key, &style.Pairs[admittedIndexes[0]], admittedIndexes}
+		a.recordEntry(style, admitted, listLocations(style, slices.Sorted(slices.Values(append(coveredIndexes, admittedIndexes...))), own))
+	}
+}
+
+// decidePhoto reports whether the pair at index is admitted, and otherwise records its verdict.
+func (a *admission) decidePhoto(index int) (isAdmitted bool) {
+	pair := a.style.Pairs[index]
+	if !pair.isDecoded() {
+		return false
+	}
+	digest := sha256.Sum256([]byte(pair.SketchDigest + pair.PhotoDigest))
+	pair.SketchDigest, pair.Signature = string(digest[:]), nil
+	photo := &scannedSketch{sketchKey(pair.SketchDigest), &pair, []int{index}}
+	if earlier := a.style.sketchesByKey[photo.key]; earlier != nil {
+		photo.pairIndexes = append(earlier.pairIndexes, index)
+	}
+	verdict, isKnown := a.judgeKnownSketch(a.style, photo)
+	if !isKnown {
+		verdict = a.judgeSketch(photo)
+	}
+	if verdict.Outcome != Assigned {
+		a.style.sketchesByKey[photo.key] = photo
+		a.recordVerdict(a.style, photo, verdict)
+	} else if a.state.findAssignment(photo.key, a.style.id) != nil {
+		a.recordAssignment(a.getWidening(a.style), &pb.Assignment{Sketch: []byte(photo.key), StyleId: a.style.id})
+	}
+	return verdict.Outcome == Assigned
+}
