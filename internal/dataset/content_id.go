@@ -43,6 +43,8 @@ type IdentifiedPair struct {
 	EntryID                   uint64
 	SketchDigest, PhotoDigest string
 	Signature                 *resemblance.Signature
+	// Candidates replaces the digests and the signature if the sides are not declared. It has each image that may be the sketch.
+	Candidates []IdentifiedPair
 	// IsUndecoded is set if the pair needs DecodeNewFiles. HasFailed is set if a file is damaged, or with HasReadError.
 	IsUndecoded, HasFailed, HasReadError bool
 }
@@ -55,7 +57,7 @@ func (l *Listing) IdentifyPairs(ctx context.Context, fingerprints *Fingerprints,
 		keys, results := make([]fingerprintKey, sideCount*len(style.pairs)), make([][sideCount]fingerprint, len(style.pairs))
 		if err := runOnAllCores(ctx, len(style.pairs), func(_ context.Context, index int) error {
 			for side, file := range style.pairs[index] {
-				key := fingerprintKey{file.computeVersionKey(), side}
+				key := style.buildFingerprintKey(style.pairs[index], side)
 				result := fingerprints.getFingerprint(key)
 				if result.ContentDigest == 0 {
 					if result.ContentDigest, result.failure = file.computeContentDigest(style.directory); result.failure == nil {
@@ -86,17 +88,26 @@ func (l *Listing) IdentifyPairs(ctx context.Context, fingerprints *Fingerprints,
 
 func (l *Listing) identifyPair(style *Style, files filePair, results [sideCount]fingerprint, retryTime time.Time) (_ IdentifiedPair, isUsable bool) {
 	photo, sketch := results[photoSide], results[sketchSide]
-	pair := IdentifiedPair{Path: files[photoSide].path, SketchDigest: sketch.PixelDigest, PhotoDigest: photo.PixelDigest, Signature: sketch.Signature}
+	buildPair := func(photo, sketch fingerprint) IdentifiedPair {
+		return IdentifiedPair{Path: files[photoSide].path, SketchDigest: sketch.PixelDigest, PhotoDigest: photo.PixelDigest, Signature: sketch.Signature}
+	}
+	pair := buildPair(photo, sketch)
+	if style.findLayout(files).isUndeclared {
+		pair = IdentifiedPair{Path: pair.Path}
+		if photo.PixelDigest != "" && sketch.PixelDigest != "" {
+			pair.Candidates = []IdentifiedPair{buildPair(photo, sketch), buildPair(sketch, photo)}
+		}
+	}
 	if photo.ContentDigest != 0 && sketch.ContentDigest != 0 {
 		pair.ContentID = photo.ContentDigest + sketch.ContentDigest // The sum does not depend on the order of the sides.
 	}
-	if photo.PixelDigest != "" && sketch.PixelDigest != "" {
+	if pair.PhotoDigest != "" && pair.SketchDigest != "" {
 		pair.EntryID = (&loadedPair{images: [sideCount]*loadedImage{{digest: photo.FileDigest}, {digest: sketch.FileDigest}}}).computeID()
 	}
 	isUsable = true
 	for side, result := range results {
 		isDue := result.failure == nil || (isReadError(result.failure) && !result.failureTime.After(retryTime))
-		if isDue && result.ContentDigest != 0 && result.PixelDigest == "" && !style.findLayout(files).isUndeclared {
+		if isDue && result.ContentDigest != 0 && result.PixelDigest == "" {
 			pair.IsUndecoded = true
 		}
 		if result.failure == nil {

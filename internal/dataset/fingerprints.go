@@ -24,10 +24,20 @@ type fingerprintKey struct {
 	Side    int
 }
 
+// undeclaredSide is the fingerprintKey.Side of both files of a pair whose sides are not declared.
+const undeclaredSide = sideCount
+
+func (s *Style) buildFingerprintKey(pair filePair, side int) fingerprintKey {
+	if s.findLayout(pair).isUndeclared {
+		return fingerprintKey{pair[side].computeVersionKey(), undeclaredSide}
+	}
+	return fingerprintKey{pair[side].computeVersionKey(), side}
+}
+
 // fingerprint describes one file. Only its exported fields are stored.
 type fingerprint struct {
 	ContentDigest uint64
-	// The next fields are zero until the file is decoded. Only a sketch has a Signature.
+	// The next fields are zero until the file is decoded. Only a possible sketch has a Signature.
 	FileDigest  uint64
 	PixelDigest string
 	Signature   *resemblance.Signature
@@ -81,35 +91,45 @@ func (f *Fingerprints) retainKeys(keys []fingerprintKey) {
 // DecodeNewFiles completes the fingerprints of the files that IdentifyPairs has found in the style, and fills options.Cache for the
 // Import that follows. It takes the sketches first, and calls onSketchesDecoded after the last one.
 func (s *Style) DecodeNewFiles(ctx context.Context, fingerprints *Fingerprints, options LoadOptions, onSketchesDecoded func()) error {
-	var files [sideCount][]imageFile
+	type task struct {
+		file imageFile
+		key  fingerprintKey
+	}
+	var sketches, photos []task
 	for _, pair := range slices.Concat(s.pairs, s.excludedPairs) {
 		for side, file := range pair {
-			known := fingerprints.getFingerprint(fingerprintKey{file.computeVersionKey(), side})
-			if known.ContentDigest != 0 && known.PixelDigest == "" && !s.findLayout(pair).isUndeclared {
-				files[side] = append(files[side], file)
+			key := s.buildFingerprintKey(pair, side)
+			if known := fingerprints.getFingerprint(key); known.ContentDigest == 0 || known.PixelDigest != "" {
+				continue
+			} else if key.Side == photoSide {
+				photos = append(photos, task{file, key})
+			} else {
+				sketches = append(sketches, task{file, key})
 			}
 		}
 	}
-	ordered, sketchCount := slices.Concat(files[sketchSide], files[photoSide]), len(files[sketchSide])
+	tasks := slices.Concat(sketches, photos)
 	var decodedSketchCount atomic.Int64
-	return options.processPairs(ctx, len(ordered), func(ctx context.Context, index int) error {
-		key := fingerprintKey{ordered[index].computeVersionKey(), photoSide}
-		if index < sketchCount {
-			key.Side = sketchSide
+	return options.processPairs(ctx, len(tasks), func(ctx context.Context, index int) error {
+		file, key := tasks[index].file, tasks[index].key
+		side := min(key.Side, sketchSide)
+		loaded, _, err := file.loadImage(ctx, s.directory, side, options)
+		if err != nil && key.Side == undeclaredSide { // A dark image is no sketch.
+			side = photoSide
+			loaded, _, err = file.loadImage(ctx, s.directory, side, options)
 		}
-		loaded, _, err := ordered[index].loadImage(ctx, s.directory, key.Side, options)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		result := fingerprint{ContentDigest: fingerprints.getFingerprint(key).ContentDigest, failure: err, failureTime: time.Now()}
 		if err == nil {
 			result.FileDigest, result.PixelDigest = loaded.digest, string(loaded.pixelDigest[:])
-			if key.Side == sketchSide && min(options.Size, max(loaded.width, loaded.height)) >= resemblance.MinSidePixels {
+			if side == sketchSide && min(options.Size, max(loaded.width, loaded.height)) >= resemblance.MinSidePixels {
 				result.Signature = resemblance.ComputeSignature(loaded.pixels, options.Size)
 			}
 		}
 		fingerprints.putFingerprint(key, result)
-		if key.Side == sketchSide && decodedSketchCount.Add(1) == int64(sketchCount) {
+		if index < len(sketches) && decodedSketchCount.Add(1) == int64(len(sketches)) {
 			onSketchesDecoded()
 		}
 		return nil

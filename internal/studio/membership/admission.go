@@ -236,6 +236,9 @@ func (a *admission) collectEvidence() *evidence {
 		for _, location := range origin.GetLocations() {
 			hold.RelatedPath = location.GetPhotoPath()
 			e.byDigest[string(key)], e.byDigest[string(location.GetPhotoDigest())] = hold, hold
+			if location.GetContentId() == 0 {
+				continue // A candidate's path may be that of the other side.
+			}
 			if name := foldPath(hold.RelatedPath); a.getPathIndex().presentPairs[name].pair == nil && !slices.ContainsFunc(assignments, a.isScanned) &&
 				(!origin.GetIsAbsent() || a.scan.Time.Sub(time.Unix(0, origin.GetChangeTimeNs())) < fileNameRetention) {
 				e.vanishedByName[path.Base(name)] = hold

@@ -135,17 +135,22 @@ func buildScan(listing *dataset.Listing, identified []dataset.IdentifiedStyle) *
 		style := membership.Style{
 			Name: formatPath(source.Name), IsDefinition: source.IsDefinition, Lines: source.Lines, IsConflict: source.Name == dataset.ConflictStyle,
 			HasUnmatchedLine: source.HasUnmatchedLine, UnmatchedInnerStyles: source.UnmatchedInnerStyles,
-			UnreadableDirectory: formatPath(source.UnreadableDirectory), Pairs: make([]membership.Pair, len(source.Pairs)),
-		}
-		for index, pair := range source.Pairs {
-			style.Pairs[index] = membership.Pair{
-				Path: formatPath(pair.Path), ContentID: pair.ContentID, ImportID: pair.EntryID, SketchDigest: pair.SketchDigest,
-				PhotoDigest: pair.PhotoDigest, Signature: pair.Signature, IsPending: pair.IsUndecoded, IsUnreadable: pair.HasReadError,
-			}
+			UnreadableDirectory: formatPath(source.UnreadableDirectory), Pairs: convertPairs(source.Pairs),
 		}
 		scan.Styles = append(scan.Styles, style)
 	}
 	return scan
+}
+
+func convertPairs(identified []dataset.IdentifiedPair) []membership.Pair {
+	pairs := make([]membership.Pair, len(identified))
+	for index, pair := range identified {
+		pairs[index] = membership.Pair{
+			Path: formatPath(pair.Path), ContentID: pair.ContentID, ImportID: pair.EntryID, SketchDigest: pair.SketchDigest, PhotoDigest: pair.PhotoDigest,
+			Signature: pair.Signature, Candidates: convertPairs(pair.Candidates), IsPending: pair.IsUndecoded, IsUnreadable: pair.HasReadError,
+		}
+	}
+	return pairs
 }
 
 // formatPath makes a path valid UTF-8, which the log and the local API require.

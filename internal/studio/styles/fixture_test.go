@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,8 @@ type fixture struct {
 	coordinator     *decisionstest.Coordinator
 	decisions       *decisions.Log
 	isOffline       bool
+	// modelSize, if set, replaces smallSize as the image size of the first model.
+	modelSize int
 
 	stateMutex sync.Mutex // guards the fields below
 	events     []string
@@ -200,7 +203,7 @@ func (f *fixture) restartLibrary() {
 	}
 	for index, name := range []string{smallModel, largeModel} {
 		config.Models = append(config.Models, training.Model{
-			Definition: &apiv1.Model{Manifest: &apiv1.Manifest{Name: name}}, ImageSize: smallSize << index,
+			Definition: &apiv1.Model{Manifest: &apiv1.Manifest{Name: name}}, ImageSize: cmp.Or(f.modelSize, smallSize) << index,
 			Pretrain:   f.pretrainBase,
 			NewTrainer: func([]byte) (training.StyleTrainer, error) { return nil, nil },
 		})

@@ -1,7 +1,14 @@
 package styles
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"image"
+	"image/png"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 
@@ -9,6 +16,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/resemblance"
 )
 
 const outlinedPairCount = 8
@@ -92,4 +100,54 @@ func TestSampleOfAPendingImportHasNoSkippedPair(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	})
+}
+
+// writeDrawing writes random lines as a photo and a sketch of 64 pixels. extraInk darkens one more pixel.
+func (f *fixture) writeDrawing(photoPath, sketchPath string, seed uint64, extraInk uint8) {
+	const size = resemblance.MinSidePixels
+	photo, sketch := image.NewGray(image.Rect(0, 0, size, size)), image.NewGray(image.Rect(0, 0, size, size))
+	random := rand.New(rand.NewPCG(seed, 0))
+	for index := range sketch.Pix {
+		photo.Pix[index], sketch.Pix[index] = uint8(random.IntN(64))+extraInk, 255
+	}
+	for range 12 {
+		x, y := 8+random.IntN(32), 8+random.IntN(48)
+		copy(sketch.Pix[y*size+x:], make([]uint8, 16))
+	}
+	sketch.Pix[size*size/2] -= extraInk
+	for name, picture := range map[string]*image.Gray{photoPath: photo, sketchPath: sketch} {
+		var encoded bytes.Buffer
+		path := filepath.Join(f.directory, name)
+		require.NoError(f.t, errors.Join(png.Encode(&encoded, picture), os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, encoded.Bytes(), 0o600)))
+	}
+}
+
+func TestChangedCopyOfAnUndeclaredPrivatePairIsHeld(t *testing.T) {
+	for _, sides := range [][2]string{{"A", "B"}, {"B", "A"}} {
+		for name, copyPair := range map[string]func(f *fixture){
+			"metadata": func(f *fixture) {
+				f.writeDrawing("photos/secret-0.png", "sketches/secret-0.png", 1, 0)
+				f.rewriteFile("photos/secret-0.png", "photos/secret-0.png", func(content []byte) []byte { return append(content, 0) })
+			},
+			"edit": func(f *fixture) { f.writeDrawing("photos/secret-0.png", "sketches/secret-0.png", 1, 9) },
+			"photo": func(f *fixture) {
+				f.writeDrawing("photos/secret-0.png", "../unused.png", 1, 0)
+				f.writeDrawing("../unused.png", "sketches/secret-0.png", 2, 0)
+			},
+		} {
+			t.Run(name+sides[0], func(t *testing.T) {
+				runWithFixture(t, func(_ *testing.T, f *fixture) {
+					f.modelSize = resemblance.MinSidePixels
+					f.writeDrawing("styles/anna/"+sides[0]+"/a.png", "styles/anna/"+sides[1]+"/a.png", 1, 0)
+					f.restartLibrary()
+					copyPair(f)
+					f.writeDrawing("photos/public-0.png", "sketches/public-0.png", 3, 0)
+					f.requireSeeds("", "public")
+					require.NoError(f.t, f.UpdateSides(f.t.Context(), &apiv1.UpdateSidesRequest{PhotoSides: []string{"anna=" + sides[0]}}))
+					f.requireSeeds("", "public")
+					require.Equal(f.t, 1, f.ListStyles()[1].PairCount)
+				})
+			})
+		}
+	}
 }
