@@ -16,22 +16,12 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
-// The keys of pointTable. A merge may replace the latest point with a stale home's, which omits IDs.
-const (
-	latestPointKey   = "latest"
-	completePointKey = "complete"
-)
-
-var (
-	recordTable = records.NewMessageTable[*policypb.Record]("decisions")
-	pointTable  = records.NewMessageTable[*apiv1.CommitPoint]("commit-points")
-)
+var recordTable = records.NewMessageTable[*policypb.Record]("decisions")
 
 // PutRecord adds a record that has its ID to the log of a home in which no agent runs.
 func PutRecord(batch *records.Batch, record *policypb.Record) {
@@ -96,7 +86,7 @@ func (l *Log) loadRecords() error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	stored, listErr := recordTable.List(l.config.Store)
-	point, _, err := pointTable.Get(l.config.Store, latestPointKey)
+	point, err := readStoredPoint(l.config.Store, latestPointKey)
 	if err := errors.Join(listErr, err); err != nil {
 		return err
 	}

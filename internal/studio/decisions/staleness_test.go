@@ -1,7 +1,10 @@
 package decisions
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -10,6 +13,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
 // startSharingHome returns a connected home that shares the pairs x and y with studio a.
@@ -161,4 +165,100 @@ func TestMergedHomesTrustNeitherOfTwoPinnedKeys(t *testing.T) {
 	}
 	pinKey(merged, "new")
 	require.False(t, merged.GetPolicy().HasKeyChanged("a", []byte("new")))
+}
+
+func TestCommitWritesNoEarlierIDs(t *testing.T) {
+	t.Parallel()
+	coordinator, home := startSharingHome(t)
+	for range 20 * segmentIDCount {
+		require.NoError(t, home.Restrict(&policypb.Record{}))
+	}
+	require.NoError(t, home.connectSession())
+	before, writtenBytes := home.copyRecords(), 0
+	require.NoError(t, home.admitPairs('z'))
+	for _, record := range home.copyRecords() {
+		if !slices.ContainsFunc(before, func(earlier records.Record) bool {
+			return earlier.Key == record.Key && earlier.Version == record.Version
+		}) {
+			writtenBytes += len(record.Value)
+		}
+	}
+	require.Less(t, writtenBytes, 4*8*segmentIDCount)
+	reopened := coordinator.openLog(home.copyRecords())
+	require.Equal(t, home.GetPolicy().Point.GetLog().GetIds(), reopened.GetPolicy().Point.GetLog().GetIds())
+	require.True(t, reopened.GetPolicy().IsCurrent())
+}
+
+func TestMergeWithAStaleHomeKeepsTheOrder(t *testing.T) {
+	t.Parallel()
+	coordinator, home := startSharingHome(t)
+	stale := coordinator.openLog(home.copyRecords())
+	for count := range 2*segmentIDCount + 3 {
+		require.NoError(t, home.admitPairs(byte(count)))
+	}
+	require.NoError(t, stale.connectSession())
+	require.False(t, stale.GetPolicy().IsCurrent())
+	merged := coordinator.openLog(append(home.copyRecords(), stale.copyRecords()...))
+	require.NoError(t, merged.connectSession())
+	require.True(t, merged.GetPolicy().IsCurrent())
+}
+
+// unorderedCoordinator stores no log, like a cluster below feature level 4.
+type unorderedCoordinator struct{}
+
+func (unorderedCoordinator) GetCommitPoint(_ context.Context, known *apiv1.CommitPoint) (*apiv1.CommitPoint, error) {
+	return &apiv1.CommitPoint{Log: cmp.Or(known.GetLog(), &apiv1.CommittedLog{}), Sharing: &apiv1.Sharing{Studios: []string{"a"}}, IsReported: true}, nil
+}
+
+func (unorderedCoordinator) CommitDecisions(
+	_ context.Context, base *apiv1.CommitPoint, request *apiv1.CommitDecisionsRequest,
+) (*apiv1.CommitPoint, error) {
+	next := base.CloneVT()
+	next.Log.Ids, next.Log.Digests = append(next.Log.Ids, request.GetIds()...), request.GetDigests()
+	return next, nil
+}
+
+func TestOlderCopyIsStaleBelowFeatureLevel4(t *testing.T) {
+	t.Parallel()
+	coordinator := newFakeCoordinator(&apiv1.Sharing{Studios: []string{"a"}})
+	original := coordinator.joinLog("first", nil)
+	original.config.Coordinator = unorderedCoordinator{}
+	require.NoError(t, original.connectSession())
+	require.NoError(t, original.admitPairs('x', 'y'))
+	for _, foreignStyles := range [][]string{nil, {"client"}, {""}} {
+		copied := coordinator.openLog(original.copyRecords())
+		copied.config.Coordinator = unorderedCoordinator{}
+		copied.config.listForeignRevisions = func(context.Context) ([]string, bool, error) { return foreignStyles, true, nil }
+		require.NoError(t, copied.connectSession())
+		require.Equal(t, slices.Contains(foreignStyles, ""), errors.Is(copied.checkMixUpload(), policy.ErrStale))
+		require.Equal(t, foreignStyles != nil, errors.Is(copied.admitPairs('z'), policy.ErrStale))
+	}
+}
+
+func TestStaleHomeLeavesTheNextNewHomeStale(t *testing.T) {
+	t.Parallel()
+	coordinator, _ := startSharingHome(t)
+	for _, key := range []string{"second", "third"} {
+		home := coordinator.joinLog(key, nil)
+		require.NoError(t, home.connectSession())
+		require.ErrorIs(t, home.admitPairs('x', 'y', 'z'), policy.ErrStale)
+		require.NoError(t, home.connectSession())
+	}
+}
+
+func TestOnlyARepeatedConsentConfirmsAfterAJoin(t *testing.T) {
+	t.Parallel()
+	coordinator, original := startSharingHome(t)
+	require.NoError(t, original.shareWith("a", "b", "c"))
+	home := coordinator.joinLog("second", nil)
+	require.NoError(t, home.connectSession())
+	command := SharingCommand{MayConfirm: true}
+	for _, command.Sharing = range []*apiv1.Sharing{
+		{Studios: []string{"b", "c"}}, {Studios: []string{"b"}}, {Studios: []string{"b"}, RequiresApproval: true},
+	} {
+		require.NoError(t, home.SetSharing(t.Context(), command))
+		require.ErrorIs(t, home.admitPairs('z'), policy.ErrStale)
+	}
+	require.NoError(t, home.SetSharing(t.Context(), command))
+	require.NoError(t, home.admitPairs('z'))
 }

@@ -129,7 +129,7 @@ func (l *Log) readPoint(ctx context.Context) error {
 		return err
 	}
 	if point.GetLog().GetOmittedCount() > 0 {
-		complete, _, err := pointTable.Get(l.config.Store, completePointKey)
+		complete, err := readStoredPoint(l.config.Store, completePointKey)
 		if err != nil {
 			return err
 		}
@@ -162,9 +162,7 @@ func (l *Log) adoptPoint(point *apiv1.CommitPoint) error {
 		for _, record := range observed {
 			PutRecord(batch, record)
 		}
-		if pointTable.Put(batch, latestPointKey, point); point.GetLog().GetOmittedCount() == 0 {
-			pointTable.Put(batch, completePointKey, &apiv1.CommitPoint{Log: &apiv1.CommittedLog{Ids: point.GetLog().GetIds()}})
-		}
+		putPoint(batch, point)
 		return nil
 	})
 	l.publishPolicy(func(input *policy.Input) {
