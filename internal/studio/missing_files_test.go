@@ -43,7 +43,7 @@ func TestBackupNamesTheIdentityFilesThatARunningAgentHasLost(t *testing.T) {
 	require.Empty(t, member.listBackupOmissions())
 
 	var expected []string
-	for _, pattern := range []string{"*.model"} {
+	for _, pattern := range []string{"*.model", "lan.pem"} {
 		paths, _ := filepath.Glob(filepath.Join(pki.GetIdentityDirectory(member.config.Home), pattern))
 		require.Len(t, paths, 1, pattern)
 		require.NoError(t, os.Remove(paths[0]))

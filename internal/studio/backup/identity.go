@@ -24,6 +24,7 @@ import (
 
 const (
 	keyFile       = "credentials.pem"
+	lanKeyFile    = "lan.pem"
 	profileFile   = "profile.json"
 	keyringFile   = "sealing-keys.json"
 	damagedSuffix = ".unreadable"
@@ -54,10 +55,13 @@ func getIdentityPath(home, name string) string {
 	return filepath.Join(pki.GetIdentityDirectory(home), name)
 }
 
+// GetLANKeyPath returns the file of the pki.LANIdentity of home.
+func GetLANKeyPath(home string) string { return getIdentityPath(home, lanKeyFile) }
+
 // checkIdentityFile returns the error of a file that does not decode, or fails its checksum or its signatures.
 func checkIdentityFile(home, name string) error {
 	switch path := getIdentityPath(home, name); {
-	case name == keyFile, name == "lan.pem", name == "authority.pem":
+	case name == keyFile, name == lanKeyFile, name == "authority.pem":
 		return checkCertificateFile(path, name != "authority.pem")
 	case filepath.Ext(name) == ".model":
 		_, err := external.ReadModelFile(path)

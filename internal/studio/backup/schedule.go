@@ -43,7 +43,7 @@ type Scheduler struct {
 	Home, Studio string
 	Records      *records.Store
 	// WriteArchive is the function of that name, for this home.
-	WriteArchive func(io.Writer) error
+	WriteArchive func(io.Writer, *records.Store) error
 
 	// mutex is held during a backup or a change of the schedule, and guards failureTime.
 	mutex       sync.Mutex
@@ -142,11 +142,20 @@ func (s *Scheduler) writeBackupLocked(ctx context.Context, schedule *apiv1.Backu
 	prefix, now := fmt.Sprintf("%.4x-", sha256.Sum256([]byte(schedule.GetRecipient()))), time.Now()
 	stem := filepath.Join(s.getSubdirectory(schedule), prefix+now.UTC().Format("2006-01-02T150405Z"))
 	status := &apiv1.BackupStatus{Schedule: schedule, LatestPath: stem + ".age", LatestUnixMs: now.UnixMilli()}
+	putStatus := func(batch *records.Batch) error {
+		ScheduleTable.Put(batch, "", status)
+		return nil
+	}
+	// The home stores a new schedule only after its first backup, which must have it too.
+	snapshot := s.Records.CopyToMemory()
+	if err := snapshot.Update(putStatus); err != nil {
+		return err
+	}
 	var omissions OmissionError
 	err := atomicfile.WriteStream(stem+incompleteSuffix, func(file io.Writer) error {
 		encrypted, err := age.Encrypt(contextWriter{ctx, file}, scheduleRecipient{schedule})
 		if err == nil {
-			err = s.WriteArchive(encrypted)
+			err = s.WriteArchive(encrypted, snapshot)
 		}
 		if err != nil && !errors.As(err, &omissions) {
 			return err
@@ -163,11 +172,7 @@ func (s *Scheduler) writeBackupLocked(ctx context.Context, schedule *apiv1.Backu
 		return err
 	}
 	s.failure.Store(nil)
-	return errors.Join(removeExpiredBackups(status.GetLatestPath(), prefix, int(schedule.GetKeptCount())),
-		s.Records.Update(func(batch *records.Batch) error {
-			ScheduleTable.Put(batch, "", status)
-			return nil
-		}))
+	return errors.Join(removeExpiredBackups(status.GetLatestPath(), prefix, int(schedule.GetKeptCount())), s.Records.Update(putStatus))
 }
 
 // removeExpiredBackups also removes the temporary files of interrupted backups.

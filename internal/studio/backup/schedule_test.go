@@ -20,7 +20,7 @@ import (
 var schedulePassphrase = Passphrase{Text: "a long passphrase"}
 
 func startScheduler(t *testing.T) *Scheduler {
-	scheduler := &Scheduler{Home: t.TempDir(), Studio: "a", Records: records.NewInMemory(), WriteArchive: func(output io.Writer) error {
+	scheduler := &Scheduler{Home: t.TempDir(), Studio: "a", Records: records.NewInMemory(), WriteArchive: func(output io.Writer, _ *records.Store) error {
 		_, err := io.WriteString(output, "archive")
 		return err
 	}}
@@ -79,7 +79,7 @@ func TestScheduleKeepsTheNewestAndACompleteBackup(t *testing.T) {
 
 		completePath := scheduler.GetStatus().GetLatestPath()
 		scheduler.mutex.Lock()
-		scheduler.WriteArchive = func(io.Writer) error { return OmissionError{"mix 7"} }
+		scheduler.WriteArchive = func(io.Writer, *records.Store) error { return OmissionError{"mix 7"} }
 		scheduler.mutex.Unlock()
 		paths := listBackupsAfter(t, 4*time.Hour, directory)
 		require.Len(t, paths, 4)
@@ -102,4 +102,16 @@ func TestScheduleReportsAndOutlastsAnUnmountedDisk(t *testing.T) {
 		require.Len(t, listBackupsAfter(t, retryInterval, directory), 2)
 		require.Empty(t, scheduler.GetStatus().GetProblem())
 	})
+}
+
+func TestFirstScheduledBackupHasItsSchedule(t *testing.T) {
+	t.Parallel()
+	directory, archivedDirectory := t.TempDir(), ""
+	scheduler := &Scheduler{Home: t.TempDir(), Records: records.NewInMemory(), WriteArchive: func(_ io.Writer, tables *records.Store) error {
+		status, _, err := ScheduleTable.Get(tables, "")
+		archivedDirectory = status.GetSchedule().GetDirectory()
+		return err
+	}}
+	require.NoError(t, setSchedule(t.Context(), scheduler, directory))
+	require.Equal(t, directory, archivedDirectory)
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"strings"
 
@@ -14,12 +15,19 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
-func (s *Server) writeArchive(output io.Writer) error {
-	err := backup.WriteArchive(output, s.config.Home, s.config.Records, s.store)
+func (s *Server) writeArchive(output io.Writer, tables *records.Store) error {
+	err := backup.WriteArchive(output, s.config.Home, tables, s.store)
 	omissions, isWritten := errors.AsType[backup.OmissionError](err)
-	for _, path := range s.compute.ListMissingFiles() {
+	missingPaths := s.compute.ListMissingFiles()
+	if s.endpoints.lanIdentity != nil || len(s.compute.ListWorkers()) > 0 { // Browsers and workers trust only this key.
+		if _, err := os.Stat(backup.GetLANKeyPath(s.config.Home)); err != nil {
+			missingPaths = append(missingPaths, backup.GetLANKeyPath(s.config.Home))
+		}
+	}
+	for _, path := range missingPaths {
 		omissions = append(omissions, strings.ToValidUTF8(path, "?")+" is missing")
 	}
 	if (err == nil || isWritten) && len(omissions) > 0 {
@@ -46,7 +54,7 @@ func (s *agentService) CreateBackup(
 ) error {
 	output := bufio.NewWriterSize(backupWriter{stream}, streamChunkBytes)
 	var omissions backup.OmissionError
-	if err := s.writeArchive(output); err != nil && !errors.As(err, &omissions) {
+	if err := s.writeArchive(output, s.config.Records); err != nil && !errors.As(err, &omissions) {
 		return err
 	}
 	return cmp.Or(output.Flush(), stream.Send(&apiv1.BackupChunk{Omissions: omissions}))

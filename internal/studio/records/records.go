@@ -100,6 +100,13 @@ type Store struct {
 // NewInMemory returns an empty store without files.
 func NewInMemory() *Store { return &Store{records: recordSet{}, changed: make(chan struct{})} }
 
+// CopyToMemory returns a snapshot of s as a store without files.
+func (s *Store) CopyToMemory() *Store {
+	snapshot := NewInMemory()
+	snapshot.records.merge(s.ListRecords()...)
+	return snapshot
+}
+
 // Open opens or creates the store of home, and locks it. Use migrate.OpenHome unless home has this release's format.
 func Open(home string, logger *slog.Logger) (*Store, error) {
 	store := NewInMemory()

@@ -33,7 +33,7 @@ func TestOlderHomeAdmitsNoPair(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "main", "public")
 		f.restartLibrary()
-		olderHome := f.copyHome()
+		olderHome := f.records.CopyToMemory()
 		f.writeDirectory("styles/client", "", "secret")
 		f.advanceToNextScan()
 		f.openHome(olderHome)

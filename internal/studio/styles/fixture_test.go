@@ -131,15 +131,6 @@ func (f *fixture) openHome(store *records.Store) {
 	f.setOffline(f.isOffline)
 }
 
-func (f *fixture) copyHome() *records.Store {
-	store := records.NewInMemory()
-	require.NoError(f.t, store.Update(func(batch *records.Batch) error {
-		batch.Merge(f.records.ListRecords()...)
-		return nil
-	}))
-	return store
-}
-
 func (f *fixture) setOffline(isOffline bool) {
 	if f.isOffline = isOffline; isOffline {
 		f.decisions.EndSession()
