@@ -227,7 +227,8 @@ type StudioProfile struct {
 	Description string `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
 	// The models that the studio can train.
 	Models []string `protobuf:"bytes,2,rep,name=models,proto3" json:"models,omitempty"`
-	// The public HPKE key that the studio's requests carry as head_key.
+	// The public HPKE key that the studio's requests carry as head_key. From feature level 4, a profile with no other field
+	// changes only this one, as after an enrollment.
 	HeadKey []byte `protobuf:"bytes,3,opt,name=head_key,json=headKey,proto3" json:"head_key,omitempty"`
 	// Another studio sees only the styles that are shared with it.
 	Styles []*StyleProfile `protobuf:"bytes,4,rep,name=styles,proto3" json:"styles,omitempty"`

@@ -40,7 +40,10 @@ func (t *transaction) applyTick(tick *statepb.Tick) {
 		if member.Studio.IsOnline && t.globals.NowMs-member.LastHeardMs >= t.globals.Settings.OfflineTimeoutMs {
 			t.setPresenceFlag(member, &member.Studio.IsOnline, false)
 		}
-		t.sweepDeposits(member)
+	}
+	if t.HasLevel4() {
+		t.sweepDueDeposits()
+		t.sweepEndedDeposits()
 	}
 	t.failUncomputableMixes()
 	t.advanceDueMixes()

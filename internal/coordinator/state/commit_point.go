@@ -136,9 +136,8 @@ func (t *transaction) beginGeneration() {
 	t.globals.Generation = computeShortDigest(binary.BigEndian.AppendUint64(t.encodeRecord(t.globals.LastTick), t.globals.LastMixNumber))
 	for _, member := range t.studios {
 		member.IsReported = false
-		t.writeDeposits(member, nil)
 	}
-	t.deletePrefix(newKey(depositPrefix)) // A scan per deposit would visit all the earlier deletions.
+	t.endAllDeposits()
 	resetTimers(t.liveMixes)
 }
 

@@ -137,11 +137,7 @@ func (t *transaction) deleteRestrictedDeposits(owner *studio, previous *apiv1.Sh
 // sweepDeposits keeps a superseded deposit for as long as the weights of the mixes that have used it, so that their requesters can
 // train their generators again.
 func (t *transaction) sweepDeposits(owner *studio) {
-	nowMs := t.globals.NowMs
-	if owner.NextDepositSweepMs == 0 || nowMs < owner.NextDepositSweepMs {
-		return
-	}
-	deposits := t.listDeposits(owner)
+	nowMs, deposits := t.globals.NowMs, t.listDeposits(owner)
 	for _, mix := range owner.liveMixes {
 		digest := mix.getMemberRecord(slices.Index(mix.studios, owner)).GetDepositDigest()
 		if used := findDeposit(deposits, digest); used != nil && !mix.Status.State.IsFinal() {
@@ -225,6 +221,9 @@ func (t *transaction) storeDeposit(owner *studio, upload *statepb.Upload, norm u
 		return err
 	}
 	header, payload, deposits := upload.Header.Deposit, bytes.Clone(upload.Payload), t.listDeposits(owner)
+	if t.readSweepCursor() != nil { // An ended deposit with the same digest may still have its keys.
+		t.deletePrefix(owner.getDepositKey(upload.Digest, depositKeyPart))
+	}
 	t.batch.Set(owner.getDepositKey(upload.Digest, depositDeltaPart), payload[:header.DeltaBytes])
 	t.batch.Set(owner.getDepositKey(upload.Digest, depositHeadPart), payload[header.DeltaBytes:])
 	// The oldest deposit stays usable until a newer one has all its keys. Those in between never got theirs.

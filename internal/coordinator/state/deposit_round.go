@@ -26,7 +26,7 @@ func (s *studio) hasOlderAgent() bool {
 	return !s.HasCommitted && s.Studio.ProtocolVersion > 0 && s.Studio.ProtocolVersion < 3
 }
 
-func (m *Machine) checkDepositRequest(request *apiv1.MixRequest) error {
+func (t *transaction) checkDepositRequest(request *apiv1.MixRequest) error {
 	if !request.UsesDeposits {
 		return nil
 	}
@@ -34,12 +34,15 @@ func (m *Machine) checkDepositRequest(request *apiv1.MixRequest) error {
 		return apiv1.NewInvalidRequest("a request with uses_deposits needs a head_key and allows_private_requester")
 	}
 	for _, share := range request.Cohort[1:] {
-		if partner := m.studios[share.Studio]; partner != nil && partner.hasOlderAgent() {
+		if partner := t.studios[share.Studio]; partner != nil && partner.hasOlderAgent() {
 			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED,
 				"the agent of studio %q makes no deposits; ask its owner to upgrade it, or choose another model", share.Studio)
 		}
+		if err := t.readStyleProfile(share).CheckUsable(share.Studio); err != nil {
+			return err
+		}
 	}
-	_, err := m.GetDepositLayout(request.Model)
+	_, err := t.GetDepositLayout(request.Model)
 	return err
 }
 

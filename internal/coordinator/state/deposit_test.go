@@ -251,3 +251,53 @@ func checkAllWorkloads(t *testing.T, checkProperty func(*rapid.T, *fixture)) {
 	checkWorkloads(t, checkProperty)
 	rapid.Check(t, func(t *rapid.T) { checkProperty(t, runDepositWorkload(t)) })
 }
+
+func (f *fixture) countDepositKeys() (count int) {
+	for key := range f.store {
+		if key[0] == 'T' {
+			count++
+		}
+	}
+	return count
+}
+
+func TestNewGenerationDeletesDepositsInSteps(t *testing.T) {
+	f := newDepositFixture(t)
+	ended := f.newDeposit("c", 5, 0)
+	f.requireApplied(ended)
+	f.requireApplied(newDepositKeys(ended, "a"))
+	const extraKeyCount = 20_000 // As those of a large consortium, and in front of c's.
+	for index := range extraKeyCount {
+		f.store[fmt.Sprintf("Ta\x00%032dk%d\x00", 0, index)] = []byte("key")
+	}
+	f.tick = &statepb.Tick{Term: 5<<20 + 1}
+	f.requireApplied(&statepb.Command{Operation: &statepb.Command_Tick{Tick: f.tick.CloneVT()}})
+	require.Greater(t, f.countDepositKeys(), 1000)
+
+	ended.GetUpload().Header.CommitPoint = f.commitDecisions("c", &commitRequest{}).Token
+	f.requireApplied(ended)
+	f.advanceTime(time.Second)
+	require.Equal(t, 2, f.countDepositKeys(), "only the delta and the head of the new upload remain")
+	require.NotContains(t, f.store, "G")
+}
+
+func TestPendingInvitationForbidsStandingDeposits(t *testing.T) {
+	f := newDepositFixture(t)
+	f.requireApplied(newInvite("b", "second"))
+	f.requireRefused(f.newDeposit("b", 3, 0), apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE)
+	f.requireApplied(f.newDeposit("b", 3, f.createDepositMix("a", "b")))
+}
+
+func TestMixOfDepositsRefusesAStyleWithoutPairs(t *testing.T) {
+	for styleState, isRefused := range map[apiv1.StyleState]bool{
+		apiv1.StyleState_STYLE_STATE_IMPORTING: false, apiv1.StyleState_STYLE_STATE_UNREADABLE: false,
+		apiv1.StyleState_STYLE_STATE_UNDERSIZED: true, apiv1.StyleState_STYLE_STATE_ABSENT: true,
+	} {
+		f := newDepositFixture(t)
+		// The second profile, with only a key, keeps the style's state.
+		for _, profile := range []*apiv1.StudioProfile{{Styles: []*apiv1.StyleProfile{{State: styleState}}}, {HeadKey: []byte("key")}} {
+			f.requireApplied(&statepb.Command{Studio: "b", Operation: &statepb.Command_SetProfile{SetProfile: profile}})
+		}
+		require.Equal(t, isRefused, f.applyCommand(f.newDepositMix("a", "b")).Refusal != nil, styleState)
+	}
+}

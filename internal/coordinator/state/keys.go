@@ -49,6 +49,7 @@ const (
 	committedLogPrefix = 'D' // studio → CommittedLog; kept after a removal
 	heldStylePrefix    = 'Y' // studio, holder, style → mix
 	depositListPrefix  = 'L' // studio → DepositList
+	depositSweepPrefix = 'G' // → the key from which the parts of ended deposits are still to be deleted
 	depositPrefix      = 'T' // studio, digest, part → delta or sealed head; or studio, digest, part, requester → DepositKey
 )
 

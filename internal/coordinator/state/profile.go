@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 )
@@ -59,7 +61,14 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 	if err != nil {
 		return err
 	}
-	if profileKey := newKey(profilePrefix).addName(owner.Studio.Id); profile.SizeVT() == 0 {
+	profileKey := newKey(profilePrefix).addName(owner.Studio.Id)
+	if t.HasLevel4() && hasOnlyHeadKey(profile) {
+		stored, err := readRecord[apiv1.StudioProfile](t.batch, profileKey)
+		if t.recordError(err); stored != nil {
+			stored.HeadKey, profile = profile.HeadKey, stored
+		}
+	}
+	if profile.SizeVT() == 0 {
 		t.batch.Delete(profileKey)
 	} else {
 		t.writeRecord(profileKey, profile)
@@ -67,6 +76,10 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 	t.rekeyedStudios = append(t.rekeyedStudios, owner.Studio.Id) // Its head_key may have changed.
 	t.advanceDepositMixes(owner)
 	return nil
+}
+
+func hasOnlyHeadKey(profile *apiv1.StudioProfile) bool {
+	return len(profile.GetHeadKey()) > 0 && proto.Equal(profile, &apiv1.StudioProfile{HeadKey: profile.HeadKey})
 }
 
 // readStyleProfile returns nil for a style that its studio has not published.
@@ -105,6 +118,9 @@ func (m *Machine) ListPartners(store kv.Reader, viewer string) (*apiv1.ListPartn
 			return nil, err
 		case listed.Id == viewer:
 			response.Sharing, response.Profile, response.InstanceConflictUnixMs = listed.Sharing, profile, listed.InstanceConflictUnixMs
+			if hasOnlyHeadKey(profile) { // An entry tells a new home that it replaces one whose agent has run.
+				response.Profile = nil
+			}
 		case len(listed.KeyFingerprint) > 0:
 			profile = cmp.Or(profile, new(apiv1.StudioProfile))
 			profile.Styles = listSharedStyles(profile, listed.Sharing, viewer)
