@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -65,6 +66,8 @@ func printOwnerMixes(call agentCall, mixes []*apiv1.LocalMix) error {
 func describeParticipation(mix *apiv1.LocalMix, studioID string) string {
 	status := mix.GetMix().GetStatus()
 	switch member := status.GetMembers()[mix.GetMix().GetSpec().FindMember(studioID)]; {
+	case mix.GetMix().GetSpec().UsesDeposits() && member.GetContributionCount() > 0:
+		return describeDepositUse(mix, member)
 	case member.IsActive() && mix.GetIsVetoed() && status.GetState().IsFinal():
 		return fmt.Sprintf("%d rounds, ended before the veto", member.GetContributionCount())
 	case !member.IsActive() || mix.GetIsVetoed():
@@ -73,9 +76,25 @@ func describeParticipation(mix *apiv1.LocalMix, studioID string) string {
 		return "needs your approval of a changed key"
 	case mix.GetNeedsApproval():
 		return "needs your approval"
+	case mix.GetMix().GetSpec().UsesDeposits():
+		return "no deposit used"
 	default:
 		return fmt.Sprintf("%d rounds", member.GetContributionCount())
 	}
+}
+
+func describeDepositUse(mix *apiv1.LocalMix, member *apiv1.MemberStatus) string {
+	description := "deposit used"
+	if usage := mix.GetMix().GetUsage(); usage.GetReuseCount() > 0 {
+		description += ", reused in mix " + strings.Trim(fmt.Sprint(usage.GetReusingMixes()), "[]")
+		if earlierCount := usage.GetReuseCount() - uint64(len(usage.GetReusingMixes())); earlierCount > 0 {
+			description += fmt.Sprintf(" and %d earlier ones", earlierCount)
+		}
+	}
+	if !member.IsActive() || mix.GetIsVetoed() {
+		description += ", then left"
+	}
+	return description
 }
 
 func newStudioUsesCommand() *cobra.Command {
@@ -95,6 +114,11 @@ func newStudioUsesCommand() *cobra.Command {
 					call.printNotice("The agent cannot tell which pairs shaped mix %d, as after a restore, and lists it for all of them.",
 						mix.GetMix().GetSpec().GetNumber())
 				}
+			}
+			if slices.ContainsFunc(response.GetMixes(), func(mix *apiv1.LocalMix) bool {
+				return mix.GetMix().GetSpec().UsesDeposits() && mix.GetDisclosure() == apiv1.Disclosure_DISCLOSURE_STYLE && mix.GetMix().GetUsage() == nil
+			}) {
+				call.printNotice("The coordinator has not said whether requesters have reused some of these mixes in later ones.")
 			}
 			if numbers := response.GetUncertainMixNumbers(); len(numbers) > 0 {
 				call.printNotice("The mixes %v may also have used these pairs: they used pairs that are gone or await an import, and "+

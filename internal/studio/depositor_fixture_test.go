@@ -1,9 +1,11 @@
 package studio
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -71,8 +73,18 @@ func (s *depositScenario) addRequester(studio string) *bareRequester {
 	requester := &bareRequester{Client: enrolled.NewClient(s.t), scenario: s, studio: studio, keyring: keyring}
 	require.NoError(s.t, requester.SetProfile(s.owner.ctx, &apiv1.StudioProfile{HeadKey: keyring.GetPublicKey()}))
 	require.NoError(s.t, requester.SetSharing(s.owner.ctx, &apiv1.Sharing{})) // A private requester needs no deposit of its own.
+	ctx, cancel := context.WithCancel(context.Background())
+	var session sync.WaitGroup
+	session.Go(func() { _ = requester.RunSession(ctx, requester) }) // A mix commits only while its requester is online.
+	s.t.Cleanup(session.Wait)
+	s.t.Cleanup(cancel)
 	return requester
 }
+
+func (*bareRequester) ListKnownMixes() []client.KnownMix { return nil }
+func (*bareRequester) HandleEvent(client.Event)          {}
+func (*bareRequester) HandleSynchronized([]uint64)       {}
+func (*bareRequester) HandleDisconnect(error)            {}
 
 // addChildStyle adds the style "anna", which is shared with all and whose training starts from the default style.
 func (s *depositScenario) addChildStyle() {

@@ -1,6 +1,8 @@
 package studio
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 )
 
 func TestOneDepositServesMixesWhileTheAgentIsOff(t *testing.T) {
@@ -96,4 +101,158 @@ func TestEachWithdrawalEndsTheDeposits(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDepositReturnsUnderAFreshKey(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range map[string]func(*depositScenario){
+		"resume": func(s *depositScenario) {
+			s.setPaused(true)
+			s.setPaused(false)
+		},
+		"shared again": func(s *depositScenario) {
+			s.owner.setSharing(&apiv1.Sharing{})
+			s.owner.setSharing(&apiv1.Sharing{Studios: []string{"b"}})
+		},
+		"restore": func(s *depositScenario) { backUpCluster(s.t, s.cluster)() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newDepositScenario(t)
+			requester := s.addRequester("b")
+			startAgents(s.owner)
+			earlier := requester.requireHead(requester.createMix(""))
+			interrupt(s)
+			mix := requester.createMix("")
+			later := requester.requireHead(mix)
+			later.WrappedKey = earlier.GetWrappedKey()
+			_, err := requester.keyring.OpenDepositHead(mix.GetSpec(), 1, later)
+			require.Error(t, err, "the earlier key must not open the later head")
+			require.Len(t, s.listUploads(), 2)
+		})
+	}
+}
+
+func TestStaleHomeDepositsOnlyPerMixUntilConfirmed(t *testing.T) {
+	s := newDepositScenario(t)
+	requester := s.addRequester("b")
+	startAgents(s.owner)
+	s.waitForDeposit("", 1)
+	s.owner.stopAgent()
+	oldHome := copyDirectory(t, s.owner.config.Home)
+	startAgents(s.owner)
+	s.setPaused(true)
+	s.owner.stopAgent()
+	s.owner.config.Home = oldHome
+	startAgents(s.owner)
+	mix := requester.createMix("")
+	require.Equal(t, mix.GetSpec().GetNumber(), requester.requireHead(mix).GetDeposit().GetHeader().GetMix())
+	require.Empty(t, s.owner.getStatus().GetDeposits())
+	s.owner.setSharing(&apiv1.Sharing{IsSharedWithAll: true})
+	s.waitForDeposit("", 1)
+}
+
+func TestOldDepositServesUntilAddedPairsAreTrained(t *testing.T) {
+	s := newDepositScenario(t)
+	requester, blocker, pretrain := s.addRequester("b"), newBarrier(), s.owner.config.Models[0].Pretrain
+	s.owner.config.Models[0].Pretrain = func(
+		ctx context.Context, pairs *dataset.Pairs, task *apiv1.PretrainTask, report func(*apiv1.PretrainProgress),
+	) (*apiv1.PretrainResult, error) {
+		if pairs.GetCount() > ownerPairCount && blocker.waitUntilOpen(ctx) != nil {
+			return nil, ctx.Err()
+		}
+		return pretrain(ctx, pairs, task, report)
+	}
+	startAgents(s.owner)
+	oldRevision := s.waitForDeposit("", 1).GetRevision()
+	added := t.TempDir()
+	writeStyle(t, added, 3, 1)
+	for _, side := range []string{"sketches", "photos"} {
+		paths, err := filepath.Glob(filepath.Join(added, side, "*"))
+		require.NoError(t, err)
+		require.NoError(t, os.Rename(paths[0], filepath.Join(s.directory, side, "added"+filepath.Ext(paths[0]))))
+	}
+	blocker.waitUntilReached(t)
+	coordinatortest.WaitUntil(t, "the new revision is published", func() bool {
+		catalog, err := requester.ListPartners(s.owner.ctx)
+		return err == nil && catalog.GetPartners()[0].GetProfile().GetStyles()[0].GetRevision() != oldRevision
+	})
+	require.Equal(t, oldRevision, requester.requireHead(requester.createMix("")).GetDeposit().GetStyleRevision())
+	refresh := requester.createMix("", func(request *apiv1.MixRequest) { request.IsRefresh = true })
+	requireNeed(t, refresh, apiv1.DepositNeed_DEPOSIT_NEED_REVISION)
+	close(blocker.opened)
+	require.NotEqual(t, oldRevision, requester.requireHead(refresh).GetDeposit().GetStyleRevision())
+	require.Len(t, s.listUploads(), 2)
+}
+
+func TestStyleWithApprovalDepositsOnlyPerApprovedMix(t *testing.T) {
+	s := newDepositScenario(t)
+	requester := s.addRequester("b")
+	s.owner.stopAgent = func() {}
+	s.restrictStoppedHome(newApprovalSharing())
+	startAgents(s.owner)
+	approved, unapproved := requester.createMix(""), requester.createMix("")
+	selector := &apiv1.MixSelector{Mix: fmt.Sprint(approved.GetSpec().GetNumber())}
+	s.owner.waitForMix(selector.GetMix(), "needs approval", (*apiv1.LocalMix).GetNeedsApproval)
+	callAgent(s.owner, s.owner.api.ApproveMix, selector)
+	requester.requireHead(approved)
+	requireEndedDeposit(t, requester, unapproved)
+	require.Len(t, s.listUploads(), 1)
+	require.Equal(t, approved.GetSpec().GetNumber(), s.listUploads()[0].GetMix())
+}
+
+func TestChangedKeyGetsNoDepositKeyUntilApproved(t *testing.T) {
+	s := newDepositScenario(t)
+	s.addRequester("b")
+	startAgents(s.owner)
+	s.waitForDeposit("", 1)
+	replaced := s.addRequester("b")
+	s.waitForDeposit("", 0)
+	mix := replaced.createMix("")
+	requireNeed(t, mix, apiv1.DepositNeed_DEPOSIT_NEED_KEY)
+	selector := &apiv1.MixSelector{Mix: fmt.Sprint(mix.GetSpec().GetNumber()), AcceptsNewKey: true}
+	s.owner.waitForMix(selector.GetMix(), "has a changed key", (*apiv1.LocalMix).GetHasKeyChanged)
+	requireEndedDeposit(t, replaced, mix)
+	callAgent(s.owner, s.owner.api.ApproveMix, selector)
+	replaced.requireHead(mix)
+}
+
+func TestJoinPublishesTheKeyBeforeAnyAgentRuns(t *testing.T) {
+	s := newDepositScenario(t)
+	startAgents(s.owner)
+	invitation, err := s.cluster.Admin.Invite(s.owner.ctx, "b", time.Hour)
+	require.NoError(t, err)
+	joined := newTestStudio(t, t.TempDir(), 2, s.owner.config.Models[0].Definition)
+	request := enrollment.JoinRequest{Token: invitation.Token, Home: joined.config.Home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
+	_, _, err = Join(s.owner.ctx, JoinRequest{JoinRequest: request})
+	require.NoError(t, err)
+	s.waitForDeposit("", 1)
+	startAgents(joined)
+	require.NoError(t, joined.agent.decisions.GetPolicy().CheckStandingDeposit("", nil), "the home is neither stale nor upgraded")
+}
+
+func TestReturningAgentListsTheDeliveriesThatItMissed(t *testing.T) {
+	s := newDepositScenario(t)
+	requester := s.addRequester("b")
+	startAgents(s.owner)
+	s.addChildStyle()
+	s.waitForDeposit("anna", 1)
+	s.owner.waitForHistory()
+	s.owner.stopAgent()
+	ended, live := requester.createMix("anna"), requester.createMix("anna")
+	_, err := requester.CompleteMix(s.owner.ctx, &apiv1.CompleteMixRequest{Mix: ended.GetSpec().GetNumber(), Version: 1, MemberCount: 2})
+	require.NoError(t, err)
+	_, err = requester.UseDeposit(s.owner.ctx, &apiv1.GetDepositRequest{Mix: live.GetSpec().GetNumber(), MemberIndex: 1, OriginMix: ended.GetSpec().GetNumber()})
+	require.NoError(t, err)
+	startAgents(s.owner)
+	s.owner.waitForMix(fmt.Sprint(ended.GetSpec().GetNumber()), "is recorded", func(*apiv1.LocalMix) bool { return true })
+	// The pairs of the default style have shaped the deposit too.
+	uses := callAgent(s.owner, s.owner.api.ListUses, &apiv1.ListUsesRequest{Paths: []string{"photos"}})
+	require.Len(t, uses.GetMixes(), 2)
+	for _, mix := range uses.GetMixes() {
+		require.Equal(t, apiv1.Disclosure_DISCLOSURE_STYLE, mix.GetDisclosure())
+		require.False(t, mix.GetHasUnknownPairs())
+	}
+	require.Equal(t, []uint64{live.GetSpec().GetNumber()}, uses.GetMixes()[1].GetMix().GetUsage().GetReusingMixes())
+	require.Len(t, uses.GetHolders(), 1)
+	require.EqualValues(t, 2, uses.GetHolders()[0].GetMixCount())
 }

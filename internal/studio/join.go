@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -14,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
@@ -47,7 +49,8 @@ func Join(ctx context.Context, request JoinRequest) (credentials *pki.Credential
 	if err != nil {
 		return nil, nil, err
 	}
-	err = useDecisionLog(request.Home, credentials, request.Dial, func(log *decisions.Log) (err error) {
+	err = useDecisionLog(request.Home, credentials, request.Dial, func(log *decisions.Log, cluster *client.Client) (err error) {
+		publishHeadKey(ctx, request.Home, cluster)
 		sharing = apiv1.IntersectSharing(log.GetPolicy().Sharing, credentials.GetProfile().Sharing)
 		if request.EndsApproval && sharing.GetRequiresApproval() {
 			sharing, err = endApproval(ctx, log)
@@ -90,6 +93,19 @@ func (r *JoinRequest) prepareHome(credentials *pki.Credentials) error {
 		r.ReportEndedTokens()
 	}
 	return nil
+}
+
+// publishHeadKey lets partners wrap their deposits' keys before the studio's agent first runs. After a failure, the agent publishes it.
+func publishHeadKey(ctx context.Context, home string, cluster *client.Client) {
+	ctx, cancel := context.WithTimeout(ctx, decisions.ConfirmationTimeout)
+	defer cancel()
+	// Below feature level 4, this call is refused, and a profile would replace the whole entry.
+	if _, err := cluster.GetCommitPoint(ctx, nil); err != nil {
+		return
+	}
+	if keyring, err := sealing.OpenKeyring(home); err == nil {
+		_ = cluster.SetProfile(ctx, &apiv1.StudioProfile{HeadKey: keyring.GetPublicKey()})
+	}
 }
 
 func endApproval(ctx context.Context, log *decisions.Log) (*apiv1.Sharing, error) {

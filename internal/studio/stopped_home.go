@@ -18,7 +18,7 @@ import (
 )
 
 // useDecisionLog opens the log of a home in which no agent runs.
-func useDecisionLog(home string, credentials *pki.Credentials, dial client.DialFunc, use func(*decisions.Log) error) (err error) {
+func useDecisionLog(home string, credentials *pki.Credentials, dial client.DialFunc, use func(*decisions.Log, *client.Client) error) (err error) {
 	tables, err := migrate.OpenHome(home, slog.Default())
 	if err != nil {
 		return err
@@ -33,7 +33,7 @@ func useDecisionLog(home string, credentials *pki.Credentials, dial client.DialF
 	if err != nil {
 		return err
 	}
-	return use(log)
+	return use(log, cluster)
 }
 
 // RestrictSharing narrows a style's consent to what it has in common with stated, and returns the result. It needs no agent and
@@ -47,7 +47,7 @@ func RestrictSharing(ctx context.Context, home, style string, stated *apiv1.Shar
 	if err := cmp.Or(err, store.CheckUnlocked(store.GetDirectory(home))); err != nil {
 		return nil, false, err
 	}
-	err = useDecisionLog(home, credentials, dial, func(log *decisions.Log) error {
+	err = useDecisionLog(home, credentials, dial, func(log *decisions.Log, _ *client.Client) error {
 		current := log.GetPolicy().Sharing
 		name, isKnown := apiv1.MatchName(policy.ListStyleNames(current), style)
 		if style != "" && !isKnown {

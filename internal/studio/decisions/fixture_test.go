@@ -27,6 +27,8 @@ type fakeCoordinator struct {
 	// delayed instead.
 	losesReply, delaysRequest func(*apiv1.CommitDecisionsRequest) bool
 	delayed                   []*apiv1.CommitDecisionsRequest
+	// deposits holds the subjects of the default style's standing deposits.
+	deposits [][]string
 }
 
 func newFakeCoordinator(sharing *apiv1.Sharing) *fakeCoordinator {
@@ -74,6 +76,9 @@ func (c *fakeCoordinator) applyRequest(request *apiv1.CommitDecisionsRequest) er
 	if next.Sharing = request.GetSharing(); !request.GetIsWidening() {
 		next.Sharing = apiv1.IntersectSharing(c.point.GetSharing(), request.GetSharing())
 	}
+	if slices.Contains(request.GetWithdrawnStyles(), "") || policy.IsNarrowed(c.point.GetSharing(), next.GetSharing(), "") {
+		c.deposits = nil
+	}
 	c.lastToken++
 	next.Log.Digests, next.IsReported, next.Token = request.GetDigests(), !request.GetIsPartial(), c.lastToken
 	next.Log, c.point = next.Log.CompactIDs(max(maxListedIDCount, len(request.GetIds()))), next
@@ -82,7 +87,7 @@ func (c *fakeCoordinator) applyRequest(request *apiv1.CommitDecisionsRequest) er
 
 func (c *fakeCoordinator) rollBack(backup *apiv1.CommitPoint) {
 	c.lastToken++
-	c.point = backup.CloneVT()
+	c.point, c.deposits = backup.CloneVT(), nil
 	c.point.Token, c.point.Generation, c.point.IsReported = c.lastToken, c.lastToken, false
 }
 

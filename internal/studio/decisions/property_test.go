@@ -18,6 +18,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
+// offlineUse is a subject of every standing deposit.
+const offlineUse = "offline use"
+
 var (
 	partners = []string{"a", "b"}
 	pairs    = []byte("xy")
@@ -33,7 +36,7 @@ var (
 	})
 )
 
-// withdrawal is a restriction of one partner or one pair, which no later decision of the owner has overridden.
+// withdrawal is a restriction of one partner, one pair or offlineUse, which no later decision of the owner has overridden.
 type withdrawal struct {
 	subject     string
 	recordID    uint64
@@ -72,7 +75,7 @@ func (s *simulation) shareStyle(t *rapid.T) {
 		case before.Records[id] != nil || record.GetAuthor() == "":
 		case record.GetKind() == policypb.Kind_KIND_WIDENING:
 			s.withdrawals = slices.DeleteFunc(s.withdrawals, func(earlier *withdrawal) bool {
-				isPair := !slices.Contains(partners, earlier.subject)
+				isPair := !slices.Contains(partners, earlier.subject) && earlier.subject != offlineUse
 				return slices.Contains(stated, earlier.subject) || (isPair && record.GetConfirmation() != nil && !hasRecord(home, earlier.recordID))
 			})
 		default:
@@ -81,6 +84,21 @@ func (s *simulation) shareStyle(t *rapid.T) {
 					s.withdrawals = append(s.withdrawals, &withdrawal{subject: partner, recordID: id})
 				}
 			}
+		}
+	}
+}
+
+func (s *simulation) setOfflineUse(t *rapid.T) {
+	home, isAllowed := *s.drawHome(t), rapid.Bool().Draw(t, "isAllowed")
+	before := home.GetPolicy()
+	_ = home.SetOfflineUse(context.Background(), "owner", rapid.SampledFrom([]*string{nil, new("")}).Draw(t, "style"), isAllowed)
+	for id, record := range home.GetPolicy().Records {
+		switch {
+		case before.Records[id] != nil || record.GetAuthor() == "":
+		case isAllowed:
+			s.withdrawals = slices.DeleteFunc(s.withdrawals, func(earlier *withdrawal) bool { return earlier.subject == offlineUse })
+		default:
+			s.withdrawals = append(s.withdrawals, &withdrawal{subject: offlineUse, recordID: id})
 		}
 	}
 }
@@ -99,8 +117,9 @@ func (s *simulation) listActions() map[string]func(*rapid.T) {
 		return func(request *apiv1.CommitDecisionsRequest) bool { return request.GetIsWidening() == isWidening }
 	}
 	return map[string]func(*rapid.T){
-		"share": s.shareStyle,
-		"scan":  s.scanFiles,
+		"share":       s.shareStyle,
+		"scan":        s.scanFiles,
+		"offline use": s.setOfflineUse,
 		"hold": func(t *rapid.T) {
 			pair := rapid.SampledFrom(pairs).Draw(t, "pair")
 			s.withdrawals = append(s.withdrawals, &withdrawal{subject: string(pair), recordID: (*s.drawHome(t)).holdPair(pair).GetId()})
@@ -144,16 +163,22 @@ func (s *simulation) checkUploads(t *rapid.T) {
 	s.clusterBackups = append(s.clusterBackups, point)
 	for index, home := range s.homes {
 		s.homeImages = append(s.homeImages, home.copyRecords())
-		for _, partner := range partners {
-			token, err := home.GetPolicy().CheckUpload(buildMixUpload(partner))
+		for _, subjects := range [][]string{{"a"}, {"b"}, {"a", offlineUse}, {"b", offlineUse}} {
+			content, isDeposit := buildMixUpload(subjects[0]), len(subjects) > 1
+			if isDeposit {
+				content = policy.Upload{Recipients: subjects[:1]}
+			}
+			token, err := home.GetPolicy().CheckUpload(content)
 			if err != nil {
 				continue
 			}
-			upload := sentUpload{token, []string{partner}}
+			upload := sentUpload{token, subjects}
 			for _, pair := range getPairsByDigest()[home.GetPolicy().Membership.ComputeDigest("")] {
 				upload.subjects = append(upload.subjects, string(pair))
 			}
-			s.uploads = append(s.uploads, upload)
+			if s.uploads = append(s.uploads, upload); isDeposit && token == point.GetToken() && point.GetIsReported() {
+				s.coordinator.deposits = append(s.coordinator.deposits, upload.subjects)
+			}
 			for _, withdrawn := range s.withdrawals {
 				if hasRecord(home, withdrawn.recordID) && slices.Contains(upload.subjects, withdrawn.subject) {
 					t.Fatalf("home %d has the withdrawal of %s, and uploads %v", index, withdrawn.subject, upload.subjects)
@@ -168,6 +193,11 @@ func (s *simulation) checkUploads(t *rapid.T) {
 		if point.GetSharing().IsSharedWith(withdrawn.subject) {
 			t.Fatalf("the coordinator shares with %s after its confirmed withdrawal", withdrawn.subject)
 		}
+		for _, subjects := range s.coordinator.deposits {
+			if slices.Contains(subjects, withdrawn.subject) {
+				t.Fatalf("the coordinator keeps the deposit %v after the confirmed withdrawal of %s", subjects, withdrawn.subject)
+			}
+		}
 		for _, upload := range s.uploads {
 			if upload.token == point.GetToken() && point.GetIsReported() && slices.Contains(upload.subjects, withdrawn.subject) {
 				t.Fatalf("the coordinator accepts %v after the confirmed withdrawal of %s", upload.subjects, withdrawn.subject)
@@ -176,11 +206,14 @@ func (s *simulation) checkUploads(t *rapid.T) {
 	}
 }
 
-// checkResumption requires that the owner can share again from any state, with at most two commands.
+// checkResumption requires that the owner can share again from any state, with at most two commands, and deposit after a third.
 func (s *simulation) checkResumption(t *rapid.T) {
 	s.coordinator.losesReply, s.coordinator.delaysRequest = nil, nil
 	home := *s.drawHome(t)
-	for index, err := range []error{home.connectSession(), home.shareWith("a"), home.shareWith("a"), home.admitPairs('z')} {
+	for index, err := range []error{
+		home.connectSession(), home.shareWith("a"), home.shareWith("a"), home.admitPairs('z'),
+		home.SetOfflineUse(context.Background(), "owner", nil, true),
+	} {
 		if err != nil {
 			t.Fatalf("step %d without faults: %v", index, err)
 		}

@@ -17,23 +17,9 @@ type record struct {
 	Sources     []*apiv1.PairSource `json:"sources"`
 }
 
-var (
-	recordTable = records.NewTable[record]("deposits")
-	// sourceTable keeps the sources of every deposit, because a mix's status names only the revision and the ancestry digest.
-	sourceTable = records.NewTable[[]*apiv1.PairSource]("deposit-sources")
-)
+var recordTable = records.NewTable[record]("deposits")
 
 func (s slot) formatKey() string { return fmt.Sprintf("%s/%s/%d", s.Model, s.Style, s.Mix) }
-
-func formatSourceKey(style string, revision uint64, ancestryDigest uint32) string {
-	return fmt.Sprintf("%s/%d/%08x", style, revision, ancestryDigest)
-}
-
-// FindSources returns the revisions that shaped the deposit of style that a mix has used, or nil if another home has made it.
-func FindSources(store *records.Store, style string, member *apiv1.MemberStatus) []*apiv1.PairSource {
-	sources, _, _ := sourceTable.Get(store, formatSourceKey(style, member.GetStyleRevision(), member.GetAncestryDigest()))
-	return sources
-}
 
 func readRecords(store *records.Store) (map[slot]record, error) {
 	stored, err := recordTable.List(store)

@@ -11,6 +11,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
@@ -89,7 +90,7 @@ func (p *Publisher) sealDeposit(current *policy.Policy, next task, deposit train
 	}
 	err = p.config.Records.Update(func(batch *records.Batch) error {
 		recordTable.Put(batch, next.slot.formatKey(), sealed)
-		sourceTable.PutIfChanged(batch, formatSourceKey(next.slot.Style, header.GetStyleRevision(), header.GetAncestryDigest()), sealed.Sources)
+		mixes.PutDepositSources(batch, header, sealed.Sources)
 		return nil
 	})
 	if err == nil {

@@ -62,6 +62,7 @@ func (s *agentService) ListUses(
 		}
 		return nil
 	})
+	s.addCurrentUsage(ctx, response.GetMixes())
 	var named []string
 	if style != nil || len(request.Msg.GetPaths()) > 0 { // Otherwise, a holder of one style may have a lost mix of another.
 		named = appendHeadHolders(nil, holders)
@@ -175,7 +176,7 @@ func (s *Server) addHolders(holders map[[2]string]*apiv1.StyleHolder, record *st
 }
 
 // addStyleHolders counts a mix for its other members, unless they received more in another. Only the requester receives a head.
-// A dropped member counts too, because it still receives the mix's versions.
+// A dropped member counts too, because it still receives the mix's versions. In a mix of deposits, only the requester receives any.
 func (s *Server) addStyleHolders(holders map[[2]string]*apiv1.StyleHolder, record *storepb.MixRecord, style string) {
 	spec, disclosure := record.GetMix().GetSpec(), s.measureDisclosure(record)
 	sentUnixMs := cmp.Or(record.GetMix().GetStatus().GetEndedUnixMs(), spec.GetCreatedUnixMs())
@@ -189,6 +190,9 @@ func (s *Server) addStyleHolders(holders map[[2]string]*apiv1.StyleHolder, recor
 		}
 		if holder := holders[key]; holder.GetDisclosure() == disclosure {
 			holder.MixCount, holder.LatestUnixMs = holder.GetMixCount()+1, max(holder.GetLatestUnixMs(), sentUnixMs)
+		}
+		if spec.UsesDeposits() {
+			break
 		}
 		disclosure = min(disclosure, apiv1.Disclosure_DISCLOSURE_DELTAS)
 	}

@@ -48,7 +48,7 @@ func (m *liveMix) markUnrecordedUploads(record *storepb.MixRecord, status *apiv1
 	if record.GetDisclosure() >= apiv1.Disclosure_DISCLOSURE_DELTAS {
 		explainedCount = m.getMember().GetContributionCount() + 1
 	}
-	if status.GetMembers()[m.memberIndex].GetContributionCount() > explainedCount {
+	if status.GetMembers()[m.memberIndex].GetContributionCount() > explainedCount && !m.spec.UsesDeposits() {
 		record.HasUnrecordedUploads = true
 	}
 }

@@ -42,7 +42,7 @@ func (k *recordKeeper) putRecord(previous, record *storepb.MixRecord) error {
 		k.successOrdinals[spec.GetNumber()] = len(k.successOrdinals) + 1
 	}
 	isCopied, err := k.config.Store.HasCopiedHistory()
-	if err != nil {
+	if err := errors.Join(err, k.recordDepositUse(record)); err != nil {
 		return err
 	}
 	isHistory := previous == nil && !isCopied && k.isKnownToEarlierStoreLocked(record.GetMix())
@@ -115,6 +115,7 @@ func getConnectionUnixMs(mix *apiv1.Mix, studio string) int64 {
 	switch index := spec.FindMember(studio); {
 	case index == 0 && HasSucceeded(status):
 		return status.GetEndedUnixMs()
+	case index > 0 && spec.UsesDeposits():
 	case index == 0, index > 0 && index < len(status.GetMembers()) && status.GetMembers()[index].GetContributionCount() > 0:
 		return spec.GetCreatedUnixMs()
 	}

@@ -44,6 +44,7 @@ func (p *Policy) buildDigests(base fold, withdrawnStyles []string) *apiv1.Decisi
 		}
 	}
 	digests := &apiv1.DecisionDigests{Tokens: revocations[0], Workers: revocations[1], Models: revocations[2]}
+	digests.OnlineOnlyStyles = p.listOnlineOnlyStyles()
 	for _, style := range ListStyleNames(p.Sharing) {
 		if IsPrivate(p.Sharing, style) {
 			continue
@@ -92,7 +93,11 @@ func (p *Policy) ObservePoint(point *apiv1.CommitPoint, stamp func(*policypb.Rec
 	}
 	input := p.WithRecords(observed...)
 	input.Point, input.IsSynchronized = point, false
-	if restriction := buildNarrowing(Derive(input, p).Sharing, point.GetSharing()); restriction != nil {
+	next := Derive(input, p)
+	if restriction := buildNarrowing(next.Sharing, point.GetSharing()); restriction != nil {
+		observed = append(observed, stamp(restriction))
+	}
+	for _, restriction := range next.listMissedOfflineRestrictions() {
 		observed = append(observed, stamp(restriction))
 	}
 	if gap := p.findLostEvidence(point); gap != nil {

@@ -2,6 +2,8 @@ package policy
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
@@ -61,4 +63,36 @@ func (p *Policy) CheckStandingDeposit(style string, sources []*apiv1.PairSource)
 		}
 	}
 	return nil
+}
+
+// BuildOfflineUse returns the record of a decision on style, or on all styles if that is nil.
+func (p *Policy) BuildOfflineUse(style *string, isAllowed bool) *policypb.Record {
+	subject, styles := "all styles", ListStyleNames(p.Sharing)
+	if style != nil {
+		subject, styles = DescribeStyle(*style), []string{*style}
+	}
+	record := &policypb.Record{OfflineUse: &policypb.OfflineUseDecision{Style: style, IsAllowed: isAllowed}}
+	if record.Summary = "allowed the use of " + subject + " while the agent is off"; !isAllowed {
+		record.Summary, record.WithdrawnStyles = "forbade the use of "+subject+" while the agent is off", styles
+	}
+	return record
+}
+
+// listOnlineOnlyStyles returns the value of DecisionDigests.online_only_styles.
+func (p *Policy) listOnlineOnlyStyles() []string {
+	styles := slices.AppendSeq(ListStyleNames(p.Sharing), maps.Keys(p.offlineUse.byStyle))
+	slices.Sort(styles)
+	return slices.DeleteFunc(slices.Compact(styles), func(style string) bool {
+		return p.GetOfflineUse(style) != apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN
+	})
+}
+
+// listMissedOfflineRestrictions repeats the restrictions that a stale home may lack, so that they outlast the owner's confirmation.
+func (p *Policy) listMissedOfflineRestrictions() (restrictions []*policypb.Record) {
+	for _, style := range p.Point.GetLog().GetDigests().GetOnlineOnlyStyles() {
+		if !p.IsCurrent() && p.GetOfflineUse(style) != apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN {
+			restrictions = append(restrictions, p.BuildOfflineUse(&style, false))
+		}
+	}
+	return restrictions
 }

@@ -1,0 +1,48 @@
+package mixes
+
+// A mix can use the studio's deposit while the agent is off. This file completes the mix's record from its status.
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// depositSourceTable keeps the sources of every deposit, because a status names only its revision and its ancestry digest.
+var depositSourceTable = records.NewTable[[]*apiv1.PairSource]("deposit-sources")
+
+func formatDepositSourceKey(style string, revision uint64, ancestryDigest uint32) string {
+	return fmt.Sprintf("%s/%d/%08x", style, revision, ancestryDigest)
+}
+
+// PutDepositSources must be durable before the upload with header begins.
+func PutDepositSources(batch *records.Batch, header *apiv1.DeltaHeader, sources []*apiv1.PairSource) {
+	key := formatDepositSourceKey(header.GetDeposit().GetStyle(), header.GetStyleRevision(), header.GetAncestryDigest())
+	depositSourceTable.PutIfChanged(batch, key, sources)
+}
+
+// recordDepositUse sets the disclosure and the used revisions of record once its version has a deposit of the studio. The revisions stay
+// unknown if another home has made the deposit.
+func (k *recordKeeper) recordDepositUse(record *storepb.MixRecord) error {
+	mix := record.GetMix()
+	if !mix.GetSpec().UsesDeposits() || record.GetDisclosureUnixMs() != 0 {
+		return nil
+	}
+	memberIndex := mix.GetSpec().FindMember(k.config.Studio)
+	member, style := mix.GetStatus().GetMembers()[memberIndex], mix.GetSpec().GetRequest().GetCohort()[memberIndex].GetStyle()
+	if member.GetContributionCount() == 0 {
+		return nil
+	}
+	sources, exists, err := depositSourceTable.Get(k.config.Records, formatDepositSourceKey(style, member.GetStyleRevision(), member.GetAncestryDigest()))
+	record.UsedRevisions, record.HasUnrecordedUploads = mergeRevisions(record.GetUsedRevisions(), k.config.Studio, sources), !exists
+	record.UploadedRevisionCount = uint32(len(record.GetUsedRevisions()))
+	record.DisclosureUnixMs = cmp.Or(mix.GetUsage().GetRoundsFinishedUnixMs(), mix.GetStatus().GetEndedUnixMs(), time.Now().UnixMilli())
+	if record.Disclosure = apiv1.Disclosure_DISCLOSURE_STYLE; memberIndex == 0 {
+		record.Disclosure = apiv1.Disclosure_DISCLOSURE_DELTAS
+	}
+	return err
+}
