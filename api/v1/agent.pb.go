@@ -1407,7 +1407,7 @@ var File_api_v1_agent_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x1capi/v1/agent_decisions.proto\x1a\x1aapi/v1/agent_deposit.proto\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_backup.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x14api/v1/deposit.proto\x1a\x15api/v1/executor.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
+	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x1capi/v1/agent_decisions.proto\x1a\x1aapi/v1/agent_deposit.proto\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_backup.proto\x1a\x1dapi/v1/agent_correction.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x14api/v1/deposit.proto\x1a\x15api/v1/executor.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
 	"\rEmptyResponse\"\x17\n" +
 	"\x15GetAgentStatusRequest\"\xc8\a\n" +
 	"\vAgentStatus\x12\x16\n" +
@@ -1513,7 +1513,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +
-	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xed\x1e\n" +
+	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xdc \n" +
 	"\fAgentService\x12K\n" +
 	"\tGetStatus\x12#.sketchmix.v1.GetAgentStatusRequest\x1a\x19.sketchmix.v1.AgentStatus\x12H\n" +
 	"\tCreateMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12E\n" +
@@ -1530,7 +1530,10 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\tDeleteMix\x12\x19.sketchmix.v1.MixSelector\x1a\x1b.sketchmix.v1.EmptyResponse\x12^\n" +
 	"\x0fExportGenerator\x12$.sketchmix.v1.ExportGeneratorRequest\x1a%.sketchmix.v1.ExportGeneratorResponse\x12b\n" +
 	"\x11DownloadGenerator\x12$.sketchmix.v1.ExportGeneratorRequest\x1a%.sketchmix.v1.ExportGeneratorResponse0\x01\x12=\n" +
-	"\x04Draw\x12\x19.sketchmix.v1.DrawRequest\x1a\x1a.sketchmix.v1.DrawResponse\x12U\n" +
+	"\x04Draw\x12\x19.sketchmix.v1.DrawRequest\x1a\x1a.sketchmix.v1.DrawResponse\x12A\n" +
+	"\n" +
+	"GetOutline\x12\x1c.sketchmix.v1.OutlineRequest\x1a\x15.sketchmix.v1.Outline\x12D\n" +
+	"\rSetCorrection\x12\x1c.sketchmix.v1.OutlineRequest\x1a\x15.sketchmix.v1.Outline\x12U\n" +
 	"\fListPartners\x12!.sketchmix.v1.ListPartnersRequest\x1a\".sketchmix.v1.ListPartnersResponse\x12a\n" +
 	"\x10ListSamplePhotos\x12%.sketchmix.v1.ListSamplePhotosRequest\x1a&.sketchmix.v1.ListSamplePhotosResponse\x12Y\n" +
 	"\n" +
@@ -1559,7 +1562,8 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"ApproveMix\x12\x19.sketchmix.v1.MixSelector\x1a\x16.sketchmix.v1.LocalMix\x12<\n" +
 	"\aVetoMix\x12\x19.sketchmix.v1.MixSelector\x1a\x16.sketchmix.v1.LocalMix\x12X\n" +
-	"\rListDecisions\x12\".sketchmix.v1.ListDecisionsRequest\x1a#.sketchmix.v1.ListDecisionsResponse\x12@\n" +
+	"\rListDecisions\x12\".sketchmix.v1.ListDecisionsRequest\x1a#.sketchmix.v1.ListDecisionsResponse\x12d\n" +
+	"\x11ForgetCorrections\x12&.sketchmix.v1.ForgetCorrectionsRequest\x1a'.sketchmix.v1.ForgetCorrectionsResponse\x12@\n" +
 	"\x05Leave\x12\x1a.sketchmix.v1.LeaveRequest\x1a\x1b.sketchmix.v1.LeaveResponse\x12E\n" +
 	"\n" +
 	"AddAccount\x12\x15.sketchmix.v1.Account\x1a .sketchmix.v1.AddAccountResponse\x12U\n" +
@@ -1592,81 +1596,85 @@ func file_api_v1_agent_proto_rawDescGZIP() []byte {
 var file_api_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_api_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_v1_agent_proto_goTypes = []any{
-	(AccountRole)(0),                 // 0: sketchmix.v1.AccountRole
-	(*EmptyResponse)(nil),            // 1: sketchmix.v1.EmptyResponse
-	(*GetAgentStatusRequest)(nil),    // 2: sketchmix.v1.GetAgentStatusRequest
-	(*AgentStatus)(nil),              // 3: sketchmix.v1.AgentStatus
-	(*TaskStatistics)(nil),           // 4: sketchmix.v1.TaskStatistics
-	(*SetLocalSharingRequest)(nil),   // 5: sketchmix.v1.SetLocalSharingRequest
-	(*SetLocalSharingResponse)(nil),  // 6: sketchmix.v1.SetLocalSharingResponse
-	(*ListUsesRequest)(nil),          // 7: sketchmix.v1.ListUsesRequest
-	(*ListUsesResponse)(nil),         // 8: sketchmix.v1.ListUsesResponse
-	(*StyleHolder)(nil),              // 9: sketchmix.v1.StyleHolder
-	(*Account)(nil),                  // 10: sketchmix.v1.Account
-	(*AddAccountResponse)(nil),       // 11: sketchmix.v1.AddAccountResponse
-	(*GetSessionTokenRequest)(nil),   // 12: sketchmix.v1.GetSessionTokenRequest
-	(*GetSessionTokenResponse)(nil),  // 13: sketchmix.v1.GetSessionTokenResponse
-	(*SignOutRequest)(nil),           // 14: sketchmix.v1.SignOutRequest
-	(*ListAccountsRequest)(nil),      // 15: sketchmix.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),     // 16: sketchmix.v1.ListAccountsResponse
-	(*ReadLedgerRequest)(nil),        // 17: sketchmix.v1.ReadLedgerRequest
-	(*ReadLedgerResponse)(nil),       // 18: sketchmix.v1.ReadLedgerResponse
-	(*LedgerEntry)(nil),              // 19: sketchmix.v1.LedgerEntry
-	(*CreateBackupRequest)(nil),      // 20: sketchmix.v1.CreateBackupRequest
-	(*BackupChunk)(nil),              // 21: sketchmix.v1.BackupChunk
-	(*Sharing)(nil),                  // 22: sketchmix.v1.Sharing
-	(*LocalStyle)(nil),               // 23: sketchmix.v1.LocalStyle
-	(*StudioPolicy)(nil),             // 24: sketchmix.v1.StudioPolicy
-	(*ComputeLimits)(nil),            // 25: sketchmix.v1.ComputeLimits
-	(*BackupStatus)(nil),             // 26: sketchmix.v1.BackupStatus
-	(*StyleDeposit)(nil),             // 27: sketchmix.v1.StyleDeposit
-	(*LocalMix)(nil),                 // 28: sketchmix.v1.LocalMix
-	(Disclosure)(0),                  // 29: sketchmix.v1.Disclosure
-	(*DepositHeader)(nil),            // 30: sketchmix.v1.DepositHeader
-	(*CreateLocalMixRequest)(nil),    // 31: sketchmix.v1.CreateLocalMixRequest
-	(*RepeatMixRequest)(nil),         // 32: sketchmix.v1.RepeatMixRequest
-	(*MixSelector)(nil),              // 33: sketchmix.v1.MixSelector
-	(*ListLocalMixesRequest)(nil),    // 34: sketchmix.v1.ListLocalMixesRequest
-	(*WatchMixesRequest)(nil),        // 35: sketchmix.v1.WatchMixesRequest
-	(*FinishMixRequest)(nil),         // 36: sketchmix.v1.FinishMixRequest
-	(*RenameMixRequest)(nil),         // 37: sketchmix.v1.RenameMixRequest
-	(*ExportGeneratorRequest)(nil),   // 38: sketchmix.v1.ExportGeneratorRequest
-	(*DrawRequest)(nil),              // 39: sketchmix.v1.DrawRequest
-	(*ListPartnersRequest)(nil),      // 40: sketchmix.v1.ListPartnersRequest
-	(*ListSamplePhotosRequest)(nil),  // 41: sketchmix.v1.ListSamplePhotosRequest
-	(*ListLocalModelsRequest)(nil),   // 42: sketchmix.v1.ListLocalModelsRequest
-	(*ListStylesRequest)(nil),        // 43: sketchmix.v1.ListStylesRequest
-	(*ListEventsRequest)(nil),        // 44: sketchmix.v1.ListEventsRequest
-	(*GetWorkspaceRequest)(nil),      // 45: sketchmix.v1.GetWorkspaceRequest
-	(*SavedBlend)(nil),               // 46: sketchmix.v1.SavedBlend
-	(*RemoveFilesRequest)(nil),       // 47: sketchmix.v1.RemoveFilesRequest
-	(*DefineStyleRequest)(nil),       // 48: sketchmix.v1.DefineStyleRequest
-	(*SplitStyleRequest)(nil),        // 49: sketchmix.v1.SplitStyleRequest
-	(*RemoveStyleRequest)(nil),       // 50: sketchmix.v1.RemoveStyleRequest
-	(*UpdateSidesRequest)(nil),       // 51: sketchmix.v1.UpdateSidesRequest
-	(*ReleasePairsRequest)(nil),      // 52: sketchmix.v1.ReleasePairsRequest
-	(*ListDecisionsRequest)(nil),     // 53: sketchmix.v1.ListDecisionsRequest
-	(*LeaveRequest)(nil),             // 54: sketchmix.v1.LeaveRequest
-	(*ModelSelector)(nil),            // 55: sketchmix.v1.ModelSelector
-	(*WorkerSelector)(nil),           // 56: sketchmix.v1.WorkerSelector
-	(*ListWorkersRequest)(nil),       // 57: sketchmix.v1.ListWorkersRequest
-	(*SetBackupScheduleRequest)(nil), // 58: sketchmix.v1.SetBackupScheduleRequest
-	(*MixPlan)(nil),                  // 59: sketchmix.v1.MixPlan
-	(*ListLocalMixesResponse)(nil),   // 60: sketchmix.v1.ListLocalMixesResponse
-	(*ExportGeneratorResponse)(nil),  // 61: sketchmix.v1.ExportGeneratorResponse
-	(*DrawResponse)(nil),             // 62: sketchmix.v1.DrawResponse
-	(*ListPartnersResponse)(nil),     // 63: sketchmix.v1.ListPartnersResponse
-	(*ListSamplePhotosResponse)(nil), // 64: sketchmix.v1.ListSamplePhotosResponse
-	(*ListLocalModelsResponse)(nil),  // 65: sketchmix.v1.ListLocalModelsResponse
-	(*ListStylesResponse)(nil),       // 66: sketchmix.v1.ListStylesResponse
-	(*ListEventsResponse)(nil),       // 67: sketchmix.v1.ListEventsResponse
-	(*Workspace)(nil),                // 68: sketchmix.v1.Workspace
-	(*DeclaredSides)(nil),            // 69: sketchmix.v1.DeclaredSides
-	(*ListDecisionsResponse)(nil),    // 70: sketchmix.v1.ListDecisionsResponse
-	(*LeaveResponse)(nil),            // 71: sketchmix.v1.LeaveResponse
-	(*LocalModel)(nil),               // 72: sketchmix.v1.LocalModel
-	(*AddWorkerResponse)(nil),        // 73: sketchmix.v1.AddWorkerResponse
-	(*ListWorkersResponse)(nil),      // 74: sketchmix.v1.ListWorkersResponse
+	(AccountRole)(0),                  // 0: sketchmix.v1.AccountRole
+	(*EmptyResponse)(nil),             // 1: sketchmix.v1.EmptyResponse
+	(*GetAgentStatusRequest)(nil),     // 2: sketchmix.v1.GetAgentStatusRequest
+	(*AgentStatus)(nil),               // 3: sketchmix.v1.AgentStatus
+	(*TaskStatistics)(nil),            // 4: sketchmix.v1.TaskStatistics
+	(*SetLocalSharingRequest)(nil),    // 5: sketchmix.v1.SetLocalSharingRequest
+	(*SetLocalSharingResponse)(nil),   // 6: sketchmix.v1.SetLocalSharingResponse
+	(*ListUsesRequest)(nil),           // 7: sketchmix.v1.ListUsesRequest
+	(*ListUsesResponse)(nil),          // 8: sketchmix.v1.ListUsesResponse
+	(*StyleHolder)(nil),               // 9: sketchmix.v1.StyleHolder
+	(*Account)(nil),                   // 10: sketchmix.v1.Account
+	(*AddAccountResponse)(nil),        // 11: sketchmix.v1.AddAccountResponse
+	(*GetSessionTokenRequest)(nil),    // 12: sketchmix.v1.GetSessionTokenRequest
+	(*GetSessionTokenResponse)(nil),   // 13: sketchmix.v1.GetSessionTokenResponse
+	(*SignOutRequest)(nil),            // 14: sketchmix.v1.SignOutRequest
+	(*ListAccountsRequest)(nil),       // 15: sketchmix.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),      // 16: sketchmix.v1.ListAccountsResponse
+	(*ReadLedgerRequest)(nil),         // 17: sketchmix.v1.ReadLedgerRequest
+	(*ReadLedgerResponse)(nil),        // 18: sketchmix.v1.ReadLedgerResponse
+	(*LedgerEntry)(nil),               // 19: sketchmix.v1.LedgerEntry
+	(*CreateBackupRequest)(nil),       // 20: sketchmix.v1.CreateBackupRequest
+	(*BackupChunk)(nil),               // 21: sketchmix.v1.BackupChunk
+	(*Sharing)(nil),                   // 22: sketchmix.v1.Sharing
+	(*LocalStyle)(nil),                // 23: sketchmix.v1.LocalStyle
+	(*StudioPolicy)(nil),              // 24: sketchmix.v1.StudioPolicy
+	(*ComputeLimits)(nil),             // 25: sketchmix.v1.ComputeLimits
+	(*BackupStatus)(nil),              // 26: sketchmix.v1.BackupStatus
+	(*StyleDeposit)(nil),              // 27: sketchmix.v1.StyleDeposit
+	(*LocalMix)(nil),                  // 28: sketchmix.v1.LocalMix
+	(Disclosure)(0),                   // 29: sketchmix.v1.Disclosure
+	(*DepositHeader)(nil),             // 30: sketchmix.v1.DepositHeader
+	(*CreateLocalMixRequest)(nil),     // 31: sketchmix.v1.CreateLocalMixRequest
+	(*RepeatMixRequest)(nil),          // 32: sketchmix.v1.RepeatMixRequest
+	(*MixSelector)(nil),               // 33: sketchmix.v1.MixSelector
+	(*ListLocalMixesRequest)(nil),     // 34: sketchmix.v1.ListLocalMixesRequest
+	(*WatchMixesRequest)(nil),         // 35: sketchmix.v1.WatchMixesRequest
+	(*FinishMixRequest)(nil),          // 36: sketchmix.v1.FinishMixRequest
+	(*RenameMixRequest)(nil),          // 37: sketchmix.v1.RenameMixRequest
+	(*ExportGeneratorRequest)(nil),    // 38: sketchmix.v1.ExportGeneratorRequest
+	(*DrawRequest)(nil),               // 39: sketchmix.v1.DrawRequest
+	(*OutlineRequest)(nil),            // 40: sketchmix.v1.OutlineRequest
+	(*ListPartnersRequest)(nil),       // 41: sketchmix.v1.ListPartnersRequest
+	(*ListSamplePhotosRequest)(nil),   // 42: sketchmix.v1.ListSamplePhotosRequest
+	(*ListLocalModelsRequest)(nil),    // 43: sketchmix.v1.ListLocalModelsRequest
+	(*ListStylesRequest)(nil),         // 44: sketchmix.v1.ListStylesRequest
+	(*ListEventsRequest)(nil),         // 45: sketchmix.v1.ListEventsRequest
+	(*GetWorkspaceRequest)(nil),       // 46: sketchmix.v1.GetWorkspaceRequest
+	(*SavedBlend)(nil),                // 47: sketchmix.v1.SavedBlend
+	(*RemoveFilesRequest)(nil),        // 48: sketchmix.v1.RemoveFilesRequest
+	(*DefineStyleRequest)(nil),        // 49: sketchmix.v1.DefineStyleRequest
+	(*SplitStyleRequest)(nil),         // 50: sketchmix.v1.SplitStyleRequest
+	(*RemoveStyleRequest)(nil),        // 51: sketchmix.v1.RemoveStyleRequest
+	(*UpdateSidesRequest)(nil),        // 52: sketchmix.v1.UpdateSidesRequest
+	(*ReleasePairsRequest)(nil),       // 53: sketchmix.v1.ReleasePairsRequest
+	(*ListDecisionsRequest)(nil),      // 54: sketchmix.v1.ListDecisionsRequest
+	(*ForgetCorrectionsRequest)(nil),  // 55: sketchmix.v1.ForgetCorrectionsRequest
+	(*LeaveRequest)(nil),              // 56: sketchmix.v1.LeaveRequest
+	(*ModelSelector)(nil),             // 57: sketchmix.v1.ModelSelector
+	(*WorkerSelector)(nil),            // 58: sketchmix.v1.WorkerSelector
+	(*ListWorkersRequest)(nil),        // 59: sketchmix.v1.ListWorkersRequest
+	(*SetBackupScheduleRequest)(nil),  // 60: sketchmix.v1.SetBackupScheduleRequest
+	(*MixPlan)(nil),                   // 61: sketchmix.v1.MixPlan
+	(*ListLocalMixesResponse)(nil),    // 62: sketchmix.v1.ListLocalMixesResponse
+	(*ExportGeneratorResponse)(nil),   // 63: sketchmix.v1.ExportGeneratorResponse
+	(*DrawResponse)(nil),              // 64: sketchmix.v1.DrawResponse
+	(*Outline)(nil),                   // 65: sketchmix.v1.Outline
+	(*ListPartnersResponse)(nil),      // 66: sketchmix.v1.ListPartnersResponse
+	(*ListSamplePhotosResponse)(nil),  // 67: sketchmix.v1.ListSamplePhotosResponse
+	(*ListLocalModelsResponse)(nil),   // 68: sketchmix.v1.ListLocalModelsResponse
+	(*ListStylesResponse)(nil),        // 69: sketchmix.v1.ListStylesResponse
+	(*ListEventsResponse)(nil),        // 70: sketchmix.v1.ListEventsResponse
+	(*Workspace)(nil),                 // 71: sketchmix.v1.Workspace
+	(*DeclaredSides)(nil),             // 72: sketchmix.v1.DeclaredSides
+	(*ListDecisionsResponse)(nil),     // 73: sketchmix.v1.ListDecisionsResponse
+	(*ForgetCorrectionsResponse)(nil), // 74: sketchmix.v1.ForgetCorrectionsResponse
+	(*LeaveResponse)(nil),             // 75: sketchmix.v1.LeaveResponse
+	(*LocalModel)(nil),                // 76: sketchmix.v1.LocalModel
+	(*AddWorkerResponse)(nil),         // 77: sketchmix.v1.AddWorkerResponse
+	(*ListWorkersResponse)(nil),       // 78: sketchmix.v1.ListWorkersResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
 	4,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
@@ -1701,95 +1709,101 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	38, // 29: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
 	38, // 30: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
 	39, // 31: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
-	40, // 32: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	41, // 33: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
-	42, // 34: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
-	43, // 35: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
-	44, // 36: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
-	45, // 37: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
-	46, // 38: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
-	47, // 39: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
-	10, // 40: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
-	12, // 41: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
-	14, // 42: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
-	5,  // 43: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
-	24, // 44: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
-	25, // 45: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
-	48, // 46: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
-	49, // 47: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
-	50, // 48: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
-	51, // 49: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
-	52, // 50: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
-	7,  // 51: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
-	33, // 52: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
-	33, // 53: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	53, // 54: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
-	54, // 55: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	10, // 56: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	15, // 57: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	10, // 58: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
-	10, // 59: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	55, // 60: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
-	55, // 61: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
-	56, // 62: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
-	57, // 63: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	56, // 64: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
-	17, // 65: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	20, // 66: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	58, // 67: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
-	3,  // 68: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	28, // 69: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	59, // 70: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
-	28, // 71: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
-	59, // 72: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
-	28, // 73: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	60, // 74: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	28, // 75: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	28, // 76: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	28, // 77: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	28, // 78: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 79: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	61, // 80: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	61, // 81: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	62, // 82: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	63, // 83: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	64, // 84: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	65, // 85: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	66, // 86: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
-	67, // 87: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
-	68, // 88: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
-	68, // 89: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
-	68, // 90: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
-	10, // 91: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
-	13, // 92: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	1,  // 93: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
-	6,  // 94: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	24, // 95: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
-	25, // 96: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
-	66, // 97: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
-	66, // 98: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
-	66, // 99: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
-	69, // 100: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
-	66, // 101: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
-	8,  // 102: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
-	28, // 103: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	28, // 104: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	70, // 105: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
-	71, // 106: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	11, // 107: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	16, // 108: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	11, // 109: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
-	1,  // 110: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	72, // 111: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	1,  // 112: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	73, // 113: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	74, // 114: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	1,  // 115: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	18, // 116: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	21, // 117: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	26, // 118: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
-	68, // [68:119] is the sub-list for method output_type
-	17, // [17:68] is the sub-list for method input_type
+	40, // 32: sketchmix.v1.AgentService.GetOutline:input_type -> sketchmix.v1.OutlineRequest
+	40, // 33: sketchmix.v1.AgentService.SetCorrection:input_type -> sketchmix.v1.OutlineRequest
+	41, // 34: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	42, // 35: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
+	43, // 36: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
+	44, // 37: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
+	45, // 38: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
+	46, // 39: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
+	47, // 40: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
+	48, // 41: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
+	10, // 42: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
+	12, // 43: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
+	14, // 44: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
+	5,  // 45: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
+	24, // 46: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
+	25, // 47: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
+	49, // 48: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
+	50, // 49: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
+	51, // 50: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
+	52, // 51: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
+	53, // 52: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
+	7,  // 53: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
+	33, // 54: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
+	33, // 55: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
+	54, // 56: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
+	55, // 57: sketchmix.v1.AgentService.ForgetCorrections:input_type -> sketchmix.v1.ForgetCorrectionsRequest
+	56, // 58: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	10, // 59: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	15, // 60: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	10, // 61: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
+	10, // 62: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	57, // 63: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	57, // 64: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	58, // 65: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	59, // 66: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	58, // 67: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	17, // 68: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	20, // 69: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	60, // 70: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
+	3,  // 71: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	28, // 72: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	61, // 73: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
+	28, // 74: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
+	61, // 75: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
+	28, // 76: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	62, // 77: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	28, // 78: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	28, // 79: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	28, // 80: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	28, // 81: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 82: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	63, // 83: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	63, // 84: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	64, // 85: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	65, // 86: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
+	65, // 87: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
+	66, // 88: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	67, // 89: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	68, // 90: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	69, // 91: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
+	70, // 92: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
+	71, // 93: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
+	71, // 94: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
+	71, // 95: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
+	10, // 96: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
+	13, // 97: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	1,  // 98: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
+	6,  // 99: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	24, // 100: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
+	25, // 101: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
+	69, // 102: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
+	69, // 103: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
+	69, // 104: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
+	72, // 105: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
+	69, // 106: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
+	8,  // 107: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
+	28, // 108: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	28, // 109: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	73, // 110: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
+	74, // 111: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
+	75, // 112: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 113: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 114: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	11, // 115: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
+	1,  // 116: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	76, // 117: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 118: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	77, // 119: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	78, // 120: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 121: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 122: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 123: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	26, // 124: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
+	71, // [71:125] is the sub-list for method output_type
+	17, // [17:71] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -1804,6 +1818,7 @@ func file_api_v1_agent_proto_init() {
 	file_api_v1_agent_deposit_proto_init()
 	file_api_v1_agent_mix_proto_init()
 	file_api_v1_agent_backup_proto_init()
+	file_api_v1_agent_correction_proto_init()
 	file_api_v1_agent_sides_proto_init()
 	file_api_v1_agent_studio_proto_init()
 	file_api_v1_agent_workspace_proto_init()

@@ -1383,8 +1383,10 @@ type DrawRequest struct {
 	// Fill Sketch.reduced_photo.
 	ReturnsReducedPhotos bool `protobuf:"varint,6,opt,name=returns_reduced_photos,json=returnsReducedPhotos,proto3" json:"returns_reduced_photos,omitempty"`
 	// Photos of the caller's workspace, which are drawn after those of photos.
-	PhotoIds      []string      `protobuf:"bytes,7,rep,name=photo_ids,json=photoIds,proto3" json:"photo_ids,omitempty"`
-	Format        *SketchFormat `protobuf:"bytes,8,opt,name=format,proto3" json:"format,omitempty"`
+	PhotoIds []string      `protobuf:"bytes,7,rep,name=photo_ids,json=photoIds,proto3" json:"photo_ids,omitempty"`
+	Format   *SketchFormat `protobuf:"bytes,8,opt,name=format,proto3" json:"format,omitempty"`
+	// Durably replaces the Correction of each photo that it fits. An empty one removes it. Absent selects the stored ones.
+	Correction    *CorrectionFiles `protobuf:"bytes,20,opt,name=correction,proto3" json:"correction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1471,6 +1473,13 @@ func (x *DrawRequest) GetPhotoIds() []string {
 func (x *DrawRequest) GetFormat() *SketchFormat {
 	if x != nil {
 		return x.Format
+	}
+	return nil
+}
+
+func (x *DrawRequest) GetCorrection() *CorrectionFiles {
+	if x != nil {
+		return x.Correction
 	}
 	return nil
 }
@@ -1621,7 +1630,9 @@ type Sketch struct {
 	ReducedPhoto []byte `protobuf:"bytes,3,opt,name=reduced_photo,json=reducedPhoto,proto3" json:"reduced_photo,omitempty"`
 	Svg          []byte `protobuf:"bytes,4,opt,name=svg,proto3" json:"svg,omitempty"`
 	// Why the sketch may be wrong, although the photo was drawn.
-	Warning       string `protobuf:"bytes,5,opt,name=warning,proto3" json:"warning,omitempty"`
+	Warning string `protobuf:"bytes,5,opt,name=warning,proto3" json:"warning,omitempty"`
+	// The photo has a Correction. The sketch is aligned with its crop, and reduced_photo lacks its marks.
+	IsCorrected   bool `protobuf:"varint,20,opt,name=is_corrected,json=isCorrected,proto3" json:"is_corrected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,6 +1700,13 @@ func (x *Sketch) GetWarning() string {
 		return x.Warning
 	}
 	return ""
+}
+
+func (x *Sketch) GetIsCorrected() bool {
+	if x != nil {
+		return x.IsCorrected
+	}
+	return false
 }
 
 type ListSamplePhotosRequest struct {
@@ -1794,7 +1812,7 @@ var File_api_v1_agent_mix_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/v1/agent_mix.proto\x12\fsketchmix.v1\x1a\x10api/v1/mix.proto\"G\n" +
+	"\x16api/v1/agent_mix.proto\x12\fsketchmix.v1\x1a\x1dapi/v1/agent_correction.proto\x1a\x10api/v1/mix.proto\"G\n" +
 	"\vMixSelector\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\tR\x03mix\x12&\n" +
 	"\x0faccepts_new_key\x18\x02 \x01(\bR\racceptsNewKey\"\xf0\x01\n" +
@@ -1895,7 +1913,7 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x04seed\x18\x03 \x01(\x04R\x04seed\"M\n" +
 	"\x17ExportGeneratorResponse\x12 \n" +
 	"\vsafetensors\x18\x01 \x01(\fR\vsafetensors\x12\x10\n" +
-	"\x03mix\x18\x02 \x01(\x04R\x03mix\"\xaf\x02\n" +
+	"\x03mix\x18\x02 \x01(\x04R\x03mix\"\xee\x02\n" +
 	"\vDrawRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\tR\x03mix\x12\x16\n" +
 	"\x06photos\x18\x02 \x03(\fR\x06photos\x124\n" +
@@ -1904,7 +1922,10 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x0eallows_preview\x18\x05 \x01(\bR\rallowsPreview\x124\n" +
 	"\x16returns_reduced_photos\x18\x06 \x01(\bR\x14returnsReducedPhotos\x12\x1b\n" +
 	"\tphoto_ids\x18\a \x03(\tR\bphotoIds\x122\n" +
-	"\x06format\x18\b \x01(\v2\x1a.sketchmix.v1.SketchFormatR\x06format\"\x86\x01\n" +
+	"\x06format\x18\b \x01(\v2\x1a.sketchmix.v1.SketchFormatR\x06format\x12=\n" +
+	"\n" +
+	"correction\x18\x14 \x01(\v2\x1d.sketchmix.v1.CorrectionFilesR\n" +
+	"correction\"\x86\x01\n" +
 	"\fSketchFormat\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12$\n" +
 	"\x0eis_model_frame\x18\x02 \x01(\bR\fisModelFrame\x12%\n" +
@@ -1914,13 +1935,14 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\bsketches\x18\x01 \x03(\v2\x14.sketchmix.v1.SketchR\bsketches\x12\x1d\n" +
 	"\n" +
 	"is_preview\x18\x02 \x01(\bR\tisPreview\x12\x10\n" +
-	"\x03mix\x18\x03 \x01(\x04R\x03mix\"\x81\x01\n" +
+	"\x03mix\x18\x03 \x01(\x04R\x03mix\"\xa4\x01\n" +
 	"\x06Sketch\x12\x10\n" +
 	"\x03png\x18\x01 \x01(\fR\x03png\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12#\n" +
 	"\rreduced_photo\x18\x03 \x01(\fR\freducedPhoto\x12\x10\n" +
 	"\x03svg\x18\x04 \x01(\fR\x03svg\x12\x18\n" +
-	"\awarning\x18\x05 \x01(\tR\awarning\"E\n" +
+	"\awarning\x18\x05 \x01(\tR\awarning\x12!\n" +
+	"\fis_corrected\x18\x14 \x01(\bR\visCorrected\"E\n" +
 	"\x17ListSamplePhotosRequest\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\"2\n" +
@@ -1981,6 +2003,7 @@ var file_api_v1_agent_mix_proto_goTypes = []any{
 	(*ListSamplePhotosResponse)(nil), // 23: sketchmix.v1.ListSamplePhotosResponse
 	(*Mix)(nil),                      // 24: sketchmix.v1.Mix
 	(MixState)(0),                    // 25: sketchmix.v1.MixState
+	(*CorrectionFiles)(nil),          // 26: sketchmix.v1.CorrectionFiles
 }
 var file_api_v1_agent_mix_proto_depIdxs = []int32{
 	6,  // 0: sketchmix.v1.CreateLocalMixRequest.weights:type_name -> sketchmix.v1.StudioWeight
@@ -1996,12 +2019,13 @@ var file_api_v1_agent_mix_proto_depIdxs = []int32{
 	6,  // 10: sketchmix.v1.ExportGeneratorRequest.weights:type_name -> sketchmix.v1.StudioWeight
 	6,  // 11: sketchmix.v1.DrawRequest.weights:type_name -> sketchmix.v1.StudioWeight
 	19, // 12: sketchmix.v1.DrawRequest.format:type_name -> sketchmix.v1.SketchFormat
-	21, // 13: sketchmix.v1.DrawResponse.sketches:type_name -> sketchmix.v1.Sketch
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	26, // 13: sketchmix.v1.DrawRequest.correction:type_name -> sketchmix.v1.CorrectionFiles
+	21, // 14: sketchmix.v1.DrawResponse.sketches:type_name -> sketchmix.v1.Sketch
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_agent_mix_proto_init() }
@@ -2009,6 +2033,7 @@ func file_api_v1_agent_mix_proto_init() {
 	if File_api_v1_agent_mix_proto != nil {
 		return
 	}
+	file_api_v1_agent_correction_proto_init()
 	file_api_v1_mix_proto_init()
 	file_api_v1_agent_mix_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_v1_agent_mix_proto_msgTypes[5].OneofWrappers = []any{}

@@ -28,12 +28,14 @@ const (
 type Workspace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
-	Files         []*WorkspaceFile `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	Blends        []*SavedBlend    `protobuf:"bytes,2,rep,name=blends,proto3" json:"blends,omitempty"`
-	UsedBytes     uint64           `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	QuotaBytes    uint64           `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Files      []*WorkspaceFile `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Blends     []*SavedBlend    `protobuf:"bytes,2,rep,name=blends,proto3" json:"blends,omitempty"`
+	UsedBytes  uint64           `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	QuotaBytes uint64           `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	// Changes with any Correction of the studio, after which a sketch may differ.
+	CorrectionsVersion int64 `protobuf:"varint,5,opt,name=corrections_version,json=correctionsVersion,proto3" json:"corrections_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Workspace) Reset() {
@@ -90,6 +92,13 @@ func (x *Workspace) GetUsedBytes() uint64 {
 func (x *Workspace) GetQuotaBytes() uint64 {
 	if x != nil {
 		return x.QuotaBytes
+	}
+	return 0
+}
+
+func (x *Workspace) GetCorrectionsVersion() int64 {
+	if x != nil {
+		return x.CorrectionsVersion
 	}
 	return 0
 }
@@ -327,14 +336,15 @@ var File_api_v1_agent_workspace_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_workspace_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/v1/agent_workspace.proto\x12\fsketchmix.v1\x1a\x16api/v1/agent_mix.proto\"\xb0\x01\n" +
+	"\x1capi/v1/agent_workspace.proto\x12\fsketchmix.v1\x1a\x16api/v1/agent_mix.proto\"\xe1\x01\n" +
 	"\tWorkspace\x121\n" +
 	"\x05files\x18\x01 \x03(\v2\x1b.sketchmix.v1.WorkspaceFileR\x05files\x120\n" +
 	"\x06blends\x18\x02 \x03(\v2\x18.sketchmix.v1.SavedBlendR\x06blends\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x03 \x01(\x04R\tusedBytes\x12\x1f\n" +
 	"\vquota_bytes\x18\x04 \x01(\x04R\n" +
-	"quotaBytes\"\x92\x01\n" +
+	"quotaBytes\x12/\n" +
+	"\x13corrections_version\x18\x05 \x01(\x03R\x12correctionsVersion\"\x92\x01\n" +
 	"\rWorkspaceFile\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -25,6 +26,7 @@ type drawOptions struct {
 	weights                       []string
 	outputDirectory, size, format string
 	isTransparent                 bool
+	correction                    correctionOptions
 }
 
 func newDrawCommand() *cobra.Command {
@@ -36,6 +38,7 @@ func newDrawCommand() *cobra.Command {
 			"draws without an agent. The only existing file that a sketch replaces is an unedited sketch of the same photo.",
 		Example: "  sketchmix draw spring-1 coat.jpg\n" +
 			"  sketchmix draw spring-1 photos/ --weights studio-07/flats=3,studio-19=1 --output bold\n" +
+			"  sketchmix draw spring-1 runway.jpg --crop 400,150,900,1400 --mask strokes.png\n" +
 			"  sketchmix draw spring.safetensors coat.jpg --format svg",
 		Args: cobra.MinimumNArgs(2),
 	}, options.drawWithAgent)
@@ -61,6 +64,7 @@ func newDrawCommand() *cobra.Command {
 	flags.Uint64Var(&options.request.Seed, "seed", 0, "seed of the pen; another seed gives another variation")
 	flags.BoolVar(&options.request.AllowsPreview, "preview", false,
 		"use the latest intermediate generator if the mix has not finished")
+	options.correction.addFlags(command)
 	return command
 }
 
@@ -77,6 +81,9 @@ func (o *drawOptions) parseFlags() (err error) {
 	}
 	o.request.Format = &apiv1.SketchFormat{
 		Size: uint32(size), IsModelFrame: o.size == "model", IsTransparent: o.isTransparent, IsSvg: o.format == "svg",
+	}
+	if o.request.Correction, err = o.correction.parseFlags(); err != nil {
+		return err
 	}
 	o.request.Weights, err = parseBlend(o.weights)
 	return err
@@ -122,6 +129,9 @@ func printGeneratorWarnings(call agentCall, mix *apiv1.LocalMix) {
 }
 
 func (o *drawOptions) drawWithExport(call agentCall) error {
+	if o.correction.isForgotten {
+		return errors.New("--forget-correction needs a mix: an exported generator draws without the studio's corrections")
+	}
 	path := call.arguments[0]
 	file, err := readBoundedFile(path, maxExportBytes)
 	if err != nil {

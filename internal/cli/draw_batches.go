@@ -29,6 +29,7 @@ type drawItem struct {
 	sizeBytes   int64
 	failure     error
 	warning     string
+	isCorrected bool
 }
 
 type drawFunc func(context.Context, *apiv1.DrawRequest) ([]*apiv1.Sketch, error)
@@ -37,6 +38,9 @@ func (o *drawOptions) drawPhotos(call agentCall, drawSketches drawFunc) error {
 	items, err := listDrawItems(call.arguments[1:], o.outputDirectory, "."+o.format, call.command.ErrOrStderr())
 	if err != nil {
 		return err
+	}
+	if len(o.request.GetCorrection().GetMask()) > 0 && len(items) > 1 {
+		return fmt.Errorf("--mask belongs to one photo, and %d are given", len(items))
 	}
 	isReserved := map[string]bool{}
 	for _, item := range items {
@@ -75,7 +79,7 @@ func drawBatch(ctx context.Context, request *apiv1.DrawRequest, items []drawItem
 			item.failure = errors.New(sketch.GetError())
 		default:
 			item.writtenPath, item.failure = writeSketchFile(*item, append(sketch.GetPng(), sketch.GetSvg()...), isReserved)
-			item.warning = sketch.GetWarning()
+			item.warning, item.isCorrected = sketch.GetWarning(), sketch.GetIsCorrected()
 		}
 	}
 	return nil
@@ -83,16 +87,20 @@ func drawBatch(ctx context.Context, request *apiv1.DrawRequest, items []drawItem
 
 // drawResult is one element of the output of `draw --json`.
 type drawResult struct {
-	Photo   string `json:"photo"`
-	Sketch  string `json:"sketch,omitempty"`
-	Error   string `json:"error,omitempty"`
-	Warning string `json:"warning,omitempty"`
+	Photo       string `json:"photo"`
+	Sketch      string `json:"sketch,omitempty"`
+	Error       string `json:"error,omitempty"`
+	Warning     string `json:"warning,omitempty"`
+	IsCorrected bool   `json:"is_corrected,omitempty"`
 }
 
 func (o *drawOptions) printResults(call agentCall, items []drawItem) (err error) {
 	results, failureCount := make([]drawResult, len(items)), 0
 	for i, item := range items {
-		results[i] = drawResult{Photo: item.photoPath, Sketch: item.writtenPath}
+		results[i] = drawResult{Photo: item.photoPath, Sketch: item.writtenPath, IsCorrected: item.isCorrected}
+		if item.isCorrected && o.request.GetCorrection() == nil {
+			call.printNotice("%s is drawn with its stored correction; --forget-correction removes that.", item.photoPath)
+		}
 		if item.failure == nil && item.writtenPath != item.sketchPath {
 			call.printNotice("The sketch of %s is %s, because %s is not recorded as its sketch.", item.photoPath, item.writtenPath, item.sketchPath)
 		}
@@ -102,7 +110,7 @@ func (o *drawOptions) printResults(call agentCall, items []drawItem) (err error)
 			call.printNotice("skipped %s: %v", item.photoPath, item.failure)
 		} else if item.warning != "" {
 			results[i].Warning = item.warning
-			call.printNotice("Warning: %s: %s.", item.photoPath, item.warning)
+			call.printNotice("Warning: %s: %s. --crop and --mask correct the outline.", item.photoPath, item.warning)
 		}
 	}
 	if call.printsJSON() {

@@ -12,6 +12,7 @@ func newStudioCommand() *cobra.Command {
 		newStudioBackupScheduleCommand(),
 		newStudioDescribeCommand(),
 		newStudioEventsCommand(),
+		newStudioForgetCorrectionsCommand(),
 		newStudioHistoryCommand(),
 		newStudioJoinCommand(),
 		newStudioLeaveCommand(),

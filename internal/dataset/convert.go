@@ -49,10 +49,13 @@ func convertToPhoto(reduced *reducedImage) ([]uint8, error) {
 			photo = append(photo, roundToByte(pixel[luminancePlane]))
 			continue
 		}
-		green := (pixel[luminancePlane]*(1<<16) - pixel[redPlane]*redWeight - pixel[bluePlane]*blueWeight) / greenWeight
-		photo = append(photo, roundToByte(pixel[redPlane]), roundToByte(green), roundToByte(pixel[bluePlane]))
+		photo = append(photo, roundToByte(pixel[redPlane]), roundToByte(computeGreen(pixel)), roundToByte(pixel[bluePlane]))
 	}
 	return photo, nil
+}
+
+func computeGreen(pixel [colorPlaneCount]float64) float64 {
+	return (pixel[luminancePlane]*(1<<16) - pixel[redPlane]*redWeight - pixel[bluePlane]*blueWeight) / greenWeight
 }
 
 // computeMedian sorts values, which must not be empty.

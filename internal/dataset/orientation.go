@@ -26,15 +26,21 @@ func mapToStored(point, displayedSize image.Point, orientation int) image.Point 
 // findStoredArea returns the stored pixels that are displayed as the part.
 func (p imagePart) findStoredArea(storedSize image.Point, orientation int) image.Rectangle {
 	size := transposeIfRotated(storedSize, orientation)
-	first, last, halfWidth := image.Point{}, size.Sub(image.Pt(1, 1)), max(1, size.X/2)
+	area, halfWidth := image.Rectangle{Max: size}, max(1, size.X/2)
 	switch p {
 	case leftHalf:
-		last.X = halfWidth - 1
+		area.Max.X = halfWidth
 	case rightHalf:
-		first.X = size.X - halfWidth
+		area.Min.X = size.X - halfWidth
 	case wholeImage:
 	}
-	area := image.Rectangle{mapToStored(first, size, orientation), mapToStored(last, size, orientation)}.Canon()
+	return mapAreaToStored(area, size, orientation)
+}
+
+// mapAreaToStored is mapToStored for an area.
+func mapAreaToStored(displayed image.Rectangle, displayedSize image.Point, orientation int) image.Rectangle {
+	last := displayed.Max.Sub(image.Pt(1, 1))
+	area := image.Rectangle{mapToStored(displayed.Min, displayedSize, orientation), mapToStored(last, displayedSize, orientation)}.Canon()
 	area.Max = area.Max.Add(image.Pt(1, 1))
 	return area
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"image"
 	"io"
 )
 
@@ -19,10 +20,19 @@ type Photo struct {
 // DecodePhoto decodes one image file exactly as a training photo is decoded. It waits while the process's other decoders
 // use their memory budget.
 func DecodePhoto(ctx context.Context, content []byte, size, channelCount int) (*Photo, error) {
-	if err := validateSize(size); err != nil {
+	return decodeReducedPhoto(ctx, content, reduction{size: size, isColor: channelCount == ColorChannelCount, computesDigest: true})
+}
+
+// DecodeCrop is DecodePhoto for an area of the displayed pixels. The result has no Digest.
+func DecodeCrop(ctx context.Context, content []byte, area image.Rectangle, size, channelCount int) (*Photo, error) {
+	return decodeReducedPhoto(ctx, content, reduction{size: size, crop: area, isColor: channelCount == ColorChannelCount})
+}
+
+func decodeReducedPhoto(ctx context.Context, content []byte, target reduction) (*Photo, error) {
+	if err := validateSize(target.size); err != nil {
 		return nil, err
 	}
-	reduced, err := decodeImage(ctx, openBytes(content), reduction{size: size, isColor: channelCount == ColorChannelCount, computesDigest: true})
+	reduced, err := decodeImage(ctx, openBytes(content), target)
 	if err != nil {
 		return nil, err
 	}

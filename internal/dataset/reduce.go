@@ -1,6 +1,7 @@
 package dataset
 
 import (
+	"fmt"
 	"image"
 	"math"
 	"slices"
@@ -11,6 +12,8 @@ type reduction struct {
 	size    int
 	part    imagePart
 	isColor bool
+	// crop, unless it is empty, replaces part. It is in displayed pixels.
+	crop image.Rectangle
 	// isSketch selects the grid of getAnalysisSize, and fills cell.maxDarkness.
 	isSketch bool
 	// computesDigest fills reducedImage.pixelDigest.
@@ -40,6 +43,12 @@ type reducedImage struct {
 func reduceImage(source rowSource, orientation int, target reduction) (*reducedImage, error) {
 	storedSize := image.Pt(source.getDimensions())
 	area := target.part.findStoredArea(storedSize, orientation)
+	if !target.crop.Empty() {
+		area = mapAreaToStored(target.crop, transposeIfRotated(storedSize, orientation), orientation)
+	}
+	if !area.In(image.Rectangle{Max: storedSize}) {
+		return nil, fmt.Errorf("the crop %v exceeds the image", target.crop)
+	}
 	width, height := area.Dx(), area.Dy()
 	var luminances *image.Gray
 	if target.computesDigest {

@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"image"
 	"io"
 	"io/fs"
 	"os"
@@ -23,6 +24,7 @@ type decodeRequest struct {
 	Size                              int
 	Part                              imagePart
 	IsColor, IsSketch, ComputesDigest bool
+	Crop                              image.Rectangle
 }
 
 type decodeResponse struct {
@@ -61,6 +63,7 @@ func serveDecodeRequest(request decodeRequest) decodeResponse {
 	}
 	reduced, err := fileFormat.reduceFile(file, reduction{
 		size: request.Size, part: request.Part, isColor: request.IsColor, isSketch: request.IsSketch, computesDigest: request.ComputesDigest,
+		crop: request.Crop,
 	})
 	if err != nil {
 		return decodeResponse{Error: err.Error()}
@@ -79,7 +82,7 @@ func serveDecodeRequest(request decodeRequest) decodeResponse {
 // result is a read error, because that says nothing of the file.
 func reduceInSubprocess(ctx context.Context, file *io.SectionReader, target reduction) (*reducedImage, error) {
 	response, err := idleDecoders.sendRequest(ctx, decodeRequest{
-		readBytes(file, 0, int(file.Size())), target.size, target.part, target.isColor, target.isSketch, target.computesDigest,
+		readBytes(file, 0, int(file.Size())), target.size, target.part, target.isColor, target.isSketch, target.computesDigest, target.crop,
 	})
 	if ctx.Err() != nil {
 		return nil, ctx.Err()

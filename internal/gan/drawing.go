@@ -28,6 +28,9 @@ type styleSet struct {
 func (c *Config) newStyleSet(members []member) *styleSet {
 	styles := &styleSet{config: c, members: members, drawers: make([]drawer, len(members))}
 	styles.preparer, _ = c.newTeacher()
+	if garmentFinder, isColor := styles.preparer.(*finder.Finder); isColor && c.HasDeposits {
+		styles.preparer = garmentFinder.WithPictureSearch()
+	}
 	for index, member := range members {
 		if member.IsTeacher {
 			_, styles.drawers[index] = c.newTeacher()
@@ -73,12 +76,21 @@ func (g *Generator) DrawStyles(photo []uint8, seed uint64) (*Sketches, error) {
 	if g.styles == nil {
 		return &Sketches{generator: g, photo: slices.Clone(photo), seed: seed}, nil
 	}
-	return g.drawStyles(photo, seed, len(g.header.Members)), nil
+	return g.drawStyles(photo, g.styles.preparer.Prepare(photo), seed, len(g.header.Members)), nil
+}
+
+// DrawStylesInMask is DrawStyles for the garment under mask instead of the finder's. g must have 3 channels.
+func (g *Generator) DrawStylesInMask(photo []uint8, mask plane.Plane, seed uint64) (*Sketches, error) {
+	size := g.GetImageSize()
+	if g.GetChannelCount() == 1 || len(photo) != g.getPhotoBytes() || len(mask.Values) != size*size {
+		return nil, fmt.Errorf("photo has %d bytes and mask %d values, expected %d pixels of a color model", len(photo), len(mask.Values), size*size)
+	}
+	return g.drawStyles(photo, finder.ExtractGarment(plane.DecodeBytes(photo, size), mask), seed, len(g.header.Members)), nil
 }
 
 // drawStyles draws the first memberCount members.
-func (g *Generator) drawStyles(photo []uint8, seed uint64, memberCount int) *Sketches {
-	sketches, prepared := &Sketches{generator: g, inks: make([][]uint8, len(g.styles.drawers))}, g.styles.preparer.Prepare(photo)
+func (g *Generator) drawStyles(photo, prepared []uint8, seed uint64, memberCount int) *Sketches {
+	sketches := &Sketches{generator: g, inks: make([][]uint8, len(g.styles.drawers))}
 	config, photoSeed := g.styles.config, rand.NewPCG(seed, uint64(crc32.ChecksumIEEE(photo))).Uint64()
 	if seed != 0 && config.isColor() {
 		prepared = displacePhoto(prepared, config.ImageSize, photoSeed)
@@ -101,8 +113,8 @@ func (g *Generator) DescribePhotoProblem(photo []uint8) string {
 	if g.styles == nil {
 		return ""
 	}
-	if garmentFinder, isColor := g.styles.preparer.(*finder.Finder); isColor && garmentFinder.IsRectangleInMargin(photo) {
-		return "the garment is drawn as a rectangle; if the photo has a plain margin around its picture, crop that margin"
+	if garmentFinder, isColor := g.styles.preparer.(*finder.Finder); isColor {
+		return garmentFinder.DescribeDoubt(photo)
 	}
 	return ""
 }
@@ -171,7 +183,7 @@ func (g *Generator) Draw(photos []uint8, weights map[string]float64, seed uint64
 	}
 	sketches := make([]uint8, 0, len(photos)/g.GetChannelCount())
 	for photo := range slices.Chunk(photos, g.getPhotoBytes()) {
-		sketches = append(sketches, g.drawStyles(photo, seed, memberCount).blendInks(resolved)...)
+		sketches = append(sketches, g.drawStyles(photo, g.styles.preparer.Prepare(photo), seed, memberCount).blendInks(resolved)...)
 	}
 	return sketches, nil
 }

@@ -66,6 +66,11 @@ const (
 	AgentServiceDownloadGeneratorProcedure = "/sketchmix.v1.AgentService/DownloadGenerator"
 	// AgentServiceDrawProcedure is the fully-qualified name of the AgentService's Draw RPC.
 	AgentServiceDrawProcedure = "/sketchmix.v1.AgentService/Draw"
+	// AgentServiceGetOutlineProcedure is the fully-qualified name of the AgentService's GetOutline RPC.
+	AgentServiceGetOutlineProcedure = "/sketchmix.v1.AgentService/GetOutline"
+	// AgentServiceSetCorrectionProcedure is the fully-qualified name of the AgentService's
+	// SetCorrection RPC.
+	AgentServiceSetCorrectionProcedure = "/sketchmix.v1.AgentService/SetCorrection"
 	// AgentServiceListPartnersProcedure is the fully-qualified name of the AgentService's ListPartners
 	// RPC.
 	AgentServiceListPartnersProcedure = "/sketchmix.v1.AgentService/ListPartners"
@@ -125,6 +130,9 @@ const (
 	// AgentServiceListDecisionsProcedure is the fully-qualified name of the AgentService's
 	// ListDecisions RPC.
 	AgentServiceListDecisionsProcedure = "/sketchmix.v1.AgentService/ListDecisions"
+	// AgentServiceForgetCorrectionsProcedure is the fully-qualified name of the AgentService's
+	// ForgetCorrections RPC.
+	AgentServiceForgetCorrectionsProcedure = "/sketchmix.v1.AgentService/ForgetCorrections"
 	// AgentServiceLeaveProcedure is the fully-qualified name of the AgentService's Leave RPC.
 	AgentServiceLeaveProcedure = "/sketchmix.v1.AgentService/Leave"
 	// AgentServiceAddAccountProcedure is the fully-qualified name of the AgentService's AddAccount RPC.
@@ -188,6 +196,10 @@ type AgentServiceClient interface {
 	// DownloadGenerator streams that file in parts, at any size.
 	DownloadGenerator(context.Context, *connect.Request[v1.ExportGeneratorRequest]) (*connect.ServerStreamForClient[v1.ExportGeneratorResponse], error)
 	Draw(context.Context, *connect.Request[v1.DrawRequest]) (*connect.Response[v1.DrawResponse], error)
+	// GetOutline stores nothing.
+	GetOutline(context.Context, *connect.Request[v1.OutlineRequest]) (*connect.Response[v1.Outline], error)
+	// SetCorrection durably replaces the photo's correction. An empty one removes it.
+	SetCorrection(context.Context, *connect.Request[v1.OutlineRequest]) (*connect.Response[v1.Outline], error)
 	ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error)
 	// ListSamplePhotos returns a few photos of one of the studio's styles.
 	ListSamplePhotos(context.Context, *connect.Request[v1.ListSamplePhotosRequest]) (*connect.Response[v1.ListSamplePhotosResponse], error)
@@ -226,6 +238,7 @@ type AgentServiceClient interface {
 	VetoMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
 	// ListDecisions returns who changed which consent, and when.
 	ListDecisions(context.Context, *connect.Request[v1.ListDecisionsRequest]) (*connect.Response[v1.ListDecisionsResponse], error)
+	ForgetCorrections(context.Context, *connect.Request[v1.ForgetCorrectionsRequest]) (*connect.Response[v1.ForgetCorrectionsResponse], error)
 	Leave(context.Context, *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error)
 	AddAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error)
 	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
@@ -348,6 +361,18 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceDrawProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("Draw")),
+			connect.WithClientOptions(opts...),
+		),
+		getOutline: connect.NewClient[v1.OutlineRequest, v1.Outline](
+			httpClient,
+			baseURL+AgentServiceGetOutlineProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("GetOutline")),
+			connect.WithClientOptions(opts...),
+		),
+		setCorrection: connect.NewClient[v1.OutlineRequest, v1.Outline](
+			httpClient,
+			baseURL+AgentServiceSetCorrectionProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("SetCorrection")),
 			connect.WithClientOptions(opts...),
 		),
 		listPartners: connect.NewClient[v1.ListPartnersRequest, v1.ListPartnersResponse](
@@ -488,6 +513,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("ListDecisions")),
 			connect.WithClientOptions(opts...),
 		),
+		forgetCorrections: connect.NewClient[v1.ForgetCorrectionsRequest, v1.ForgetCorrectionsResponse](
+			httpClient,
+			baseURL+AgentServiceForgetCorrectionsProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ForgetCorrections")),
+			connect.WithClientOptions(opts...),
+		),
 		leave: connect.NewClient[v1.LeaveRequest, v1.LeaveResponse](
 			httpClient,
 			baseURL+AgentServiceLeaveProcedure,
@@ -586,6 +617,8 @@ type agentServiceClient struct {
 	exportGenerator   *connect.Client[v1.ExportGeneratorRequest, v1.ExportGeneratorResponse]
 	downloadGenerator *connect.Client[v1.ExportGeneratorRequest, v1.ExportGeneratorResponse]
 	draw              *connect.Client[v1.DrawRequest, v1.DrawResponse]
+	getOutline        *connect.Client[v1.OutlineRequest, v1.Outline]
+	setCorrection     *connect.Client[v1.OutlineRequest, v1.Outline]
 	listPartners      *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
 	listSamplePhotos  *connect.Client[v1.ListSamplePhotosRequest, v1.ListSamplePhotosResponse]
 	listModels        *connect.Client[v1.ListLocalModelsRequest, v1.ListLocalModelsResponse]
@@ -609,6 +642,7 @@ type agentServiceClient struct {
 	approveMix        *connect.Client[v1.MixSelector, v1.LocalMix]
 	vetoMix           *connect.Client[v1.MixSelector, v1.LocalMix]
 	listDecisions     *connect.Client[v1.ListDecisionsRequest, v1.ListDecisionsResponse]
+	forgetCorrections *connect.Client[v1.ForgetCorrectionsRequest, v1.ForgetCorrectionsResponse]
 	leave             *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
 	addAccount        *connect.Client[v1.Account, v1.AddAccountResponse]
 	listAccounts      *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
@@ -697,6 +731,16 @@ func (c *agentServiceClient) DownloadGenerator(ctx context.Context, req *connect
 // Draw calls sketchmix.v1.AgentService.Draw.
 func (c *agentServiceClient) Draw(ctx context.Context, req *connect.Request[v1.DrawRequest]) (*connect.Response[v1.DrawResponse], error) {
 	return c.draw.CallUnary(ctx, req)
+}
+
+// GetOutline calls sketchmix.v1.AgentService.GetOutline.
+func (c *agentServiceClient) GetOutline(ctx context.Context, req *connect.Request[v1.OutlineRequest]) (*connect.Response[v1.Outline], error) {
+	return c.getOutline.CallUnary(ctx, req)
+}
+
+// SetCorrection calls sketchmix.v1.AgentService.SetCorrection.
+func (c *agentServiceClient) SetCorrection(ctx context.Context, req *connect.Request[v1.OutlineRequest]) (*connect.Response[v1.Outline], error) {
+	return c.setCorrection.CallUnary(ctx, req)
 }
 
 // ListPartners calls sketchmix.v1.AgentService.ListPartners.
@@ -814,6 +858,11 @@ func (c *agentServiceClient) ListDecisions(ctx context.Context, req *connect.Req
 	return c.listDecisions.CallUnary(ctx, req)
 }
 
+// ForgetCorrections calls sketchmix.v1.AgentService.ForgetCorrections.
+func (c *agentServiceClient) ForgetCorrections(ctx context.Context, req *connect.Request[v1.ForgetCorrectionsRequest]) (*connect.Response[v1.ForgetCorrectionsResponse], error) {
+	return c.forgetCorrections.CallUnary(ctx, req)
+}
+
 // Leave calls sketchmix.v1.AgentService.Leave.
 func (c *agentServiceClient) Leave(ctx context.Context, req *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error) {
 	return c.leave.CallUnary(ctx, req)
@@ -906,6 +955,10 @@ type AgentServiceHandler interface {
 	// DownloadGenerator streams that file in parts, at any size.
 	DownloadGenerator(context.Context, *connect.Request[v1.ExportGeneratorRequest], *connect.ServerStream[v1.ExportGeneratorResponse]) error
 	Draw(context.Context, *connect.Request[v1.DrawRequest]) (*connect.Response[v1.DrawResponse], error)
+	// GetOutline stores nothing.
+	GetOutline(context.Context, *connect.Request[v1.OutlineRequest]) (*connect.Response[v1.Outline], error)
+	// SetCorrection durably replaces the photo's correction. An empty one removes it.
+	SetCorrection(context.Context, *connect.Request[v1.OutlineRequest]) (*connect.Response[v1.Outline], error)
 	ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error)
 	// ListSamplePhotos returns a few photos of one of the studio's styles.
 	ListSamplePhotos(context.Context, *connect.Request[v1.ListSamplePhotosRequest]) (*connect.Response[v1.ListSamplePhotosResponse], error)
@@ -944,6 +997,7 @@ type AgentServiceHandler interface {
 	VetoMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
 	// ListDecisions returns who changed which consent, and when.
 	ListDecisions(context.Context, *connect.Request[v1.ListDecisionsRequest]) (*connect.Response[v1.ListDecisionsResponse], error)
+	ForgetCorrections(context.Context, *connect.Request[v1.ForgetCorrectionsRequest]) (*connect.Response[v1.ForgetCorrectionsResponse], error)
 	Leave(context.Context, *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error)
 	AddAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error)
 	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
@@ -1062,6 +1116,18 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceDrawProcedure,
 		svc.Draw,
 		connect.WithSchema(agentServiceMethods.ByName("Draw")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceGetOutlineHandler := connect.NewUnaryHandler(
+		AgentServiceGetOutlineProcedure,
+		svc.GetOutline,
+		connect.WithSchema(agentServiceMethods.ByName("GetOutline")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceSetCorrectionHandler := connect.NewUnaryHandler(
+		AgentServiceSetCorrectionProcedure,
+		svc.SetCorrection,
+		connect.WithSchema(agentServiceMethods.ByName("SetCorrection")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceListPartnersHandler := connect.NewUnaryHandler(
@@ -1202,6 +1268,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("ListDecisions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceForgetCorrectionsHandler := connect.NewUnaryHandler(
+		AgentServiceForgetCorrectionsProcedure,
+		svc.ForgetCorrections,
+		connect.WithSchema(agentServiceMethods.ByName("ForgetCorrections")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceLeaveHandler := connect.NewUnaryHandler(
 		AgentServiceLeaveProcedure,
 		svc.Leave,
@@ -1312,6 +1384,10 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceDownloadGeneratorHandler.ServeHTTP(w, r)
 		case AgentServiceDrawProcedure:
 			agentServiceDrawHandler.ServeHTTP(w, r)
+		case AgentServiceGetOutlineProcedure:
+			agentServiceGetOutlineHandler.ServeHTTP(w, r)
+		case AgentServiceSetCorrectionProcedure:
+			agentServiceSetCorrectionHandler.ServeHTTP(w, r)
 		case AgentServiceListPartnersProcedure:
 			agentServiceListPartnersHandler.ServeHTTP(w, r)
 		case AgentServiceListSamplePhotosProcedure:
@@ -1358,6 +1434,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceVetoMixHandler.ServeHTTP(w, r)
 		case AgentServiceListDecisionsProcedure:
 			agentServiceListDecisionsHandler.ServeHTTP(w, r)
+		case AgentServiceForgetCorrectionsProcedure:
+			agentServiceForgetCorrectionsHandler.ServeHTTP(w, r)
 		case AgentServiceLeaveProcedure:
 			agentServiceLeaveHandler.ServeHTTP(w, r)
 		case AgentServiceAddAccountProcedure:
@@ -1453,6 +1531,14 @@ func (UnimplementedAgentServiceHandler) Draw(context.Context, *connect.Request[v
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.Draw is not implemented"))
 }
 
+func (UnimplementedAgentServiceHandler) GetOutline(context.Context, *connect.Request[v1.OutlineRequest]) (*connect.Response[v1.Outline], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.GetOutline is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) SetCorrection(context.Context, *connect.Request[v1.OutlineRequest]) (*connect.Response[v1.Outline], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.SetCorrection is not implemented"))
+}
+
 func (UnimplementedAgentServiceHandler) ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListPartners is not implemented"))
 }
@@ -1543,6 +1629,10 @@ func (UnimplementedAgentServiceHandler) VetoMix(context.Context, *connect.Reques
 
 func (UnimplementedAgentServiceHandler) ListDecisions(context.Context, *connect.Request[v1.ListDecisionsRequest]) (*connect.Response[v1.ListDecisionsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListDecisions is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ForgetCorrections(context.Context, *connect.Request[v1.ForgetCorrectionsRequest]) (*connect.Response[v1.ForgetCorrectionsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ForgetCorrections is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Leave(context.Context, *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error) {

@@ -46,8 +46,8 @@ func (t *table) interpolateValue(argument float32) float32 {
 	return t[index] + (position-float32(index))*(t[index+1]-t[index])
 }
 
-// convertToLab converts sRGB planes to CIELAB under D65.
-func convertToLab(photo []plane.Plane) []plane.Plane {
+// ConvertToLab converts sRGB planes to CIELAB under D65.
+func ConvertToLab(photo []plane.Plane) []plane.Plane {
 	lab := plane.MapChannels(photo, func(channel plane.Plane) plane.Plane { return plane.New(channel.Width, channel.Height) })
 	for index := range photo[0].Values {
 		red, green := linearLight.interpolateValue(photo[0].Values[index]), linearLight.interpolateValue(photo[1].Values[index])
@@ -63,7 +63,7 @@ func convertToLab(photo []plane.Plane) []plane.Plane {
 // CompareWithBackdrop fits a Gaussian to the CIELAB colors of the RGB photo under the mask border. It returns each pixel's
 // offsets from the median of those colors, and its Mahalanobis distance.
 func CompareWithBackdrop(photo []plane.Plane, border plane.Plane) (offsets []plane.Plane, distances plane.Plane) {
-	offsets = convertToLab(photo)
+	offsets = ConvertToLab(photo)
 	var samples [3][]float32
 	for channel, image := range offsets {
 		for index, value := range image.Values {

@@ -41,7 +41,8 @@ var tapes = sync.Pool{New: func() any { return new(nn.Tape) }}
 
 // Finder is immutable and safe for concurrent use.
 type Finder struct {
-	network *unet.Network
+	network          *unet.Network
+	searchesPictures bool
 }
 
 func newNetwork() *unet.Network {
@@ -102,11 +103,37 @@ func (f *Finder) locateGarment(photo []plane.Plane) plane.Plane {
 	return f.computeLogits(photo, selectBorder(photo))
 }
 
+// FindLogits returns a value for each pixel of a square RGB photo, which is positive on the garment.
+func (f *Finder) FindLogits(photo []plane.Plane) plane.Plane {
+	logits, _ := f.findReducedLogits(photo, resizePhoto(photo))
+	return logits.Resize(photo[0].Width, photo[0].Height)
+}
+
+// findReducedLogits is FindLogits at Size pixels. searchPicture documents its arguments and results.
+func (f *Finder) findReducedLogits(photo, reduced []plane.Plane) (logits plane.Plane, isMotifSized bool) {
+	logits = f.locateGarment(reduced)
+	if f.searchesPictures {
+		if found, isFound, isMotifSized := f.searchPicture(photo, reduced, logits); isFound {
+			return found, isMotifSized
+		}
+	}
+	return logits, false
+}
+
 // FindMask returns the share of each pixel of a square RGB photo that the garment covers.
 func (f *Finder) FindMask(photo []plane.Plane) plane.Plane {
-	size := photo[0].Width
-	logits := f.locateGarment(resizePhoto(photo)).Resize(size, size)
-	mask := logits.SelectAbove(0).KeepLargeComponents(minComponentRatio).FillHoles(int(maxHoleShare * float64(size*size)))
+	logits := f.FindLogits(photo)
+	return ComputeCoverage(logits, RemoveFragments(logits.SelectAbove(0)))
+}
+
+// RemoveFragments returns mask without its small components and holes.
+func RemoveFragments(mask plane.Plane) plane.Plane {
+	return mask.KeepLargeComponents(minComponentRatio).FillHoles(int(maxHoleShare * float64(len(mask.Values))))
+}
+
+// ComputeCoverage returns the square mask with fractions along its outline, where logits cross 0. It overwrites logits.
+func ComputeCoverage(logits, mask plane.Plane) plane.Plane {
+	size := mask.Width
 	// The logit divided by its slope is the distance to the outline, which gives an edge one pixel wide at any confidence.
 	for index, slope := range plane.ComputeEdges(logits).Values {
 		x, y := index%size, index/size

@@ -2,7 +2,6 @@ package finder
 
 import (
 	"image"
-	"math"
 
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 )
@@ -107,14 +106,11 @@ func trimMargin(photo []plane.Plane) (area image.Rectangle, differences plane.Pl
 	return area, differences, true
 }
 
-// IsRectangleInMargin reports whether the mask of a square RGB photo is a rectangle inside a plain margin. That is either a
-// rectangular garment, or a picture whose garment was not found.
-func (f *Finder) IsRectangleInMargin(photo []uint8) bool {
-	channels := resizePhoto(plane.DecodeBytes(photo, int(math.Sqrt(float64(len(photo)/3)))))
-	area, differences, hasMargin := trimMargin(channels)
-	// The differences rule out most garments on a plain backdrop without running the network.
-	return hasMargin && averageValues(differences.SelectAbove(maxMarginDifference), area) >= minRectangleShare &&
-		averageValues(f.FindMask(channels), area) >= minRectangleShare
+// isRectangleInMargin reports whether mask is a rectangle inside a plain margin. That is either a rectangular garment, or a picture
+// whose garment was not found.
+func isRectangleInMargin(photo []plane.Plane, mask plane.Plane) bool {
+	area, differences, hasMargin := trimMargin(photo)
+	return hasMargin && min(averageValues(differences.SelectAbove(maxMarginDifference), area), averageValues(mask, area)) >= minRectangleShare
 }
 
 // findPicture returns the area of trimMargin if its edges are straight, without the pixels that it shares with the margin.
@@ -141,6 +137,11 @@ func selectRectangle(area image.Rectangle) plane.Plane {
 func replaceMargin(photo []plane.Plane, picture image.Rectangle) (padded []plane.Plane, border plane.Plane) {
 	inside := selectRectangle(picture)
 	border = inside.MultiplyValues(selectRectangle(picture.Inset(borderWidth)).Invert())
+	return padWithBorderMedian(photo, inside, border), border
+}
+
+// padWithBorderMedian replaces the pixels outside the mask inside with the median of those under the mask border.
+func padWithBorderMedian(photo []plane.Plane, inside, border plane.Plane) []plane.Plane {
 	return plane.MapChannels(photo, func(channel plane.Plane) plane.Plane {
 		var samples []float32
 		for index, value := range channel.Values {
@@ -150,7 +151,7 @@ func replaceMargin(photo []plane.Plane, picture image.Rectangle) (padded []plane
 		}
 		median := plane.ComputeQuantile(samples, 0.5)
 		return channel.CombineValues(inside, func(value, share float32) float32 { return share*value + (1-share)*median })
-	}), border
+	})
 }
 
 // isGarmentOfPicture reports whether the positive logits are those of a garment in picture, and not of a motif or a fabric.

@@ -1,16 +1,15 @@
 package finder
 
 import (
-	"fmt"
 	"image"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/gan/phototest"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 // fillOutside sets the pixels of photo outside area to value.
@@ -37,14 +36,34 @@ func TestGarmentIsFoundInsideAMargin(t *testing.T) {
 	}
 }
 
-func TestSmallGarmentIsFoundInsideAMargin(t *testing.T) {
-	shirt := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.25, Height: 0.25}
-	framed := fillOutside(shirt.DrawPhoto(Size), image.Rect(22, 14, 106, 114), 1)
-	var violation error
-	if overlap := measureMaskOverlap(t, framed, shirt.DrawMask(Size)); overlap < 0.7 {
-		violation = fmt.Errorf("the mask's overlap with the garment is %.2f, expected at least 0.7", overlap)
+func TestPictureSearchFindsWhatAMarginHides(t *testing.T) {
+	area, search := image.Rect(22, 14, 106, 114), loadPublic(t).WithPictureSearch()
+	small := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.25, Height: 0.25}
+	large := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.45, Height: 0.5}
+	rounded := plane.MapChannels(large.DrawPhoto(Size), func(channel plane.Plane) plane.Plane {
+		return channel.CombineValues(selectRectangle(area.Inset(8)).Dilate(8), func(value, share float32) float32 { return share*value + 1 - share })
+	})
+	for name, test := range map[string]struct {
+		photo      []plane.Plane
+		shirt      phototest.Shirt
+		isDoubtful bool
+	}{
+		"small garment":   {fillOutside(small.DrawPhoto(Size), area, 1), small, true},
+		"rounded corners": {rounded, large, false},
+	} {
+		expected := test.shirt.DrawMask(Size)
+		require.Less(t, measureMaskOverlap(t, test.photo, expected), float32(0.5), "%s: the -v2 models keep their pixels", name)
+		require.Greater(t, plane.ComputeOverlap(search.FindMask(test.photo).SelectAbove(0.5), expected), float32(0.8), name)
+		require.Equal(t, test.isDoubtful, search.DescribeDoubt(plane.EncodeBytes(test.photo...)) != "", name)
 	}
-	knownbug.ExpectFailure(t, "files/05", violation)
+}
+
+// requireRectangle requires that the mask is area, with and without the picture search.
+func requireRectangle(t *testing.T, fabric plane.Plane, area image.Rectangle, name string) {
+	for _, finder := range []*Finder{loadPublic(t), loadPublic(t).WithPictureSearch()} {
+		mask := finder.FindMask(fillOutside([]plane.Plane{fabric, fabric, fabric}, area, 1))
+		require.Greater(t, plane.ComputeOverlap(mask.SelectAbove(0.5), selectRectangle(area)), float32(0.9), name)
+	}
 }
 
 func TestRectangularFabricIsAGarment(t *testing.T) {
@@ -55,17 +74,14 @@ func TestRectangularFabricIsAGarment(t *testing.T) {
 		"stripes": func(_, y int) float32 { return 0.2 + 0.5*float32(y/9%2) },
 		"panel":   func(x, y int) float32 { return 0.2 + 0.4*plane.ConvertBool(image.Pt(x, y).In(area.Inset(10))) },
 	} {
-		fabric := plane.Generate(Size, Size, computeValue)
-		photo := fillOutside([]plane.Plane{fabric, fabric, fabric}, area, 1)
-		require.Greater(t, measureMaskOverlap(t, photo, selectRectangle(area)), float32(0.9), name)
+		requireRectangle(t, plane.Generate(Size, Size, computeValue), area, name)
 	}
 }
 
 func TestRectangleWithAMotifIsAGarment(t *testing.T) {
 	area, motif := image.Rect(24, 20, 104, 110), phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.25, Height: 0.25}
 	fabric := motif.DrawMask(Size).MapValues(func(share float32) float32 { return 0.2 + 0.4*share })
-	expected := fillOutside([]plane.Plane{plane.New(Size, Size).Invert()}, area, 0)[0]
-	require.Greater(t, measureMaskOverlap(t, fillOutside([]plane.Plane{fabric, fabric, fabric}, area, 1), expected), float32(0.9))
+	requireRectangle(t, fabric, area, "motif")
 }
 
 func TestFoldedShirtWithALargePrintIsAGarment(t *testing.T) {
@@ -83,7 +99,9 @@ func TestFoldedShirtWithALargePrintIsAGarment(t *testing.T) {
 }
 
 func TestRectangleInAMarginIsReportedUnlessItsGarmentIsFound(t *testing.T) {
-	isReported := func(photo []plane.Plane) bool { return loadPublic(t).IsRectangleInMargin(plane.EncodeBytes(photo...)) }
+	isReported := func(photo []plane.Plane) bool {
+		return strings.Contains(loadPublic(t).DescribeDoubt(plane.EncodeBytes(photo...)), "drawn as a rectangle")
+	}
 	area := image.Rect(22, 14, 106, 114)
 	small := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.25, Height: 0.25}
 	large := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.45, Height: 0.5}

@@ -19,11 +19,11 @@ const neutralValue = 128
 // Prepare returns a square RGB photo as the generators and discriminators take it, without its backdrop.
 func (f *Finder) Prepare(photo []uint8) []uint8 {
 	channels := plane.DecodeBytes(photo, int(math.Sqrt(float64(len(photo)/3))))
-	return extractGarment(channels, f.FindMask(channels))
+	return ExtractGarment(channels, f.FindMask(channels))
 }
 
-// extractGarment returns the prepared photo of the garment under mask, whose values may be fractions.
-func extractGarment(photo []plane.Plane, mask plane.Plane) []uint8 {
+// ExtractGarment returns the prepared photo of the garment under mask, whose values may be fractions.
+func ExtractGarment(photo []plane.Plane, mask plane.Plane) []uint8 {
 	// Pixels on the outline are mixed with the backdrop, so only the core contributes to the statistics and the channels.
 	core := mask.Blur(float64(mask.Width) / 180).MapValues(func(value float32) float32 { return plane.Clamp(3*value-2, 0, 1) })
 	luminance := plane.ComputeLuminance(photo)

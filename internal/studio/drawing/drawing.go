@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"runtime"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/lru"
 )
 
 const (
@@ -35,22 +33,6 @@ const (
 	cacheEntryBytes = 256
 )
 
-// PhotoKey identifies a stored or a sent photo as one model sees it.
-type PhotoKey struct {
-	id                 string
-	contentHash        [sha256.Size]byte
-	size, channelCount int
-}
-
-// PhotoSource resolves DrawRequest.photo_ids. An ID must determine the file's content.
-type PhotoSource struct {
-	// CheckFile refuses an ID that is not of the caller's files. Cache also holds other accounts' photos, and removed ones.
-	CheckFile func(id string) error
-	// VisitFile calls visit with the content of a file. It may wait for memory first.
-	VisitFile func(ctx context.Context, id string, visit func(content []byte) error) error
-	Cache     *lru.Cache[PhotoKey, *dataset.Photo]
-}
-
 // drawJob is one DrawRequest in progress.
 type drawJob struct {
 	*Generator
@@ -64,7 +46,7 @@ type drawJob struct {
 type drawItem struct {
 	content []byte
 	id      string
-	photo   *dataset.Photo
+	photo   *Photo
 	ink     []uint8
 	sketch  *apiv1.Sketch
 }
@@ -74,6 +56,8 @@ func checkRequestSize(request *apiv1.DrawRequest) error {
 	switch {
 	case photoCount > MaxPhotoCount:
 		return apiv1.NewInvalidRequest("the request has %d photos, expected at most %d", photoCount, MaxPhotoCount)
+	case len(request.GetCorrection().GetMask()) > 0 && photoCount > 1:
+		return apiv1.NewInvalidRequest("the request has a mask and %d photos, expected one photo", photoCount)
 	case size > MaxSketchSize || (size != 0 && request.GetFormat().GetIsModelFrame()):
 		return apiv1.NewInvalidRequest("the sketch size is %d, expected at most %d, and 0 with is_model_frame", size, MaxSketchSize)
 	case int64(photoCount)*size*size > MaxSketchPixels:
@@ -137,40 +121,26 @@ func (j drawJob) isInteractive() bool {
 	return j.weights != nil && len(j.request.GetPhotos())+len(j.request.GetPhotoIds()) <= maxInteractivePhotoCount
 }
 
-func (j drawJob) decodePhoto(ctx context.Context, item *drawItem) (*dataset.Photo, error) {
-	key := PhotoKey{id: item.id, size: j.drawer.GetImageSize(), channelCount: j.drawer.GetChannelCount()}
-	if item.id == "" && !j.isInteractive() {
-		return dataset.DecodePhoto(ctx, item.content, key.size, key.channelCount)
+func (j drawJob) decodePhoto(ctx context.Context, item *drawItem) (*Photo, error) {
+	file, err := j.source.openFile(ctx, item.id, item.content, item.id != "" || j.isInteractive())
+	if err != nil {
+		return nil, err
 	}
-	if item.id != "" {
-		if err := j.source.CheckFile(item.id); err != nil {
-			return nil, err
-		}
-	}
-	key.contentHash = sha256.Sum256(item.content)
-	return j.source.Cache.LoadValue(key, func() (photo *dataset.Photo, cost int, err error) {
-		decodeContent := func(content []byte) (err error) {
-			photo, err = dataset.DecodePhoto(ctx, content, key.size, key.channelCount)
-			return err
-		}
-		if item.id == "" {
-			err = decodeContent(item.content)
-		} else {
-			err = j.source.VisitFile(ctx, item.id, decodeContent)
-		}
-		return photo, key.size*key.size*key.channelCount + cacheEntryBytes, err
-	})
+	return file.loadPhoto(j.request.GetCorrection(), j.drawer)
 }
 
 func (j drawJob) drawWithBuiltIn(generator *gan.Generator, item *drawItem) (err error) {
-	seed := j.request.GetSeed()
-	if !j.isInteractive() {
+	seed, mask := j.request.GetSeed(), item.photo.mask
+	if !j.isInteractive() && mask.Values == nil {
 		item.ink, err = generator.Draw(item.photo.Pixels, j.weights, seed)
 		return err
 	}
-	hash := sha256.Sum256(item.photo.Pixels)
-	pure, err := j.pureSketches.LoadValue(sketchKey{string(hash[:]), seed}, func() (*gan.Sketches, int, error) {
-		pure, err := generator.DrawStyles(item.photo.Pixels, seed)
+	pure, err := j.pureSketches.LoadValue(sketchKey{item.photo.computeHash(), seed}, func() (pure *gan.Sketches, _ int, err error) {
+		if mask.Values == nil {
+			pure, err = generator.DrawStyles(item.photo.Pixels, seed)
+		} else {
+			pure, err = generator.DrawStylesInMask(item.photo.Pixels, mask, seed)
+		}
 		if err != nil {
 			return nil, 0, err
 		}
@@ -196,12 +166,9 @@ func (j drawJob) drawAsOneTask(items []*drawItem) error {
 
 func (j drawJob) encodeItem(item *drawItem) (err error) {
 	size, format := j.drawer.GetImageSize(), j.request.GetFormat()
-	output := selectFrame(item.photo, size, format)
-	item.sketch = &apiv1.Sketch{}
-	if builtIn, isBuiltIn := j.drawer.(*gan.Generator); isBuiltIn {
-		item.sketch.Warning = builtIn.DescribePhotoProblem(item.photo.Pixels)
-	}
-	metadata := addPhotoDigest(j.metadata, item.photo)
+	output := selectFrame(item.photo.Photo, size, format)
+	item.sketch = &apiv1.Sketch{IsCorrected: item.photo.isCorrected, Warning: j.describePhotoProblem(item.photo)}
+	metadata := addPhotoDigest(j.metadata, item.photo.Photo)
 	if format.GetIsSvg() {
 		item.sketch.Svg = AddDigest(encodeSVG(item.ink, output, format.GetIsTransparent(), metadata))
 	} else if item.sketch.Png, err = encodePNG(output.enlargeInk(item.ink), format.GetIsTransparent(), metadata); err == nil {

@@ -16,7 +16,6 @@ import (
 	"pgregory.net/rapid"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lru"
 )
 
@@ -58,7 +57,7 @@ func drawCopy(t testing.TB, size int, photo []byte, format *apiv1.SketchFormat) 
 func TestCachedPhotoIsDrawnOnlyForItsOwner(t *testing.T) {
 	photo := encodeRectanglePhoto(t, image.Rect(0, 0, 32, 32), image.Rect(4, 4, 20, 20))
 	generator := NewGenerator(copyingDrawer{16}, nil, &apiv1.GeneratorInfo{Styles: []*apiv1.GeneratorStyle{{Studio: "a", Weight: 1}}})
-	cache := lru.NewCache[PhotoKey, *dataset.Photo](1 << 20)
+	cache := lru.NewCache[PhotoKey, *Photo](1 << 20)
 	drawPhoto := func(accessErr error) *apiv1.Sketch {
 		sketches, err := generator.DrawSketches(t.Context(), &apiv1.DrawRequest{PhotoIds: []string{"coat"}}, PhotoSource{
 			Cache: cache, CheckFile: func(string) error { return accessErr },

@@ -47,6 +47,8 @@ type Generator struct {
 	provenance map[string]string
 	// pureSketches lets another blend of a photo skip the networks.
 	pureSketches *lru.Cache[sketchKey, *gan.Sketches]
+	// photoProblems lets it skip the finder.
+	photoProblems *lru.Cache[string, string]
 }
 
 type sketchKey struct {
@@ -55,7 +57,8 @@ type sketchKey struct {
 }
 
 func newGenerator(drawer Drawer, labels []string, provenance map[string]string) *Generator {
-	return &Generator{drawer, labels, provenance, lru.NewCache[sketchKey, *gan.Sketches](sketchCacheBytes)}
+	return &Generator{drawer, labels, provenance, lru.NewCache[sketchKey, *gan.Sketches](sketchCacheBytes),
+		lru.NewCache[string, string](MaxPhotoCount)}
 }
 
 // NewGenerator returns the generator of a mix.

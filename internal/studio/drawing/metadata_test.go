@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lru"
 )
 
@@ -21,7 +20,7 @@ func TestSketchNamesNoStudioAndNoStyle(t *testing.T) {
 	for shares, weights := range map[string][]*apiv1.StudioWeight{"0.75,0.25": nil, "0,1": {{Studio: "lagos", Weight: 1}}} {
 		for _, isSVG := range []bool{false, true} {
 			request := &apiv1.DrawRequest{Photos: [][]byte{photo}, Weights: weights, Format: &apiv1.SketchFormat{IsSvg: isSVG}}
-			sketches, err := generator.DrawSketches(t.Context(), request, PhotoSource{Cache: lru.NewCache[PhotoKey, *dataset.Photo](1 << 20)})
+			sketches, err := generator.DrawSketches(t.Context(), request, PhotoSource{Cache: lru.NewCache[PhotoKey, *Photo](1 << 20)})
 			require.NoError(t, err)
 			file := string(slices.Concat(sketches[0].GetPng(), sketches[0].GetSvg()))
 			require.Regexp(t, sharesKey+`\W+`+shares, file)

@@ -11,12 +11,12 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lru"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/correction"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/deposits"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
@@ -73,6 +73,7 @@ type Server struct {
 	mixes       *mixes.Runner
 	accounts    *account.Registry
 	workspaces  *workspace.Store
+	corrections *correction.Store
 	backups     *backup.Scheduler
 	events      *events.Log
 	hook        *events.Hook
@@ -80,7 +81,7 @@ type Server struct {
 	endpoints   endpoints
 	catalog     partnerCatalog
 	generators  *lru.Cache[generatorKey, *drawing.Generator]
-	photos      *lru.Cache[drawing.PhotoKey, *dataset.Photo]
+	photos      *lru.Cache[drawing.PhotoKey, *drawing.Photo]
 	groups      *lru.Cache[uint64, []styleGroup]
 	timings     *lru.Cache[uint64, string]
 	statuses    *lru.Cache[statusKey, *apiv1.MixStatus]
@@ -97,13 +98,14 @@ func Listen(config Config) (_ *Server, err error) {
 	server := &Server{
 		config: config, studio: config.Studio, store: config.Store, client: config.Client,
 		compute: config.Compute, decisions: config.Decisions, mixes: config.Mixes,
-		events:     config.Events,
-		generators: lru.NewCache[generatorKey, *drawing.Generator](maxCachedGeneratorCount),
-		photos:     lru.NewCache[drawing.PhotoKey, *dataset.Photo](photoCacheBytes),
-		groups:     lru.NewCache[uint64, []styleGroup](maxCachedRevisionCount),
-		timings:    lru.NewCache[uint64, string](maxCachedTimingCount),
-		statuses:   lru.NewCache[statusKey, *apiv1.MixStatus](maxCachedTimingCount),
-		bodyBudget: semaphore.NewWeighted(maxDrawRequestBytes), generatorSlots: semaphore.NewWeighted(generatorSlotCount),
+		events:      config.Events,
+		corrections: correction.NewStore(config.Records),
+		generators:  lru.NewCache[generatorKey, *drawing.Generator](maxCachedGeneratorCount),
+		photos:      lru.NewCache[drawing.PhotoKey, *drawing.Photo](photoCacheBytes),
+		groups:      lru.NewCache[uint64, []styleGroup](maxCachedRevisionCount),
+		timings:     lru.NewCache[uint64, string](maxCachedTimingCount),
+		statuses:    lru.NewCache[statusKey, *apiv1.MixStatus](maxCachedTimingCount),
+		bodyBudget:  semaphore.NewWeighted(maxDrawRequestBytes), generatorSlots: semaphore.NewWeighted(generatorSlotCount),
 	}
 	server.backups = &backup.Scheduler{Home: config.Home, Studio: config.Studio, Records: config.Records, WriteArchive: server.writeArchive}
 	if server.accounts, err = openAccounts(config.Home, config.Records); err != nil {

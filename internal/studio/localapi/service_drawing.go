@@ -137,17 +137,9 @@ func (s *agentService) Draw(
 	if err != nil {
 		return nil, err
 	}
-	accountID := getCaller(ctx).GetID()
-	source := drawing.PhotoSource{Cache: s.photos, VisitFile: func(ctx context.Context, id string, visit func([]byte) error) error {
-		return s.workspaces.VisitFile(ctx, accountID, id, visit)
-	}}
-	source.CheckFile = func(id string) error {
-		_, err := s.workspaces.FindPath(accountID, id)
-		return err
-	}
 	response := &apiv1.DrawResponse{Mix: found.key.mix, IsPreview: found.preview != nil}
 	return buildResponse(response, s.visitGenerator(ctx, found, func(generator *drawing.Generator) (err error) {
-		response.Sketches, err = generator.DrawSketches(ctx, request.Msg, source)
+		response.Sketches, err = generator.DrawSketches(ctx, request.Msg, s.getPhotoSource(ctx))
 		return err
 	}))
 }

@@ -30,10 +30,17 @@ const (
 
 type workspaceResponse = connect.Response[apiv1.Workspace]
 
+func (s *Server) buildWorkspaceResponse(workspace *apiv1.Workspace, err error) (*workspaceResponse, error) {
+	if err == nil {
+		workspace.CorrectionsVersion = s.corrections.GetVersion()
+	}
+	return buildResponse(workspace, err)
+}
+
 func (s *agentService) GetWorkspace(
 	ctx context.Context, _ *connect.Request[apiv1.GetWorkspaceRequest],
 ) (*workspaceResponse, error) {
-	return buildResponse(s.workspaces.GetWorkspace(getCaller(ctx).GetID()))
+	return s.buildWorkspaceResponse(s.workspaces.GetWorkspace(getCaller(ctx).GetID()))
 }
 
 func (s *agentService) SaveBlend(ctx context.Context, request *connect.Request[apiv1.SavedBlend]) (*workspaceResponse, error) {
@@ -43,13 +50,13 @@ func (s *agentService) SaveBlend(ctx context.Context, request *connect.Request[a
 	if sizeBytes := proto.Size(request.Msg); sizeBytes > maxBlendBytes {
 		return nil, apiv1.NewInvalidRequest("the blend has %d bytes, expected at most %d", sizeBytes, maxBlendBytes)
 	}
-	return buildResponse(s.workspaces.SaveBlend(getCaller(ctx).GetID(), request.Msg))
+	return s.buildWorkspaceResponse(s.workspaces.SaveBlend(getCaller(ctx).GetID(), request.Msg))
 }
 
 func (s *agentService) RemoveFiles(
 	ctx context.Context, request *connect.Request[apiv1.RemoveFilesRequest],
 ) (*workspaceResponse, error) {
-	return buildResponse(s.workspaces.RemoveFiles(getCaller(ctx).GetID(), request.Msg.GetIds()))
+	return s.buildWorkspaceResponse(s.workspaces.RemoveFiles(getCaller(ctx).GetID(), request.Msg.GetIds()))
 }
 
 func (s *Server) uploadFile(writer http.ResponseWriter, request *http.Request) {

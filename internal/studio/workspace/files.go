@@ -9,9 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"image"
-	"image/color"
-	"image/jpeg"
 	"io"
 	"os"
 	"regexp"
@@ -105,18 +102,11 @@ func writeThumbnail(ctx context.Context, output io.Writer, content []byte) error
 	if err != nil {
 		return apiv1.NewInvalidRequest("%s", bytes.ToValidUTF8([]byte(err.Error()), []byte("?")))
 	}
-	computeMargin := func(length int) int {
-		return (thumbnailSize - max(1, length*thumbnailSize/max(photo.Width, photo.Height))) / 2
+	thumbnail, err := drawing.EncodePicture(photo, thumbnailSize)
+	if err == nil {
+		_, err = output.Write(thumbnail)
 	}
-	left, top := computeMargin(photo.Width), computeMargin(photo.Height)
-	thumbnail := image.NewRGBA(image.Rect(0, 0, thumbnailSize-2*left, thumbnailSize-2*top))
-	for y := range thumbnail.Rect.Dy() {
-		for x := range thumbnail.Rect.Dx() {
-			pixel := photo.Pixels[((top+y)*thumbnailSize+left+x)*dataset.ColorChannelCount:]
-			thumbnail.SetRGBA(x, y, color.RGBA{pixel[0], pixel[1], pixel[2], 0xff})
-		}
-	}
-	return jpeg.Encode(output, thumbnail, nil)
+	return err
 }
 
 func (s *Store) visitPath(ctx context.Context, path string, visit func(content []byte) error) error {

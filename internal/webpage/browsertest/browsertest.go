@@ -37,6 +37,7 @@ type driver interface {
 	loadURL(url string) error
 	setWidth(width int64) error
 	clickPoint(x, y int) error
+	dragPointer(pointerType string, points [][2]int) error
 	pressKeys(keys string) error
 	chooseFiles(selector string, paths []string) error
 	captureScreenshot() ([]byte, error)
@@ -153,6 +154,13 @@ func (p *Page) Click(selector, text string) {
 		}
 	}
 	p.t.Fatalf("%d clicks missed %s with text %q", maxClickAttemptCount, selector, text)
+}
+
+// DragPointer presses a "mouse" or "touch" pointer at the first of points, moves it through the others and releases it. The points
+// are in CSS pixels of the viewport.
+func (p *Page) DragPointer(pointerType string, points ...[2]int) {
+	p.t.Helper()
+	require.NoError(p.t, p.driver.dragPointer(pointerType, points))
 }
 
 // PressKeys sends keys to the focused element. Package kb names the special keys.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 )
@@ -77,6 +78,29 @@ func (c chromium) setWidth(width int64) error {
 
 func (c chromium) clickPoint(x, y int) error {
 	return c.runStep(chromedp.MouseClickXY(float64(x), float64(y)))
+}
+
+func (c chromium) dragPointer(pointerType string, points [][2]int) (err error) {
+	ctx, cancel := context.WithTimeout(c.ctx, stepTimeout)
+	defer cancel()
+	for index := 0; index <= len(points) && err == nil; index++ {
+		point := points[min(index, len(points)-1)]
+		x, y := float64(point[0]), float64(point[1])
+		mouse := input.DispatchMouseEventParams{Type: "mouseMoved", X: x, Y: y, Button: "left", Buttons: 1}
+		touch := input.DispatchTouchEventParams{Type: "touchMove", TouchPoints: []*input.TouchPoint{{X: x, Y: y}}}
+		switch index {
+		case 0:
+			mouse.Type, mouse.ClickCount, touch.Type = "mousePressed", 1, "touchStart"
+		case len(points):
+			mouse.Type, mouse.Buttons, touch.Type, touch.TouchPoints = "mouseReleased", 0, "touchEnd", []*input.TouchPoint{}
+		}
+		if pointerType == "touch" {
+			_, err = chromedp.Call(ctx, input.DispatchTouchEvent, touch)
+		} else {
+			_, err = chromedp.Call(ctx, input.DispatchMouseEvent, mouse)
+		}
+	}
+	return err
 }
 
 func (c chromium) pressKeys(keys string) error { return c.runStep(chromedp.KeyEvent(keys)) }

@@ -138,6 +138,18 @@ func (f *firefox) clickPoint(x, y int) error {
 		object{"type": "pointerUp", "button": 0})
 }
 
+func (f *firefox) dragPointer(pointerType string, points [][2]int) error {
+	var actions []object
+	for index, point := range points {
+		if actions = append(actions, object{"type": "pointerMove", "x": point[0], "y": point[1]}); index == 0 {
+			actions = append(actions, object{"type": "pointerDown", "button": 0})
+		}
+	}
+	source := object{"type": "pointer", "id": pointerType, "parameters": object{"pointerType": pointerType},
+		"actions": append(actions, object{"type": "pointerUp", "button": 0})}
+	return f.callMethod("input.performActions", object{"context": f.tab, "actions": []object{source}}, nil)
+}
+
 func (f *firefox) pressKeys(keys string) error {
 	var actions []object
 	for _, character := range keys {

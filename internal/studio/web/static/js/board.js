@@ -83,7 +83,8 @@ export function createBoard(container, signal) {
   const getSettings = () =>
     ({ ...panel.getSettings(), weights: panel.getSettings().weights.filter((style) => isDrawable(mix, style)) });
   const canDraw = () => getSettings().weights.some((style) => style.weight > 0);
-  const getDrawingKey = () => JSON.stringify([getSettings(), mix.hasGenerator || mix.completedFraction]);
+  const getDrawingKey = () =>
+    JSON.stringify([getSettings(), mix.hasGenerator || mix.completedFraction, getWorkspace().correctionsVersion]);
   const listPhotos = () => (listOwnPhotos().length ? listOwnPhotos() : samplePhotos);
   const getFormat = () => ({
     size: Number(board.format.value) || 1024, isSvg: board.format.value === "svg", isTransparent: board.isTransparent.checked,

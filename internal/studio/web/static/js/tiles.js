@@ -3,6 +3,7 @@
 import { cloneTemplate, createRowUpdater, setMessage } from "../modules/dom.js";
 import { runAction } from "./feedback.js";
 import { formatPngUrl } from "./files.js";
+import { openOutlineEditor } from "./outline-editor.js";
 import { removePhoto, retryUpload } from "./photos.js";
 import { showThumbnail } from "./workspace.js";
 
@@ -34,6 +35,8 @@ export function createTileUpdater(container, { downloadSketch, keepSketch }) {
     bindIconButton(row.download, `Download the sketch of ${photo.name}`, () => downloadSketch(photo));
     bindIconButton(row.keep, `Keep this sketch of ${photo.name} in the studio`, () => keepSketch(photo));
     bindIconButton(row.remove, `Remove ${photo.name}`, () => removePhoto(photo));
+    bindIconButton(row.outline, `Correct the outline of ${photo.name}`, () => openOutlineEditor(photo));
+    bindIconButton(row.correct, `Correct the outline of ${photo.name}`, () => openOutlineEditor(photo));
     row.retry.addEventListener("click", () => retryUpload(photo));
     function update({ sketch, isStale }) {
       if (photo.id && !row.photo.src) showThumbnail(row.photo, photo.id);
@@ -44,6 +47,9 @@ export function createTileUpdater(container, { downloadSketch, keepSketch }) {
       row.retry.hidden = photo.error?.code !== "unreachable";
       row.element.classList.toggle("unreadable", Boolean(photo.error || sketch?.error));
       row.element.classList.toggle("stale", isStale);
+      row.outline.hidden = !photo.id;
+      row.outline.classList.toggle("corrected", Boolean(sketch?.isCorrected));
+      row.doubt.hidden = !photo.id || !sketch?.warning; // A sample cannot be corrected.
       setMessage(row.warning, sketch?.warning ? `This sketch may be wrong: ${sketch.warning}.` : "");
       setMessage(row.message, describeTile(photo, sketch));
     }
