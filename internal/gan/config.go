@@ -106,6 +106,7 @@ func listDepositConfigs() []*Config {
 		config.Name, config.HasDeposits = strings.Replace(config.Name, "-v2", "-v3", 1), true
 		if config.isColor() { // The gray models see whole images.
 			config.Discriminator.ChannelCount += layout.PlaneCount
+			config.Discriminator.HasLayout = true
 			// The noise planes have the period of a teacher's tile, so they hold its hatches exactly.
 			config.PlaneSize, config.CropSize, config.GeneratorBatchSize = 48, 48, 2
 		}

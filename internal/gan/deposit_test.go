@@ -39,8 +39,8 @@ func TestDepositDefinitionsArePinned(t *testing.T) {
 	require.Equal(t, []string{
 		"sketch16-v3 05c03980 trunk 8448 head 8954 generator 11328",
 		"sketch32-v3 b7138949 trunk 19200 head 13582 generator 26368",
-		"sketch128-v3 9b4cd533 trunk 32768 head 14930 generator 43504",
-		"sketch256-v3 b53d34c0 trunk 32768 head 14930 generator 43504",
+		"sketch128-v3 95285dc5 trunk 32768 head 15954 generator 44528",
+		"sketch256-v3 f1fa59ab trunk 32768 head 15954 generator 44528",
 	}, actual)
 }
 
@@ -145,7 +145,8 @@ func TestLearnPartner(t *testing.T) {
 
 func TestOnlyAnOutlierIsClipped(t *testing.T) {
 	var tape nn.Tape
-	clipped := new(outlierClipper).clipResiduals(&tape, nn.NewConstant(nn.NewShape(4, 1, 1, 1), []float32{1, -1.1, 5, 0.5}))
+	clipped := (&outlierClipper{maxRelativeDistance: 1.3}).clipResiduals(&tape,
+		nn.NewConstant(nn.NewShape(4, 1, 1, 1), []float32{1, -1.1, 5, 0.5}))
 	require.InDeltaSlice(t, []float32{1, -1.1, 0.27, 0.5}, clipped.Values, 0.01)
 }
 

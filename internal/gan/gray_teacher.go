@@ -48,7 +48,11 @@ func (p *pretraining) prepareRealPairs(ctx context.Context, sampled *dataset.Pai
 
 // exteriorLoss compares the pixels outside the garment. The embeddings tolerate a line that spreads by a fraction of a pixel,
 // which is most of the error of a blend near the own style.
-type exteriorLoss struct{ meanError float32 }
+type exteriorLoss struct {
+	meanError float32
+	// clipper may be nil.
+	clipper *outlierClipper
+}
 
 func (l *exteriorLoss) addLoss(tape *nn.Tape, sketches *nn.Tensor, reals batch) {
 	// A larger error than maxExactError comes from random strokes, such as wobble or dashes, which this loss would blur.
@@ -56,6 +60,9 @@ func (l *exteriorLoss) addLoss(tape *nn.Tape, sketches *nn.Tensor, reals batch) 
 	exterior := tape.Clamp(tape.ApplyAffine(tape.SliceChannels(reals.photos, outline.DepthChannel, 1), -6, 0.5), 0, 1)
 	exactness := maxExactError / max(l.meanError, maxExactError)
 	residuals := tape.Multiply(tape.Combine(sketches, 1, reals.sketches, -1), exterior)
+	if l.clipper != nil {
+		residuals = l.clipper.clipResiduals(tape, residuals)
+	}
 	l.meanError += meanRate * (tape.AddSquaredError(residuals, nil, maxWeight*exactness*exactness) - l.meanError)
 }
 
@@ -86,7 +93,8 @@ func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
 	var exterior exteriorLoss
 	adversary := newCriticTrainer(critic, critic.ListParameters(), criticRate)
 	if p.HasDeposits {
-		trainer.clipper = new(outlierClipper)
+		// The exterior's error varies more between ordinary pairs.
+		trainer.clipper, exterior.clipper = &outlierClipper{maxRelativeDistance: 1.3}, &outlierClipper{maxRelativeDistance: 3}
 	}
 	err = p.runSteps(ctx, 0, stepCount, func(step int) {
 		if step%reportInterval == 0 {

@@ -5,13 +5,15 @@ import "github.com/sketchmix/sketchmix/internal/nn"
 // outlierClipper limits what a teacher learns from a pair that it fits much worse than the others, such as one with a logo. A
 // deposit copies its teacher closely enough to show such a pair. See journal/leakage.md.
 type outlierClipper struct {
+	// maxRelativeDistance is the multiple of medianDistance above which an image is an outlier.
+	maxRelativeDistance float32
 	// medianDistance is the running median of the squared norms of the images' residuals.
 	medianDistance float32
 }
 
 // clipResiduals scales down each image of residuals whose squared norm is well above the median.
 func (c *outlierClipper) clipResiduals(tape *nn.Tape, residuals *nn.Tensor) *nn.Tensor {
-	const maxRelativeDistance, medianStep = 1.3, 1.03
+	const medianStep = 1.03
 	factors, length := tape.NewInput(residuals.Shape), len(residuals.Values)/residuals.BatchSize
 	for image := range residuals.BatchSize {
 		values := residuals.Values[image*length:][:length]
@@ -24,7 +26,7 @@ func (c *outlierClipper) clipResiduals(tape *nn.Tape, residuals *nn.Tensor) *nn.
 		default:
 			c.medianDistance /= medianStep
 		}
-		factor := min(1, maxRelativeDistance*c.medianDistance/distance)
+		factor := min(1, c.maxRelativeDistance*c.medianDistance/distance)
 		for i := range length {
 			factors.Values[image*length+i] = factor
 		}

@@ -37,7 +37,7 @@ func (d *Deposit) ListTrunk() nn.Parameters {
 
 // ListPointwiseKernels returns the kernels of the U-Net that belong to the head.
 func (d *Deposit) ListPointwiseKernels() nn.Parameters {
-	return slices.DeleteFunc(d.ListPhotoTrunk(), func(kernel *nn.Parameter) bool { return !isPointwise(kernel) })
+	return append(slices.DeleteFunc(d.ListPhotoTrunk(), func(kernel *nn.Parameter) bool { return !isPointwise(kernel) }), d.body.position...)
 }
 
 // ListHead returns a member's own weights, in manifest order.
@@ -61,7 +61,7 @@ func (d *Discriminator) listLayers() []nn.Layer {
 // the earlier layers. The trunk of d gives only the targets.
 func (d *Deposit) FitHead(tape *nn.Tape, averaged *Deposit, photos *nn.Tensor) *Deposit {
 	fitted := NewDeposit(d.body.architecture, d.Spectrum.size)
-	fitted.Critic, fitted.LogVariance, fitted.Spectrum = d.Critic, d.LogVariance, d.Spectrum
+	fitted.Critic, fitted.LogVariance, fitted.Spectrum, fitted.body.position = d.Critic, d.LogVariance, d.Spectrum, d.body.position
 	var sourceInputs []*nn.Tensor
 	d.visitLayers(tape, photos, func(_ int, input *nn.Tensor) { sourceInputs = append(sourceInputs, input) })
 	fitted.visitLayers(tape, photos, func(index int, input *nn.Tensor) {

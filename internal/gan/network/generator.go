@@ -3,6 +3,7 @@ package network
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/nn"
@@ -31,7 +32,7 @@ func NewGenerator(architecture Architecture, planeSize int) *Generator {
 
 // ListParameters returns all weights.
 func (g *Generator) ListParameters() nn.Parameters {
-	return append(listWeights(g.body.layers...), g.output.Kernel, g.output.Bias, g.Planes)
+	return slices.Concat(listWeights(g.body.layers...), g.body.position, nn.Parameters{g.output.Kernel, g.output.Bias, g.Planes})
 }
 
 // Initialize sets random weights.
@@ -46,7 +47,10 @@ func (g *Generator) StartFrom(d *Discriminator, random *rand.Rand) {
 	for index, layer := range d.body.layers {
 		layer.FoldModulation(g.body.layers[index])
 	}
-	listWeights(g.body.layers[:g.body.countEncoderLayers()]...).SetTrainable(false)
+	for index, kernel := range d.body.position {
+		copy(g.body.position[index].Values, kernel.Values)
+	}
+	append(listWeights(g.body.layers[:g.body.countEncoderLayers()]...), g.body.position...).SetTrainable(false)
 	g.ResetStyle(random)
 }
 

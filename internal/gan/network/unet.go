@@ -3,6 +3,7 @@ package network
 import (
 	"fmt"
 
+	"github.com/sketchmix/sketchmix/internal/gan/layout"
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
@@ -10,6 +11,8 @@ import (
 type Architecture struct {
 	// ChannelCount is that of a prepared photo.
 	ChannelCount int
+	// HasLayout is set if the last channels are the planes of package layout, whose features are then a further input.
+	HasLayout bool
 	// Levels starts at half of the image's size. Each further level halves it.
 	Levels []Level
 	// GateWidth, unless it is 0, adds a last pointwise layer with that many gated channels.
@@ -26,6 +29,8 @@ type Level struct {
 type unet struct {
 	architecture Architecture
 	layers       []nn.Layer // In the order of their use.
+	// position holds the pointwise kernel that adds the layout features to the first layer, or nothing.
+	position nn.Parameters
 }
 
 func newUNet(name string, architecture Architecture) unet {
@@ -34,6 +39,9 @@ func newUNet(name string, architecture Architecture) unet {
 		u.layers = append(u.layers, nn.NewLayer(fmt.Sprintf("%s.%d_%s", name, len(u.layers), role), size, inputCount, outputCount))
 	}
 	addLayer("input", 4, architecture.ChannelCount, levels[0].Width)
+	if architecture.HasLayout {
+		u.position = nn.Parameters{nn.NewParameter(name+".position.weight", nn.NewShape(1, 1, layout.FeatureCount, levels[0].Width))}
+	}
 	for index, level := range levels[1:] {
 		addLayer("down", 3, levels[index].Width, level.Width)
 	}
@@ -82,6 +90,22 @@ func (u *unet) getStride(index int) int {
 	return 1
 }
 
+// addPositions adds the layout features of photos to the output of the first layer. They are smooth, so one pixel in four suffices.
+func (u *unet) addPositions(tape *nn.Tape, output, photos *nn.Tensor) *nn.Tensor {
+	const scale = 0.2 // 0.15 and 0.3 give the same error.
+	features := tape.NewInput(output.WithChannels(layout.FeatureCount))
+	for row := range features.BatchSize * features.Height {
+		for x := range features.Width {
+			var planes [layout.PlaneCount]uint8
+			for index, value := range photos.Values[(2*row*photos.Width+2*x+1)*photos.ChannelCount-layout.PlaneCount:][:layout.PlaneCount] {
+				planes[index] = uint8(128*value + 128) // the inverse of ConvertPhoto
+			}
+			layout.ComputeFeatures(features.Values[(row*features.Width+x)*layout.FeatureCount:], planes)
+		}
+	}
+	return tape.Combine(output, 1, tape.Convolve(features, &u.position[0].Tensor, nil, 1), scale)
+}
+
 func (u *unet) applyEncoder(tape *nn.Tape, photos *nn.Tensor, visitLayer layerVisitor) *nn.Tensor {
 	levels, skips := u.architecture.Levels, make([]*nn.Tensor, 0, 4)
 	features, layerIndex := photos, 0
@@ -90,8 +114,12 @@ func (u *unet) applyEncoder(tape *nn.Tape, photos *nn.Tensor, visitLayer layerVi
 		layerIndex++
 		return u.layers[layerIndex-1]
 	}
-	for range levels {
-		features = applyActivated(tape, features, takeLayer(), 2)
+	for index := range levels {
+		if index == 0 && u.architecture.HasLayout {
+			features = tape.ApplyLeakyReLUInPlace(u.addPositions(tape, tape.ApplyLayer(features, takeLayer(), 2), photos), leakySlope)
+		} else {
+			features = applyActivated(tape, features, takeLayer(), 2)
+		}
 		skips = append(skips, features)
 	}
 	for index := len(levels) - 1; index >= 0; index-- {

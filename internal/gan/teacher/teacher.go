@@ -61,7 +61,7 @@ func New(size int, hasLayout bool) (*Teacher, error) {
 		tile:    nn.NewParameter("teacher.tile", nn.NewShape(1, tileSize, tileSize, tileChannelCount)),
 	}
 	if hasLayout {
-		t.position = nn.NewLayer("teacher.position", 1, positionFeatureCount, 32)
+		t.position = nn.NewLayer("teacher.position", 1, layout.FeatureCount, 32)
 	}
 	return t, nil
 }
