@@ -45,7 +45,8 @@ type LocalStyle struct {
 	// Two or more if the pairs form clearly different groups, and otherwise none. Only ListStyles fills them, for an owner.
 	Groups []*StyleGroup `protobuf:"bytes,11,rep,name=groups,proto3" json:"groups,omitempty"`
 	// What the one-time training lost of the style's drawings, if its verdict is poor. The style can still be mixed.
-	QualityProblem string `protobuf:"bytes,30,opt,name=quality_problem,json=qualityProblem,proto3" json:"quality_problem,omitempty"`
+	QualityProblem string     `protobuf:"bytes,30,opt,name=quality_problem,json=qualityProblem,proto3" json:"quality_problem,omitempty"`
+	OfflineUse     OfflineUse `protobuf:"varint,40,opt,name=offline_use,json=offlineUse,proto3,enum=sketchmix.v1.OfflineUse" json:"offline_use,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -162,6 +163,13 @@ func (x *LocalStyle) GetQualityProblem() string {
 		return x.QualityProblem
 	}
 	return ""
+}
+
+func (x *LocalStyle) GetOfflineUse() OfflineUse {
+	if x != nil {
+		return x.OfflineUse
+	}
+	return OfflineUse_OFFLINE_USE_UNSPECIFIED
 }
 
 type FileProblem struct {
@@ -576,8 +584,13 @@ type StudioPolicy struct {
 	StyleDescriptions map[string]string `protobuf:"bytes,3,rep,name=style_descriptions,json=styleDescriptions,proto3" json:"style_descriptions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Hold every new drawing of a shared style until an owner releases it.
 	HoldsAdditions *bool `protobuf:"varint,10,opt,name=holds_additions,json=holdsAdditions,proto3,oneof" json:"holds_additions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether partners may use the styles while the agent is off. In an update it sets all styles, also later ones. In a response it is
+	// the value for later ones, and is absent until the owner of an upgraded home has decided.
+	AllowsOfflineUse *bool `protobuf:"varint,40,opt,name=allows_offline_use,json=allowsOfflineUse,proto3,oneof" json:"allows_offline_use,omitempty"`
+	// Only in an update: the same for single styles, by name.
+	StyleOfflineUse map[string]bool `protobuf:"bytes,41,rep,name=style_offline_use,json=styleOfflineUse,proto3" json:"style_offline_use,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StudioPolicy) Reset() {
@@ -636,6 +649,20 @@ func (x *StudioPolicy) GetHoldsAdditions() bool {
 		return *x.HoldsAdditions
 	}
 	return false
+}
+
+func (x *StudioPolicy) GetAllowsOfflineUse() bool {
+	if x != nil && x.AllowsOfflineUse != nil {
+		return *x.AllowsOfflineUse
+	}
+	return false
+}
+
+func (x *StudioPolicy) GetStyleOfflineUse() map[string]bool {
+	if x != nil {
+		return x.StyleOfflineUse
+	}
+	return nil
 }
 
 // ComputeLimits restrict the agent's work. In an update, an absent field keeps its value.
@@ -919,7 +946,7 @@ var File_api_v1_agent_studio_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/v1/agent_studio.proto\x12\fsketchmix.v1\x1a\x13api/v1/studio.proto\"\xce\x03\n" +
+	"\x19api/v1/agent_studio.proto\x12\fsketchmix.v1\x1a\x1aapi/v1/agent_deposit.proto\x1a\x13api/v1/studio.proto\"\x89\x04\n" +
 	"\n" +
 	"LocalStyle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -936,7 +963,9 @@ const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\rfile_problems\x18\n" +
 	" \x03(\v2\x19.sketchmix.v1.FileProblemR\ffileProblems\x120\n" +
 	"\x06groups\x18\v \x03(\v2\x18.sketchmix.v1.StyleGroupR\x06groups\x12'\n" +
-	"\x0fquality_problem\x18\x1e \x01(\tR\x0equalityProblem\"9\n" +
+	"\x0fquality_problem\x18\x1e \x01(\tR\x0equalityProblem\x129\n" +
+	"\voffline_use\x18( \x01(\x0e2\x18.sketchmix.v1.OfflineUseR\n" +
+	"offlineUse\"9\n" +
 	"\vFileProblem\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"u\n" +
@@ -961,19 +990,25 @@ const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\x11SplitStyleRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vgroup_names\x18\x02 \x03(\tR\n" +
-	"groupNames\"\x8e\x03\n" +
+	"groupNames\"\xf9\x04\n" +
 	"\fStudioPolicy\x12?\n" +
 	"\x19forbids_unshared_requests\x18\x01 \x01(\bH\x00R\x17forbidsUnsharedRequests\x88\x01\x01\x12%\n" +
 	"\vdescription\x18\x02 \x01(\tH\x01R\vdescription\x88\x01\x01\x12`\n" +
 	"\x12style_descriptions\x18\x03 \x03(\v21.sketchmix.v1.StudioPolicy.StyleDescriptionsEntryR\x11styleDescriptions\x12,\n" +
 	"\x0fholds_additions\x18\n" +
-	" \x01(\bH\x02R\x0eholdsAdditions\x88\x01\x01\x1aD\n" +
+	" \x01(\bH\x02R\x0eholdsAdditions\x88\x01\x01\x121\n" +
+	"\x12allows_offline_use\x18( \x01(\bH\x03R\x10allowsOfflineUse\x88\x01\x01\x12[\n" +
+	"\x11style_offline_use\x18) \x03(\v2/.sketchmix.v1.StudioPolicy.StyleOfflineUseEntryR\x0fstyleOfflineUse\x1aD\n" +
 	"\x16StyleDescriptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x1c\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +
+	"\x14StyleOfflineUseEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01B\x1c\n" +
 	"\x1a_forbids_unshared_requestsB\x0e\n" +
 	"\f_descriptionB\x12\n" +
-	"\x10_holds_additions\"\xec\x01\n" +
+	"\x10_holds_additionsB\x15\n" +
+	"\x13_allows_offline_use\"\xec\x01\n" +
 	"\rComputeLimits\x12 \n" +
 	"\tis_paused\x18\x01 \x01(\bH\x00R\bisPaused\x88\x01\x01\x12\"\n" +
 	"\n" +
@@ -1012,7 +1047,7 @@ func file_api_v1_agent_studio_proto_rawDescGZIP() []byte {
 	return file_api_v1_agent_studio_proto_rawDescData
 }
 
-var file_api_v1_agent_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_v1_agent_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_v1_agent_studio_proto_goTypes = []any{
 	(*LocalStyle)(nil),          // 0: sketchmix.v1.LocalStyle
 	(*FileProblem)(nil),         // 1: sketchmix.v1.FileProblem
@@ -1029,20 +1064,24 @@ var file_api_v1_agent_studio_proto_goTypes = []any{
 	(*ListEventsRequest)(nil),   // 12: sketchmix.v1.ListEventsRequest
 	(*ListEventsResponse)(nil),  // 13: sketchmix.v1.ListEventsResponse
 	nil,                         // 14: sketchmix.v1.StudioPolicy.StyleDescriptionsEntry
-	(*Sharing)(nil),             // 15: sketchmix.v1.Sharing
+	nil,                         // 15: sketchmix.v1.StudioPolicy.StyleOfflineUseEntry
+	(*Sharing)(nil),             // 16: sketchmix.v1.Sharing
+	(OfflineUse)(0),             // 17: sketchmix.v1.OfflineUse
 }
 var file_api_v1_agent_studio_proto_depIdxs = []int32{
-	15, // 0: sketchmix.v1.LocalStyle.sharing:type_name -> sketchmix.v1.Sharing
+	16, // 0: sketchmix.v1.LocalStyle.sharing:type_name -> sketchmix.v1.Sharing
 	1,  // 1: sketchmix.v1.LocalStyle.file_problems:type_name -> sketchmix.v1.FileProblem
 	2,  // 2: sketchmix.v1.LocalStyle.groups:type_name -> sketchmix.v1.StyleGroup
-	0,  // 3: sketchmix.v1.ListStylesResponse.styles:type_name -> sketchmix.v1.LocalStyle
-	14, // 4: sketchmix.v1.StudioPolicy.style_descriptions:type_name -> sketchmix.v1.StudioPolicy.StyleDescriptionsEntry
-	11, // 5: sketchmix.v1.ListEventsResponse.events:type_name -> sketchmix.v1.StudioEvent
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	17, // 3: sketchmix.v1.LocalStyle.offline_use:type_name -> sketchmix.v1.OfflineUse
+	0,  // 4: sketchmix.v1.ListStylesResponse.styles:type_name -> sketchmix.v1.LocalStyle
+	14, // 5: sketchmix.v1.StudioPolicy.style_descriptions:type_name -> sketchmix.v1.StudioPolicy.StyleDescriptionsEntry
+	15, // 6: sketchmix.v1.StudioPolicy.style_offline_use:type_name -> sketchmix.v1.StudioPolicy.StyleOfflineUseEntry
+	11, // 7: sketchmix.v1.ListEventsResponse.events:type_name -> sketchmix.v1.StudioEvent
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_agent_studio_proto_init() }
@@ -1050,6 +1089,7 @@ func file_api_v1_agent_studio_proto_init() {
 	if File_api_v1_agent_studio_proto != nil {
 		return
 	}
+	file_api_v1_agent_deposit_proto_init()
 	file_api_v1_studio_proto_init()
 	file_api_v1_agent_studio_proto_msgTypes[9].OneofWrappers = []any{}
 	file_api_v1_agent_studio_proto_msgTypes[10].OneofWrappers = []any{}
@@ -1059,7 +1099,7 @@ func file_api_v1_agent_studio_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_agent_studio_proto_rawDesc), len(file_api_v1_agent_studio_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,12 +41,9 @@ func newStudioPauseCommand() *cobra.Command {
 		Example: "  sketchmix studio pause",
 		Args:    cobra.NoArgs,
 	}, func(call agentCall) error {
-		if err := updateLimits(call, &apiv1.ComputeLimits{IsPaused: new(true)}); err != nil {
-			return err
-		}
-		status, err := call.getStatus()
-		if status.GetHasUnconfirmedRestriction() {
-			call.printNotice("The coordinator has not confirmed the pause. Until the agent reconnects, partners can still use the deposits.")
+		err := updateLimits(call, &apiv1.ComputeLimits{IsPaused: new(true)})
+		if err == nil {
+			warnOfUnconfirmedRestriction(call)
 		}
 		return err
 	})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -20,7 +21,7 @@ import (
 
 func newStudioShareCommand() *cobra.Command {
 	var style string
-	var requiresApproval, isDryRun bool
+	var requiresApproval, allowsOfflineUse, isDryRun bool
 	command := attachAgentQuery(&cobra.Command{
 		Use:   "share all|none|STUDIO,...",
 		Short: "Replace the list of studios that may use one of this studio's styles",
@@ -47,12 +48,30 @@ func newStudioShareCommand() *cobra.Command {
 			sharing.RequiresApproval = status.GetSharing().FindStyle(style).GetRequiresApproval()
 			request.BaseTag = policy.ComputeTag(status.GetSharing(), style)
 		}
+		offlineUse := getOptionalFlag(call.command, "offline-use", &allowsOfflineUse)
+		setOfflineUse := func(isAllowed bool) (err error) {
+			if offlineUse != nil && *offlineUse == isAllowed && !isDryRun {
+				_, err = call.agent.UpdatePolicy(call.ctx, connect.NewRequest(&apiv1.StudioPolicy{StyleOfflineUse: map[string]bool{style: isAllowed}}))
+			}
+			return err
+		}
+		// A restriction of either kind precedes a widening of the other. The list is restricted even if the first call fails.
+		forbiddingErr := setOfflineUse(false)
+		if forbiddingErr != nil {
+			request.Sharing = apiv1.IntersectSharing(policy.ExtractStyle(status.GetSharing(), style), sharing)
+		}
 		response, err := call.agent.SetSharing(call.ctx, connect.NewRequest(request))
+		if err = cmp.Or(forbiddingErr, err); err == nil {
+			err = setOfflineUse(true)
+		}
 		err = printResponse(call, response, err, func(output io.Writer, response *apiv1.SetLocalSharingResponse) error {
 			return printSharingChange(output, request, response)
 		})
 		if err != nil || isDryRun {
 			return err
+		}
+		if sharing.IsShared() && !sharing.GetRequiresApproval() && !call.printsJSON() {
+			printOfflineUse(call, style)
 		}
 		if style == "" && policy.IsPrivate(sharing, "") {
 			printSharedStyles(call.command.ErrOrStderr(), status.GetSharing())
@@ -71,31 +90,34 @@ func newStudioShareCommand() *cobra.Command {
 			store.CheckUnlocked(store.GetDirectory(getHome(command))) != nil {
 			return runWithAgent(command, arguments)
 		}
-		return restrictWithoutAgent(command, strings.Join(arguments, ","), style, requiresApproval)
+		return restrictWithoutAgent(command, strings.Join(arguments, ","), style, requiresApproval,
+			getOptionalFlag(command, "offline-use", &allowsOfflineUse))
 	}
 	flags := command.Flags()
 	flags.StringVar(&style, "style", "", "`name` of the style (default: the default style)")
 	flags.BoolVar(&requiresApproval, "require-approval", false,
 		"take part in another studio's mix only after approval; =false turns it off (default: unchanged)")
+	flags.BoolVar(&allowsOfflineUse, "offline-use", false,
+		"let partners use the style while the agent is off; =false sends it for each mix instead (default: unchanged)")
 	flags.BoolVar(&isDryRun, "dry-run", false, "change nothing, and list the mixes that the change would end")
 	return command
 }
 
 // restrictWithoutAgent fails unless the coordinator now has the stated consent, because no agent is there to send it later.
-func restrictWithoutAgent(command *cobra.Command, list, style string, requiresApproval bool) error {
+func restrictWithoutAgent(command *cobra.Command, list, style string, requiresApproval bool, offlineUse *bool) error {
 	stated, err := parseSharing(list)
 	if err != nil {
 		return err
 	}
 	stated.RequiresApproval = requiresApproval
-	result, isConfirmed, err := studio.RestrictSharing(command.Context(), getHome(command), style, stated)
+	result, isConfirmed, err := studio.RestrictSharing(command.Context(), getHome(command), style, stated, offlineUse != nil && !*offlineUse)
 	if !command.Flag("require-approval").Changed {
 		stated.RequiresApproval = result.GetRequiresApproval()
 	}
 	switch {
 	case err != nil:
 		return err
-	case policy.AllowsMore(result, stated):
+	case policy.AllowsMore(result, stated) || (offlineUse != nil && *offlineUse):
 		return fmt.Errorf("%w, and wider sharing needs one; any restriction is saved. Start it with `sketchmix studio run`",
 			agentclient.ErrNotRunning)
 	case !isConfirmed:
@@ -127,6 +149,23 @@ func printSharingChange(output io.Writer, request *apiv1.SetLocalSharingRequest,
 	}
 	_, err := fmt.Fprintln(output, strings.Join(lines, "\n"))
 	return err
+}
+
+var offlineUseNotices = map[apiv1.OfflineUse]string{
+	apiv1.OfflineUse_OFFLINE_USE_UNSPECIFIED: policy.OfflineUseQuestion,
+	apiv1.OfflineUse_OFFLINE_USE_ALLOWED: "The agent leaves a sealed deposit at the coordinator. " + policy.OfflineUseNotice +
+		" --offline-use=false turns that off.",
+	apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN: "Offline use is off: partners' mixes with this style wait until your agent runs.",
+}
+
+// printOfflineUse follows a change that has taken effect, so it has no error.
+func printOfflineUse(call agentCall, style string) {
+	status, _ := call.getStatus()
+	for _, listed := range status.GetStyles() {
+		if listed.GetName() == style {
+			fmt.Fprintln(call.output, offlineUseNotices[listed.GetOfflineUse()])
+		}
+	}
 }
 
 // printSharedStyles reminds the owner of the named styles, which a change to the default style leaves as they are.

@@ -29,3 +29,14 @@ func TestShareReportsTheRemovalOfTheStudio(t *testing.T) {
 	require.Contains(t, output, "has left the consortium or was removed")
 	require.NotContains(t, output, "has not answered")
 }
+
+func TestShareExplainsAndSetsOfflineUse(t *testing.T) {
+	cluster, _ := startIdleCluster(t)
+	home := testHome{t, cluster.EnrollStudio("a").Home}
+	home.requireSuccess("studio", "share", "all", "--offline-use=false") // It needs no agent.
+	home.startAgent("--synthetic")
+	home.waitForOutput("Offline use is off", "studio", "status")
+	require.Contains(t, home.requireSuccess("studio", "share", "all", "--offline-use"), "Only the coordinator enforces your list")
+	require.Contains(t, home.requireSuccess("studio", "policy", "--offline-use=false"), "Offline use is off")
+	require.Contains(t, home.requireSuccess("studio", "share", "all"), "Offline use is off")
+}

@@ -37,7 +37,7 @@ func describePreparation(status *apiv1.AgentStatus) string {
 		}
 	}
 	if status.GetIsConnected() {
-		return "reading the data set"
+		return "reading the data set or uploading its deposits"
 	}
 	return "connecting to the coordinator"
 }
@@ -67,6 +67,13 @@ func printAgentStatus(output io.Writer, status *apiv1.AgentStatus) error {
 		{"Link", fmt.Sprintf("%d bytes sent and %d received since the agent started",
 			status.GetSentBytes(), status.GetReceivedBytes())},
 		{"Skipped rounds", status.GetGrantedSkipCount()},
+	}
+	for _, deposit := range status.GetDeposits() {
+		description := fmt.Sprintf("%s, revision %s, for %d studios", deposit.GetModel(), formatRevision(deposit.GetRevision()), deposit.GetKeyCount())
+		if !deposit.GetIsCurrent() {
+			description += "; an update is pending"
+		}
+		fields = append(fields, []any{"Deposit: " + formatStyleName(deposit.GetStyle()), description})
 	}
 	if status.GetBackup() != nil {
 		fields = append(fields, []any{"Scheduled backups", describeBackups(status.GetBackup())})

@@ -119,6 +119,10 @@ func printStyles(output io.Writer, response *apiv1.ListStylesResponse) error {
 			name, style.GetPairCount(), formatRevision(style.GetRevision()), enrollment.DescribeSharing(style.GetSharing()),
 			cmp.Or(style.GetProblem(), style.GetActivity(), "ready"),
 		})
+		if sharing := style.GetSharing(); sharing.IsShared() && !sharing.GetRequiresApproval() &&
+			style.GetOfflineUse() != apiv1.OfflineUse_OFFLINE_USE_ALLOWED {
+			notes = append(notes, fmt.Sprintf("Style %s: %s", name, offlineUseNotices[style.GetOfflineUse()]))
+		}
 		for _, problem := range style.GetFileProblems() {
 			notes = append(notes, problem.GetPath()+": "+problem.GetReason())
 		}

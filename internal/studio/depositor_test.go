@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 )
 
 func TestOneDepositServesMixesWhileTheAgentIsOff(t *testing.T) {
@@ -48,7 +50,7 @@ func (s *depositScenario) setPaused(isPaused bool) {
 // restrictStoppedHome needs no running agent, so only the coordinator can end the deposits.
 func (s *depositScenario) restrictStoppedHome(sharing *apiv1.Sharing) {
 	s.owner.stopAgent()
-	_, isConfirmed, err := RestrictSharing(s.owner.ctx, s.owner.config.Home, "", sharing)
+	_, isConfirmed, err := RestrictSharing(s.owner.ctx, s.owner.config.Home, "", sharing, false)
 	require.NoError(s.t, err)
 	require.True(s.t, isConfirmed)
 }
@@ -68,8 +70,11 @@ func TestEachWithdrawalEndsTheDeposits(t *testing.T) {
 		"approval":      func(s *depositScenario) { s.owner.setSharing(newApprovalSharing()) },
 		"stopped home":  func(s *depositScenario) { s.restrictStoppedHome(&apiv1.Sharing{Studios: []string{"b"}}) },
 		"pause":         func(s *depositScenario) { s.setPaused(true) },
-		"leave":         func(s *depositScenario) { callAgent(s.owner, s.owner.api.Leave, &apiv1.LeaveRequest{}) },
-		"revocation":    func(s *depositScenario) { require.NoError(s.t, s.cluster.Admin.RevokeStudio(s.owner.ctx, "a")) },
+		"offline use": func(s *depositScenario) {
+			callAgent(s.owner, s.owner.api.UpdatePolicy, &apiv1.StudioPolicy{StyleOfflineUse: map[string]bool{"": false}})
+		},
+		"leave":      func(s *depositScenario) { callAgent(s.owner, s.owner.api.Leave, &apiv1.LeaveRequest{}) },
+		"revocation": func(s *depositScenario) { require.NoError(s.t, s.cluster.Admin.RevokeStudio(s.owner.ctx, "a")) },
 		"removal": func(s *depositScenario) {
 			_, err := s.cluster.Admin.RemoveStudio(s.owner.ctx, "a")
 			require.NoError(s.t, err)
@@ -244,7 +249,7 @@ func TestReturningAgentListsTheDeliveriesThatItMissed(t *testing.T) {
 	_, err = requester.UseDeposit(s.owner.ctx, &apiv1.GetDepositRequest{Mix: live.GetSpec().GetNumber(), MemberIndex: 1, OriginMix: ended.GetSpec().GetNumber()})
 	require.NoError(t, err)
 	startAgents(s.owner)
-	s.owner.waitForMix(fmt.Sprint(ended.GetSpec().GetNumber()), "is recorded", func(*apiv1.LocalMix) bool { return true })
+	coordinatortest.WaitUntil(t, "both deliveries are events", func() bool { return len(s.owner.listMixEvents()["style_delivered"]) == 2 })
 	// The pairs of the default style have shaped the deposit too.
 	uses := callAgent(s.owner, s.owner.api.ListUses, &apiv1.ListUsesRequest{Paths: []string{"photos"}})
 	require.Len(t, uses.GetMixes(), 2)
@@ -255,4 +260,36 @@ func TestReturningAgentListsTheDeliveriesThatItMissed(t *testing.T) {
 	require.Equal(t, []uint64{live.GetSpec().GetNumber()}, uses.GetMixes()[1].GetMix().GetUsage().GetReusingMixes())
 	require.Len(t, uses.GetHolders(), 1)
 	require.EqualValues(t, 2, uses.GetHolders()[0].GetMixCount())
+}
+
+func TestUpgradedHomeAsksOnceBeforeOfflineUse(t *testing.T) {
+	s := newDepositScenario(t)
+	requester := s.addRequester("b")
+	_, err := sealing.OpenKeyring(s.owner.config.Home) // The migration takes it for that of an earlier release's agent.
+	require.NoError(t, err)
+	startAgents(s.owner)
+	s.owner.waitForEvent("offline_use_undecided")
+	mix := requester.createMix("")
+	require.Equal(t, mix.GetSpec().GetNumber(), requester.requireHead(mix).GetDeposit().GetHeader().GetMix())
+	s.owner.stopAgent()
+	startAgents(s.owner)
+	require.Nil(t, s.owner.getStatus().GetPolicy().AllowsOfflineUse)
+	require.Len(t, s.listUploads(), 1)
+	callAgent(s.owner, s.owner.api.UpdatePolicy, &apiv1.StudioPolicy{AllowsOfflineUse: new(true)})
+	s.waitForDeposit("", 1)
+	events := callAgent(s.owner, s.owner.api.ListEvents, &apiv1.ListEventsRequest{}).GetEvents()
+	require.Len(t, slices.DeleteFunc(events, func(event *apiv1.StudioEvent) bool { return event.GetKind() != "offline_use_undecided" }), 1)
+}
+
+func TestReadyAgentCanBeTurnedOff(t *testing.T) {
+	s := newDepositScenario(t)
+	requester, blocker := s.addRequester("b"), newBarrier()
+	s.owner.config.Observer = &blockingObserver{studio: s.owner, blocker: blocker}
+	s.owner.startAgent()
+	blocker.waitUntilReached(t)
+	require.False(t, s.owner.getStatus().GetIsReady())
+	close(blocker.opened)
+	coordinatortest.WaitUntil(t, "the agent is ready", func() bool { return s.owner.getStatus().GetIsReady() })
+	s.owner.stopAgent()
+	requester.requireHead(requester.createMix(""))
 }

@@ -38,7 +38,9 @@ func useDecisionLog(home string, credentials *pki.Credentials, dial client.DialF
 
 // RestrictSharing narrows a style's consent to what it has in common with stated, and returns the result. It needs no agent and
 // no free disk space, so nothing that keeps the agent from running blocks a withdrawal.
-func RestrictSharing(ctx context.Context, home, style string, stated *apiv1.Sharing) (result *apiv1.Sharing, isConfirmed bool, err error) {
+func RestrictSharing(
+	ctx context.Context, home, style string, stated *apiv1.Sharing, forbidsOfflineUse bool,
+) (result *apiv1.Sharing, isConfirmed bool, err error) {
 	credentials, err := pki.OpenRoleCredentials(home, pki.RoleStudio)
 	if err != nil {
 		return nil, false, err
@@ -56,6 +58,11 @@ func RestrictSharing(ctx context.Context, home, style string, stated *apiv1.Shar
 		result = apiv1.IntersectSharing(policy.ExtractStyle(current, name), stated)
 		if err := log.SetSharing(ctx, decisions.SharingCommand{Author: account.OwnerName, Style: name, Sharing: result}); err != nil {
 			return err
+		}
+		if forbidsOfflineUse {
+			if err := log.SetOfflineUse(ctx, account.OwnerName, &name, false); err != nil {
+				return err
+			}
 		}
 		ctx, cancel := context.WithTimeout(ctx, decisions.ConfirmationTimeout)
 		defer cancel()

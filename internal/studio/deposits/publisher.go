@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -55,6 +56,8 @@ type Publisher struct {
 	// isListingOutdated is set when the coordinator has announced a change.
 	isListingOutdated atomic.Bool
 	status            atomic.Pointer[[]*apiv1.StyleDeposit]
+	// settledBases holds the Version of each base whose deposit has been current, refused or paused.
+	settledBases sync.Map
 
 	// The remaining fields belong to Run. listing is nil after an error.
 	listing *listing
@@ -85,6 +88,17 @@ func (p *Publisher) RequestListing() {
 
 // ListDeposits returns the value of AgentStatus.deposits, which the caller must not modify.
 func (p *Publisher) ListDeposits() []*apiv1.StyleDeposit { return *p.status.Load() }
+
+// IsReady is false while the agent is connected and has yet to upload the first standing deposit of a base, or its keys. After that, the
+// owner can turn the machine off.
+func (p *Publisher) IsReady() bool {
+	current := p.config.Decisions.GetPolicy()
+	bases, _ := p.config.Compute.Styles.ListBases()
+	return !current.IsSynchronized || current.Point.GetToken() == 0 || !slices.ContainsFunc(bases, func(base *styles.Base) bool {
+		_, isSettled := p.settledBases.Load(base.Version)
+		return !isSettled && p.config.Compute.UsesDeposits(base.Model) && current.CheckStandingDeposit(base.Style, base.Sources) == nil
+	})
+}
 
 // Run follows the policy, the bases and the mixes until ctx ends.
 func (p *Publisher) Run(ctx context.Context) error {
@@ -133,7 +147,8 @@ func (p *Publisher) runStep(ctx context.Context, current *policy.Policy, bases [
 	if err := p.updateListing(ctx, current, len(needs) > 0); err != nil {
 		return false, err
 	}
-	next := buildPlan(p.collectInputs(current, bases, needs))
+	in := p.collectInputs(current, bases, needs)
+	next := buildPlan(in)
 	p.publishStatus(next)
 	p.waitForBases(ctx, next.missingBases)
 	switch {
@@ -143,6 +158,11 @@ func (p *Publisher) runStep(ctx context.Context, current *policy.Policy, bases [
 		return true, p.config.Mixes.PinFirstKeys(next.firstKeys)
 	case len(next.tasks) > 0:
 		return true, p.runTask(ctx, current, next.tasks[0])
+	}
+	for _, base := range bases {
+		if standing := (slot{Style: base.Style, Model: base.Model}); next.currentSlots[standing] || in.isDeferred[standing] || in.isPaused {
+			p.settledBases.Store(base.Version, nil)
+		}
 	}
 	return false, p.deleteUnusedRecords(needs)
 }

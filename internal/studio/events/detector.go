@@ -14,23 +14,25 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 // The values of StudioEvent.kind. A mix of this studio that ends has "mix_" and the name of its state.
 const (
-	kindApprovalRequested = mixes.EventApprovalRequested
-	kindApprovalExpired   = "approval_expired"
-	kindMixWaiting        = "mix_waiting"
-	kindStyleDelivered    = "style_delivered"
-	kindStudioDropped     = "studio_dropped"
-	kindStyleChanged      = "style_changed"
-	kindStylePoor         = "style_poor"
-	kindProblem           = "problem"
-	kindProblemResolved   = "problem_resolved"
-	kindDisconnected      = "disconnected"
-	kindConnected         = "connected"
+	kindApprovalRequested   = mixes.EventApprovalRequested
+	kindApprovalExpired     = "approval_expired"
+	kindMixWaiting          = "mix_waiting"
+	kindStyleDelivered      = "style_delivered"
+	kindStudioDropped       = "studio_dropped"
+	kindStyleChanged        = "style_changed"
+	kindStylePoor           = "style_poor"
+	kindOfflineUseUndecided = "offline_use_undecided"
+	kindProblem             = "problem"
+	kindProblemResolved     = "problem_resolved"
+	kindDisconnected        = "disconnected"
+	kindConnected           = "connected"
 )
 
 // minOutageDuration is how long the agent is disconnected, or a mix waits, before that is an event. A failover or a partner's
@@ -47,6 +49,8 @@ type Condition struct {
 	Revisions map[string]uint64
 	// QualityProblems holds the verdict of each trained style, which is empty for a good one.
 	QualityProblems map[string]string
+	// IsOfflineUseUndecided is set while an upgraded home shares a style whose offline use its owner has not decided.
+	IsOfflineUseUndecided bool
 }
 
 type waitingMix struct {
@@ -165,7 +169,8 @@ func (d *Detector) hasSentStyle(record *storepb.MixRecord) bool {
 // RecordMixChange is a mixes.Config.OnChange.
 func (d *Detector) RecordMixChange(previous, current *storepb.MixRecord, isHistory bool) (events []*storepb.Event) {
 	wasLive := previous != nil && !previous.GetMix().GetStatus().GetState().IsFinal()
-	if wasLive && d.hasSentStyle(current) && !d.hasSentStyle(previous) {
+	isMissed := previous == nil && !isHistory && current.GetMix().GetSpec().UsesDeposits()
+	if (wasLive || isMissed) && d.hasSentStyle(current) && !d.hasSentStyle(previous) {
 		events = append(events, newMixEvent(kindStyleDelivered, current))
 	}
 	if kind := d.classifyChange(previous, current, isHistory); kind != "" {
@@ -272,6 +277,10 @@ func (d *Detector) compareCondition(now time.Time, condition Condition) (events 
 	}
 	maps.Copy(d.reported.Revisions, condition.Revisions)
 	d.compareQuality(condition.QualityProblems, addEvent)
+	if condition.IsOfflineUseUndecided && !d.reported.HasAskedOfflineUse {
+		addEvent(kindOfflineUseUndecided, policy.OfflineUseQuestion)
+		d.reported.HasAskedOfflineUse = true
+	}
 	return events
 }
 

@@ -121,7 +121,7 @@ func (s *Server) getStudioPolicy() *apiv1.StudioPolicy {
 	texts := s.config.Catalog.GetDescriptions()
 	return &apiv1.StudioPolicy{
 		ForbidsUnsharedRequests: new(s.getSharing().GetForbidsPrivateRequests()), Description: &texts.Studio, StyleDescriptions: texts.Styles,
-		HoldsAdditions: new(s.decisions.GetPolicy().Membership.HoldsAdditions()),
+		HoldsAdditions: new(s.decisions.GetPolicy().Membership.HoldsAdditions()), AllowsOfflineUse: s.decisions.GetPolicy().GetDefaultOfflineUse(),
 	}
 }
 
@@ -166,6 +166,9 @@ func (s *agentService) UpdatePolicy(
 		}
 		descriptions[style] = text
 	}
+	if err := s.updateOfflineUse(ctx, request.Msg); err != nil {
+		return nil, err
+	}
 	if request.Msg.HoldsAdditions != nil {
 		if err := s.compute.Styles.SetHoldsAdditions(ctx, getCaller(ctx).Name, request.Msg.GetHoldsAdditions()); err != nil {
 			return nil, s.explainWideningError(ctx, err)
@@ -184,6 +187,32 @@ func (s *agentService) UpdatePolicy(
 		err = s.checkInForce(ctx, confirmationTimeout)
 	}
 	return buildResponse(s.getStudioPolicy(), err)
+}
+
+// updateOfflineUse applies the decision on all styles before those on single ones.
+func (s *Server) updateOfflineUse(ctx context.Context, change *apiv1.StudioPolicy) error {
+	var decided []*policypb.OfflineUseDecision
+	if change.AllowsOfflineUse != nil {
+		decided = append(decided, &policypb.OfflineUseDecision{IsAllowed: change.GetAllowsOfflineUse()})
+	}
+	for name, isAllowed := range change.GetStyleOfflineUse() {
+		style, err := s.resolveStyle(ctx, name, policy.ListStyleNames(s.getSharing())...)
+		if err != nil {
+			return err
+		} else if change.GetAllowsOfflineUse() && !isAllowed { // The style's deposit would be uploaded between the two.
+			return apiv1.NewInvalidRequest("allows_offline_use is true and style_offline_use forbids %.80q; allow single styles instead", name)
+		}
+		decided = append(decided, &policypb.OfflineUseDecision{Style: &style, IsAllowed: isAllowed})
+	}
+	for _, decision := range decided {
+		if err := s.decisions.SetOfflineUse(ctx, getCaller(ctx).Name, decision.Style, decision.GetIsAllowed()); err != nil {
+			return s.explainWideningError(ctx, err)
+		}
+	}
+	if len(decided) == 0 || s.decisions.WaitForConfirmation(ctx) {
+		return nil
+	}
+	return s.checkInForce(ctx, recheckTimeout)
 }
 
 func (s *agentService) ApproveMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {

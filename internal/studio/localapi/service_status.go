@@ -19,7 +19,7 @@ func (s *agentService) GetStatus(
 	status := &apiv1.AgentStatus{
 		Studio: s.studio, Account: getCaller(ctx).GetMessage(), Styles: s.listStyles(),
 		Sharing: s.getSharing(), Policy: s.getStudioPolicy(),
-		IsReady: s.compute.IsReady() && s.decisions.GetPolicy().WasSynchronized, IsConnected: session.IsConnected,
+		IsReady: s.compute.IsReady() && s.decisions.GetPolicy().WasSynchronized && s.config.Deposits.IsReady(), IsConnected: session.IsConnected,
 		LiveMixCount: uint32(session.LiveMixCount),
 		SentBytes:    s.config.ByteCounts.Sent.Load(), ReceivedBytes: s.config.ByteCounts.Received.Load(),
 		PageUrls: s.endpoints.listPageURLs(), PageCertificateFingerprint: s.endpoints.getLANFingerprint(),

@@ -98,6 +98,7 @@ func (s *Server) listStyles() (listed []*apiv1.LocalStyle) {
 		style := &apiv1.LocalStyle{
 			Name: status.Name, PairCount: uint32(status.PairCount), Revision: s.compute.Styles.GetRevision(status.Name),
 			Sharing: policy.ExtractStyle(sharing, status.Name), SharingTag: policy.ComputeTag(sharing, status.Name),
+			OfflineUse:  s.decisions.GetPolicy().GetOfflineUse(status.Name),
 			Description: descriptions[status.Name], Problem: strings.ToValidUTF8(status.Problem, "?"),
 			Activity: status.Progress.Describe(), FileProblemCount: uint32(len(status.Holds) + len(status.FileProblems)),
 			QualityProblem: status.QualityProblem,

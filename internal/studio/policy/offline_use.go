@@ -2,11 +2,19 @@ package policy
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+)
+
+const (
+	// OfflineUseNotice tells an owner what offline use means.
+	OfflineUseNotice = "Partners can then use the style while your agent is off. Only the coordinator enforces your list and your " +
+		"vetoes at those times, and a withdrawal takes effect only once the coordinator has confirmed it."
+	// OfflineUseQuestion is for the owner of an upgraded home.
+	OfflineUseQuestion = "May the agent leave a sealed deposit of each shared style at the coordinator? " + OfflineUseNotice +
+		" Answer with `sketchmix studio policy --offline-use=true` or `=false`, or in the page. Until then, their mixes wait for your agent."
 )
 
 // offlineUse accumulates the policypb.OfflineUseDecision values.
@@ -46,6 +54,22 @@ func (p *Policy) GetOfflineUse(style string) apiv1.OfflineUse {
 	return apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN
 }
 
+// GetDefaultOfflineUse returns the value of StudioPolicy.allows_offline_use.
+func (p *Policy) GetDefaultOfflineUse() *bool {
+	if decision := p.offlineUse.forAllStyles; decision != nil || !p.offlineUse.isUpgraded {
+		return new(decision == nil || decision.GetIsAllowed())
+	}
+	return nil
+}
+
+// IsOfflineUseUndecided reports whether only the owner's answer keeps a style from having a standing deposit.
+func (p *Policy) IsOfflineUseUndecided() bool {
+	return p.Point.GetToken() != 0 && slices.ContainsFunc(ListStyleNames(p.Sharing), func(style string) bool {
+		return p.GetOfflineUse(style) == apiv1.OfflineUse_OFFLINE_USE_UNSPECIFIED && !IsPrivate(p.Sharing, style) &&
+			!p.Sharing.FindStyle(style).GetRequiresApproval()
+	})
+}
+
 // CheckStandingDeposit returns an ErrForbidden unless the home may leave what it has learned from sources at the coordinator, for any
 // permitted requester of style. A stale home may not, because the decision that it lacks may forbid that.
 func (p *Policy) CheckStandingDeposit(style string, sources []*apiv1.PairSource) error {
@@ -69,7 +93,7 @@ func (p *Policy) CheckStandingDeposit(style string, sources []*apiv1.PairSource)
 func (p *Policy) BuildOfflineUse(style *string, isAllowed bool) *policypb.Record {
 	subject, styles := "all styles", ListStyleNames(p.Sharing)
 	if style != nil {
-		subject, styles = DescribeStyle(*style), []string{*style}
+		subject, styles = DescribeStyle(*style), slices.DeleteFunc(styles, func(other string) bool { return other != *style })
 	}
 	record := &policypb.Record{OfflineUse: &policypb.OfflineUseDecision{Style: style, IsAllowed: isAllowed}}
 	if record.Summary = "allowed the use of " + subject + " while the agent is off"; !isAllowed {
@@ -78,11 +102,9 @@ func (p *Policy) BuildOfflineUse(style *string, isAllowed bool) *policypb.Record
 	return record
 }
 
-// listOnlineOnlyStyles returns the value of DecisionDigests.online_only_styles.
+// listOnlineOnlyStyles returns the value of DecisionDigests.online_only_styles. The coordinator learns no name of a private style.
 func (p *Policy) listOnlineOnlyStyles() []string {
-	styles := slices.AppendSeq(ListStyleNames(p.Sharing), maps.Keys(p.offlineUse.byStyle))
-	slices.Sort(styles)
-	return slices.DeleteFunc(slices.Compact(styles), func(style string) bool {
+	return slices.DeleteFunc(ListStyleNames(p.Sharing), func(style string) bool {
 		return p.GetOfflineUse(style) != apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN
 	})
 }

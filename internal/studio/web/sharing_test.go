@@ -107,6 +107,19 @@ func TestSharingFormTakesNoEditThatASaveInProgressWouldDiscard(t *testing.T) {
 	require.False(t, paris.getStatus().GetSharing().GetIsSharedWithAll())
 }
 
+func TestSharingFormTurnsOfflineUseOffAndOn(t *testing.T) {
+	t.Parallel()
+	page, paris := openSharing(t)
+	page.WaitForText("form", "only the coordinator enforces your list")
+	for _, expected := range []apiv1.OfflineUse{apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN, apiv1.OfflineUse_OFFLINE_USE_ALLOWED} {
+		page.WaitUntil(`!document.querySelector("form:has([name=audience]) fieldset").disabled`)
+		page.Click("label", "They may use it while")
+		page.Click("button", "Save")
+		page.WaitForText("#toast", "Saved")
+		require.Equal(t, expected, paris.getStatus().GetStyles()[0].GetOfflineUse())
+	}
+}
+
 func TestPolicyChangedDuringItsSaveIsSavedToo(t *testing.T) {
 	t.Parallel()
 	page, paris := openSharing(t)

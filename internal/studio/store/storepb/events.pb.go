@@ -89,9 +89,10 @@ type ReportedCondition struct {
 	// The reported message of each problem, by its source.
 	Problems map[string]string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The reported quality problem of each poor style.
-	QualityProblems map[string]string `protobuf:"bytes,6,rep,name=quality_problems,json=qualityProblems,proto3" json:"quality_problems,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	QualityProblems    map[string]string `protobuf:"bytes,6,rep,name=quality_problems,json=qualityProblems,proto3" json:"quality_problems,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	HasAskedOfflineUse bool              `protobuf:"varint,7,opt,name=has_asked_offline_use,json=hasAskedOfflineUse,proto3" json:"has_asked_offline_use,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReportedCondition) Reset() {
@@ -166,6 +167,13 @@ func (x *ReportedCondition) GetQualityProblems() map[string]string {
 	return nil
 }
 
+func (x *ReportedCondition) GetHasAskedOfflineUse() bool {
+	if x != nil {
+		return x.HasAskedOfflineUse
+	}
+	return false
+}
+
 // HookState is the progress of `studio run --hook`.
 type HookState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -237,14 +245,15 @@ const file_internal_studio_store_storepb_events_proto_rawDesc = "" +
 	"*internal/studio/store/storepb/events.proto\x12\x16sketchmix.studio.store\x1a\x19api/v1/agent_studio.proto\x1a+internal/studio/store/storepb/records.proto\"s\n" +
 	"\x05Event\x12/\n" +
 	"\x05event\x18\x01 \x01(\v2\x19.sketchmix.v1.StudioEventR\x05event\x129\n" +
-	"\x06record\x18\x02 \x01(\v2!.sketchmix.studio.store.MixRecordR\x06record\"\xd2\x04\n" +
+	"\x06record\x18\x02 \x01(\v2!.sketchmix.studio.store.MixRecordR\x06record\"\x85\x05\n" +
 	"\x11ReportedCondition\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12'\n" +
 	"\x0fis_disconnected\x18\x02 \x01(\bR\x0eisDisconnected\x12V\n" +
 	"\trevisions\x18\x03 \x03(\v28.sketchmix.studio.store.ReportedCondition.RevisionsEntryR\trevisions\x12#\n" +
 	"\rwaiting_mixes\x18\x04 \x03(\x04R\fwaitingMixes\x12S\n" +
 	"\bproblems\x18\x05 \x03(\v27.sketchmix.studio.store.ReportedCondition.ProblemsEntryR\bproblems\x12i\n" +
-	"\x10quality_problems\x18\x06 \x03(\v2>.sketchmix.studio.store.ReportedCondition.QualityProblemsEntryR\x0fqualityProblems\x1a<\n" +
+	"\x10quality_problems\x18\x06 \x03(\v2>.sketchmix.studio.store.ReportedCondition.QualityProblemsEntryR\x0fqualityProblems\x121\n" +
+	"\x15has_asked_offline_use\x18\a \x01(\bR\x12hasAskedOfflineUse\x1a<\n" +
 	"\x0eRevisionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a;\n" +

@@ -3,7 +3,7 @@
 import { cloneTemplate, createElement, createRowUpdater, setMessage } from "../modules/dom.js";
 import { formatList } from "../modules/format.js";
 import { callAgent } from "./api.js";
-import { handleChange, handleSubmit, openDialog, showToast } from "./feedback.js";
+import { handleChange, handleSubmit, openDialog, runAction, showToast } from "./feedback.js";
 import { formatStyleName, parseMix } from "./mix.js";
 import { createStyleData } from "./style-data.js";
 import { createStyleUseList } from "./style-uses.js";
@@ -12,6 +12,8 @@ import { startPolling } from "./tasks.js";
 const STATUS_INTERVAL_MS = 3000;
 /** For the partners and the styles' groups, which cost more to list. */
 const SLOW_INTERVAL_MS = 10000;
+const OFFLINE_USE_ALLOWED = "OFFLINE_USE_ALLOWED";
+const UNCONFIRMED_MESSAGE = "Until the connection is back, partners can still use what is at the coordinator.";
 const CHANGED_MESSAGE =
   "Someone has changed this style’s sharing meanwhile. Your changes were not saved, and the form now shows theirs.";
 
@@ -24,9 +26,10 @@ function addStudioChoices(container, studios) {
   }
 }
 
-function fillForm(view, { sharing: { isSharedWithAll, studios = [], requiresApproval = false }, description = "" }) {
+function fillForm(view, { sharing: { isSharedWithAll, studios = [], requiresApproval = false }, description = "", offlineUse }) {
   view.form.elements.audience.value = isSharedWithAll ? "all" : studios.length ? "list" : "none";
   view.requiresApproval.checked = requiresApproval;
+  view.allowsOfflineUse.checked = offlineUse === OFFLINE_USE_ALLOWED;
   view.description.value = description;
   addStudioChoices(view.studios, studios);
   for (const checkbox of view.studios.querySelectorAll("input")) checkbox.checked = studios.includes(checkbox.value);
@@ -105,7 +108,7 @@ export function createSharingView(session, signal) {
     const description = policy.styleDescriptions?.[name ?? ""];
     const sharing = (name ? studioSharing?.styles?.find((named) => named.style === name)?.sharing : studioSharing) ?? {};
     const sharingTag = encodeSharing(sharing) === encodeSharing(base.sharing ?? {}) ? base.sharingTag : undefined;
-    return { name, description, sharing, sharingTag, problem: "it is not in the data directory" };
+    return { name, description, sharing, sharingTag, offlineUse: base.offlineUse, problem: "it is not in the data directory" };
   }
 
   function renderStyles() {
@@ -135,6 +138,8 @@ export function createSharingView(session, signal) {
     shownStatus = status;
     styles = status.styles ?? [];
     if (!view.forbidsUnshared.ariaBusy) view.forbidsUnshared.checked = status.policy.forbidsUnsharedRequests;
+    view.offlineQuestion.hidden = !styles.some(({ offlineUse, sharing }) =>
+      !offlineUse && !sharing.requiresApproval && (sharing.isSharedWithAll || sharing.studios));
     setMessage(view.loadError, "");
     renderStyles();
   }
@@ -170,15 +175,20 @@ export function createSharingView(session, signal) {
 
   async function commitChange(request) {
     const subject = view.styles.hidden ? "Saved" : `Saved for “${formatStyleName(request.style)}”`;
+    const isAllowed = view.allowsOfflineUse.checked;
+    const isOfflineUseEdited = isAllowed !== (base.offlineUse === OFFLINE_USE_ALLOWED);
+    const saveOfflineUse = () => callAgent("UpdatePolicy", { styleOfflineUse: { [request.style ?? ""]: isAllowed } });
     sentSharing = request.sharing;
+    if (isOfflineUseEdited && !isAllowed) await saveOfflineUse(); // A restriction precedes any widening.
     const { isConfirmed, isStudioRemoved } = await setSharing(request).catch((error) => {
       throw error.code === "unreachable" ? new Error(`${error.message} The change may or may not have been saved.`) : error;
     });
+    if (isOfflineUseEdited && isAllowed) await saveOfflineUse();
     isEdited = false;
     await loadStatus().catch(reportLoadError);
     if (isStudioRemoved) showToast(`${subject}, but only in your studio. It shares nothing, because it has left the consortium or was removed.`);
     else showToast(isConfirmed ? `${subject}. It applies from now on.`
-      : `${subject}, and in force in your studio. The consortium learns of it when the connection is back.`);
+      : `${subject}, and in force in your studio. ${UNCONFIRMED_MESSAGE}`);
   }
 
   async function saveForm() {
@@ -199,6 +209,12 @@ export function createSharingView(session, signal) {
     if (view.forbidsUnshared.checked === forbidsUnsharedRequests) showToast("Saved. It applies from now on.");
   }
 
+  async function answerOfflineQuestion(allowsOfflineUse) {
+    await callAgent("UpdatePolicy", { allowsOfflineUse });
+    await loadStatus().catch(reportLoadError);
+    showToast("Saved. You can change it for each style.");
+  }
+
   session.describeUnsavedChange = describeUnsavedChange;
   view.form.inert = view.policy.inert = true;
   view.form.addEventListener("input", ({ target }) => {
@@ -207,6 +223,9 @@ export function createSharingView(session, signal) {
     showToast(""); // An earlier "Saved" does not cover this edit.
   });
   handleSubmit(view.form, view.save, view.error, saveForm);
+  for (const [button, isAllowed] of [[view.allowOffline, true], [view.forbidOffline, false]]) {
+    button.addEventListener("click", () => runAction(button, () => answerOfflineQuestion(isAllowed)));
+  }
   handleChange(view.forbidsUnshared, "checked", async (isForbidden) => {
     showToast("");
     const titles = isForbidden ? (await listUnfinishedRequests()).map((mix) => `“${mix.title}”`) : [];
