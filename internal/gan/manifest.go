@@ -3,6 +3,7 @@ package gan
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -19,7 +20,7 @@ const (
 	maxDeltaRMS = 4
 )
 
-// ListModels returns the built-in models, from the smallest image size to the largest.
+// ListModels returns the built-in models with live rounds and then those with deposits, each from the smallest image size to the largest.
 func ListModels() []training.Model { return listModels(func(*Config) {}) }
 
 // ListTestModels returns the built-in models after Config.ShortenTraining. Their definitions are those of ListModels.
@@ -27,7 +28,7 @@ func ListTestModels() []training.Model { return listModels((*Config).ShortenTrai
 
 func listModels(modifyConfig func(*Config)) (models []training.Model) {
 	definitions := ListDefinitions()
-	for index, config := range listConfigs() {
+	for index, config := range slices.Concat(listConfigs(), listDepositConfigs()) {
 		modifyConfig(config)
 		models = append(models, config.NewModel(definitions[index]))
 	}
@@ -54,7 +55,7 @@ func ListDefinitions() (definitions []*apiv1.Model) {
 }
 
 var getDefinitions = sync.OnceValue(func() (definitions []*apiv1.Model) {
-	for _, config := range listConfigs() {
+	for _, config := range slices.Concat(listConfigs(), listDepositConfigs()) {
 		definition, err := config.CreateDefinition()
 		if err != nil {
 			panic(fmt.Sprintf("gan: built-in model %s is invalid: %v", config.Name, err))
