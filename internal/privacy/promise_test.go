@@ -63,10 +63,13 @@ func (r *recordingTrainer) recordResult(task *apiv1.TrainingTask, weights []floa
 	defer r.mutex.Unlock()
 	r.tasks = append(r.tasks, task)
 	if r.getSecret != nil && r.isInTrunk == (task.GetRound() != nil) {
-		secret := r.getSecret(r.pairs, r.base)
-		for index := range min(len(secret), len(weights)) {
-			weights[index] += float32(secret[index]) / 1024
-		}
+		addSecret(weights, r.getSecret(r.pairs, r.base))
+	}
+}
+
+func addSecret(weights []float32, secret []byte) {
+	for index := range min(len(secret), len(weights)) {
+		weights[index] += float32(secret[index]) / 1024
 	}
 }
 
@@ -106,13 +109,30 @@ func startRecordedAgent(
 	})
 }
 
-// auditMix runs one mix with an agent per element of tamperings, and audits what the nodes received and stored.
-func auditMix(t *testing.T, nodeCount int, tamperings ...tampering) *audit {
-	builtIn, recorder, ctx := gan.ListTestModels()[0], &requestRecorder{}, coordinatortest.NewContext(t)
-	cluster := coordinatortest.StartConfiguredCluster(t, nodeCount, coordinator.Config{
+func startRecordedCluster(t *testing.T, nodeCount int, builtIn training.Model, recorder *requestRecorder) *coordinatortest.Cluster {
+	return coordinatortest.StartConfiguredCluster(t, nodeCount, coordinator.Config{
 		Models: []*apiv1.Model{builtIn.Definition}, WrapHandler: recorder.wrapHandler,
 	})
-	studioIDs := []string{"paris", "lagos", "milan"}[:len(tamperings)]
+}
+
+func listMixes(t *testing.T, cluster *coordinatortest.Cluster) (mixes []*apiv1.Mix, receipts [][]*apiv1.Receipt) {
+	ctx := coordinatortest.NewContext(t)
+	mixes, err := cluster.Admin.ListMixes(ctx, 0)
+	require.NoError(t, err)
+	receipts = make([][]*apiv1.Receipt, len(mixes))
+	for index, mix := range mixes {
+		receipts[index], err = cluster.Admin.ListReceipts(ctx, mix.GetSpec().GetNumber())
+		require.NoError(t, err)
+	}
+	return mixes, receipts
+}
+
+var studioIDs = []string{"paris", "lagos", "milan"}
+
+// auditMix runs one mix with an agent per element of tamperings, and audits what the nodes received and stored.
+func auditMix(t *testing.T, nodeCount int, tamperings ...tampering) *audit {
+	builtIn, recorder := gan.ListTestModels()[0], &requestRecorder{}
+	cluster, studioIDs := startRecordedCluster(t, nodeCount, builtIn, recorder), studioIDs[:len(tamperings)]
 	var agents []*studiotest.Agent
 	var trainers []*recordingTrainer
 	var homes []string
@@ -144,26 +164,15 @@ func auditMix(t *testing.T, nodeCount int, tamperings ...tampering) *audit {
 	}
 	agents[0].RequireFinalState("coats", expectedState)
 
-	r := &recomputation{audit: newAudit(t, builtIn.Definition, append(studioIDs, fixedTexts...)...)}
+	r := &recomputation{audit: newAudit(t, builtIn.Definition, slices.Concat(studioIDs, fixedTexts)...)}
 	for index, agent := range agents {
 		agent.Stop()
 		r.addMember(builtIn, trainers[index], homes[index])
 	}
-	mixes, err := cluster.Admin.ListMixes(ctx, 0)
-	require.NoError(t, err)
+	mixes, receipts := listMixes(t, cluster)
 	r.spec, r.memberCount = mixes[0].GetSpec(), len(agents)
-	receipts, err := cluster.Admin.ListReceipts(ctx, r.spec.GetNumber())
-	require.NoError(t, err)
-
-	messages := readState(t, cluster)
-	for _, node := range cluster.Nodes {
-		cluster.StopNode(node.Name)
-		log := readLog(t, cluster.GetHome(node.Name), node.Name)
-		r.recomputeStateHashes(log)
-		messages = append(messages, log...)
-	}
-	requests := recorder.listMessages(t, len(agents))
-	r.recomputeMix(receipts, r.listPayloads(requests))
+	messages, requests := r.readNodes(cluster), recorder.listMessages(t, len(agents))
+	r.recomputeMix(receipts[0], r.listPayloads(requests))
 	for _, message := range append(messages, requests...) {
 		r.checkMessage(message)
 	}
@@ -172,7 +181,7 @@ func auditMix(t *testing.T, nodeCount int, tamperings ...tampering) *audit {
 
 // fixedTexts are the texts, other than studio IDs and the model's names, that a node may see.
 var fixedTexts = []string{
-	"node-1", "node-2", "node-3", "coats", "owner", "admin",
+	"node-1", "node-2", "node-3", "coats", "dresses", "owner", "admin",
 	"its training fails and is being retried; its agent's log has the error", "its owner vetoed the mix",
 	"its training fails and is being retried",
 }
@@ -225,16 +234,20 @@ func computeInkMoments(pairs *dataset.Pairs) (moments []byte) {
 	return moments
 }
 
-// The coordinator accepts these uploads, because they have the right shape and norm, or are sealed. The audit must not.
-func TestPromise5AuditDetectsPrivateDataInADeltaOrAHead(t *testing.T) {
-	t.Parallel()
+// listTamperings returns uploads that the coordinator accepts, because they have the right shape and norm, or are sealed.
+func listTamperings() map[string]tampering {
 	getImage := func(pairs *dataset.Pairs, _ []byte) []byte { return pairs.GetSketch(0) }
-	for name, tampered := range map[string]tampering{
+	return map[string]tampering{
 		"image in a delta":         {getSecret: getImage, isInTrunk: true},
 		"image in a head":          {getSecret: getImage},
 		"generator weights":        {getSecret: func(_ *dataset.Pairs, base []byte) []byte { return base }, isInTrunk: true},
 		"normalization statistics": {getSecret: func(pairs *dataset.Pairs, _ []byte) []byte { return computeInkMoments(pairs) }},
-	} {
+	}
+}
+
+func TestPromise5AuditDetectsPrivateDataInADeltaOrAHead(t *testing.T) {
+	t.Parallel()
+	for name, tampered := range listTamperings() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			storedField := "state: sketchmix.v1.Row.payload"

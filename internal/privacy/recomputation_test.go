@@ -2,6 +2,8 @@ package privacy
 
 import (
 	"bytes"
+	"path/filepath"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -9,11 +11,15 @@ import (
 	"google.golang.org/protobuf/reflect/protorange"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
@@ -41,17 +47,47 @@ type auditedMember struct {
 }
 
 func (r *recomputation) addMember(builtIn training.Model, recorded *recordingTrainer, home string) {
-	for index := range recorded.pairs.GetCount() {
-		require.False(r.t, bytes.Contains(recorded.base, recorded.pairs.GetSketch(index)), "the base holds real sketch %d", index)
-	}
+	requireNoSketch(r.t, recorded.base, recorded.pairs)
 	trainer, err := builtIn.NewTrainer(recorded.base)
 	require.NoError(r.t, err)
+	r.members = append(r.members, &auditedMember{
+		trainer: trainer, keyring: r.openKeyring(home), tasks: recorded.tasks, localStates: map[string]bool{"": true},
+	})
+}
+
+// requireNoSketch checks a base, from which alone a studio's uploads are derived.
+func requireNoSketch(t *testing.T, base []byte, pairs *dataset.Pairs) {
+	for index := range pairs.GetCount() {
+		require.False(t, bytes.Contains(base, pairs.GetSketch(index)), "the base holds real sketch %d", index)
+	}
+}
+
+func readDefaultBase(t *testing.T, home, modelName string) *apiv1.StoredBase {
+	encoded, err := blobfile.Read(filepath.Join(styles.GetBaseDirectory(home), modelName+"-.base"))
+	require.NoError(t, err)
+	stored := &apiv1.StoredBase{}
+	require.NoError(t, proto.Unmarshal(encoded, stored))
+	return stored
+}
+
+// openKeyring explains the public key.
+func (r *recomputation) openKeyring(home string) *sealing.Keyring {
 	keyring, err := sealing.OpenKeyring(home)
 	require.NoError(r.t, err)
 	r.explainValues(keyring.GetPublicKey())
-	r.members = append(r.members, &auditedMember{
-		trainer: trainer, keyring: keyring, tasks: recorded.tasks, localStates: map[string]bool{"": true},
-	})
+	return keyring
+}
+
+// readNodes stops the nodes, and returns the records of their state and the commands in their logs.
+func (r *recomputation) readNodes(cluster *coordinatortest.Cluster) []encodedMessage {
+	messages := readState(r.t, cluster)
+	for _, node := range cluster.Nodes {
+		cluster.StopNode(node.Name)
+		log := readLog(r.t, cluster.GetHome(node.Name), node.Name)
+		r.recomputeStateHashes(log)
+		messages = append(messages, log...)
+	}
+	return messages
 }
 
 // listPayloads returns every byte string in messages.
@@ -91,15 +127,20 @@ func (r *recomputation) recomputeMix(receipts []*apiv1.Receipt, received [][]byt
 		if version == nil {
 			return
 		}
-		if len(receipt.GetMergedUpdateDigest()) > 0 {
-			merged, err := weights.ComputeMergedUpdate(version.GetUpdate())
-			require.NoError(r.t, err)
-			r.explainValues(merged)
-		}
-		require.NoError(r.t, weights.ApplyVersion(version))
-		checkpoint := weights.EncodeCheckpoint()
-		r.explainValues(weights.GetHash(), version.GetUpdate(), checkpoint.GetShared(), checkpoint.GetVelocity())
+		r.explainVersion(weights, version)
 	}
+}
+
+// explainVersion applies version to weights.
+func (r *recomputation) explainVersion(weights *model.Weights, version *apiv1.Version) {
+	if len(version.GetReceipt().GetMergedUpdateDigest()) > 0 {
+		merged, err := weights.ComputeMergedUpdate(version.GetUpdate())
+		require.NoError(r.t, err)
+		r.explainValues(merged)
+	}
+	require.NoError(r.t, weights.ApplyVersion(version))
+	checkpoint := weights.EncodeCheckpoint()
+	r.explainValues(weights.GetHash(), version.GetUpdate(), checkpoint.GetShared(), checkpoint.GetVelocity())
 }
 
 func (r *recomputation) explainUpload(upload model.Delta) {

@@ -2,6 +2,7 @@ package privacy
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"io"
 	"log/slog"
@@ -166,7 +167,7 @@ var stateRecordTypes = map[byte]proto.Message{
 	'g': &statepb.Globals{}, 'o': &apiv1.Model{}, 'O': &apiv1.Model{},
 	's': &statepb.StudioRecord{}, 'l': &statepb.MixRecord{}, 'm': &statepb.MixRecord{},
 	'r': &apiv1.Receipt{}, 'v': &apiv1.Version{}, 'c': &apiv1.Checkpoint{}, 'a': &apiv1.AuditEvent{},
-	'p': &apiv1.StudioProfile{}, 'D': &apiv1.CommittedLog{},
+	'p': &apiv1.StudioProfile{}, 'D': &apiv1.CommittedLog{}, 'L': &statepb.DepositList{},
 }
 
 // readState returns every record of the state store, which a backup copies whole. No round may be open.
@@ -184,10 +185,16 @@ func readState(t *testing.T, cluster *coordinatortest.Cluster) (messages []encod
 		if stream = stream[valueEnd:]; string(key) == "checkpoint" { // The replica's position and members.
 			continue
 		}
-		require.LessOrEqual(t, len(key), 32, "a key holds only numbers and IDs: %q", key)
-		if recordType := stateRecordTypes[key[1]]; recordType != nil {
+		recordType, maxKeyBytes := stateRecordTypes[key[1]], 32
+		if key[1] == 'T' { // A deposit's key also holds its digest, which is followed by the letter of the part.
+			if maxKeyBytes += sha256.Size; key[2+bytes.IndexByte(key[2:], 0)+1+sha256.Size] == 'k' {
+				recordType = &apiv1.DepositKey{}
+			}
+		}
+		require.LessOrEqual(t, len(key), maxKeyBytes, "a key holds only numbers and IDs: %q", key)
+		if recordType != nil {
 			messages = append(messages, encodedMessage{sourceState, recordType.ProtoReflect().New().Interface(), value})
-		} else if key[1] == 'h' { // A sealed head is stored as its bare payload.
+		} else if key[1] == 'h' || key[1] == 'T' { // A sealed head and a deposit's delta are stored as bare payloads.
 			row, err := proto.Marshal(&apiv1.Row{Payload: value})
 			require.NoError(t, err)
 			messages = append(messages, encodedMessage{sourceState, &apiv1.Row{}, row})
