@@ -106,6 +106,43 @@ func TestLiveRoundsCompleteAfterLeaderKill(t *testing.T) {
 	require.NoError(t, err, string(verifyOutput))
 }
 
+func TestDepositsServeMixesOfLostPartners(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeDataSets(t, directory, dataset.MinPairCount)
+	report, output, err := runSimulation(t, directory, `
+		{"at_s": 0, "action": "kill", "target": "c"}, {"at_s": 0, "action": "pause", "target": "studio-01"},
+		{"at_s": 0, "action": "kill", "target": "coordinator:leader", "duration_s": 1},
+		{"at_s": 0, "action": "pause", "target": "Atelier É", "duration_s": 1}`, "--data", "data")
+	require.NoError(t, err, output)
+	for _, mix := range report.Mixes {
+		require.Equal(t, "complete", mix.State)
+		require.Empty(t, mix.MissingStudios)
+		require.EqualValues(t, 1, mix.CommittedRoundCount)
+		require.Less(t, *mix.AwakeDurationSeconds, *mix.DurationSeconds)
+	}
+	require.Equal(t, 3, report.AcceptedUploadCount)
+	for _, studio := range report.Studios {
+		require.Greater(t, studio.SetupUplinkBytes, uint64(studio.AcceptedDeltaBytes))
+		require.Equal(t, studio.UplinkBytes, studio.SetupUplinkBytes+studio.TimedUplinkBytes)
+		require.Equal(t, studio.ID == studioIDs[0], studio.TrainingCPUSeconds > 0, "only the requester trains")
+	}
+	require.Positive(t, report.LowerBound.DepositCosts.NewStyleCPUSeconds)
+	require.Positive(t, report.LowerBound.DepositCosts.DepositBytes)
+}
+
+func TestColdRunUploadsDepositsInTheTimedPart(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeDataSets(t, directory, dataset.MinPairCount)
+	report, output, err := runSimulation(t, directory, "", "--data", "data", "--cold")
+	require.NoError(t, err, output)
+	for _, studio := range report.Studios {
+		require.Positive(t, studio.AcceptedDeltaBytes)
+		require.Greater(t, studio.TimedUplinkBytes, uint64(studio.AcceptedDeltaBytes))
+	}
+}
+
 func TestMixesCompleteAfterEveryKindOfFault(t *testing.T) {
 	t.Parallel()
 	report, output, err := runSimulation(t, t.TempDir(), `
