@@ -58,7 +58,7 @@ func (s *Simulation) reportTasks(ctx context.Context) {
 				report.Tasks[tasks.GetKind()] = report.Tasks[tasks.GetKind()].addTasks(TaskReport{
 					CompletedCount: tasks.GetCompletedCount(), AbortedCount: tasks.GetAbortedCount(), CPUSeconds: tasks.GetCpuSeconds(),
 				})
-				if tasks.GetKind() != apiv1.TaskPretrain {
+				if tasks.GetKind() != apiv1.TaskPretrain && tasks.GetKind() != apiv1.TaskImport {
 					report.TrainingCPUSeconds += tasks.GetCpuSeconds()
 				}
 			}
