@@ -75,6 +75,8 @@ func (a *audit) isExplained(source string, field protoreflect.FieldDescriptor, v
 	switch kind := field.Kind(); {
 	case kind == protoreflect.MessageKind || field.FullName() == "sketchmix.v1.Tensor.shape":
 		return true
+	case field.FullName() == "sketchmix.state.v1.PinnedGeneration.key" || strings.HasSuffix(string(field.Name()), "_witness_key"):
+		return len(value.String()) == len(state.FormatWitnessKey(make([]byte, sha256.Size)))
 	case field.FullName() == "sketchmix.v1.Share.style":
 		return value.String() == privateStyle // A request names the requester's style, also a private one.
 	case field.FullName() == "sketchmix.v1.MixUsage.reusing_mixes":
