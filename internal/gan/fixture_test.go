@@ -2,6 +2,7 @@ package gan
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,8 +73,8 @@ func trainGenerator(
 	return generator, result
 }
 
-func TestEveryModelTrainsAndDraws(t *testing.T) {
-	for _, model := range ListModels() {
+func TestEveryModelOfLiveRoundsTrainsAndDraws(t *testing.T) {
+	for _, model := range slices.DeleteFunc(ListModels(), training.Model.UsesDeposits) {
 		t.Run(model.GetName(), func(t *testing.T) {
 			config := getShortConfig(model.GetName())
 			config.SampleCount, config.TeacherStepCount, config.GeneratorStepCount = minPairCount, 2, 2
