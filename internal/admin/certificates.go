@@ -15,6 +15,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
+// maxLostRevocationCount bounds the generations that a recovery by release 178d49d has lost. It stored no time.
+const maxLostRevocationCount = 1000
+
 // IssueCertificate writes the credentials of a named administrator or monitor into home, or renews those that it holds.
 // The home does not receive the authority's key, so its holder can be revoked.
 func IssueCertificate(adminHome, home string, role pki.Role, name string) error {
@@ -166,6 +169,9 @@ func (c *Client) publishRevocation(ctx context.Context, entry pki.Revocation, ba
 		// The Unix time of the latest recovery exceeds every sequence and generation of the history that it has lost. All
 		// homes read the same value, so concurrent revocations still conflict.
 		previous.Sequence = max(previous.Sequence, uint64(max(0, roster.GetRestoreUnixMs()/1000)))
+		if roster.GetRestoreUnixMs() == 0 {
+			previous.Sequence += maxLostRevocationCount
+		}
 		list, err := authority.SignRevocation(previous, entry)
 		if err != nil {
 			return 0, err

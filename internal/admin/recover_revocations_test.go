@@ -56,3 +56,23 @@ func TestRevocationsOnBothSidesOfARecoveryStayInEffect(t *testing.T) {
 	}
 	assert.NoError(t, replicated.CheckIdentity(issueMonitor("lost-1")), "a name can be used again")
 }
+
+// A recovery by release 178d49d has lost two revocations, and has left no time in the roster.
+func TestRevocationCoversGenerationsLostWithoutATrace(t *testing.T) {
+	t.Parallel()
+	cluster, lostHome, issuedHome := coordinatortest.StartCluster(t, 1), t.TempDir(), t.TempDir()
+	require.NoError(t, os.CopyFS(lostHome, os.DirFS(cluster.GetHome(admin.AdminHomeName))))
+	authority, err := pki.OpenAuthority(lostHome)
+	require.NoError(t, err)
+	lost, err := authority.SignRevocation(pki.RevocationList{Sequence: 1}, pki.Revocation{Role: pki.RoleMonitor, Name: "lost"})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(lostHome), "revocations.der"), lost.Signed, 0o600))
+	require.NoError(t, admin.IssueCertificate(lostHome, issuedHome, pki.RoleAdmin, "maria"))
+
+	require.NoError(t, cluster.Admin.RevokeCertificate(coordinatortest.NewContext(t), pki.RoleAdmin, "maria"))
+	revoked, err := admin.NewClient(issuedHome, nil)
+	require.NoError(t, err)
+	defer revoked.Close()
+	_, err = revoked.GetOverview(coordinatortest.NewContext(t))
+	require.ErrorContains(t, err, "is revoked")
+}
