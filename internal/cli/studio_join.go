@@ -42,6 +42,8 @@ func newStudioJoinCommand() *cobra.Command {
 		"take part in another studio's mix only after the owner approves it (default: as before for this studio)")
 	flags.BoolVar(&options.request.AcceptsNewAuthority, "new-authority", false,
 		"keep this home's mixes although the administrator has replaced the consortium's authority")
+	flags.BoolVar(&options.request.IsSameConsortium, "same-consortium", false,
+		"with --new-authority: state that the token is of this home's consortium, if the join cannot verify it")
 	flags.DurationVar(&options.timeout, "timeout", time.Minute, "how long to keep trying the nodes")
 	flags.Bool("json", false, "print JSON")
 	addProxyFlag(command)

@@ -1,33 +1,41 @@
 package cli
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
-func TestKnownBugCopyOfAHomeRepeatsItsJoinAfterARestoreOfTheCluster(t *testing.T) {
+// interruptJoin leaves home as a join does that ends after it has stored the credentials.
+func interruptJoin(t *testing.T, home testHome, token string, sharing *apiv1.Sharing) {
+	_, err := enrollment.Join(coordinatortest.NewContext(t), enrollment.JoinRequest{Token: token, Home: home.path, Sharing: sharing})
+	require.NoError(t, err)
+}
+
+func TestNoCopyOfAHomeRepeatsItsFinishedJoin(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
-	administrator := testHome{t, cluster.GetHome(admin.AdminHomeName)}
-	lost, copied := testHome{t, t.TempDir()}, testHome{t, t.TempDir()}
-	join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all"}
+	administrator, lost := testHome{t, cluster.GetHome(admin.AdminHomeName)}, testHome{t, t.TempDir()}
+	token := administrator.requireSuccess("admin", "invite", "studio-a")
+	join := []string{"studio", "join", token, "--share-with", "all"}
+	midJoinCopy, finishedCopy := testHome{t, t.TempDir()}, testHome{t, t.TempDir()}
+	interruptJoin(t, lost, token, &apiv1.Sharing{IsSharedWithAll: true})
+	require.NoError(t, os.CopyFS(midJoinCopy.path, os.DirFS(lost.path)))
 	lost.requireSuccess(join...)
-	require.NoError(t, os.CopyFS(copied.path, os.DirFS(lost.path)))
-	stopAgent := lost.startAgent("--data", t.TempDir())
-	coordinatortest.WaitUntil(t, "the agent has connected", func() bool {
-		return strings.Contains(lost.requireSuccess("studio", "status", "--json"), `"is_connected": true`)
-	})
-	stopAgent()
-	copied.requireFailure("has already joined with this token", join...)
+	require.NoError(t, os.CopyFS(finishedCopy.path, os.DirFS(lost.path)))
+	requireRefusals := func() {
+		for _, home := range []testHome{lost, midJoinCopy, finishedCopy} {
+			home.requireFailure("has already joined with this token", join...)
+		}
+	}
+	requireRefusals()
 
 	ctx, backupPath, restored := coordinatortest.NewContext(t), filepath.Join(t.TempDir(), "backup"), cluster.Nodes[0]
 	require.NoError(t, cluster.Admin.WriteBackup(ctx, backupPath))
@@ -39,11 +47,6 @@ func TestKnownBugCopyOfAHomeRepeatsItsJoinAfterARestoreOfTheCluster(t *testing.T
 	require.NoError(t, err)
 	cluster.StartNode(restored.Name)
 	administrator.requireSuccess("cluster", "status", "--wait", "2m")
-
-	var violation error
-	if _, err := copied.executeCommand(ctx, join...); err == nil {
-		requireEnrolledKey(t, lost.path)
-		violation = errors.New("the copy's join has succeeded, and the lost home's key is still valid")
-	}
-	knownbug.ExpectFailure(t, "repeated-join", violation)
+	requireRefusals()
+	requireEnrolledKey(t, lost.path)
 }

@@ -37,16 +37,17 @@ func TestJoinNamesOnlyTheStudiosThatAreNeitherMembersNorInvited(t *testing.T) {
 	token := administrator.requireSuccess("admin", "invite", "studio-a")
 	administrator.requireFailure("already belongs to admin", "studio", "join", token, "--share-with", "all")
 
+	interruptJoin(t, owner, token, &apiv1.Sharing{Studios: []string{"invited", "member", "memebr"}})
+	owner.requireFailure("still shares with invited,member,memebr", "studio", "join", token, "--share-with", "member")
 	warnings := owner.requireWarnings("studio", "join", token, "--share-with", "member,invited,memebr")
 	require.Contains(t, warnings, "Warning: --share-with names memebr, which is neither a member nor invited")
 	require.Equal(t, 1, strings.Count(warnings, "Warning"))
-	owner.requireFailure("still shares with invited,member,memebr", "studio", "join", token, "--share-with", "member")
 }
 
 func TestRepeatedJoinKeepsAWithdrawalThatTheCoordinatorLacks(t *testing.T) {
 	administrator, owner := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}, testHome{t, t.TempDir()}
 	join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all"}
-	owner.requireSuccess(join...)
+	interruptJoin(t, owner, join[2], &apiv1.Sharing{IsSharedWithAll: true})
 	credentials, err := pki.OpenCredentials(owner.path)
 	require.NoError(t, err)
 	require.NoError(t, credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = &apiv1.Sharing{} }))

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -16,7 +15,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
@@ -109,7 +107,6 @@ func TestCopyOfAHomeCannotRepeatItsJoinOnceTheAgentHasConnected(t *testing.T) {
 	join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all"}
 	lost.requireSuccess(join...)
 	require.NoError(t, os.CopyFS(copied.path, os.DirFS(lost.path)))
-	copied.requireSuccess(join...)
 	stopAgent := lost.startAgent("--data", t.TempDir())
 	coordinatortest.WaitUntil(t, "the agent has connected", func() bool {
 		// The session of a join can also bring the studio online.
@@ -225,14 +222,15 @@ func TestNewAuthorityAcceptsOnlyTheHomesOfTheRestoredConsortium(t *testing.T) {
 	testHome{t, related.Home}.requireSuccess(join...)
 }
 
-func TestKnownBugNewAuthorityAcceptsAnUnrelatedConsortiumWithoutAnOrigin(t *testing.T) {
-	owner := testHome{t, coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home}
-	token := startClusterWithNewAuthority(t).requireSuccess("admin", "invite", "studio-a")
-	var violation error
-	if _, err := owner.executeCommand(t.Context(), "studio", "join", token, "--share-with", "all", "--new-authority"); err == nil {
-		violation = errors.New("the home has joined an unrelated consortium")
-	}
-	knownbug.ExpectFailure(t, "unrelated-authority", violation)
+func TestNewAuthorityOfAnUnknownOriginNeedsConfirmation(t *testing.T) {
+	studio := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
+	owner, token := testHome{t, studio.Home}, startClusterWithNewAuthority(t).requireSuccess("admin", "invite", "studio-a")
+	join := []string{"studio", "join", token, "--share-with", "all", "--new-authority"}
+	owner.requireFailure("add --same-consortium", join...)
+	kept, err := pki.OpenCredentials(owner.path)
+	require.NoError(t, err)
+	require.Equal(t, studio.Credentials.GetAuthorityID(), kept.GetAuthorityID())
+	owner.requireSuccess(append(join, "--same-consortium")...)
 }
 
 func TestJoinWithANewAuthorityKeepsAStateDirectoryThatHasLostItsIdentity(t *testing.T) {
@@ -240,7 +238,9 @@ func TestJoinWithANewAuthorityKeepsAStateDirectoryThatHasLostItsIdentity(t *test
 	records, err := store.Open(vfs.Default, store.GetDirectory(owner.path), "studio-a in consortium first", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	require.NoError(t, records.Close())
-	owner.requireSuccess("studio", "join", administrator.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all", "--new-authority")
+	join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all", "--new-authority"}
+	owner.requireFailure("add --same-consortium", join...)
+	owner.requireSuccess(append(join, "--same-consortium")...)
 	credentials, err := pki.OpenCredentials(owner.path)
 	require.NoError(t, err)
 	require.Equal(t, "studio-a in consortium first", store.FormatOwner(credentials))

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
@@ -20,6 +21,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/nodepool"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
+
+// confirmationTimeout bounds the last call of a join, which has succeeded without it.
+const confirmationTimeout = 5 * time.Second
 
 // JoinRequest holds the parameters of Join.
 type JoinRequest struct {
@@ -30,6 +34,8 @@ type JoinRequest struct {
 	DataDirectory string
 	// AcceptsNewAuthority lets the token have another authority than the home, whose state it keeps.
 	AcceptsNewAuthority bool
+	// IsSameConsortium is the owner's statement that the new authority continues the home's consortium, where no origin shows it.
+	IsSameConsortium bool
 	// StoredConsortiumID is the consortium of the state that AcceptsNewAuthority keeps, or empty if the home has none.
 	StoredConsortiumID string
 	// PrepareHome, if set, runs after the enrollment and before the credentials are stored. Its error prevents that.
@@ -43,7 +49,7 @@ type JoinRequest struct {
 }
 
 // Join redeems an invitation and stores the studio's identity in its home. The private key is generated there and
-// is never sent. Join can be repeated with the same request after any interruption, and after success.
+// is never sent. Join can be repeated with the same request until FinishJoin.
 func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 	if request.Sharing == nil {
 		return nil, errors.New("sharing has no default: state with whom the studio shares its style")
@@ -86,6 +92,22 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 	return credentials, nil
 }
 
+// FinishJoin makes the token useless to the home and its copies, whose owner may believe that a repetition replaces the key.
+func FinishJoin(ctx context.Context, request JoinRequest, token *pki.Token, credentials *pki.Credentials) error {
+	config, err := token.GetClientTLS()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	pool := nodepool.New(config, request.Dial, func() []string { return token.Addresses })
+	defer pool.Close()
+	// This covers a copy from the middle of the join. After a failure, the agent's first connection does.
+	_, _ = nodepool.CallUnary(ctx, pool, apiv1connect.NewIdentityServiceClient, apiv1connect.IdentityServiceClient.Enroll,
+		&apiv1.EnrollRequest{PublicKey: credentials.GetIdentity().PublicKey, IsConfirmation: true})
+	return token.DiscardKey(request.Home)
+}
+
 // prepareProfile returns the home's profile with the request's data directory, and the home's public key if it has one.
 // It refuses a home that belongs to another identity.
 func prepareProfile(request JoinRequest, token *pki.Token) (profile pki.Profile, publicKey []byte, err error) {
@@ -124,8 +146,8 @@ func addProfileAdvice(cause error, home, studio string) error {
 		errors.Is(cause, jsonfile.ErrNewerFormat) || errors.Is(cause, os.ErrPermission) {
 		return cause
 	}
-	return fmt.Errorf("%w\nrepair that file with `sketchmix studio restore`, or move identity/credentials.pem away and repeat the join "+
-		"with the same token; add --new-authority if this home has ever joined with that flag", cause)
+	return fmt.Errorf("%w\nrepair that file with `sketchmix studio restore`, or move identity/credentials.pem away and join "+
+		"with a new invitation; add --new-authority if this home has ever joined with that flag", cause)
 }
 
 // enrollKey returns credentials without a home. consortiumID is that of the home's state, or empty.
@@ -144,15 +166,16 @@ func enrollKey(
 	if err != nil {
 		return nil, nil, err
 	}
-	var originUnixMs int64
-	if previous, err := pki.OpenCredentials(request.Home); err == nil && !token.HasAuthority(previous) {
-		originUnixMs = previous.GetOriginUnixMs()
-	}
-	pool := nodepool.New(config, request.Dial, func() []string { return token.Addresses })
 	enrollRequest := &apiv1.EnrollRequest{
-		PublicKey: publicKey, Sharing: request.Sharing, OriginUnixMs: originUnixMs,
+		PublicKey: publicKey, Sharing: request.Sharing, RequiresKnownOrigin: !request.IsSameConsortium,
 		RequiresRestoredCluster: request.AcceptsNewAuthority && consortiumID != "" && consortiumID != token.GetAuthorityID(),
 	}
+	if previous, err := pki.OpenCredentials(request.Home); err == nil && !token.HasAuthority(previous) {
+		enrollRequest.OriginUnixMs = previous.GetOriginUnixMs()
+	} else if err == nil && previous.GetConsortiumID() == consortiumID {
+		enrollRequest.RequiresKnownOrigin = false // An earlier join has checked it.
+	}
+	pool := nodepool.New(config, request.Dial, func() []string { return token.Addresses })
 	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.Enroll, enrollRequest)
 	if err != nil {
 		return nil, nil, err

@@ -19,6 +19,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
 )
 
 const (
@@ -111,10 +113,21 @@ func (t *Token) HasAuthority(credentials *Credentials) bool {
 // GetAuthorityID returns the Credentials.GetAuthorityID of the token's authority.
 func (t *Token) GetAuthorityID() string { return formatAuthorityID(t.authorityHash) }
 
+func (t *Token) getKeyPath(home string) string {
+	return filepath.Join(GetIdentityDirectory(home), fmt.Sprintf("enrollment-%x.pem", t.GetFingerprint()[:8]))
+}
+
+// DiscardKey empties the file of PrepareKey, so that neither home nor a later copy of it repeats the enrollment.
+func (t *Token) DiscardKey(home string) error { return atomicfile.WriteFile(t.getKeyPath(home), nil) }
+
 // PrepareKey returns the private key that the studio enrolls with this token. The key is stored in home before it
 // is returned, so that an interrupted enrollment can be repeated; every other token gets a new key.
 func (t *Token) PrepareKey(home string) (crypto.Signer, error) {
-	path := filepath.Join(GetIdentityDirectory(home), fmt.Sprintf("enrollment-%x.pem", t.GetFingerprint()[:8]))
+	path := t.getKeyPath(home)
+	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
+		return nil, errors.New("this home has already joined with this token, and keeps its key, tokens and workers; " +
+			"to replace them, as after the loss of a machine, ask the administrator for a new invitation")
+	}
 	keyPair, err := readKeyPair(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if keyPair, err = generateCertificate(newTemplate(RoleRenewal, t.Studio, 0), nil); err != nil {

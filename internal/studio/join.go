@@ -57,6 +57,9 @@ func Join(ctx context.Context, request JoinRequest) (credentials *pki.Credential
 		}
 		return err
 	})
+	if err == nil {
+		err = enrollment.FinishJoin(ctx, request.JoinRequest, token, credentials)
+	}
 	return credentials, sharing, err
 }
 

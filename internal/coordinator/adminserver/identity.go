@@ -32,6 +32,7 @@ func (s *Server) enrollStudio(
 		KeyFingerprint:        pki.HashPublicKey(request.GetPublicKey()),
 		Sharing:               request.GetSharing(),
 		UnixMs:                s.config.Proposer.GetClusterTime().UnixMilli(),
+		IsConfirmation:        request.GetIsConfirmation(),
 	}
 	if err := s.ReplicateRevocations(ctx); err != nil { // CheckInviter reads only the audit events.
 		return nil, err
@@ -41,7 +42,7 @@ func (s *Server) enrollStudio(
 		err := cmp.Or(machine.CheckInvitation(caller.Name, enroll), machine.CheckRepeatedEnrollment(caller.Name, enroll),
 			s.auditIndex.CheckInviter(machine, store, caller.Name))
 		if err == nil && request.GetRequiresRestoredCluster() {
-			return cmp.Or(machine.CheckRestored(store), state.CheckOrigin(store, request.GetOriginUnixMs()))
+			return cmp.Or(machine.CheckRestored(store), state.CheckOrigin(store, request.GetOriginUnixMs(), request.GetRequiresKnownOrigin()))
 		}
 		return err
 	})
@@ -51,6 +52,9 @@ func (s *Server) enrollStudio(
 	if _, err := s.proposeCommand(ctx,
 		&statepb.Command{Studio: caller.Name, Operation: &statepb.Command_Enroll{Enroll: enroll}}); err != nil {
 		return nil, err
+	}
+	if enroll.IsConfirmation {
+		return &apiv1.CertificateResponse{}, nil
 	}
 	response, err := s.certifyStudio(ctx, caller.Name, request.GetPublicKey())
 	if err == nil {

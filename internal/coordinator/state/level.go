@@ -36,7 +36,8 @@ func isLevel2Operation(command *statepb.Command) bool {
 // node or because level 3 ignores a field of it.
 func NeedsLevel4(command *statepb.Command) bool {
 	return command.GetCommitDecisions() != nil || command.GetAddDepositKeys() != nil || command.GetRecordDelivery() != nil ||
-		command.GetCreateMix().GetUsesDeposits() || command.GetRecordPin() != nil || command.GetAdvanceWitnesses() > 0
+		command.GetCreateMix().GetUsesDeposits() || command.GetRecordPin() != nil || command.GetAdvanceWitnesses() > 0 ||
+		command.GetEnroll().GetIsConfirmation()
 }
 
 // isRaisingLevel reports whether a RaiseLevel command has begun to index the mixes, and more of them must follow.

@@ -15,12 +15,17 @@ func ReadOriginUnixMs(store kv.Reader) (int64, error) {
 	return event.GetUnixMs(), err
 }
 
-// CheckOrigin refuses the home of a studio whose originUnixMs is that of another consortium. It accepts an unknown origin.
-func CheckOrigin(store kv.Reader, originUnixMs int64) error {
-	actualUnixMs, err := ReadOriginUnixMs(store)
-	if err != nil || originUnixMs == 0 || actualUnixMs == 0 || actualUnixMs == originUnixMs {
+// CheckOrigin refuses the home of a studio whose originUnixMs is that of another consortium, or if mustBeKnown, may be.
+func CheckOrigin(store kv.Reader, originUnixMs int64, mustBeKnown bool) error {
+	switch actualUnixMs, err := ReadOriginUnixMs(store); {
+	case err != nil:
 		return err
+	case originUnixMs != 0 && actualUnixMs != 0 && actualUnixMs != originUnixMs:
+		return apiv1.NewInvalidRequest("the token's consortium was not restored from a backup of this home's consortium: " +
+			"join with another --home")
+	case mustBeKnown && (originUnixMs == 0 || actualUnixMs == 0):
+		return apiv1.NewInvalidRequest("nothing shows that the token's consortium was restored from a backup of this home's consortium: " +
+			"add --same-consortium if its administrator confirms that, or else join with another --home")
 	}
-	return apiv1.NewInvalidRequest("the token's consortium was not restored from a backup of this home's consortium: " +
-		"join with another --home")
+	return nil
 }

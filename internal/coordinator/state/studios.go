@@ -73,12 +73,12 @@ func (m *Machine) CheckInvitation(studioID string, enrollment *statepb.Enroll) e
 	return nil
 }
 
-// CheckRepeatedEnrollment refuses the repetition of an enrollment whose key an agent has used. The caller may be a copy of a lost
+// CheckRepeatedEnrollment refuses the repetition of an enrollment that its home has finished. The caller may be a copy of a lost
 // home, whose owner expects a new key. It is no rule of Apply, where a repetition has no effect.
 func (m *Machine) CheckRepeatedEnrollment(studioID string, enrollment *statepb.Enroll) error {
-	if invited := m.studios[studioID]; invited.hasRedeemed(enrollment) && invited.Instance != 0 {
+	if invited := m.studios[studioID]; invited.hasRedeemed(enrollment) && (invited.IsJoinConfirmed || invited.Instance != 0) {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID,
-			"studio %q has already joined with this token, and its agent has connected; to replace its key, as after the loss of a "+
+			"studio %q has already joined with this token; to replace its key, as after the loss of a "+
 				"machine, ask the administrator for a new invitation", studioID)
 	}
 	return nil
@@ -86,8 +86,12 @@ func (m *Machine) CheckRepeatedEnrollment(studioID string, enrollment *statepb.E
 
 func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) error {
 	invited := t.studios[studioID]
-	if err := t.CheckInvitation(studioID, enrollment); err != nil || invited.hasRedeemed(enrollment) {
+	if err := t.CheckInvitation(studioID, enrollment); err != nil {
 		return err
+	} else if invited.hasRedeemed(enrollment) {
+		invited.IsJoinConfirmed = invited.IsJoinConfirmed || enrollment.IsConfirmation
+		t.markStudioDirty(invited)
+		return nil
 	}
 	if len(enrollment.KeyFingerprint) == 0 {
 		return apiv1.NewInvalidRequest("key_fingerprint is empty")
@@ -108,7 +112,7 @@ func (t *transaction) registerKey(invited *studio, fingerprint []byte) {
 	t.endDepositAccess(invited)
 	invited.Studio.KeyFingerprint, invited.Studio.IsRemoved = fingerprint, false
 	invited.RemovedKeyFingerprint, invited.StyleHolders = nil, nil
-	invited.Instance, invited.Studio.ProtocolVersion, invited.IsReported = 0, 0, false
+	invited.Instance, invited.Studio.ProtocolVersion, invited.IsReported, invited.IsJoinConfirmed = 0, 0, false, false
 	t.recordAuditEvent(&apiv1.AuditEvent{
 		Action: apiv1.AuditAction_AUDIT_ACTION_JOIN, Subject: studioID, KeyFingerprint: fingerprint,
 	})

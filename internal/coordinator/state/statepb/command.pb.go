@@ -1310,9 +1310,11 @@ type Enroll struct {
 	KeyFingerprint        []byte                 `protobuf:"bytes,2,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
 	Sharing               *v1.Sharing            `protobuf:"bytes,3,opt,name=sharing,proto3" json:"sharing,omitempty"`
 	// The median of the nodes' wall clocks, as the proposing node knows it.
-	UnixMs        int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnixMs int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// See EnrollRequest.is_confirmation. Feature level 4.
+	IsConfirmation bool `protobuf:"varint,5,opt,name=is_confirmation,json=isConfirmation,proto3" json:"is_confirmation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Enroll) Reset() {
@@ -1371,6 +1373,13 @@ func (x *Enroll) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *Enroll) GetIsConfirmation() bool {
+	if x != nil {
+		return x.IsConfirmation
+	}
+	return false
 }
 
 // RevokeStudio invalidates the studio's key and invitation. Its mixes wait for it to enroll again.
@@ -2043,12 +2052,13 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x16invitation_fingerprint\x18\x01 \x01(\fR\x15invitationFingerprint\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\x12&\n" +
 	"\freplaces_key\x18\x03 \x01(\bH\x00R\vreplacesKey\x88\x01\x01B\x0f\n" +
-	"\r_replaces_key\"\xb2\x01\n" +
+	"\r_replaces_key\"\xdb\x01\n" +
 	"\x06Enroll\x125\n" +
 	"\x16invitation_fingerprint\x18\x01 \x01(\fR\x15invitationFingerprint\x12'\n" +
 	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\x12/\n" +
 	"\asharing\x18\x03 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\x0e\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12'\n" +
+	"\x0fis_confirmation\x18\x05 \x01(\bR\x0eisConfirmation\"\x0e\n" +
 	"\fRevokeStudio\"C\n" +
 	"\fRemoveStudio\x123\n" +
 	"\x16is_requested_by_studio\x18\x01 \x01(\bR\x13isRequestedByStudio\"\x8b\x01\n" +

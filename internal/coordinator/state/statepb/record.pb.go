@@ -444,6 +444,8 @@ type StudioRecord struct {
 	// Its keys in the two sets of generation.Witnesses. Empty if a set lacks the studio.
 	OlderWitnessKey string `protobuf:"bytes,142,opt,name=older_witness_key,json=olderWitnessKey,proto3" json:"older_witness_key,omitempty"`
 	NewerWitnessKey string `protobuf:"bytes,143,opt,name=newer_witness_key,json=newerWitnessKey,proto3" json:"newer_witness_key,omitempty"`
+	// The home of the present key has finished its join. Feature level 4.
+	IsJoinConfirmed bool `protobuf:"varint,144,opt,name=is_join_confirmed,json=isJoinConfirmed,proto3" json:"is_join_confirmed,omitempty"`
 	// When its deposits are next checked for expiry. 0 if and only if it has none.
 	NextDepositSweepMs uint64 `protobuf:"varint,32,opt,name=next_deposit_sweep_ms,json=nextDepositSweepMs,proto3" json:"next_deposit_sweep_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -597,6 +599,13 @@ func (x *StudioRecord) GetNewerWitnessKey() string {
 		return x.NewerWitnessKey
 	}
 	return ""
+}
+
+func (x *StudioRecord) GetIsJoinConfirmed() bool {
+	if x != nil {
+		return x.IsJoinConfirmed
+	}
+	return false
 }
 
 func (x *StudioRecord) GetNextDepositSweepMs() uint64 {
@@ -1330,7 +1339,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xcc\x06\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xf9\x06\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1351,7 +1360,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"isReported\x127\n" +
 	"\x03pin\x18\x8d\x01 \x01(\v2$.sketchmix.state.v1.PinnedGenerationR\x03pin\x12+\n" +
 	"\x11older_witness_key\x18\x8e\x01 \x01(\tR\x0folderWitnessKey\x12+\n" +
-	"\x11newer_witness_key\x18\x8f\x01 \x01(\tR\x0fnewerWitnessKey\x121\n" +
+	"\x11newer_witness_key\x18\x8f\x01 \x01(\tR\x0fnewerWitnessKey\x12+\n" +
+	"\x11is_join_confirmed\x18\x90\x01 \x01(\bR\x0fisJoinConfirmed\x121\n" +
 	"\x15next_deposit_sweep_ms\x18  \x01(\x04R\x12nextDepositSweepMsJ\x06\b\x8c\x01\x10\x8d\x01\"\x94\x05\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +

@@ -159,6 +159,7 @@ func (m *StudioRecord) CloneVT() *StudioRecord {
 	r.Pin = m.Pin.CloneVT()
 	r.OlderWitnessKey = m.OlderWitnessKey
 	r.NewerWitnessKey = m.NewerWitnessKey
+	r.IsJoinConfirmed = m.IsJoinConfirmed
 	r.NextDepositSweepMs = m.NextDepositSweepMs
 	if rhs := m.RedeemedFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -787,6 +788,18 @@ func (m *StudioRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsJoinConfirmed {
+		i--
+		if m.IsJoinConfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.NewerWitnessKey) > 0 {
 		i -= len(m.NewerWitnessKey)
@@ -1757,6 +1770,9 @@ func (m *StudioRecord) SizeVT() (n int) {
 	l = len(m.NewerWitnessKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsJoinConfirmed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3377,6 +3393,26 @@ func (m *StudioRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NewerWitnessKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 144:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsJoinConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsJoinConfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6328,6 +6364,26 @@ func (m *StudioRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NewerWitnessKey = stringValue
 			iNdEx = postIndex
+		case 144:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsJoinConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsJoinConfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
