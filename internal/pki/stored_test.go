@@ -47,3 +47,21 @@ func TestStoredRevocationForksVersion1AreAllEnforced(t *testing.T) {
 		require.ErrorIs(t, list.CheckIdentity(Identity{Role: RoleMonitor, Name: name, KeyFingerprint: []byte("key")}), expected, name)
 	}
 }
+
+func TestStoredPinVersion1ProvesItsGeneration(t *testing.T) {
+	directories, err := filepath.Glob("../compatibility/upgrade/testdata/generation/*/identity")
+	require.NoError(t, err)
+	require.NotEmpty(t, directories)
+	for _, directory := range directories {
+		encoded, err := os.ReadFile(filepath.Join(directory, "authority.der"))
+		require.NoError(t, err)
+		holder := new(Credentials)
+		holder.authority, err = x509.ParseCertificate(encoded)
+		require.NoError(t, err)
+		stored, isValid := holder.readPin(filepath.Join(directory, PinFile))
+		require.True(t, isValid)
+		require.True(t, stored.isWitness)
+		require.Equal(t, "node-2", stored.signer.Name)
+		require.Positive(t, stored.Generation.Epoch)
+	}
+}

@@ -3,19 +3,15 @@
 package upgrade
 
 import (
-	"archive/zip"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
-	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
 )
 
@@ -77,18 +73,7 @@ func TestAcceptedPlansOfAKilledNodeBecomeASeal(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, directories)
 	for _, directory := range directories {
-		archive, err := zip.OpenReader(filepath.Join(directory, "state.zip"))
-		require.NoError(t, err)
-		options := storage.Options{
-			FS: vfs.Default, Directory: t.TempDir(), SegmentBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
-			OnBackgroundError: func(err error) { t.Error(err) },
-		}
-		require.NoError(t, os.CopyFS(options.Directory, archive))
-		require.NoError(t, archive.Close())
-		disk, err := storage.Open(options, "node-1", server.NewStateMachine())
-		require.NoError(t, err)
-		state := disk.GetState()
-		require.NoError(t, disk.Close())
+		state := openArchivedDisk(t, filepath.Join(directory, "state.zip"), server.NewStateMachine()).GetState()
 		require.True(t, state.Seal.IsLapsed)
 		require.Equal(t, []map[string]uint64{{"node-1": 1, "node-2": 2}}, state.Seal.VoterSets)
 		require.Greater(t, state.Seal.Epoch, protocol.BuildLapsedSeal(state.Last.Term).Epoch)

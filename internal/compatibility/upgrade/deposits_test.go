@@ -22,13 +22,9 @@ import (
 
 var depositCommitFlag = flag.String("new-deposit-fixture", "", "write testdata/deposits/`COMMIT`.zip and .json with that commit's build")
 
-func TestWriteNewDepositFixture(t *testing.T) {
-	if *depositCommitFlag == "" {
-		t.Skip("needs -new-deposit-fixture")
-	}
-	binary, path := buildCommit(t, *depositCommitFlag), filepath.Join("testdata", "deposits", *depositCommitFlag)
-	c, ctx := initCluster(t, binary, 1), coordinatortest.NewContext(t)
-	c.restartNodes(binary, c.nodes...)
+// createDepositMix builds mix 1 from a deposit of each studio of cohortIDs, and returns its requester.
+func (c *cluster) createDepositMix(newObserver func(id string) client.Observer) *client.Client {
+	t, ctx := c.t, coordinatortest.NewContext(c.t)
 	definition, err := loadmodel.NewModel(400)
 	require.NoError(t, err)
 	definition.Manifest.Phases[0].RoundCount = 1
@@ -41,7 +37,7 @@ func TestWriteNewDepositFixture(t *testing.T) {
 	keys := []*apiv1.DepositKey{{Requester: cohortIDs[0], HeadKeyId: apiv1.ComputeHeadKeyID(request.GetHeadKey()), WrappedKey: []byte("key")}}
 	var clients []*client.Client
 	for index, id := range cohortIDs {
-		studio, delta := c.startClient(id, nil), loadmodel.GenerateDelta(layout, 0, uint64(index))
+		studio, delta := c.startClient(id, newObserver(id)), loadmodel.GenerateDelta(layout, 0, uint64(index))
 		point, err := studio.GetCommitPoint(ctx, nil)
 		require.NoError(t, err)
 		point, err = studio.CommitDecisions(ctx, point, &apiv1.CommitDecisionsRequest{Ids: []uint64{7, 8}})
@@ -53,6 +49,17 @@ func TestWriteNewDepositFixture(t *testing.T) {
 	}
 	_, err = clients[0].CreateMix(ctx, request)
 	require.NoError(t, err)
+	return clients[0]
+}
+
+func TestWriteNewDepositFixture(t *testing.T) {
+	if *depositCommitFlag == "" {
+		t.Skip("needs -new-deposit-fixture")
+	}
+	binary, path := buildCommit(t, *depositCommitFlag), filepath.Join("testdata", "deposits", *depositCommitFlag)
+	c := initCluster(t, binary, 1)
+	c.restartNodes(binary, c.nodes...)
+	c.createDepositMix(func(string) client.Observer { return nil })
 	encoded, err := json.Marshal(c.listVersionHashes())
 	require.NoError(t, err)
 	c.processes["node-1"].Kill()
