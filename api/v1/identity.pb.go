@@ -32,8 +32,9 @@ type EnrollRequest struct {
 	// The origin of those mixes' consortium, from the studio's previous certificate, or 0. It is the time of the first audit event. A
 	// cluster with another known origin refuses the request, and keeps the invitation.
 	OriginUnixMs int64 `protobuf:"varint,4,opt,name=origin_unix_ms,json=originUnixMs,proto3" json:"origin_unix_ms,omitempty"`
-	// With requires_restored_cluster: an unknown origin of either side is refused too.
-	RequiresKnownOrigin bool `protobuf:"varint,5,opt,name=requires_known_origin,json=requiresKnownOrigin,proto3" json:"requires_known_origin,omitempty"`
+	// With requires_restored_cluster: an unknown origin of either side is refused too, unless the studio has joined with previous_key_fingerprint.
+	RequiresKnownOrigin    bool   `protobuf:"varint,5,opt,name=requires_known_origin,json=requiresKnownOrigin,proto3" json:"requires_known_origin,omitempty"`
+	PreviousKeyFingerprint []byte `protobuf:"bytes,7,opt,name=previous_key_fingerprint,json=previousKeyFingerprint,proto3" json:"previous_key_fingerprint,omitempty"`
 	// The home has finished the join, so the cluster refuses every later repetition. It is refused below feature level 4.
 	IsConfirmation bool `protobuf:"varint,6,opt,name=is_confirmation,json=isConfirmation,proto3" json:"is_confirmation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -103,6 +104,13 @@ func (x *EnrollRequest) GetRequiresKnownOrigin() bool {
 		return x.RequiresKnownOrigin
 	}
 	return false
+}
+
+func (x *EnrollRequest) GetPreviousKeyFingerprint() []byte {
+	if x != nil {
+		return x.PreviousKeyFingerprint
+	}
+	return nil
 }
 
 func (x *EnrollRequest) GetIsConfirmation() bool {
@@ -233,14 +241,15 @@ var File_api_v1_identity_proto protoreflect.FileDescriptor
 
 const file_api_v1_identity_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/identity.proto\x12\fsketchmix.v1\x1a\x13api/v1/studio.proto\"\x9e\x02\n" +
+	"\x15api/v1/identity.proto\x12\fsketchmix.v1\x1a\x13api/v1/studio.proto\"\xd8\x02\n" +
 	"\rEnrollRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12:\n" +
 	"\x19requires_restored_cluster\x18\x03 \x01(\bR\x17requiresRestoredCluster\x12$\n" +
 	"\x0eorigin_unix_ms\x18\x04 \x01(\x03R\foriginUnixMs\x122\n" +
-	"\x15requires_known_origin\x18\x05 \x01(\bR\x13requiresKnownOrigin\x12'\n" +
+	"\x15requires_known_origin\x18\x05 \x01(\bR\x13requiresKnownOrigin\x128\n" +
+	"\x18previous_key_fingerprint\x18\a \x01(\fR\x16previousKeyFingerprint\x12'\n" +
 	"\x0fis_confirmation\x18\x06 \x01(\bR\x0eisConfirmation\"\x19\n" +
 	"\x17RenewCertificateRequest\"\xdc\x01\n" +
 	"\x13CertificateResponse\x12\x14\n" +

@@ -200,8 +200,9 @@ func TestJoinKeepsTheRestrictionsOfHomeAndCoordinator(t *testing.T) {
 			owner.requireFailure("credentials.pem away", join...)
 			require.NoError(t, os.Remove(filepath.Join(directory, "credentials.pem")))
 		}
-		for range 2 {
-			require.Regexp(t, `^Style kept is still shared with all.\nJoined as \w+, sharing with b\.`, owner.requireSuccess(join...))
+		if !isProfileLost {
+			interruptJoin(t, owner, join[2], &apiv1.Sharing{Studios: []string{"b"}})
 		}
+		require.Regexp(t, `^Style kept is still shared with all.\nJoined as \w+, sharing with b\.`, owner.requireSuccess(join...))
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
@@ -152,7 +153,7 @@ func TestJoinInADiskImageEndsTheLostMachinesAccessInEveryOrder(t *testing.T) {
 			for step := range strings.SplitSeq(order, ",") {
 				if step == "join" {
 					require.Contains(t, copied.requireWarnings(join...), "tokens and workers have ended")
-					require.NotContains(t, copied.requireWarnings(join...), "have ended")
+					copied.requireFailure("has already joined with this token", join...)
 				} else {
 					_, err := backup.RestoreArchive(bytes.NewReader(archive.Bytes()), copied.path)
 					require.NoError(t, err)
@@ -210,8 +211,9 @@ func replaceAuthority(t *testing.T, cluster *coordinatortest.Cluster) testHome {
 }
 
 func TestNewAuthorityAcceptsOnlyTheHomesOfTheRestoredConsortium(t *testing.T) {
-	unrelated := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a")
-	cluster := coordinatortest.StartCluster(t, 1)
+	models := gan.ListDefinitions() // Their audit events can precede the first tick.
+	unrelated := coordinatortest.StartCluster(t, 1, models...).EnrollStudio("studio-a")
+	cluster := coordinatortest.StartCluster(t, 1, models...)
 	related := cluster.EnrollStudio("studio-a")
 	token := replaceAuthority(t, cluster).requireSuccess("admin", "invite", "studio-a", "--replace")
 	join := []string{"studio", "join", token, "--share-with", "all", "--new-authority"}
@@ -220,6 +222,19 @@ func TestNewAuthorityAcceptsOnlyTheHomesOfTheRestoredConsortium(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, unrelated.Credentials.GetAuthorityID(), kept.GetAuthorityID())
 	testHome{t, related.Home}.requireSuccess(join...)
+}
+
+func TestNewAuthorityAcceptsAKnownKeyWithoutAnOrigin(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	studio := cluster.EnrollStudio("studio-a")
+	node, err := pki.OpenCredentials(cluster.GetHome("node-1"))
+	require.NoError(t, err)
+	chain, err := node.IssueStudio("studio-a", studio.Credentials.GetIdentity().PublicKey, pki.StudioLifetime, 0)
+	require.NoError(t, err)
+	require.NoError(t, studio.Credentials.InstallCertificate(chain))
+	require.Zero(t, studio.Credentials.GetOriginUnixMs())
+	token := replaceAuthority(t, cluster).requireSuccess("admin", "invite", "studio-a", "--replace")
+	testHome{t, studio.Home}.requireSuccess("studio", "join", token, "--share-with", "all", "--new-authority")
 }
 
 func TestNewAuthorityOfAnUnknownOriginNeedsConfirmation(t *testing.T) {

@@ -171,7 +171,7 @@ func enrollKey(
 		RequiresRestoredCluster: request.AcceptsNewAuthority && consortiumID != "" && consortiumID != token.GetAuthorityID(),
 	}
 	if previous, err := pki.OpenCredentials(request.Home); err == nil && !token.HasAuthority(previous) {
-		enrollRequest.OriginUnixMs = previous.GetOriginUnixMs()
+		enrollRequest.OriginUnixMs, enrollRequest.PreviousKeyFingerprint = previous.GetOriginUnixMs(), previous.GetIdentity().KeyFingerprint
 	} else if err == nil && previous.GetConsortiumID() == consortiumID {
 		enrollRequest.RequiresKnownOrigin = false // An earlier join has checked it.
 	}

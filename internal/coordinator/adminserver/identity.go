@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -42,7 +43,12 @@ func (s *Server) enrollStudio(
 		err := cmp.Or(machine.CheckInvitation(caller.Name, enroll), machine.CheckRepeatedEnrollment(caller.Name, enroll),
 			s.auditIndex.CheckInviter(machine, store, caller.Name))
 		if err == nil && request.GetRequiresRestoredCluster() {
-			return cmp.Or(machine.CheckRestored(store), state.CheckOrigin(store, request.GetOriginUnixMs(), request.GetRequiresKnownOrigin()))
+			roster, err := s.auditIndex.GetRoster(machine, store)
+			isKeyKnown := slices.ContainsFunc(roster.GetHistories()[caller.Name].GetKeyFingerprints(), func(fingerprint []byte) bool {
+				return bytes.Equal(fingerprint, request.GetPreviousKeyFingerprint())
+			})
+			return cmp.Or(err, machine.CheckRestored(store),
+				state.CheckOrigin(store, request.GetOriginUnixMs(), request.GetRequiresKnownOrigin() && !isKeyKnown))
 		}
 		return err
 	})

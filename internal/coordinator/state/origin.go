@@ -5,14 +5,17 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 )
 
-// ReadOriginUnixMs returns the time of the consortium's first audit event, which every later backup holds. It returns 0 if that time
-// is unknown, as after the restore of a backup without events.
+// ReadOriginUnixMs returns the time of the consortium's first audit event after its first tick, which every later backup holds. It
+// returns 0 if that time is unknown, as after the restore of a backup without events.
 func ReadOriginUnixMs(store kv.Reader) (int64, error) {
-	event, err := readRecord[apiv1.AuditEvent](store, newKey(auditEventPrefix, 1))
-	if event.GetAction() == apiv1.AuditAction_AUDIT_ACTION_RESTORE {
-		return 0, err
+	for number := uint64(1); ; number++ {
+		event, err := readRecord[apiv1.AuditEvent](store, newKey(auditEventPrefix, number))
+		if event == nil || event.Action == apiv1.AuditAction_AUDIT_ACTION_RESTORE {
+			return 0, err
+		} else if event.UnixMs != 0 {
+			return event.UnixMs, nil
+		}
 	}
-	return event.GetUnixMs(), err
 }
 
 // CheckOrigin refuses the home of a studio whose originUnixMs is that of another consortium, or if mustBeKnown, may be.
