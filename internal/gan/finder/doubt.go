@@ -21,13 +21,13 @@ func measureUncertainty(logits plane.Plane) float32 {
 func (f *Finder) DescribeDoubt(photo []uint8) string {
 	channels := plane.DecodeBytes(photo, int(math.Sqrt(float64(len(photo)/3))))
 	reduced := resizePhoto(channels)
-	logits, isMotifSized := f.findReducedLogits(channels, reduced)
+	logits, mayBeMotif := f.findReducedLogits(channels, reduced)
 	mask := RemoveFragments(logits.SelectAbove(0))
 	switch {
 	case isRectangleInMargin(reduced, mask):
 		return "the garment is drawn as a rectangle; if the photo has a plain margin around its picture, crop that margin"
-	case isMotifSized:
-		return "the photo is taken as a small garment in a picture with a plain margin, and may be a rectangular garment with a motif"
+	case mayBeMotif:
+		return "the photo is taken as a picture with a plain margin, and may be a rectangular garment with a motif"
 	case hasHead(reduced, mask):
 		return "the outline seems to include a person or a hanger"
 	case measureUncertainty(logits) > maxCertainUncertainty:

@@ -110,11 +110,11 @@ func (f *Finder) FindLogits(photo []plane.Plane) plane.Plane {
 }
 
 // findReducedLogits is FindLogits at Size pixels. searchPicture documents its arguments and results.
-func (f *Finder) findReducedLogits(photo, reduced []plane.Plane) (logits plane.Plane, isMotifSized bool) {
+func (f *Finder) findReducedLogits(photo, reduced []plane.Plane) (logits plane.Plane, mayBeMotif bool) {
 	logits = f.locateGarment(reduced)
 	if f.searchesPictures {
-		if found, isFound, isMotifSized := f.searchPicture(photo, reduced, logits); isFound {
-			return found, isMotifSized
+		if found, isFound, mayBeMotif := f.searchPicture(photo, reduced, logits); isFound {
+			return found, mayBeMotif
 		}
 	}
 	return logits, false

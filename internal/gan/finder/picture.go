@@ -20,8 +20,11 @@ const (
 	minLeakShare = 0.2
 	// minBackdropDeviation is the least standard deviation of the luminance along a photographed backdrop. A drawn scarf has none.
 	minBackdropDeviation = 1.0 / 255
-	// The object in a picture covers at least minObjectShare of it, and has at most maxObjectUncertainty.
-	minObjectShare, maxObjectUncertainty = 0.04, 0.8
+	// A garment covers at least minObjectShare of its picture and at most maxObjectLeakShare of the border. Prints, and the garments
+	// that the network invents in a rectangular fabric, nearly always exceed maxObjectUncertainty.
+	minObjectShare, maxObjectLeakShare, maxObjectUncertainty = 0.04, 0.37, 0.36
+	// An object that fills minPanelShare of its bounding box may be a rectangular print.
+	minPanelShare = 0.84
 )
 
 // WithPictureSearch returns a finder with the weights of f that removes more kinds of margins. The generators of the -v2 models
@@ -83,8 +86,8 @@ func measureCoverage(logits, region plane.Plane) float32 {
 }
 
 // searchPicture returns the logits of the garment in a picture whose edge the given logits follow. photo may have any size, and
-// reduced and both logits have Size pixels. isMotifSized reports that the garment is as small as a motif on a rectangular garment.
-func (f *Finder) searchPicture(photo, reduced []plane.Plane, logits plane.Plane) (found plane.Plane, isFound, isMotifSized bool) {
+// reduced and both logits have Size pixels. mayBeMotif reports that the garment may also be a motif on a rectangular garment.
+func (f *Finder) searchPicture(photo, reduced []plane.Plane, logits plane.Plane) (found plane.Plane, isFound, mayBeMotif bool) {
 	picture, hasPicture := trimPlainLines(reduced)
 	if !hasPicture {
 		return found, false, false
@@ -107,9 +110,9 @@ func (f *Finder) searchPicture(photo, reduced []plane.Plane, logits plane.Plane)
 	enlargedInside, enlargedBorder := selectRoundedRectangle(image.Rectangle{padding, image.Pt(Size, Size).Sub(padding)})
 	enlargedLogits := f.computeLogits(padWithBorderMedian(enlarged, enlargedInside, enlargedBorder), enlargedBorder)
 	mask := enlargedLogits.SelectAbove(0).KeepLargeComponents(minComponentRatio)
-	share := measureCoverage(mask, enlargedInside)
-	if share < minObjectShare || averageValues(mask, mask.FindBounds()) >= maxBoundsShare ||
-		measureCoverage(mask, enlargedBorder) > leakShare/2 || measureUncertainty(enlargedLogits) > maxObjectUncertainty {
+	share, boundsShare := measureCoverage(mask, enlargedInside), averageValues(mask, mask.FindBounds())
+	if share < minObjectShare || boundsShare >= maxBoundsShare ||
+		measureCoverage(mask, enlargedBorder) > min(leakShare/2, maxObjectLeakShare) || measureUncertainty(enlargedLogits) > maxObjectUncertainty {
 		return found, false, false
 	}
 	return plane.Generate(Size, Size, func(x, y int) float32 {
@@ -117,5 +120,5 @@ func (f *Finder) searchPicture(photo, reduced []plane.Plane, logits plane.Plane)
 			return -2 * uncertainLogit
 		}
 		return enlargedLogits.SampleBilinear((float32(x)+0.5-centerX)*zoom+Size/2-0.5, (float32(y)+0.5-centerY)*zoom+Size/2-0.5)
-	}), true, share < minGarmentShare
+	}), true, share < minGarmentShare || boundsShare >= minPanelShare
 }
