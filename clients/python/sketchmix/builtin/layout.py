@@ -1,9 +1,13 @@
 """The planes of internal/gan/layout, which give each pixel's position in its garment."""
 
+import math
+
 import torch
 from torch import Tensor
 
 from sketchmix.builtin.plane import compute_distances, encode_bytes
+
+PERIOD_COUNTS_BY_PLANE: list[list[float]] = [[1, 2, 4], [1.5, 3, 6], [1, 2, 4], [1, 2], [2, 4], []]
 
 
 def locate_pixels(indexes: Tensor, start: Tensor, end: Tensor) -> Tensor:
@@ -36,3 +40,11 @@ def append_planes(prepared: Tensor) -> Tensor:
         (1 - 4 * (phase - phase.round()).abs()).float() * mask,
     ]
     return torch.cat([prepared, encode_bytes((1 + torch.stack([signed.expand(size, size) for signed in planes])) / 2)])
+
+
+def compute_position_features(planes: Tensor) -> Tensor:
+    """Returns each plane of a batch, from -1 to 1, at one pixel per block, with its sine and cosine in several octaves."""
+    features = []
+    for values, counts in zip(planes[..., ::2, ::2].double().unbind(1), PERIOD_COUNTS_BY_PLANE, strict=True):
+        features += [3 * values] + [wave(math.pi * count * values) for count in counts for wave in (torch.sin, torch.cos)]
+    return torch.stack(features, 1).float()

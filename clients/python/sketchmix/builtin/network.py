@@ -11,12 +11,13 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from sketchmix.builtin.layout import compute_position_features
 from sketchmix.builtin.pcg import PCG
 from sketchmix.builtin.plane import compress_values
 
 Weights = dict[str, Tensor]
 
-LEAKY_SLOPE, BIAS_SCALE = 0.2, 0.2
+LEAKY_SLOPE, BIAS_SCALE, POSITION_SCALE = 0.2, 0.2, 0.2
 TONE_CHANNEL_COUNT = 3
 # The frequencies along x and y in cycles per pixel, and the phases, of the contrast filters.
 GABOR_WAVES = [
@@ -44,12 +45,15 @@ def apply_activation(inputs: Tensor) -> Tensor:
 
 def compute_features(weights: Weights, photos: Tensor) -> Tensor:
     """Returns one vector per 2x2 pixels, from a U-Net whose layers are named body.INDEX_ROLE."""
-    layers = [name.removesuffix(".weight").split("_") for name in select_weights(weights, "body.") if name.endswith(".weight")]
+    layers = [name.removesuffix(".bias").split("_") for name in select_weights(weights, "body.") if name.endswith(".bias")]
     features, skips = photos, []
     for index, role in sorted((int(index), role) for index, role in layers):
         if role == "down":
             skips.append(features)
         output = apply_layer(weights, f"body.{index}_{role}", features, 2 if role in ("input", "down") else 1)
+        if role == "input" and "body.position.weight" in weights:
+            kernel = weights["body.position.weight"].permute(3, 2, 0, 1)
+            output = output + POSITION_SCALE * functional.conv2d(compute_position_features(photos[:, 4:]), kernel)
         if role == "up":
             features = skips.pop() + 0.5 * functional.interpolate(output, scale_factor=2)
         elif role == "block":

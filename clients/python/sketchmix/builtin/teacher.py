@@ -1,25 +1,15 @@
 """Draws with the teacher of a color model, as internal/gan/teacher does."""
 
-import math
-
 import torch
 from torch import Tensor
 
 from sketchmix.builtin.finder import NEUTRAL_VALUE
+from sketchmix.builtin.layout import compute_position_features
 from sketchmix.builtin.network import Weights, apply_deep_unet, apply_layer, split_into_blocks
 from sketchmix.builtin.pcg import PCG
 
 NOISE_COUNT, BYTE_DEVIATION = 4, 73.9
 CHANNEL_OFFSETS, CHANNEL_SCALES = [0] + [NEUTRAL_VALUE] * 3, [1.5 / 255, 3 / 127, 1 / 127, 2 / 127]
-PERIOD_COUNTS_BY_PLANE: list[list[float]] = [[1, 2, 4], [1.5, 3, 6], [1, 2, 4], [1, 2], [2, 4], []]
-
-
-def compute_position_features(planes: Tensor) -> Tensor:
-    """Returns each layout plane at one pixel per block, with its sine and cosine in several octaves."""
-    features = []
-    for values, counts in zip(planes[:, ::2, ::2].double() / 128 - 1, PERIOD_COUNTS_BY_PLANE, strict=True):
-        features += [3 * values] + [wave(math.pi * count * values) for count in counts for wave in (torch.sin, torch.cos)]
-    return torch.stack(features).float()
 
 
 def generate_ink(weights: Weights, prepared: Tensor, seed: int) -> Tensor:
@@ -32,5 +22,7 @@ def generate_ink(weights: Weights, prepared: Tensor, seed: int) -> Tensor:
     noise_bytes = [list(random.generate_uint64().to_bytes(8, "little")[:NOISE_COUNT]) for _ in range(int((mask > 0).sum()))]
     noise[mask > 0] = (torch.tensor(noise_bytes).view(-1, NOISE_COUNT) - 127.5) * (0.3 / BYTE_DEVIATION)
     texture = torch.cat([noise, tile[(indexes + top) % len(tile)][:, (indexes + left) % len(tile)]], 2).permute(2, 0, 1) * mask
-    offsets = apply_layer(weights, "position", compute_position_features(prepared[4:])[None]) if len(prepared) > 4 else 0
+    offsets = (
+        apply_layer(weights, "position", compute_position_features(prepared[None, 4:] / 128 - 1)) if len(prepared) > 4 else 0
+    )
     return apply_deep_unet(weights, torch.cat([blocks, texture[None]], 1), offsets=offsets)[0, 0]
