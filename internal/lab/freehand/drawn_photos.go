@@ -112,16 +112,20 @@ func (c *compositor) samplePrint() plane.Plane {
 	})
 }
 
-// sampleShading returns the factor by which folds, the weave and uneven light change a fabric's color.
+// sampleShading returns the factor by which folds, wrinkles, the weave and uneven light change a fabric's color.
 func (c *compositor) sampleShading() plane.Plane {
 	light, drape := sampleField(c.random, renderSize, renderSize, 4), sampleField(c.random, renderSize, renderSize, 5)
 	creases, weave := sampleField(c.random, renderSize, renderSize, 9), sampleField(c.random, renderSize, renderSize, 200)
 	foldDepth, weaveDepth, sharpness := c.sampleUniform(0.05, 0.3), c.sampleUniform(0, 0.03), c.sampleUniform(3, 12)
+	wrinkles, wrinkleDepth := sampleField(c.random, renderSize, renderSize, 20+c.random.IntN(60)), c.sampleUniform(0, 0.04)
+	checkDepth, checkPeriod := max(0, c.sampleUniform(-1.2, 0.3)), 4+c.random.IntN(8)
 	return plane.Generate(renderSize, renderSize, func(x, y int) float32 {
 		// A fold is a highlight beside a shadow, along a zero of the field.
 		distance := sharpness * creases.GetPixel(x, y/3+renderSize/3)
 		fold := 2 * distance / (1 + distance*distance) * plane.Clamp(drape.GetPixel(x, y)+0.4, 0, 1)
-		return 1 + 0.05*light.GetPixel(x, y) + foldDepth*fold + weaveDepth*weave.GetPixel(x, y)
+		check := plane.ConvertBool(2*(x%checkPeriod) < checkPeriod) - plane.ConvertBool(2*(y%checkPeriod) < checkPeriod)
+		return 1 + 0.05*light.GetPixel(x, y) + foldDepth*fold + wrinkleDepth*wrinkles.GetPixel(x, y) +
+			weaveDepth*weave.GetPixel(x, y) + checkDepth*check
 	})
 }
 

@@ -45,7 +45,8 @@ type Config struct {
 	Executors           consortium.Executors
 	// KilledWorkerFraction of the worker processes are killed during the timed part, and never return.
 	KilledWorkerFraction float64
-	// IsCold and TrainingCacheDirectory are as in consortium.Config.
+	// IsCold, AgentArguments and TrainingCacheDirectory are as in consortium.Config.
+	AgentArguments         []string
 	IsCold                 bool
 	TrainingCacheDirectory string
 	// Timeout bounds the setup and the timed part together.
@@ -161,7 +162,7 @@ func (s *Simulation) runProcesses(ctx context.Context, stateDirectory string, fa
 		StateDirectory: stateDirectory, LogDirectory: s.logDirectory,
 		DataDirectory: s.config.DataDirectory, SyntheticDeltaBytes: s.config.SyntheticDeltaBytes, OnFailure: fail,
 		Executors: s.config.Executors, Model: s.config.Model, DrawnImageSize: s.imageSize,
-		IsCold: s.config.IsCold, TrainingCacheDirectory: s.config.TrainingCacheDirectory,
+		IsCold: s.config.IsCold, AgentArguments: s.config.AgentArguments, TrainingCacheDirectory: s.config.TrainingCacheDirectory,
 	})
 	if err != nil {
 		return fmt.Errorf("setup: %w", err)

@@ -23,9 +23,9 @@ const filePollInterval = 20 * time.Millisecond
 
 // Options holds the simulation flags of `studio run`. The zero value changes nothing.
 type Options struct {
-	ComputeSlowdown                  float64
-	SharesSlots, IsSynthetic, IsCold bool
-	DrawnData, StallFile, SetupFile  string
+	ComputeSlowdown                                    float64
+	SharesSlots, IsSynthetic, IsCold, HasShortTraining bool
+	DrawnData, StallFile, SetupFile                    string
 }
 
 // AddFlags adds the options as hidden flags.
@@ -43,6 +43,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	own.StringVar(&o.StallFile, "stall-file", "", "simulation: start no task while this `file` exists")
 	own.StringVar(&o.SetupFile, "setup-file", "", "simulation: tasks have no slowdown while this `file` exists")
 	own.BoolVar(&o.IsCold, "cold", false, "simulation: train no deposit while --setup-file exists")
+	own.BoolVar(&o.HasShortTraining, "short-training", false, "demo: shorten the one-time training")
 	own.VisitAll(func(flag *pflag.Flag) { flag.Hidden = true })
 	flags.AddFlagSet(own)
 }
@@ -56,6 +57,9 @@ func (o Options) Configure(config *studio.Config) (err error) {
 		config.Data, config.NewCodec = styles.RenderedSource{}, simdata.NewLoadCodec
 	} else if o.DrawnData != "" {
 		config.Data, err = simdata.ParseDrawnData(o.DrawnData)
+	}
+	if o.HasShortTraining {
+		config.Models = listShortModels()
 	}
 	config.ConfigureCompute = func(engine *compute.Config) {
 		if engine.SharesSlots = o.SharesSlots; o.IsSynthetic {

@@ -48,6 +48,8 @@ type Config struct {
 	Executors           Executors
 	// IsCold ends the setup before the agents train their deposits.
 	IsCold bool
+	// AgentArguments are added to the command line of each agent.
+	AgentArguments []string
 	// TrainingCacheDirectory, if set, keeps the one-time training of each data set for other studios and later runs.
 	TrainingCacheDirectory string
 	// OnFailure is called when a process exits unexpectedly.

@@ -96,6 +96,7 @@ func (c *Consortium) startAgent(networkCtx context.Context, studio *Studio) erro
 	default:
 		arguments = append(arguments, "--drawn-data", drawnData)
 	}
+	arguments = append(arguments, c.config.AgentArguments...)
 	if c.config.Model != "" {
 		arguments = append(arguments, "--models", c.config.Model)
 	}

@@ -110,6 +110,7 @@ func Serve(ctx context.Context, config Config, isQuick bool) (err error) {
 		return err
 	}
 	if !isQuick {
+		simulation.AgentArguments = []string{"--short-training"}
 		if simulation.DataDirectory, err = os.MkdirTemp("", "sketchmix-demo-"); err != nil {
 			return err
 		}
