@@ -105,10 +105,12 @@ func (m *mixChecker) checkDepositDeliveries() {
 	}
 }
 
-// checkWithdrawals reports a use after afterNs of a deposit whose style was withdrawn between its last upload and that time.
+// checkWithdrawals reports a use after afterNs of a deposit whose style or a parent style was withdrawn between its last upload and that time.
 func (m *mixChecker) checkWithdrawals(deposit *upload, use *event, afterNs int64) {
+	header := deposit.start.Header.GetDeposit()
+	styles := append([]string{header.GetStyle()}, header.GetParentStyles()...)
 	for _, commit := range m.index.commits[deposit.studio] {
-		if withdrawsStyle(commit, deposit.start.Header.GetDeposit().GetStyle()) && m.isBefore(commit, "", afterNs) &&
+		if slices.ContainsFunc(styles, func(style string) bool { return withdrawsStyle(commit, style) }) && m.isBefore(commit, "", afterNs) &&
 			!slices.ContainsFunc(deposit.events, func(sent *event) bool {
 				return sent.Kind == history.KindUploadStart && !m.isBefore(sent, commit.Source, commit.RequestTimeNs)
 			}) {

@@ -13,8 +13,8 @@ import (
 
 // depositFaults are those of a coordinator in a mix of deposits.
 type depositFaults struct {
-	omitsDeposit, usesOtherStyle, usesWithdrawn, deliversWithdrawn, averagesFewer bool
-	recipientIndex                                                                int
+	omitsDeposit, usesOtherStyle, usesWithdrawn, usesWithdrawnParent, deliversWithdrawn, averagesFewer bool
+	recipientIndex                                                                                     int
 }
 
 func (s *script) runDepositMix(faults depositFaults) {
@@ -23,7 +23,7 @@ func (s *script) runDepositMix(faults depositFaults) {
 	for index := range cohortSize {
 		delta := s.generateDelta()
 		header, payload := &apiv1.DepositHeader{Model: "test", DeltaBytes: uint32(len(delta))}, slices.Concat(delta, []byte("head"))
-		if faults.usesOtherStyle {
+		if header.ParentStyles = []string{"parent"}; faults.usesOtherStyle {
 			header.Style = "other"
 		}
 		if s.sendDelta(index, &apiv1.DeltaHeader{Deposit: header}, payload, 0); !faults.omitsDeposit || index < cohortSize-1 {
@@ -35,6 +35,10 @@ func (s *script) runDepositMix(faults depositFaults) {
 		advanceClock()
 		s.recorders[1].ObserveCommit(&apiv1.Sharing{IsSharedWithAll: true}, &apiv1.Sharing{IsSharedWithAll: !isWithdrawal}, nil, time.Now())
 		advanceClock()
+	}
+	if faults.usesWithdrawnParent {
+		advanceClock()
+		s.recorders[1].ObserveCommit(&apiv1.Sharing{}, &apiv1.Sharing{}, []string{"parent"}, time.Now())
 	}
 	commitSharing(faults.usesWithdrawn)
 	s.usesDeposits, s.headKey = true, []byte("key")
@@ -53,7 +57,8 @@ func (s *script) runDepositMix(faults depositFaults) {
 func TestFaultsInAMixOfDepositsAreFound(t *testing.T) {
 	for faults, expectedRule := range map[depositFaults]Rule{
 		{}: "", {omitsDeposit: true}: RuleBelowQuorum, {usesOtherStyle: true}: RuleForeignDelta, {averagesFewer: true}: RuleWrongWeights,
-		{usesWithdrawn: true}: RuleDisclosure, {deliversWithdrawn: true}: RuleDisclosure, {recipientIndex: 2}: RuleDisclosure,
+		{usesWithdrawnParent: true}: RuleDisclosure,
+		{usesWithdrawn: true}:       RuleDisclosure, {deliversWithdrawn: true}: RuleDisclosure, {recipientIndex: 2}: RuleDisclosure,
 	} {
 		path := recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, func(s *script) { s.runDepositMix(faults) })
 		if expectedRule == "" {

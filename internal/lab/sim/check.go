@@ -15,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/lab/checker"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 )
 
 // maxReceiptViolations bounds the size of the report of a broken run.
@@ -99,6 +100,7 @@ func (s *Simulation) checkHistory(ctx context.Context, record *coordinatorRecord
 	if record != nil {
 		s.report.Violations = append(s.report.Violations, record.compareReceipts(observed)...)
 	}
+	s.report.Violations = append(s.report.Violations, observed.findLostDeposits(s.faults)...)
 	s.reportUploads(result)
 	s.reportFaults(observed)
 	s.reportLowerBound(observed)
@@ -137,6 +139,30 @@ func (r *coordinatorRecord) compareReceipts(observed *traffic) []checker.Violati
 		return cmp.Or(cmp.Compare(first.Mix, second.Mix), cmp.Compare(first.Message, second.Message))
 	})
 	return violations[:min(len(violations), maxReceiptViolations)]
+}
+
+// findLostDeposits reports each acknowledged deposit that its agent had to upload again. No studio of a simulation withdraws
+// a style, so that is permitted only if the studio has lost the deposit's key with its own state.
+func (t *traffic) findLostDeposits(faults []*faultRecord) (violations []checker.Violation) {
+	lastStartTimes := map[depositSlot]time.Time{}
+	for key, slot := range t.depositSlots {
+		if startTime := t.uploads[key].startTime; startTime.After(lastStartTimes[slot]) {
+			lastStartTimes[slot] = startTime
+		}
+	}
+	for key, slot := range t.depositSlots {
+		hasLostState := slices.ContainsFunc(faults, func(fault *faultRecord) bool {
+			return fault.studio != nil && fault.studio.Name == slot.studio &&
+				(fault.Action == scenario.ActionWipe || fault.Action == scenario.ActionRollback)
+		})
+		if ackTime := t.uploads[key].ackTime; !ackTime.IsZero() && ackTime.Before(lastStartTimes[slot]) && !hasLostState {
+			violations = append(violations, checker.Violation{
+				Rule: checker.RuleLostDelta, Events: []checker.Event{},
+				Message: fmt.Sprintf("deposit %x of %s was acknowledged, and the agent had to replace it", key.digest, slot.studio),
+			})
+		}
+	}
+	return violations
 }
 
 // isDeltaAccountedFor reports whether the delta is in its round's receipt, or was discarded for a permitted reason: the

@@ -84,3 +84,17 @@ func TestAwakeTimeOmitsTheRequestersPausesAndKills(t *testing.T) {
 		require.InDelta(t, expectedSeconds, measureAwakeTime(time.Unix(10, 0), time.Unix(endSeconds, 0), faults).Seconds(), 1e-9)
 	}
 }
+
+func TestReplacedDepositIsLostUnlessItsStudioWasWiped(t *testing.T) {
+	first, second := uploadKey{studio: "a", digest: "first"}, uploadKey{studio: "a", digest: "second"}
+	observed := &traffic{
+		uploads:      map[uploadKey]uploadTimes{first: {startTime: time.Unix(1, 0)}, second: {time.Unix(3, 0), time.Unix(4, 0)}},
+		depositSlots: map[uploadKey]depositSlot{first: {studio: "a"}, second: {studio: "a"}},
+	}
+	require.Empty(t, observed.findLostDeposits(nil))
+	observed.uploads[first] = uploadTimes{time.Unix(1, 0), time.Unix(2, 0)}
+	fault := &faultRecord{FaultReport: FaultReport{Action: scenario.ActionKill}, studio: &consortium.Studio{Member: consortium.Member{Name: "a"}}}
+	require.Len(t, observed.findLostDeposits([]*faultRecord{fault}), 1)
+	fault.Action = scenario.ActionWipe
+	require.Empty(t, observed.findLostDeposits([]*faultRecord{fault}))
+}

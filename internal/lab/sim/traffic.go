@@ -25,6 +25,13 @@ type uploadKey struct {
 	studio, digest string
 }
 
+// depositSlot identifies what an agent deposits only once, as long as the coordinator keeps it.
+type depositSlot struct {
+	studio, model, style string
+	mix, revision        uint64
+	ancestryDigest       uint32
+}
+
 type uploadTimes struct {
 	// ackTime is zero if the upload was never acknowledged.
 	startTime, ackTime time.Time
@@ -33,6 +40,8 @@ type uploadTimes struct {
 // traffic is what the report needs from a history beyond the checker's result.
 type traffic struct {
 	uploads map[uploadKey]uploadTimes
+	// depositSlots holds the content of each deposit in uploads.
+	depositSlots map[uploadKey]depositSlot
 	// receipts holds the receipt of each version that a studio received.
 	receipts map[roundKey]*apiv1.Receipt
 	// deltaBytes and updateBytes hold the sizes of the payloads by phase.
@@ -48,7 +57,7 @@ func readTraffic(ctx context.Context, path string) (*traffic, error) {
 	defer func() { _ = file.Close() }()
 	observed := &traffic{
 		uploads: map[uploadKey]uploadTimes{}, receipts: map[roundKey]*apiv1.Receipt{},
-		deltaBytes: map[uint32][]int{}, updateBytes: map[uint32][]int{},
+		depositSlots: map[uploadKey]depositSlot{}, deltaBytes: map[uint32][]int{}, updateBytes: map[uint32][]int{},
 	}
 	err = history.DecodeLines(ctx, file, func(record *history.Record, _ history.Location) error {
 		observed.addRecord(record)
@@ -70,7 +79,10 @@ func (t *traffic) addRecord(record *history.Record) {
 		if _, isKnown := t.uploads[key]; !isKnown {
 			t.uploads[key] = uploadTimes{startTime: time.Unix(0, record.TimeNs)}
 			if phase := record.Header.GetPhase(); record.Header.IsDeposit() {
-				t.depositBytes = append(t.depositBytes, record.Payload.SizeBytes)
+				deposit := record.Header.GetDeposit()
+				t.depositBytes, t.depositSlots[key] = append(t.depositBytes, record.Payload.SizeBytes), depositSlot{
+					record.Studio, deposit.GetModel(), deposit.GetStyle(), deposit.GetMix(), record.Header.GetStyleRevision(), record.Header.GetAncestryDigest(),
+				}
 			} else {
 				t.deltaBytes[phase] = append(t.deltaBytes[phase], record.Payload.SizeBytes)
 			}
