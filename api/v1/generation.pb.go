@@ -224,7 +224,9 @@ type PinReport struct {
 	WitnessCount    uint32                 `protobuf:"varint,2,opt,name=witness_count,json=witnessCount,proto3" json:"witness_count,omitempty"`
 	UnpinnedStudios []string               `protobuf:"bytes,3,rep,name=unpinned_studios,json=unpinnedStudios,proto3" json:"unpinned_studios,omitempty"`
 	// The others are a quorum, so no retired node can serve.
-	IsPinned      bool `protobuf:"varint,4,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	IsPinned bool `protobuf:"varint,4,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	// The witnesses differ from the enrolled studios that pin, and follow once every member runs.
+	IsChanging    bool `protobuf:"varint,5,opt,name=is_changing,json=isChanging,proto3" json:"is_changing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,13 @@ func (x *PinReport) GetIsPinned() bool {
 	return false
 }
 
+func (x *PinReport) GetIsChanging() bool {
+	if x != nil {
+		return x.IsChanging
+	}
+	return false
+}
+
 var File_api_v1_generation_proto protoreflect.FileDescriptor
 
 const file_api_v1_generation_proto_rawDesc = "" +
@@ -305,14 +314,16 @@ const file_api_v1_generation_proto_rawDesc = "" +
 	"\rwitness_nonce\x18\x02 \x01(\x06R\fwitnessNonce\x12)\n" +
 	"\x10wait_description\x18\x03 \x01(\tR\x0fwaitDescription\x12-\n" +
 	"\x12replaced_addresses\x18\x04 \x03(\tR\x11replacedAddresses\x12#\n" +
-	"\ris_ineligible\x18\x05 \x01(\bR\fisIneligible\"\x98\x01\n" +
+	"\ris_ineligible\x18\x05 \x01(\bR\fisIneligible\"\xb9\x01\n" +
 	"\tPinReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\tR\n" +
 	"generation\x12#\n" +
 	"\rwitness_count\x18\x02 \x01(\rR\fwitnessCount\x12)\n" +
 	"\x10unpinned_studios\x18\x03 \x03(\tR\x0funpinnedStudios\x12\x1b\n" +
-	"\tis_pinned\x18\x04 \x01(\bR\bisPinned2d\n" +
+	"\tis_pinned\x18\x04 \x01(\bR\bisPinned\x12\x1f\n" +
+	"\vis_changing\x18\x05 \x01(\bR\n" +
+	"isChanging2d\n" +
 	"\x11GenerationService\x12O\n" +
 	"\n" +
 	"PresentPin\x12\x1f.sketchmix.v1.PresentPinRequest\x1a .sketchmix.v1.PresentPinResponseB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"

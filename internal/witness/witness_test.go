@@ -1,7 +1,6 @@
 package witness_test
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -77,14 +76,11 @@ func pinGeneration(t *testing.T, cluster *coordinatortest.Cluster, homes ...stri
 func waitForWitnesses(t *testing.T, cluster *coordinatortest.Cluster, count int) {
 	coordinatortest.WaitUntil(t, "the studios are witnesses", func() bool {
 		report := cluster.Admin.GetClusterStatus(t.Context()).Generation
-		return report.WitnessCount == count && report.IsPinned
+		return report.WitnessCount == count && !report.IsChanging
 	})
-	var waitedIndex uint64
-	coordinatortest.WaitUntil(t, "node-3 has stored the last step", func() bool {
-		status, _ := cluster.Admin.GetNodeStatus(t.Context(), "node-3")
-		waitedIndex = cmp.Or(waitedIndex, status.GetAppliedIndex())
-		return status.GetAppliedIndex() > waitedIndex+10
-	})
+	cluster.StopNode("node-3")
+	cluster.StartNode("node-3")
+	cluster.WaitUntilServing("node-3") // It has then stored the last step.
 }
 
 // stopBesideSuspendedNode returns a stopped cluster with three witnesses, in which node-3 is suspended.

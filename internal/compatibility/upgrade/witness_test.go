@@ -30,10 +30,11 @@ func TestRetiredNodesOfAnUpgradedClusterAcknowledgeNothing(t *testing.T) {
 	waitForPins := func(unpinnedCount int) {
 		coordinatortest.WaitUntil(t, "the running agents have pinned the generation", func() bool {
 			report := c.admin.GetClusterStatus(t.Context()).Generation
-			return report.WitnessCount == 3 && report.IsPinned && len(report.UnpinnedStudios) == unpinnedCount
+			return report.WitnessCount == 3 && report.IsPinned && !report.IsChanging && len(report.UnpinnedStudios) == unpinnedCount
 		})
 	}
 	waitForPins(0)
+	c.restartNodes(present, c.nodes[2]) // It serves once it has stored the witnesses' last step.
 	c.processes["paris"].Kill()
 	c.processes["node-3"].Kill()
 	c.waitForSuspension()

@@ -68,7 +68,7 @@ func (n *Node) RemoveMember(ctx context.Context, name string, baseIndex uint64) 
 	})
 }
 
-// CheckRecovery returns the error with which SealRecovery would refuse plan.
+// CheckRecovery returns an error if SealRecovery would refuse plan, or if the cluster may not need it.
 func (n *Node) CheckRecovery(ctx context.Context, plan RecoveryPlan) error {
 	return n.callCore(ctx, func(core *protocol.Core) error { return core.CheckRecovery(plan) })
 }

@@ -72,8 +72,9 @@ func (m *Machine) GetWitnesses() generation.Witnesses {
 // have only that set.
 func (m *Machine) ReportPins(current *statepb.PinnedGeneration) *apiv1.PinReport {
 	witnesses, keys := m.GetWitnesses(), map[string]string{}
+	isChanging := m.FindWitnessStep() > 0
 	if len(witnesses.Sets[0]) == 0 || len(witnesses.Sets[1]) == 0 {
-		return &apiv1.PinReport{}
+		return &apiv1.PinReport{IsChanging: isChanging}
 	}
 	for studioID, member := range m.studios {
 		if current.Key = member.Pin.GetKey(); proto.Equal(member.Pin, current) {
@@ -82,5 +83,5 @@ func (m *Machine) ReportPins(current *statepb.PinnedGeneration) *apiv1.PinReport
 	}
 	_, all := witnesses.CountMissing(nil)
 	missingCount, unpinned := witnesses.CountMissing(keys)
-	return &apiv1.PinReport{WitnessCount: uint32(len(all)), UnpinnedStudios: unpinned, IsPinned: missingCount == 0}
+	return &apiv1.PinReport{WitnessCount: uint32(len(all)), UnpinnedStudios: unpinned, IsPinned: missingCount == 0, IsChanging: isChanging}
 }

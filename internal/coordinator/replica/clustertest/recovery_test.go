@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -284,32 +285,29 @@ func (n *node) hasMember(member *node) bool {
 	return isMember
 }
 
-// runCommand plays `cluster recover`, and reports whether it has made the survivors serve. A refusal fails the run, unless an event
-// that the simulation has seen explains it.
+// runCommand plays `cluster recover`, and reports whether it has made the survivors serve. A refusal fails the run, unless a late
+// message has made a missing node appear to run.
 func (a *administrator) runCommand(survivors []*node, isInterrupted bool) bool {
 	hasStatus := func(isMatch func(protocol.Status) bool) bool {
 		return slices.ContainsFunc(survivors, func(survivor *node) bool { return isMatch(survivor.process.core.GetStatus()) })
 	}
-	hasLeader := func() bool { return hasStatus(func(status protocol.Status) bool { return status.LeaderName != "" }) }
 	for isRebuilt := false; ; {
 		a.advanceTime(resumeTimeout)
 		survivors = slices.DeleteFunc(slices.Clone(survivors), func(survivor *node) bool { return survivor.process == nil })
 		hasSeal := hasStatus(func(status protocol.Status) bool { return status.Log.IsFenced() })
-		if hasLeader() && !hasSeal || !hasStatus(func(status protocol.Status) bool { return !status.HasNoData }) {
+		hasLeader := hasStatus(func(status protocol.Status) bool { return status.LeaderName != "" })
+		if hasLeader && !hasSeal || !hasStatus(func(status protocol.Status) bool { return !status.HasNoData }) {
 			return false
 		}
 		plan, planTime := a.planRecovery(survivors, a.listHomeSeals(survivors)), a.now
 		switch err := a.runPlan(plan, survivors, isInterrupted); {
 		case err == nil:
-		case a.network.lateArrivalTime > planTime-pingLifetime:
+		case strings.Contains(err.Error(), "is not missing") && a.network.lateArrivalTime > planTime-pingLifetime:
 			a.recordEvent("recovery refused after a late message", err)
 			continue
-		case errors.Is(err, errLogChanged) && hasSeal && !isRebuilt:
+		case errors.Is(err, errLogChanged) && !isRebuilt:
 			isRebuilt = true // The command plans again, once, from the logs that its seals have frozen.
 			continue
-		case !a.isInterrupted && a.runUntil(electionTimeout, hasLeader):
-			a.recordEvent("recovery refused for an election", err)
-			return false
 		default:
 			a.failRun("the command failed: %v", err)
 		}

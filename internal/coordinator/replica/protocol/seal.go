@@ -63,8 +63,18 @@ func (c *Core) isSealed() bool {
 	return !c.seal.IsLapsed && getEpoch(c.latestMembership.Position.Term) < c.seal.Epoch
 }
 
-// CheckRecovery returns the error with which SealRecovery would refuse plan. It changes nothing.
+// CheckRecovery returns an error if SealRecovery would refuse plan, or if the cluster may not need it. It changes nothing.
 func (c *Core) CheckRecovery(plan RecoveryPlan) error {
+	err := c.checkSeal(plan)
+	// Only a recovery releases a fenced survivor, so it is also permitted while the others serve.
+	if err == nil && c.hasChangedSince(plan) && !slices.ContainsFunc(plan.Survivors, LogSummary.IsFenced) {
+		return fmt.Errorf("node %q has had a leader or learned another membership since its state was shown; repeat the command", c.config.Name)
+	}
+	return err
+}
+
+// checkSeal accepts a changed log. Another survivor may be sealed already, and one late heartbeat must not leave the cluster so.
+func (c *Core) checkSeal(plan RecoveryPlan) error {
 	if c.raft == nil {
 		return fmt.Errorf("node %q has no data; repeat the command", c.config.Name)
 	}
@@ -74,10 +84,8 @@ func (c *Core) CheckRecovery(plan RecoveryPlan) error {
 		return fmt.Errorf("node %q has restarted since its state was shown; repeat the command", c.config.Name)
 	case shown.Seal.Generation != c.seal.Generation || getEpoch(c.getTerm()) >= plan.Seal.Epoch:
 		return fmt.Errorf("node %q has seen another recovery since its state was shown; repeat the command", c.config.Name)
-	// Only a recovery releases a fenced survivor, so it is also permitted while the others serve.
-	case c.applies.isInstalling || c.hasChangedSince(shown) && !slices.ContainsFunc(plan.Survivors, LogSummary.IsFenced):
-		return fmt.Errorf("node %q has had a leader or learned another membership since its state was shown; repeat the command",
-			c.config.Name)
+	case c.applies.isInstalling:
+		return fmt.Errorf("node %q is installing a snapshot; repeat the command", c.config.Name)
 	}
 	for _, peer := range c.ListPeers() {
 		if _, isSurvivor := plan.findSurvivor(peer.Name); !isSurvivor && c.isRunning(peer.Name) && !c.getLastPing(peer.Name).HasNoData {
@@ -87,20 +95,20 @@ func (c *Core) CheckRecovery(plan RecoveryPlan) error {
 	return nil
 }
 
-func (c *Core) hasChangedSince(shown LogSummary) bool {
+func (c *Core) hasChangedSince(plan RecoveryPlan) bool {
+	shown, _ := plan.findSurvivor(c.config.Name)
 	return c.leaderID != 0 || shown.Last != c.last || shown.Committed.Position != c.latestMembership.Position
 }
 
 // SealRecovery completes request once plan.Seal is durable. The result is true if the log is no longer as plan describes it.
 // The plan must then be built again, which finds the log unchanged.
 func (c *Core) SealRecovery(request *Request, plan RecoveryPlan) {
-	if err := c.CheckRecovery(plan); err != nil {
+	if err := c.checkSeal(plan); err != nil {
 		c.completeRequest(request, false, err)
 		return
 	}
-	shown, _ := plan.findSurvivor(c.config.Name)
 	group := c.getNextAppend()
-	group.completions = append(group.completions, Completion{Request: request, Result: c.hasChangedSince(shown)})
+	group.completions = append(group.completions, Completion{Request: request, Result: c.hasChangedSince(plan)})
 	c.config.Logger.Warn("an administrator has sealed this node for a recovery", "epoch", plan.Seal.Epoch, "missing", plan.MissingNames)
 	c.storeSeal(plan.Seal)
 	c.recovery.isAttested = true

@@ -66,6 +66,15 @@ func TestNodeWithALeaderIsSealedOnlyBesideAFencedSurvivor(t *testing.T) {
 	require.Empty(t, node.GetStatus().LeaderName)
 }
 
+func TestLateHeartbeatAfterTheCheckDoesNotPreventTheSeal(t *testing.T) {
+	node := newVerifiedNode(t)
+	plan := requirePlan(t, nil, node.GetStatus().Log)
+	require.NoError(t, node.CheckRecovery(plan))
+	node.receiveRaft("test", raftpb.MsgHeartbeat, 2, Position{}, 0)
+	node.takeMessages()
+	require.True(t, node.requireSeal(t, plan))
+}
+
 func TestPinOfALaterEpochSealsTheNodeAndIsARisk(t *testing.T) {
 	node := newVerifiedNode(t)
 	node.HandlePin(Generation{Epoch: 9}, "c")
