@@ -7,7 +7,7 @@ A remainder of bug-join-trusts-a-disk-image.md, noted by its fixer (a model) and
 - **Fix.** A new key resets the studio's instance at the coordinator, so an instance shows that an agent has connected with this key. A node then refuses
   the repeated enrollment before it proposes it. `Apply` is unchanged.
 - **Cost.** A home that has lost `credentials.pem` needs a new invitation, also if it still has the used one.
-- **Limits.** The repetition succeeds, and keeps the key, at a node of an earlier release, and while no agent has connected since the join or since a
-  restore of the cluster. An interrupted join must stay repeatable, and looks the same. This is the known issue repeated-join, with the expected
-  failure `TestKnownBugCopyOfAHomeRepeatsItsJoinAfterARestoreOfTheCluster`.
-- **Test.** `TestCopyOfAHomeCannotRepeatItsJoinOnceTheAgentHasConnected`.
+- **Second fix.** That missed a restored cluster and a studio whose agent had never connected. The join's last step now empties the home's
+  enrollment key and confirms itself at the coordinator, which covers a copy from the middle of the join. Only an interrupted join repeats.
+- **Rejected by reasoning.** A new key at each repetition: the invitation would stay usable, and a late duplicate could register an earlier key.
+- **Tests.** `TestCopyOfAHomeCannotRepeatItsJoinOnceTheAgentHasConnected`, `TestNoCopyOfAHomeRepeatsItsFinishedJoin`.

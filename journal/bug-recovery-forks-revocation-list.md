@@ -27,7 +27,5 @@ the lost revocations in the homes that know them.
 also covers a certificate that was issued under its name after the recovery and before any further revocation. A survivor that the lost
 history has revoked stays revoked for every process that has seen that list.
 
-**Limits.** An agent of 178d49d enforces only the newest list, so it lacks a lost entry until a revocation signs the union or the agent is upgraded,
-which docs/fault-tolerance.md advises. A recovery that
-178d49d performed left no time in the roster: the union applies, but a certificate of a lost generation needs as many revocations as were lost.
-Both are the known issue release-recovery. Its expected failure `verifyKnownBugRevocationMissesACertificateOfALostGeneration` covers the second.
+A recovery that 178d49d performed left no time in the roster. Without a time, each revocation therefore raises the sequence by 1,000
+(`TestRevocationCoversGenerationsLostWithoutATrace`).

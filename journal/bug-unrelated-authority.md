@@ -1,4 +1,4 @@
-# `studio join --new-authority` accepted an unrelated consortium (open without an origin)
+# `studio join --new-authority` accepted an unrelated consortium
 
 unrelated-authority, a lead of an independent tester (a model).
 
@@ -16,10 +16,10 @@ unrelated-authority, a lead of an independent tester (a model).
   Nothing that an old node tells a studio shows a restore.
 - **Cost.** `--new-authority` needs upgraded nodes, which the documented order of an upgrade provides. A consortium that starts again with `cluster init` needs new homes. Its mix numbers would repeat in the old ones. A studio's
   certificate has one more extension.
-- **Open.** An unrelated restored consortium passes if either origin is unknown: the home has lost its certificate or has not renewed one of
-  an earlier release, or the cluster comes from a backup without audit events. A legitimate join looks the same.
+- **Fix for an unknown origin.** The join is refused unless the cluster knows the home's previous key, or the owner passes `--same-consortium`.
+  That showed that a cluster with models could have no origin: its first event preceded its first tick. The origin is now the first event with a time.
 - **Rejected.** Requiring a studio that the cluster already knows, or a common mix, would refuse a legitimate restore from a backup that
   predates the studio's first join or first mix. Naming the predecessor in the new authority's certificate: a backup does not hold its
   authority, and a restore needs no home that could name it.
-- **Test.** `TestNewAuthorityNeedsANodeThatChecksTheRestore`, `TestNewAuthorityIsRefusedByAConsortiumThatWasNeverRestored`, `TestNewAuthorityAcceptsOnlyTheHomesOfTheRestoredConsortium`, and the
-  expected failure `TestKnownBugNewAuthorityAcceptsAnUnrelatedConsortiumWithoutAnOrigin`.
+- **Test.** `TestNewAuthorityNeedsANodeThatChecksTheRestore`, `TestNewAuthorityIsRefusedByAConsortiumThatWasNeverRestored`, `TestNewAuthorityAcceptsOnlyTheHomesOfTheRestoredConsortium`, and
+  `TestNewAuthorityOfAnUnknownOriginNeedsConfirmation`.

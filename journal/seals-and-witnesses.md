@@ -36,10 +36,37 @@ Three further choices were reasoned, and their alternatives were not built:
   crash, and no election could commit the promotion on them.
 - A sealed suspended node stays sealed while the others serve, so `cluster recover` must also run beside a leader. It seals, and then
   plans again from the frozen logs.
-- In the SPIN model, two lost enrollments make two majorities disjoint, and one does not. Studios that join after a recovery
-  therefore do not count in `cluster status`.
+- We first counted a majority of whichever studios a node's log held. The next section says why that was unsafe.
 - Both suspicions about rosters were true. A recovery lost the revocations that only another home had seen, and a returning node
   overwrote its roster of the lost history.
+
+## Changing witnesses
+
+A suspended survivor can lack any number of joins and removals. With witnesses a, b and c, the status reported a pinned recovery after a and
+b. The retired nodes had also enrolled d and e, so c, d and e released them. Two lost revocations did the same, and so did one replaced key
+whose old home still ran. A node with an old disk also counted its own old witnesses.
+
+| Option | Result |
+|---|---|
+| Leave later studios out of the status | Built first. It does nothing about the studios that only the retired nodes know. |
+| Witnesses in the Raft membership | Not built. Every join would be a member change, which conflicts with an administrator's and stops a lagging node from serving. |
+| One studio per step | Not built. It is as safe as the next, and takes 1,000 steps for 1,000 studios. |
+| Two sets that advance once all members have stored the last step | Chosen. Any change takes two steps. |
+
+The model loses a write without the wait for all members (35,945 states), with only the newer set (18,572), and with a node's own step
+(433,291). With all three it is safe (557,544 states with a lost pin). The cluster test has a removal for each, and one for the keys.
+
+## What an independent review found
+
+- The simulated test of retired nodes asserted nothing about witnesses in the seed that we traced. Its short suspension delay let the
+  stopped survivor resume, so the retired nodes waited for its report. It now requires that they wait for the studios.
+- The cluster test had repeated any refused command up to 50 times. Without that, 5 of 10,000 seeds failed: a late heartbeat made one
+  survivor refuse after another was sealed. Only the check before the first seal now refuses a changed log.
+- An unfinished seal warned if any of its survivors was lost. It now keeps each set of voters, and warns if most of one are lost.
+- The command succeeded after 30 s beside a survivor that had not heard of it, and its repetition said that no recovery was needed.
+- A revocation missed a certificate of a generation that a recovery by 178d49d had lost, because that stored no time. Without a time, the
+  sequence now rises by 1,000.
+- A level 2 log can still replay differently from two checkpoints, because 178d49d stored no timers. The state hashes stop such a node.
 
 ## The cost in availability
 
@@ -56,13 +83,22 @@ ran three times, alternately.
 
 - The third row has no bound while most studios sleep. It then needs them in turn, the suspended node, or `cluster recover`.
 - A returning node now always copies a snapshot, so the last row grows with the store.
-- An interrupted command keeps the cluster down until it is repeated. If one of its survivors is lost meanwhile, the repetition warns
+- An interrupted command keeps the cluster down until it is repeated. If most of its voters are lost meanwhile, the repetition warns
   and fails unfinished mixes, even if nothing was lost.
+- The witnesses are frozen while a member is down. A studio that joins meanwhile cannot end a wait, and one that is removed or gets a new
+  key counts as asleep. Removing the dead member ends that.
 
 ## Size
 
-Package `replica` and the command shrank from 10839 to 10661 lines without tests. Pins and witnesses add 644 lines elsewhere, so the
-total grew. The estimate of 400 added lines for the whole design was too low.
+Lines of Go without tests and generated code, by `wc -l`:
+
+| Files | 88e3997 | Now |
+|---|---|---|
+| Package `replica` with its subpackages, and the files named `*recover*` in `admin`, `adminserver` and `cli` | 10,839 | 10,727 |
+| Pins, witnesses, lost versions and repeated revocations in other packages | 0 | 861 |
+
+The goal of less code is missed by about 750 lines. The estimate of 400 added lines omitted the agent's calls, the signed announcement
+and the changing witnesses. No rule can go: removing any one loses a write.
 
 ## Still indistinguishable
 

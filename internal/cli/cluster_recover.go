@@ -21,7 +21,7 @@ const recoveryProgressInterval = 5 * time.Second
 
 const lossDescription = `That can include mixes, rounds, usage and audit events; joins of studios, which then need a new invitation;
 models, settings and changes of nodes; sharing decisions that no home of the studio holds; and revocations, removals and departures
-that no administrator's home has seen.
+that this home has not seen. Afterwards, have every other administrator run "sketchmix cluster status", which repeats those.
 Unfinished mixes fail, unused invitations end, and mix numbers continue in a new range.`
 
 func newClusterRecoverCommand() *cobra.Command {
