@@ -34,6 +34,9 @@ var (
 	DefaultStyleTable = records.NewTable[string]("account_default_styles")
 )
 
+// RequesterTable has, by request ID, the ID of the account that made a request without designer_id. Only a migration writes it.
+var RequesterTable = records.NewTable[string]("migrated_requesters")
+
 // Identity is the part of an account that no command changes.
 type Identity struct {
 	// ID is a file name that no other account has or will have.
@@ -53,6 +56,8 @@ type Account struct {
 	DefaultStyle string
 	// tokenHash is nil if the account has no valid token.
 	tokenHash []byte
+	// requesterIDs holds RequesterTable.
+	requesterIDs map[string]string
 }
 
 // GetMessage returns the account as the API shows it.
@@ -69,10 +74,15 @@ func (a Account) GetID() string { return a.ID }
 
 // HasRequested reports whether this account made a request of its studio.
 func (a Account) HasRequested(request *apiv1.MixRequest) bool {
-	if id := request.GetDesignerId(); id != "" {
+	if id := cmp.Or(request.GetDesignerId(), a.requesterIDs[request.GetId()]); id != "" {
 		return id == a.ID
 	}
-	return a.OwnsMixesByName && request.GetDesigner() == a.Name && !slices.Contains(a.PredecessorMixes, request.GetId())
+	return a.MatchesByName(request)
+}
+
+// MatchesByName reports whether an earlier release would attribute a request without designer_id to the account.
+func (i Identity) MatchesByName(request *apiv1.MixRequest) bool {
+	return i.OwnsMixesByName && request.GetDesigner() == i.Name && !slices.Contains(i.PredecessorMixes, request.GetId())
 }
 
 // Registry is safe for concurrent use.
@@ -115,12 +125,13 @@ func (r *Registry) loadLocked() error {
 	styles, stylesErr := DefaultStyleTable.List(r.records)
 	tokenHashes, tokensErr := r.listTokenHashes()
 	sessions, sessionsErr := SessionTable.ListInWriteOrder(r.records)
-	if err := errors.Join(identitiesErr, rolesErr, stylesErr, tokensErr, sessionsErr); err != nil {
+	requesterIDs, requestersErr := RequesterTable.List(r.records)
+	if err := errors.Join(requestersErr, identitiesErr, rolesErr, stylesErr, tokensErr, sessionsErr); err != nil {
 		return err
 	}
-	r.accounts = []Account{{Identity{ID: OwnerName, Name: OwnerName, OwnsMixesByName: true}, true, styles[OwnerName], r.ownerTokenHash}}
+	r.accounts = []Account{{Identity{ID: OwnerName, Name: OwnerName, OwnsMixesByName: true}, true, styles[OwnerName], r.ownerTokenHash, requesterIDs}}
 	for _, identity := range identities {
-		r.accounts = append(r.accounts, Account{identity, roles[identity.ID], styles[identity.ID], tokenHashes[identity.ID]})
+		r.accounts = append(r.accounts, Account{identity, roles[identity.ID], styles[identity.ID], tokenHashes[identity.ID], requesterIDs})
 	}
 	r.durableSessions = sessions
 	return nil

@@ -91,7 +91,8 @@ func (r *RestoreResult) mergeRecords(staging, home string, source, destination *
 	}
 	defer tables.Close()
 	// Two summaries of a mix merge by field. So each store first takes its own, and destination then writes the latest.
-	if err := errors.Join(source.AttachTables(archived), destination.AttachTables(tables)); err != nil {
+	if err := errors.Join(source.AttachTables(archived), destination.AttachTables(tables),
+		migrate.AttributeMixes(archived, source, true), migrate.AttributeMixes(tables, destination, false)); err != nil {
 		return err
 	}
 	err = tables.Update(func(batch *records.Batch) error {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"fmt"
 	"image"
 	"image/png"
 	"io"
@@ -149,4 +150,31 @@ func TestOldBackupWithoutAnAccountLeavesItItsMixes(t *testing.T) {
 		}
 	})
 	require.Equal(t, map[string]bool{"owner": false, "kenji": false, "maria": true}, isOwnerByName)
+}
+
+func TestOldAccountsOfOneNameKeepTheirOwnMixes(t *testing.T) {
+	t.Parallel()
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	putRequest := func(database *store.Store, number uint64) *apiv1.MixRequest {
+		request := &apiv1.MixRequest{Id: fmt.Sprint(number), Designer: "maria", Cohort: []*apiv1.Share{{Studio: "studio-a"}}}
+		require.NoError(t, database.PutMix(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: number, Request: request}}}))
+		return request
+	}
+	requests := map[string]*apiv1.MixRequest{}
+	writeFile(t, getIdentityPath(home, "accounts.json"), `{"format_version": 2, "accounts": [{"id": "first", "name": "maria"}]}`)
+	archive := archiveStore(t, home, func(database *store.Store) { requests["first"] = putRequest(database, 7) })
+	writeFile(t, getIdentityPath(home, "accounts.json"), `{"format_version": 2, "accounts": [{"id": "second", "name": "maria"}]}`)
+	useStore(t, home, func(database *store.Store) {
+		putRequest(database, 7) // A new home copies the coordinator's list.
+		requests["second"] = putRequest(database, 8)
+	})
+	restoreHome(t, archive, home)
+	useWorkspaces(t, home, func(accounts *account.Registry, _ *workspace.Store) {
+		require.Len(t, accounts.ListAccounts(), 3)
+		for _, listed := range accounts.ListAccounts() {
+			for requesterID, request := range requests {
+				require.Equal(t, listed.ID == requesterID, listed.HasRequested(request), "account %s, request %s", listed.ID, request.GetId())
+			}
+		}
+	})
 }

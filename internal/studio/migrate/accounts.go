@@ -22,7 +22,7 @@ type oldAccounts struct {
 	OwnerDefaultStyle string       `json:"owner_default_style"`
 	OwnerSessions     [][]byte     `json:"owner_sessions"`
 	OwnerTokenHash    []byte       `json:"owner_token_hash"`
-	// MixesByRemovedID has the ID of every removed account.
+	// MixesByRemovedID has the ID of every removed account, and those of its requests.
 	MixesByRemovedID map[string][]string `json:"owned_mixes"`
 }
 
@@ -79,8 +79,11 @@ func migrateAccounts(home string, batch *records.Batch) error {
 		account.TokenTable.Put(batch, id, account.Token{Hash: stored.TokenHash, KeyFingerprint: keyFingerprint})
 		putSettings(id, stored.DefaultStyle, stored.TokenHash, stored.Sessions)
 	}
-	for id := range old.MixesByRemovedID {
+	for id, requestIDs := range old.MixesByRemovedID {
 		account.IdentityTable.Delete(batch, id)
+		for _, requestID := range requestIDs {
+			account.RequesterTable.Put(batch, requestID, id)
+		}
 	}
 	return nil
 }

@@ -158,3 +158,9 @@ func (e *Events) HasCopiedHistory() (bool, error) {
 
 // MarkHistoryCopied records that the store has held every mix of the coordinator's list. A mix that it lacks is then a new one.
 func (e *Events) MarkHistoryCopied() error { return e.putNumber(historyCopiedKey, 1) }
+
+// HasImportedApprovals reports whether release 88e3997 has used the store, which kept the approvals in the identity directory.
+func (e *Events) HasImportedApprovals() (bool, error) {
+	value, err := e.getNumber(makeTextKey(prefixEventState, "approvals"))
+	return value != 0, err
+}
