@@ -72,6 +72,8 @@ func describeParticipation(mix *apiv1.LocalMix, studioID string) string {
 		return fmt.Sprintf("%d rounds, ended before the veto", member.GetContributionCount())
 	case !member.IsActive() || mix.GetIsVetoed():
 		return fmt.Sprintf("left after %d rounds", member.GetContributionCount())
+	case mix.GetHasKeyChanged() && !mix.GetMix().GetSpec().IsSealed():
+		return "needs your approval, because it has no key"
 	case mix.GetHasKeyChanged():
 		return "needs your approval of a changed key"
 	case mix.GetNeedsApproval():

@@ -107,7 +107,7 @@ func (a *Agent) openComponents() error {
 	if err := backup.RemoveStagingDirectories(a.config.Home); err != nil {
 		return err
 	}
-	for _, open := range []func() error{a.openRecords, a.openKeyring, a.openClient, a.openDecisions, a.openCompute, a.openMixes, a.openLocalAPI} {
+	for _, open := range []func() error{a.openRecords, a.openEvents, a.openKeyring, a.openClient, a.openDecisions, a.openCompute, a.openMixes, a.openLocalAPI} {
 		if err := open(); err != nil {
 			return err
 		}
@@ -153,13 +153,15 @@ func (a *Agent) openClient() (err error) {
 	return err
 }
 
-func (a *Agent) openMixes() (err error) {
+func (a *Agent) openEvents() (err error) {
 	if a.events, err = events.Open(a.store, pki.GetStateDirectory(a.config.Home), a.logger); err != nil {
 		return err
 	}
-	if a.detector, err = events.OpenDetector(a.studio, a.store); err != nil {
-		return err
-	}
+	a.detector, err = events.OpenDetector(a.studio, a.store)
+	return errors.Join(err, migrate.ImportApprovals(a.records, a.store))
+}
+
+func (a *Agent) openMixes() (err error) {
 	a.mixes, err = mixes.Open(mixes.Config{
 		Home: a.config.Home, Studio: a.studio, NewCodec: a.config.NewCodec, Keyring: a.keyring, Credentials: a.credentials,
 		DescribeOutage: a.witness.DescribeWait,

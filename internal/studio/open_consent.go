@@ -20,9 +20,7 @@ func (a *Agent) openDecisions() (err error) {
 		OnChange: func() {
 			a.mixes.EnforceOwnerDecisions()
 		},
-	}, a.credentials, a.client, func(style string, revision uint64) bool {
-		return styles.IsEmptyRevision(revision) || a.compute.Styles.HasRevision(style, revision)
-	})
+	}, a.credentials, a.client, styles.NewRevisionChecker(a.records))
 	a.catalog = catalog.NewPublisher(catalog.Config{
 		Records: a.records, Decisions: a.decisions, Client: a.client, Logger: a.logger, BuildProfile: a.buildProfile,
 	})

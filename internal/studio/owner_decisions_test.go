@@ -319,7 +319,10 @@ func TestApprovingAnUnsealedMixKeepsThePinnedKey(t *testing.T) {
 		Id: "coats", Model: externalModelName, Cohort: []*apiv1.Share{{Studio: "a", WeightPpm: 500_000}, {Studio: "b", WeightPpm: 500_000}},
 	})
 	require.NoError(t, err)
-	selector := getNumberSelector(member.waitForPause("2", 1, mixes.ReasonKeyChanged))
+	paused := member.waitForPause("2", 1, mixes.ReasonKeyChanged)
+	require.Contains(t, paused.GetExplanation(), "It has no key.")
+	require.NotContains(t, paused.GetExplanation(), "joined again")
+	selector := getNumberSelector(paused)
 	selector.AcceptsNewKey = true
 	callAgent(member, member.api.ApproveMix, selector)
 	runExternalTrainers(studios...)

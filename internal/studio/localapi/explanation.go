@@ -53,8 +53,9 @@ func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, pro
 	addSentence("It is outdated: the drawings of %s have changed since, or are no longer shared.", strings.Join(outdated, ", "))
 	addSentence("The updates of %s were unusually large and were scaled down.",
 		describeMembers(mix, (*apiv1.MemberStatus).IsOutlier))
-	addSentence("This studio cannot work on it now: %s.", progress.Problem)
-	if progress.HasKeyChanged {
+	if progress.HasKeyChanged && !mix.GetSpec().IsSealed() {
+		addSentence("It has no key. Before you approve, ask the owner of %s whether an earlier release has requested it.", mix.GetSpec().GetRequester())
+	} else if addSentence("This studio cannot work on it now: %s.", progress.Problem); progress.HasKeyChanged {
 		addSentence("Before you approve, ask the owner of %s whether it has joined again.", mix.GetSpec().GetRequester())
 	}
 	if view.GetIsVetoed() && s.getOwnMember(mix).IsActive() && !mix.GetStatus().GetState().IsFinal() {

@@ -21,8 +21,8 @@ import (
 // runOnce runs a step unless tables record its completion.
 func runOnce(tables *records.Store, name string, run func(*records.Batch) error) error {
 	return tables.Update(func(batch *records.Batch) error {
-		if !completedSteps.IsUnknown(batch, name) {
-			return nil
+		if isCompleted, _, err := completedSteps.Get(batch, name); isCompleted || err != nil {
+			return err
 		}
 		batch.SetBaseVersion(homeBaseVersion)
 		completedSteps.Put(batch, name, true)

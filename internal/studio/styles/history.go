@@ -95,6 +95,15 @@ func ComputeRevision(ids []uint64) uint64 {
 // IsEmptyRevision reports whether revision is that of a style without pairs.
 func IsEmptyRevision(revision uint64) bool { return revision == ComputeRevision(nil) }
 
+// NewRevisionChecker returns a function that reports whether a style of the home has ever had a revision, or that has no pairs.
+func NewRevisionChecker(reader records.Reader) func(styleName string, revision uint64) bool {
+	return func(styleName string, revision uint64) bool {
+		changes, _ := changeTable.ListInWriteOrder(reader) // After an error, the revision counts as another home's.
+		return IsEmptyRevision(revision) ||
+			slices.ContainsFunc(changes, func(step Change) bool { return step.Style == styleName && step.Revision == revision })
+	}
+}
+
 // getLatestChange returns the zero value for an empty history.
 func (h *history) getLatestChange() Change {
 	if len(h.changes) == 0 {
