@@ -56,7 +56,9 @@ func TestMixWhoseRevisionTheHistoryHasLostIsListedForAllPairs(t *testing.T) {
 			table.Delete(batch, key)
 		}
 	})
-	writeStyle(t, directory, 2, dataset.MinPairCount+1) // With the same pairs, an import before the first commit finds the lost revision.
+	// With all earlier pairs, an import before the admission of the new ones would find the lost revision.
+	writeStyle(t, directory, 1, dataset.MinPairCount+2)
+	require.NoError(t, os.Remove(filepath.Join(directory, "photos", "000000.png")))
 	startAgents(member)
 	member.waitForBase("", dataset.MinPairCount+1, hasSourceCount(1))
 	uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Paths: []string{"photos"}})
