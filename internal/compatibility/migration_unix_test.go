@@ -84,23 +84,26 @@ func hashDirectory(t *testing.T, directory fs.FS) string {
 	return string(hash.Sum(nil))
 }
 
-// copyInterruptedHomes migrates home in a process that it stops as often as it can, and returns a copy of each new state. The files of
-// a stopped process are those that SIGKILL would leave.
-func copyInterruptedHomes(t *testing.T, home, owner string) (homes []string) {
+// interruptMigration migrates home in a process that it stops as often as it can. At each new state of the files,
+// it sends SIGKILL if mustKill is true.
+func interruptMigration(t *testing.T, home, owner string, mustKill func() bool) {
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^TestMigrationSurvivesAKillAtAnyStep$")
 	child.Env = append(os.Environ(), migratedHomeVariable+"="+home, migratedOwnerVariable+"="+owner)
 	require.NoError(t, child.Start())
-	defer func() { _ = child.Wait() }() // It releases the resources of the process, which Wait4 has reaped.
+	defer func() { _ = child.Wait() }() // It reports the signal, or that Wait4 has reaped the process.
 	for previousHash := ""; ; {
 		var status syscall.WaitStatus
 		_, err := syscall.Wait4(child.Process.Pid, &status, syscall.WUNTRACED, nil)
 		require.NoError(t, err)
 		if status.Exited() || status.Signaled() {
 			require.Zero(t, status.ExitStatus())
-			return homes
+			return
 		}
 		if hash := hashDirectory(t, os.DirFS(home)); hash != previousHash {
-			homes, previousHash = append(homes, copyHome(t, os.DirFS(home))), hash
+			if previousHash = hash; mustKill() {
+				require.NoError(t, child.Process.Kill())
+				return
+			}
 		}
 		require.NoError(t, child.Process.Signal(syscall.SIGCONT))
 		for start := time.Now(); time.Since(start) < 100*time.Microsecond; { // time.Sleep would take a millisecond.
@@ -134,7 +137,23 @@ func TestMigrationSurvivesAKillAtAnyStep(t *testing.T) {
 			for _, key := range storedKeys {
 				require.Contains(t, expected, key)
 			}
-			interruptedHomes := copyInterruptedHomes(t, copyHome(t, original), owner)
+			var interruptedHomes []string
+			home = copyHome(t, original)
+			interruptMigration(t, home, owner, func() bool {
+				interruptedHomes = append(interruptedHomes, copyHome(t, os.DirFS(home)))
+				return false
+			})
+			// The repetition of each killed migration is killed too.
+			for killedState, stateCount := 1, len(interruptedHomes); killedState < stateCount; killedState += 1 + stateCount/8 {
+				home := copyHome(t, original)
+				for _, remainingCount := range []int{killedState, stateCount - killedState} {
+					interruptMigration(t, home, owner, func() bool {
+						remainingCount--
+						return remainingCount < 0
+					})
+				}
+				interruptedHomes = append(interruptedHomes, home)
+			}
 			t.Logf("%d states of %d items", len(interruptedHomes), len(expected))
 			require.Greater(t, len(interruptedHomes), 2)
 			for _, interrupted := range interruptedHomes {

@@ -15,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 // useDecisionLog opens the log of a home in which no agent runs.
@@ -29,7 +30,7 @@ func useDecisionLog(home string, credentials *pki.Credentials, dial client.DialF
 		return err
 	}
 	defer cluster.Close()
-	log, err := decisions.OpenEnrolled(decisions.Config{Store: tables, Logger: slog.Default()}, credentials, cluster, nil)
+	log, err := decisions.OpenEnrolled(decisions.Config{Store: tables, Logger: slog.Default()}, credentials, cluster, styles.NewRevisionChecker(tables))
 	if err != nil {
 		return err
 	}
