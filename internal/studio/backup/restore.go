@@ -11,8 +11,10 @@ import (
 	"path/filepath"
 
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
@@ -106,7 +108,22 @@ func (r *RestoreResult) mergeRecords(staging, home string, source, destination *
 	if err != nil {
 		return err
 	}
+	if err := omitDisabledModels(staging, home, tables); err != nil {
+		return err
+	}
 	return errors.Join(destination.Merge(source), workspace.RestoreFiles(staging, home, tables))
+}
+
+// omitDisabledModels removes the models of an earlier release's backup that home, if it continues that backup, has not recorded.
+// Those releases disabled a model by deleting its file.
+func omitDisabledModels(staging, home string, tables *records.Store) error {
+	names, err := listIdentityFiles(staging)
+	for _, name := range names {
+		if model, isModel := external.ParseModelPath(name); isModel && external.EnabledTable.IsUnknown(tables, model) && sealing.HasCommonKey(staging, home) {
+			err = errors.Join(err, os.Remove(getIdentityPath(staging, name)))
+		}
+	}
+	return err
 }
 
 // RemoveStagingDirectories deletes the copies of keys, generators and photos that interrupted restores have left. The caller holds

@@ -142,7 +142,7 @@ func (e *Engine) openStyles() (err error) {
 func (e *Engine) openExternalModels() error {
 	definitions, err := external.ReadModels(e.config.Home)
 	for _, definition := range definitions {
-		if enabledModelTable.IsDeleted(e.config.Records, definition.GetManifest().GetName()) {
+		if external.EnabledTable.IsDeleted(e.config.Records, definition.GetManifest().GetName()) {
 			continue
 		}
 		if _, err := e.addExternalModel(definition, e.broker); err != nil {

@@ -13,9 +13,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-// enabledModelTable has a tombstone for each disabled model, so that a restore of its file does not enable it.
-var enabledModelTable = records.NewTable[bool]("enabled_models")
-
 // GetPool returns the scheduler pool whose slots can run a model's tasks.
 func (e *Engine) GetPool(modelName string) string {
 	if e.findEntry(modelName).external != nil {
@@ -102,7 +99,7 @@ func (e *Engine) EnableModel(name string, downloadModel func() (*apiv1.Model, er
 		return nil, err
 	}
 	err = e.config.Records.Update(func(batch *records.Batch) error {
-		enabledModelTable.Put(batch, name, true)
+		external.EnabledTable.Put(batch, name, true)
 		return nil
 	})
 	if err != nil {
@@ -127,7 +124,7 @@ func (e *Engine) DisableModel(name string) error {
 		return err
 	}
 	err := e.config.Records.Update(func(batch *records.Batch) error {
-		enabledModelTable.Delete(batch, name)
+		external.EnabledTable.Delete(batch, name)
 		batch.UseReserve()
 		return nil
 	})

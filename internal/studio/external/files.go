@@ -16,6 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -30,6 +31,16 @@ const (
 // because model names are case-sensitive and many file systems are not.
 func getModelPath(home, name string) string {
 	return filepath.Join(pki.GetIdentityDirectory(home), hex.EncodeToString([]byte(name))+modelFileSuffix)
+}
+
+// EnabledTable has a tombstone for each disabled model, so that a restore of its file does not enable it.
+var EnabledTable = records.NewTable[bool]("enabled_models")
+
+// ParseModelPath returns the name of the model whose file is path.
+func ParseModelPath(path string) (name string, isModel bool) {
+	stem, hasSuffix := strings.CutSuffix(filepath.Base(path), modelFileSuffix)
+	decoded, err := hex.DecodeString(stem)
+	return string(decoded), hasSuffix && err == nil
 }
 
 // WriteModel durably records that the owner has enabled a model.

@@ -26,6 +26,8 @@ const (
 	homeBaseVersion   = 1 << 30
 )
 
+func isBackup(batch *records.Batch) bool { return batch.GetBaseVersion() < homeBaseVersion }
+
 // step migrates one domain. Steps run in the order of their files' names.
 type step struct {
 	name string

@@ -32,11 +32,11 @@ func runOnce(tables *records.Store, name string, run func(*records.Batch) error)
 
 // AttributeMixes records which account has made each stored request that names only its designer, because a merge can give a home
 // two accounts of that name. A backup's attribution wins, because the namesake is usually of a home that has replaced it.
-func AttributeMixes(tables *records.Store, database *store.Store, isBackup bool) error {
+func AttributeMixes(tables *records.Store, database *store.Store, isArchived bool) error {
 	studio, _ := store.ParseOwner(database.GetOwner())
 	return runOnce(tables, "owners of mixes", func(batch *records.Batch) error {
 		identities, err := account.IdentityTable.ListInWriteOrder(batch)
-		if isBackup {
+		if isArchived {
 			batch.SetBaseVersion(2 * homeBaseVersion)
 		}
 		return cmp.Or(err, database.VisitMixes(func(record *storepb.MixRecord) error {

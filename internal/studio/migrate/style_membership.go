@@ -193,5 +193,9 @@ func migrateMembership(home string, batch *records.Batch) error {
 	if len(holds) > 0 {
 		err = putDecision(batch, &policypb.Record{Kind: policypb.Kind_KIND_RESTRICTION, Membership: &pb.Change{Assignments: holds}})
 	}
-	return errors.Join(err, putDecision(batch, &policypb.Record{Kind: policypb.Kind_KIND_BASELINE, BaselineName: "membership", Membership: change}))
+	baseline := &policypb.Record{Kind: policypb.Kind_KIND_BASELINE, BaselineName: "membership", Membership: change}
+	if baseline.Order = 2*old.WriteCount + 1; !isBackup(batch) { // The record with more writes applies, and otherwise the home's.
+		baseline.Order++
+	}
+	return errors.Join(err, putDecision(batch, baseline))
 }
