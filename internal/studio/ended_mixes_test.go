@@ -244,7 +244,7 @@ func TestUsesNameAHolderWhoseMixBothTheClusterAndTheStudioHaveLost(t *testing.T)
 
 // listHoldersAfterALaterMix returns the unrecorded holders of a selection without recorded mixes. Before that, a has received a
 // style of b in a mix that the cluster and b have lost, and then in a recorded one.
-func listHoldersAfterALaterMix(t *testing.T) []string {
+func listHoldersAfterALaterMix(t *testing.T, hasEarlierMix bool) []string {
 	cluster, studios := enrollStudios(t, 3)
 	requester, member := studios[0], studios[1]
 	directory := t.TempDir()
@@ -252,6 +252,10 @@ func listHoldersAfterALaterMix(t *testing.T) []string {
 	member.config.Data = styles.DirectorySource(directory)
 	writeStyle(t, filepath.Join(directory, "styles", "flats"), 2, dataset.MinPairCount)
 	startAgents(requester, member)
+	if hasEarlierMix {
+		requester.createMix("earlier", "b")
+		requester.requireFinalState("earlier", stateComplete)
+	}
 	restoreCluster := backUpCluster(t, cluster)
 	requester.createMix("lost", "b")
 	requester.requireFinalState("lost", stateComplete)
@@ -266,13 +270,17 @@ func listHoldersAfterALaterMix(t *testing.T) []string {
 	require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
 	require.Empty(t, callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Style: new("")}).GetUnrecordedHolders())
 	uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Style: new("flats")})
-	require.Empty(t, uses.GetHolders())
+	require.Equal(t, hasEarlierMix, len(uses.GetHolders()) > 0, "only a rebuilt record has unknown pairs")
 	require.Empty(t, uses.GetUnrecordedHolders(), "no mix has had this style")
 	return callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{}).GetUnrecordedHolders()
 }
 
 func TestRecordedMixDoesNotHideTheHolderOfALostOne(t *testing.T) {
-	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t))
+	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, false))
+}
+
+func TestEarlierMixDoesNotHideTheHolderOfALostOne(t *testing.T) {
+	require.Equal(t, []string{"a"}, listHoldersAfterALaterMix(t, true))
 }
 
 func TestRebuiltRecordHasTheFinalCounts(t *testing.T) {

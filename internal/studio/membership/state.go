@@ -6,6 +6,7 @@
 package membership
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -160,6 +161,23 @@ func (s *State) ListDefinitions() map[string][]string {
 		}
 	}
 	return definitions
+}
+
+// MayBeRenamed reports whether another definition has a line or a sketch of a style, and took no line by a command. It may be that
+// style's file under a new name, and the file of the old name its replacement.
+func (s *State) MayBeRenamed(styleName string) bool {
+	originID := s.findStyleID(styleName)
+	isOriginLine := func(line []byte) bool {
+		return slices.ContainsFunc(s.findLiveStyle(originID).GetLines(), func(other []byte) bool { return bytes.Equal(line, other) })
+	}
+	wasInOrigin := func(key sketchKey) bool { return s.findAssignment(key, originID).GetIsAbsent() }
+	for name, style := range s.stylesByName {
+		if name != styleName && len(style.GetLines()) > 0 && style.GetTakenLines() == nil &&
+			(slices.ContainsFunc(style.GetLines(), isOriginLine) || slices.ContainsFunc(s.listKeysInUse(name), wasInOrigin)) {
+			return true
+		}
+	}
+	return false
 }
 
 // ListTakenLines returns the lines that a style took, by the name of their definition. The name is "" if that has ended.

@@ -83,14 +83,15 @@ func (s *scanner) RemoveStyle(ctx context.Context, author, name string) error {
 }
 
 // selectReturnStyle returns the style that receives the lines that were taken from originName. They must neither be dropped nor
-// enter another style, because either can widen their sharing. So if that definition has ended or its name is invalid or in use,
-// the result is an unused private name.
+// enter another style, because either can widen their sharing. So if that definition has ended or may be a replacement, or its
+// name is invalid or in use, the result is an unused private name.
 func (s *scanner) selectReturnStyle(originName string, current *Snapshot) string {
 	definitions := s.listDefinitions()
 	isUsed := func(name string) bool {
 		return slices.ContainsFunc(current.listing.Styles, func(other *dataset.Style) bool { return dataset.IsSameStyleName(other.Name, name) })
 	}
-	if dataset.ValidateStyleName(originName) == nil && (definitions[originName] != nil || !isUsed(originName)) {
+	if dataset.ValidateStyleName(originName) == nil && (definitions[originName] != nil || !isUsed(originName)) &&
+		!current.membership.MayBeRenamed(originName) {
 		return originName
 	}
 	for number := 1; ; number++ {

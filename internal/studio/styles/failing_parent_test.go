@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
 func TestFailingImportOfAParentDelaysNoOtherStyle(t *testing.T) {
@@ -17,6 +19,11 @@ func TestFailingImportOfAParentDelaysNoOtherStyle(t *testing.T) {
 		"unreadable directory at the start": func(f *fixture) {
 			f.stopLibrary()
 			f.renameFile("server", "unmounted")
+			f.restartLibrary()
+		},
+		"added pairs in a new home": func(f *fixture) {
+			f.openHome(records.NewInMemory())
+			f.writeDirectory(".", "added", "next")
 			f.restartLibrary()
 		},
 	} {
@@ -31,12 +38,17 @@ func TestFailingImportOfAParentDelaysNoOtherStyle(t *testing.T) {
 				require.Len(t, inheritedSources, 2)
 
 				breakImport(f)
+				expectedTaskCount := 3
+				if f.FindBase(smallModel, "") != nil {
+					expectedTaskCount++ // A new home trains its unconfirmed pairs for its own mixes.
+				}
 				require.NotEmpty(t, f.ListStyles()[0].Problem)
 				require.ErrorIs(t, f.checkSources("anna", inheritedSources), ErrInvalidSources)
 				for _, observeState := range []func(){f.advanceToNextScan, f.restartLibrary} {
 					observeState()
-					require.Equal(t, "base 3", f.getBaseText(smallModel, "anna"))
-					require.Empty(t, f.listTasks()[2].GetParentBase())
+					require.Len(t, f.FindBase(smallModel, "anna").Sources, 1)
+					require.Len(t, f.listTasks(), expectedTaskCount)
+					require.Empty(t, f.listTasks()[expectedTaskCount-1].GetParentBase())
 				}
 			})
 		})

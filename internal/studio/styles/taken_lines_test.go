@@ -225,19 +225,38 @@ func (f *fixture) holdPhotosOfClientStyle(keptLines ...string) {
 	f.requireSeeds("trial", "draft")
 }
 
-func TestRemovedStyleReturnsNoPairToAnOriginSharedSince(t *testing.T) {
-	for _, newLines := range [][]string{{"archive/public"}, {"archive", "archive/public"}} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
-			f.holdPhotosOfClientStyle("archive")
-			f.writeDefinition("client-2025.txt", "archive")
-			f.writeDefinition("client.txt", newLines...)
-			f.advanceToNextScan()
-			f.shareStyles("", "trial", "client")
-			require.NoError(t, f.RemoveStyle(t.Context(), "owner", "trial"))
-			f.requireSeeds("", "draft")
-			require.NotContains(t, f.listSeeds("client"), "secret")
-		})
+func TestRemovedStyleReturnsNoHeldPairToAReplacement(t *testing.T) {
+	for name, test := range map[string]struct{ keptLines, newLines []string }{
+		"most pairs of its origin":  {[]string{"archive"}, []string{"archive/public"}},
+		"one line of its origin":    {[]string{"archive/public", "archive/old"}, []string{"archive/public"}},
+		"beside its renamed origin": {[]string{"archive"}, []string{"archive", "archive/public"}},
+	} {
+		for order, sharedNames := range map[string][]string{"shared before": {"", "trial", "client"}, "shared after": {""}} {
+			t.Run(name+"/"+order, func(t *testing.T) {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					f.holdPhotosOfClientStyle(test.keptLines...)
+					f.writeDefinition("client-2025.txt", "archive")
+					f.writeDefinition("client.txt", test.newLines...)
+					f.advanceToNextScan()
+					f.shareStyles(sharedNames...)
+					require.NoError(t, f.RemoveStyle(t.Context(), "owner", "trial"))
+					f.shareStyles("", "client")
+					f.requireSeeds("", "draft")
+					require.NotContains(t, f.listSeeds("client"), "secret")
+				})
+			})
+		}
 	}
+}
+
+func TestRemovedStyleReturnsNoLineToAPrivateReplacement(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.takeLineOfClientStyle()
+		f.renameFile("styles/client.txt", "styles/client-2025.txt")
+		f.writeDefinition("client.txt", "catalog", "archive/other-0.png")
+		require.NoError(t, f.RemoveStyle(t.Context(), "owner", "trial"))
+		f.requireSeeds("unlisted-1", "secret")
+	})
 }
 
 func TestRemovedStyleReturnsHeldPairsToAnOriginWhoseOtherLineWasTakenLater(t *testing.T) {
