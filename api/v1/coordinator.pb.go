@@ -576,7 +576,7 @@ type SessionResponse struct {
 	Generation string `protobuf:"bytes,140,opt,name=generation,proto3" json:"generation,omitempty"`
 	// With is_synchronized: the live mixes of the Hello whose held version the coordinator has lost.
 	LostMixes []uint64 `protobuf:"varint,141,rep,packed,name=lost_mixes,json=lostMixes,proto3" json:"lost_mixes,omitempty"`
-	// A studio has published a new head_key, so ListDeposits may have another result. Feature level 4.
+	// A studio has published a new head_key or image size, so ListDeposits may have another result. Feature level 4.
 	HaveHeadKeysChanged bool `protobuf:"varint,8,opt,name=have_head_keys_changed,json=haveHeadKeysChanged,proto3" json:"have_head_keys_changed,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

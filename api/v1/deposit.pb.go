@@ -466,7 +466,9 @@ type ListDepositsResponse struct {
 	// The caller's deposits that a mix can still start to use, oldest first.
 	Deposits []*Deposit `protobuf:"bytes,1,rep,name=deposits,proto3" json:"deposits,omitempty"`
 	// By studio, the published head_key of each one with which the caller shares a style.
-	HeadKeys      map[string][]byte `protobuf:"bytes,2,rep,name=head_keys,json=headKeys,proto3" json:"head_keys,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	HeadKeys map[string][]byte `protobuf:"bytes,2,rep,name=head_keys,json=headKeys,proto3" json:"head_keys,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The distinct image sizes of those studios' published styles, ascending. A mix has the smallest of its members' by default.
+	ImageSizes    []uint32 `protobuf:"varint,3,rep,packed,name=image_sizes,json=imageSizes,proto3" json:"image_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,13 @@ func (x *ListDepositsResponse) GetDeposits() []*Deposit {
 func (x *ListDepositsResponse) GetHeadKeys() map[string][]byte {
 	if x != nil {
 		return x.HeadKeys
+	}
+	return nil
+}
+
+func (x *ListDepositsResponse) GetImageSizes() []uint32 {
+	if x != nil {
+		return x.ImageSizes
 	}
 	return nil
 }
@@ -786,10 +795,12 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x03(\v2\x18.sketchmix.v1.DepositKeyR\x04keys\x12\x17\n" +
 	"\ais_last\x18\x04 \x01(\bR\x06isLast\"\x18\n" +
 	"\x16AddDepositKeysResponse\"\x15\n" +
-	"\x13ListDepositsRequest\"\xd5\x01\n" +
+	"\x13ListDepositsRequest\"\xf6\x01\n" +
 	"\x14ListDepositsResponse\x121\n" +
 	"\bdeposits\x18\x01 \x03(\v2\x15.sketchmix.v1.DepositR\bdeposits\x12M\n" +
-	"\thead_keys\x18\x02 \x03(\v20.sketchmix.v1.ListDepositsResponse.HeadKeysEntryR\bheadKeys\x1a;\n" +
+	"\thead_keys\x18\x02 \x03(\v20.sketchmix.v1.ListDepositsResponse.HeadKeysEntryR\bheadKeys\x12\x1f\n" +
+	"\vimage_sizes\x18\x03 \x03(\rR\n" +
+	"imageSizes\x1a;\n" +
 	"\rHeadKeysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x88\x01\n" +

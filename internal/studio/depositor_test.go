@@ -15,7 +15,10 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
+	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 func TestOneDepositServesMixesWhileTheAgentIsOff(t *testing.T) {
@@ -290,6 +293,32 @@ func TestReadyAgentCanBeTurnedOff(t *testing.T) {
 	require.False(t, s.owner.getStatus().GetIsReady())
 	close(blocker.opened)
 	coordinatortest.WaitUntil(t, "the agent is ready", func() bool { return s.owner.getStatus().GetIsReady() })
+	s.owner.stopAgent()
+	requester.requireHead(requester.createMix(""))
+}
+
+func TestStyleIsDepositedForAPartnersSmallerModel(t *testing.T) {
+	s := newDepositScenario(t)
+	small := s.owner.config.Models[0]
+	large, manifest := small, small.Definition.GetManifest().CloneVT()
+	manifest.Name, large.ImageSize = "large", 2*testImageSize
+	var err error
+	large.Definition, err = model.NewModel(manifest, make([]float32, 8), make([]float32, 8))
+	require.NoError(t, err)
+	require.NoError(t, s.cluster.Admin.RegisterModel(s.owner.ctx, large.Definition))
+	directory := t.TempDir()
+	require.NoError(t, dataset.WritePairs(directory, simdata.NewDrawnSource(0, 1, ownerPairCount)[""].RenderPairs(large.ImageSize)))
+	s.owner.config.Data, s.owner.config.Models = styles.DirectorySource(directory), []Model{small, large}
+	requester := s.addRequester("b")
+	startAgents(s.owner)
+	require.Equal(t, "large", s.waitForDeposit("", 1).GetModel())
+	require.Len(t, s.listUploads(), 1)
+	profile := &apiv1.StudioProfile{HeadKey: requester.keyring.GetPublicKey(), Styles: []*apiv1.StyleProfile{{ImageSize: testImageSize}}}
+	require.NoError(t, requester.SetProfile(s.owner.ctx, profile))
+	coordinatortest.WaitUntil(t, "both models have a deposit", func() bool {
+		listed := s.owner.getStatus().GetDeposits()
+		return len(listed) == 2 && listed[1].GetIsCurrent()
+	})
 	s.owner.stopAgent()
 	requester.requireHead(requester.createMix(""))
 }

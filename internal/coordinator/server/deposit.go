@@ -24,7 +24,7 @@ func (s *service) ListDeposits(
 ) (*connect.Response[apiv1.ListDepositsResponse], error) {
 	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListDepositsResponse) (err error) {
 		if response.Deposits, err = machine.ListDeposits(store, caller); err == nil {
-			response.HeadKeys, err = machine.ListHeadKeys(store, caller)
+			err = machine.DescribeRequesters(store, caller, response)
 		}
 		return err
 	})

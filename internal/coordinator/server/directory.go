@@ -43,9 +43,9 @@ type liveMix struct {
 type directory struct {
 	loadCount    atomic.Uint64
 	featureLevel atomic.Uint32
-	// headKeyChangeCount increases with each change of headKeys, which holds the keys that publishChanges has seen, by studio.
+	// headKeyChangeCount increases with each change of requesterSummaries, which only publishChanges uses, by studio.
 	headKeyChangeCount atomic.Uint64
-	headKeys           map[string]string
+	requesterSummaries map[string]string
 
 	mutex   sync.RWMutex // guards the maps
 	studios map[string]*studio
@@ -53,7 +53,7 @@ type directory struct {
 }
 
 func newDirectory() *directory {
-	return &directory{studios: map[string]*studio{}, mixes: map[uint64]*liveMix{}, headKeys: map[string]string{}}
+	return &directory{studios: map[string]*studio{}, mixes: map[uint64]*liveMix{}, requesterSummaries: map[string]string{}}
 }
 
 // getStudio returns nil for a studio that has never enrolled.
@@ -122,13 +122,10 @@ func (d *directory) publishChanges(machine *state.Machine, store kv.Reader, chan
 		studio.setKey(machine.GetStudio(id).GetKeyFingerprint(), newKeyError(machine, id, studio.getKey()))
 		studio.hasCommitted.Store(machine.HasCommitted(id))
 		studio.setInstance(machine.GetInstance(id))
-		headKey, err := machine.GetHeadKey(store, id)
-		if err != nil {
+		if summary, err := machine.SummarizeRequester(store, id); err != nil {
 			return err
-		}
-		// A join with an unchanged head_key counts too, because it deletes the keys that were wrapped for the studio.
-		if keys := string(machine.GetStudio(id).GetKeyFingerprint()) + string(headKey); d.headKeys[id] != keys && machine.HasLevel4() {
-			d.headKeys[id] = keys
+		} else if d.requesterSummaries[id] != summary && machine.HasLevel4() {
+			d.requesterSummaries[id] = summary
 			d.headKeyChangeCount.Add(1)
 		}
 	}

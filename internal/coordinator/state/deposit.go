@@ -5,6 +5,8 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -314,40 +316,47 @@ func (m *Machine) ListDeposits(store kv.Reader, studioID string) (listed []*apiv
 	return listed, err
 }
 
-// GetHeadKey returns the published key of a studio, or nil if it is not enrolled.
-func (m *Machine) GetHeadKey(store kv.Reader, studioID string) ([]byte, error) {
-	if !m.studios[studioID].isEnrolled() {
-		return nil, nil
-	}
+// SummarizeRequester returns a text that changes with what DescribeRequesters says of a studio, and with each join, which deletes the
+// keys that were wrapped for it.
+func (m *Machine) SummarizeRequester(store kv.Reader, studioID string) (string, error) {
 	profile, err := readRecord[apiv1.StudioProfile](store, newKey(profilePrefix).addName(studioID))
-	return profile.GetHeadKey(), err
+	summary := fmt.Appendf(nil, "%x %x", m.GetStudio(studioID).GetKeyFingerprint(), profile.GetHeadKey())
+	for _, style := range profile.GetStyles() {
+		summary = fmt.Append(summary, " ", style.ImageSize)
+	}
+	return string(summary), err
 }
 
-// ListHeadKeys returns the value of ListDepositsResponse.head_keys.
-func (m *Machine) ListHeadKeys(store kv.Reader, studioID string) (map[string][]byte, error) {
+// DescribeRequesters sets the head_keys and the image_sizes of response.
+func (m *Machine) DescribeRequesters(store kv.Reader, studioID string, response *apiv1.ListDepositsResponse) error {
 	owner, err := m.findEnrolledStudio(studioID)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	headKeys, isSharedWithAll := map[string][]byte{}, false
+	var requesters []string
+	isSharedWithAll := false
 	for _, named := range append([]*apiv1.StyleSharing{{Sharing: owner.Studio.Sharing}}, owner.Studio.Sharing.GetStyles()...) {
-		isSharedWithAll = isSharedWithAll || named.Sharing.GetIsSharedWithAll()
-		for _, partner := range named.Sharing.GetStudios() {
-			headKeys[partner] = nil
-		}
+		isSharedWithAll, requesters = isSharedWithAll || named.Sharing.GetIsSharedWithAll(), append(requesters, named.Sharing.GetStudios()...)
 	}
 	if isSharedWithAll {
-		for partner := range m.studios {
-			headKeys[partner] = nil
+		requesters = slices.Collect(maps.Keys(m.studios))
+	}
+	response.HeadKeys = map[string][]byte{}
+	for _, requester := range requesters {
+		if requester == studioID || !m.studios[requester].isEnrolled() || response.HeadKeys[requester] != nil {
+			continue
+		}
+		profile, err := readRecord[apiv1.StudioProfile](store, newKey(profilePrefix).addName(requester))
+		if err != nil {
+			return err
+		} else if len(profile.GetHeadKey()) > 0 {
+			response.HeadKeys[requester] = profile.HeadKey
+		}
+		for _, style := range profile.GetStyles() {
+			response.ImageSizes = append(response.ImageSizes, style.ImageSize)
 		}
 	}
-	delete(headKeys, studioID)
-	for partner := range headKeys {
-		if headKeys[partner], err = m.GetHeadKey(store, partner); err != nil {
-			return nil, err
-		} else if len(headKeys[partner]) == 0 {
-			delete(headKeys, partner)
-		}
-	}
-	return headKeys, nil
+	slices.Sort(response.ImageSizes)
+	response.ImageSizes = slices.Compact(response.ImageSizes)
+	return nil
 }

@@ -57,6 +57,8 @@ type inputs struct {
 	styles   styleLibrary
 	// bases is by standing slot.
 	bases map[slot]baseState
+	// expectedSlots holds the standing slots of the smaller models that mixes with the permitted studios have by default.
+	expectedSlots []slot
 	// listed holds the coordinator's deposits, oldest first, and headKeys the published keys by studio.
 	listed   []*apiv1.Deposit
 	headKeys map[string][]byte
@@ -96,7 +98,7 @@ func buildPlan(in inputs) plan {
 		return result
 	}
 	needsBySlot := map[slot][]*apiv1.MixSpec{}
-	for _, candidate := range slices.Concat(slices.Collect(maps.Keys(in.bases)), slices.Collect(maps.Keys(in.records))) {
+	for _, candidate := range slices.Concat(slices.Collect(maps.Keys(in.bases)), slices.Collect(maps.Keys(in.records)), in.expectedSlots) {
 		if candidate.Mix == 0 && in.allowsStandingDeposit(candidate) {
 			needsBySlot[candidate] = nil
 		}

@@ -47,6 +47,7 @@ type listing struct {
 	readTime             time.Time
 	deposits             []*apiv1.Deposit
 	headKeys             map[string][]byte
+	imageSizes           []uint32
 }
 
 // Publisher executes the plans. It is safe for concurrent use.
@@ -190,7 +191,7 @@ func (p *Publisher) updateListing(ctx context.Context, current *policy.Policy, i
 	}
 	p.listing = &listing{
 		session: current.Session, commitToken: current.Point.GetToken(), readTime: time.Now(),
-		deposits: response.GetDeposits(), headKeys: response.GetHeadKeys(),
+		deposits: response.GetDeposits(), headKeys: response.GetHeadKeys(), imageSizes: response.GetImageSizes(),
 	}
 	if isAwaited {
 		p.scheduleStep(time.Now().Add(lifecycle.RetryInterval))
@@ -209,8 +210,14 @@ func (p *Publisher) collectInputs(current *policy.Policy, bases []*styles.Base, 
 		}),
 	}
 	for _, base := range bases {
-		if p.config.Compute.UsesDeposits(base.Model) {
-			in.bases[slot{Style: base.Style, Model: base.Model}] = baseState{base.Sources, library.ExplainUpdate(base.Model, base.Style).Stage != ""}
+		if !p.config.Compute.UsesDeposits(base.Model) {
+			continue
+		}
+		in.bases[slot{Style: base.Style, Model: base.Model}] = baseState{base.Sources, library.ExplainUpdate(base.Model, base.Style).Stage != ""}
+		for _, imageSize := range p.listing.imageSizes {
+			if smaller := library.SelectMethod(library.LimitModel(base.Model, int(imageSize)), true); p.config.Compute.UsesDeposits(smaller) {
+				in.expectedSlots = append(in.expectedSlots, slot{Style: base.Style, Model: smaller})
+			}
 		}
 	}
 	for deferred, retryTime := range p.retryTimes {
