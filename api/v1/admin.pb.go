@@ -2073,7 +2073,7 @@ type StartRecoveryRequest struct {
 	EndedAccesses []*EndedAccess `protobuf:"bytes,6,rep,name=ended_accesses,json=endedAccesses,proto3" json:"ended_accesses,omitempty"`
 	// The home's rosters that a node of release 178d49d has produced. They have no histories, and so yield no ended_accesses.
 	Version1Rosters []*Roster `protobuf:"bytes,7,rep,name=version1_rosters,json=version1Rosters,proto3" json:"version1_rosters,omitempty"`
-	// By studio ID, the union of all rosters of the home. Only style_holders and held_styles are set.
+	// By studio ID, the union of all rosters of the home. Only style_holders, held_styles and the longest committed_log are set.
 	StyleHolders  map[string]*StudioHistory `protobuf:"bytes,8,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -25,6 +25,14 @@ func (c *Client) describeLostHistory(plan *RecoveryPlan) (*apiv1.StartRecoveryRe
 		}
 	}
 	request.EndedAccesses, request.StyleHolders = listEndedAccesses(ownRosters), uniteStyleHolders(ownRosters)
+	for _, roster := range ownRosters {
+		for studioID, history := range roster.GetHistories() {
+			united := request.StyleHolders[studioID]
+			if log := history.GetCommittedLog(); log != nil && log.CountIDs() >= united.GetCommittedLog().CountIDs() {
+				united.CommittedLog = log
+			}
+		}
+	}
 	request.Version1Rosters = slices.DeleteFunc(selectHeads(ownRosters), func(head *apiv1.Roster) bool { return head.FormatVersion >= 2 })
 	return request, err
 }

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
@@ -163,4 +164,16 @@ func TestCommitPointStaysSmallForTenYears(t *testing.T) {
 	require.Positive(t, restored.ExpandIDs(oldCopy).OmittedCount)
 	known.Ids[5]++
 	require.Positive(t, restored.ExpandIDs(known).OmittedCount, "the IDs of another history prove nothing")
+}
+
+func TestRecoveryKeepsALostFirstCommit(t *testing.T) {
+	for _, level := range []uint32{3, 4} {
+		f := newFixture(t, 2, 1)
+		f.requireApplied(newRaiseLevel(level))
+		request := &apiv1.StartRecoveryRequest{StyleHolders: map[string]*apiv1.StudioHistory{"b": {CommittedLog: &apiv1.CommittedLog{Ids: []uint64{7}}}}}
+		f.requireApplied(newRollbackTick(state.BuildLostHistory(request, &apiv1.Roster{})))
+		f.requireRefused(newSetSharing("b", &apiv1.Sharing{}), apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL)
+		require.Equal(t, []uint64{7}, f.getCommitPoint("b").Log.Ids)
+		f.requireApplied(newSetSharing("a", &apiv1.Sharing{}))
+	}
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -44,6 +45,9 @@ func BuildLostHistory(request *apiv1.StartRecoveryRequest, committed *apiv1.Rost
 		if history := request.StyleHolders[studioID]; len(history.GetStyleHolders())+len(history.GetHeldStyles()) > 0 {
 			lost.StyleHolders = append(lost.StyleHolders,
 				&statepb.LostStyleHolders{Studio: studioID, Holders: history.StyleHolders, HeldStyles: history.HeldStyles})
+		}
+		if log := request.StyleHolders[studioID].GetCommittedLog(); log != nil {
+			lost.CommittedLogs = append(lost.CommittedLogs, &statepb.LostCommittedLog{Studio: studioID, Log: log})
 		}
 	}
 	return lost
@@ -105,6 +109,13 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 	for _, member := range lost.GetStyleHolders() {
 		t.addStyleHolders(member.Studio, member.Holders)
 		t.addHeldStyles(member.Studio, member.HeldStyles)
+	}
+	for _, latest := range lost.GetCommittedLogs() {
+		// Without its first commit, an old copy of the studio's home would be admitted, and could upload what was withdrawn since.
+		if member := t.studios[latest.Studio]; member != nil && !member.HasCommitted {
+			t.raiseLevelAtOnce(4)
+			t.writeCommittedLog(member, cmp.Or(latest.Log, new(apiv1.CommittedLog)))
+		}
 	}
 	t.recordError(t.repeatLostRemovals(lost.GetRemovals()))
 	for _, ended := range lost.GetEndedKeys() {
