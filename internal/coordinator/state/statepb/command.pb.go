@@ -836,7 +836,8 @@ type LostHistory struct {
 	LatestKeys   []*v1.Studio        `protobuf:"bytes,9,rep,name=latest_keys,json=latestKeys,proto3" json:"latest_keys,omitempty"`
 	StyleHolders []*LostStyleHolders `protobuf:"bytes,10,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
 	// Absent in a recovery by 88e3997.
-	CommittedVersions *CommittedVersions `protobuf:"bytes,140,opt,name=committed_versions,json=committedVersions,proto3" json:"committed_versions,omitempty"`
+	CommittedVersions *CommittedVersions  `protobuf:"bytes,140,opt,name=committed_versions,json=committedVersions,proto3" json:"committed_versions,omitempty"`
+	CommittedLogs     []*LostCommittedLog `protobuf:"bytes,11,rep,name=committed_logs,json=committedLogs,proto3" json:"committed_logs,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -948,6 +949,66 @@ func (x *LostHistory) GetCommittedVersions() *CommittedVersions {
 	return nil
 }
 
+func (x *LostHistory) GetCommittedLogs() []*LostCommittedLog {
+	if x != nil {
+		return x.CommittedLogs
+	}
+	return nil
+}
+
+// LostCommittedLog is the longest log of studio in the rosters of the administrator's home.
+type LostCommittedLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Studio        string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	Log           *v1.CommittedLog       `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostCommittedLog) Reset() {
+	*x = LostCommittedLog{}
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostCommittedLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostCommittedLog) ProtoMessage() {}
+
+func (x *LostCommittedLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostCommittedLog.ProtoReflect.Descriptor instead.
+func (*LostCommittedLog) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LostCommittedLog) GetStudio() string {
+	if x != nil {
+		return x.Studio
+	}
+	return ""
+}
+
+func (x *LostCommittedLog) GetLog() *v1.CommittedLog {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
 // CommittedVersions holds, by live mix, the version that the source of a recovery knew to be committed.
 type CommittedVersions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -958,7 +1019,7 @@ type CommittedVersions struct {
 
 func (x *CommittedVersions) Reset() {
 	*x = CommittedVersions{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1031,7 @@ func (x *CommittedVersions) String() string {
 func (*CommittedVersions) ProtoMessage() {}
 
 func (x *CommittedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1044,7 @@ func (x *CommittedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedVersions.ProtoReflect.Descriptor instead.
 func (*CommittedVersions) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommittedVersions) GetVersions() map[uint64]uint32 {
@@ -1005,7 +1066,7 @@ type LostStyleHolders struct {
 
 func (x *LostStyleHolders) Reset() {
 	*x = LostStyleHolders{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1078,7 @@ func (x *LostStyleHolders) String() string {
 func (*LostStyleHolders) ProtoMessage() {}
 
 func (x *LostStyleHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1091,7 @@ func (x *LostStyleHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostStyleHolders.ProtoReflect.Descriptor instead.
 func (*LostStyleHolders) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LostStyleHolders) GetStudio() string {
@@ -1067,7 +1128,7 @@ type LostRemoval struct {
 
 func (x *LostRemoval) Reset() {
 	*x = LostRemoval{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1140,7 @@ func (x *LostRemoval) String() string {
 func (*LostRemoval) ProtoMessage() {}
 
 func (x *LostRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1153,7 @@ func (x *LostRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRemoval.ProtoReflect.Descriptor instead.
 func (*LostRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LostRemoval) GetStudio() string {
@@ -1128,7 +1189,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1201,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1214,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Presence) GetNode() string {
@@ -1185,7 +1246,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1258,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1271,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Heartbeat) GetStudio() string {
@@ -1254,7 +1315,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1327,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1340,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Invite) GetInvitationFingerprint() []byte {
@@ -1319,7 +1380,7 @@ type Enroll struct {
 
 func (x *Enroll) Reset() {
 	*x = Enroll{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1392,7 @@ func (x *Enroll) String() string {
 func (*Enroll) ProtoMessage() {}
 
 func (x *Enroll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1405,7 @@ func (x *Enroll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enroll.ProtoReflect.Descriptor instead.
 func (*Enroll) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Enroll) GetInvitationFingerprint() []byte {
@@ -1391,7 +1452,7 @@ type RevokeStudio struct {
 
 func (x *RevokeStudio) Reset() {
 	*x = RevokeStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1464,7 @@ func (x *RevokeStudio) String() string {
 func (*RevokeStudio) ProtoMessage() {}
 
 func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1477,7 @@ func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStudio.ProtoReflect.Descriptor instead.
 func (*RevokeStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{12}
 }
 
 // RemoveStudio revokes the studio, drops it from every live mix, and deletes its rows.
@@ -1429,7 +1490,7 @@ type RemoveStudio struct {
 
 func (x *RemoveStudio) Reset() {
 	*x = RemoveStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1502,7 @@ func (x *RemoveStudio) String() string {
 func (*RemoveStudio) ProtoMessage() {}
 
 func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1515,7 @@ func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStudio.ProtoReflect.Descriptor instead.
 func (*RemoveStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveStudio) GetIsRequestedByStudio() bool {
@@ -1481,7 +1542,7 @@ type StartEpoch struct {
 
 func (x *StartEpoch) Reset() {
 	*x = StartEpoch{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1554,7 @@ func (x *StartEpoch) String() string {
 func (*StartEpoch) ProtoMessage() {}
 
 func (x *StartEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1567,7 @@ func (x *StartEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEpoch.ProtoReflect.Descriptor instead.
 func (*StartEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StartEpoch) GetUnixMs() int64 {
@@ -1547,7 +1608,7 @@ type RaiseLevel struct {
 
 func (x *RaiseLevel) Reset() {
 	*x = RaiseLevel{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1620,7 @@ func (x *RaiseLevel) String() string {
 func (*RaiseLevel) ProtoMessage() {}
 
 func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1633,7 @@ func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
 func (*RaiseLevel) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaiseLevel) GetLevel() uint32 {
@@ -1592,7 +1653,7 @@ type RetireModel struct {
 
 func (x *RetireModel) Reset() {
 	*x = RetireModel{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1665,7 @@ func (x *RetireModel) String() string {
 func (*RetireModel) ProtoMessage() {}
 
 func (x *RetireModel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1678,7 @@ func (x *RetireModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireModel.ProtoReflect.Descriptor instead.
 func (*RetireModel) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetireModel) GetName() string {
@@ -1640,7 +1701,7 @@ type ClaimInstance struct {
 
 func (x *ClaimInstance) Reset() {
 	*x = ClaimInstance{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1713,7 @@ func (x *ClaimInstance) String() string {
 func (*ClaimInstance) ProtoMessage() {}
 
 func (x *ClaimInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1726,7 @@ func (x *ClaimInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimInstance.ProtoReflect.Descriptor instead.
 func (*ClaimInstance) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClaimInstance) GetPredecessors() []uint64 {
@@ -1697,7 +1758,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1770,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1783,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevocationList) GetSequence() uint64 {
@@ -1765,7 +1826,7 @@ type RevocationForks struct {
 
 func (x *RevocationForks) Reset() {
 	*x = RevocationForks{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1838,7 @@ func (x *RevocationForks) String() string {
 func (*RevocationForks) ProtoMessage() {}
 
 func (x *RevocationForks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1851,7 @@ func (x *RevocationForks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationForks.ProtoReflect.Descriptor instead.
 func (*RevocationForks) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevocationForks) GetSignedLists() [][]byte {
@@ -1818,7 +1879,7 @@ type ClientEpoch struct {
 
 func (x *ClientEpoch) Reset() {
 	*x = ClientEpoch{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1891,7 @@ func (x *ClientEpoch) String() string {
 func (*ClientEpoch) ProtoMessage() {}
 
 func (x *ClientEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1904,7 @@ func (x *ClientEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEpoch.ProtoReflect.Descriptor instead.
 func (*ClientEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClientEpoch) GetToken() uint64 {
@@ -1874,7 +1935,7 @@ type ModelPiece struct {
 
 func (x *ModelPiece) Reset() {
 	*x = ModelPiece{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[20]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1947,7 @@ func (x *ModelPiece) String() string {
 func (*ModelPiece) ProtoMessage() {}
 
 func (x *ModelPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[20]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1960,7 @@ func (x *ModelPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelPiece.ProtoReflect.Descriptor instead.
 func (*ModelPiece) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ModelPiece) GetDigest() []byte {
@@ -2002,7 +2063,7 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fmonotonic_ms\x18\x02 \x01(\x04R\vmonotonicMs\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12B\n" +
-	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\xdd\x05\n" +
+	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\xaa\x06\n" +
 	"\vLostHistory\x12&\n" +
 	"\x0flast_mix_number\x18\x01 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x02 \x01(\x04R\x0fauditEventCount\x12%\n" +
@@ -2017,10 +2078,14 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"latestKeys\x12I\n" +
 	"\rstyle_holders\x18\n" +
 	" \x03(\v2$.sketchmix.state.v1.LostStyleHoldersR\fstyleHolders\x12U\n" +
-	"\x12committed_versions\x18\x8c\x01 \x01(\v2%.sketchmix.state.v1.CommittedVersionsR\x11committedVersionsB\x17\n" +
+	"\x12committed_versions\x18\x8c\x01 \x01(\v2%.sketchmix.state.v1.CommittedVersionsR\x11committedVersions\x12K\n" +
+	"\x0ecommitted_logs\x18\v \x03(\v2$.sketchmix.state.v1.LostCommittedLogR\rcommittedLogsB\x17\n" +
 	"\x15_committed_mix_numberB\x1e\n" +
 	"\x1c_committed_audit_event_countB\x19\n" +
-	"\x17_committed_change_count\"\xa1\x01\n" +
+	"\x17_committed_change_count\"X\n" +
+	"\x10LostCommittedLog\x12\x16\n" +
+	"\x06studio\x18\x01 \x01(\tR\x06studio\x12,\n" +
+	"\x03log\x18\x02 \x01(\v2\x1a.sketchmix.v1.CommittedLogR\x03log\"\xa1\x01\n" +
 	"\x11CommittedVersions\x12O\n" +
 	"\bversions\x18\x01 \x03(\v23.sketchmix.state.v1.CommittedVersions.VersionsEntryR\bversions\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
@@ -2108,100 +2173,104 @@ func file_internal_coordinator_state_statepb_command_proto_rawDescGZIP() []byte 
 	return file_internal_coordinator_state_statepb_command_proto_rawDescData
 }
 
-var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*Command)(nil),                   // 0: sketchmix.state.v1.Command
 	(*Upload)(nil),                    // 1: sketchmix.state.v1.Upload
 	(*Tick)(nil),                      // 2: sketchmix.state.v1.Tick
 	(*LostHistory)(nil),               // 3: sketchmix.state.v1.LostHistory
-	(*CommittedVersions)(nil),         // 4: sketchmix.state.v1.CommittedVersions
-	(*LostStyleHolders)(nil),          // 5: sketchmix.state.v1.LostStyleHolders
-	(*LostRemoval)(nil),               // 6: sketchmix.state.v1.LostRemoval
-	(*Presence)(nil),                  // 7: sketchmix.state.v1.Presence
-	(*Heartbeat)(nil),                 // 8: sketchmix.state.v1.Heartbeat
-	(*Invite)(nil),                    // 9: sketchmix.state.v1.Invite
-	(*Enroll)(nil),                    // 10: sketchmix.state.v1.Enroll
-	(*RevokeStudio)(nil),              // 11: sketchmix.state.v1.RevokeStudio
-	(*RemoveStudio)(nil),              // 12: sketchmix.state.v1.RemoveStudio
-	(*StartEpoch)(nil),                // 13: sketchmix.state.v1.StartEpoch
-	(*RaiseLevel)(nil),                // 14: sketchmix.state.v1.RaiseLevel
-	(*RetireModel)(nil),               // 15: sketchmix.state.v1.RetireModel
-	(*ClaimInstance)(nil),             // 16: sketchmix.state.v1.ClaimInstance
-	(*RevocationList)(nil),            // 17: sketchmix.state.v1.RevocationList
-	(*RevocationForks)(nil),           // 18: sketchmix.state.v1.RevocationForks
-	(*ClientEpoch)(nil),               // 19: sketchmix.state.v1.ClientEpoch
-	(*ModelPiece)(nil),                // 20: sketchmix.state.v1.ModelPiece
-	nil,                               // 21: sketchmix.state.v1.CommittedVersions.VersionsEntry
-	(*v1.Offer)(nil),                  // 22: sketchmix.v1.Offer
-	(*v1.Skip)(nil),                   // 23: sketchmix.v1.Skip
-	(*v1.MixRequest)(nil),             // 24: sketchmix.v1.MixRequest
-	(*v1.MixReference)(nil),           // 25: sketchmix.v1.MixReference
-	(*v1.DropMembersRequest)(nil),     // 26: sketchmix.v1.DropMembersRequest
-	(*v1.CompleteMixRequest)(nil),     // 27: sketchmix.v1.CompleteMixRequest
-	(*v1.SetSharingRequest)(nil),      // 28: sketchmix.v1.SetSharingRequest
-	(*v1.Model)(nil),                  // 29: sketchmix.v1.Model
-	(*v1.Settings)(nil),               // 30: sketchmix.v1.Settings
-	(*v1.StudioProfile)(nil),          // 31: sketchmix.v1.StudioProfile
-	(*v1.PauseMixesRequest)(nil),      // 32: sketchmix.v1.PauseMixesRequest
-	(*v1.CommitDecisionsRequest)(nil), // 33: sketchmix.v1.CommitDecisionsRequest
-	(*PinnedGeneration)(nil),          // 34: sketchmix.state.v1.PinnedGeneration
-	(*v1.AddDepositKeysRequest)(nil),  // 35: sketchmix.v1.AddDepositKeysRequest
-	(*v1.GetDepositRequest)(nil),      // 36: sketchmix.v1.GetDepositRequest
-	(*v1.DeltaHeader)(nil),            // 37: sketchmix.v1.DeltaHeader
-	(*v1.Studio)(nil),                 // 38: sketchmix.v1.Studio
-	(*v1.HeldStyle)(nil),              // 39: sketchmix.v1.HeldStyle
-	(*v1.Sharing)(nil),                // 40: sketchmix.v1.Sharing
+	(*LostCommittedLog)(nil),          // 4: sketchmix.state.v1.LostCommittedLog
+	(*CommittedVersions)(nil),         // 5: sketchmix.state.v1.CommittedVersions
+	(*LostStyleHolders)(nil),          // 6: sketchmix.state.v1.LostStyleHolders
+	(*LostRemoval)(nil),               // 7: sketchmix.state.v1.LostRemoval
+	(*Presence)(nil),                  // 8: sketchmix.state.v1.Presence
+	(*Heartbeat)(nil),                 // 9: sketchmix.state.v1.Heartbeat
+	(*Invite)(nil),                    // 10: sketchmix.state.v1.Invite
+	(*Enroll)(nil),                    // 11: sketchmix.state.v1.Enroll
+	(*RevokeStudio)(nil),              // 12: sketchmix.state.v1.RevokeStudio
+	(*RemoveStudio)(nil),              // 13: sketchmix.state.v1.RemoveStudio
+	(*StartEpoch)(nil),                // 14: sketchmix.state.v1.StartEpoch
+	(*RaiseLevel)(nil),                // 15: sketchmix.state.v1.RaiseLevel
+	(*RetireModel)(nil),               // 16: sketchmix.state.v1.RetireModel
+	(*ClaimInstance)(nil),             // 17: sketchmix.state.v1.ClaimInstance
+	(*RevocationList)(nil),            // 18: sketchmix.state.v1.RevocationList
+	(*RevocationForks)(nil),           // 19: sketchmix.state.v1.RevocationForks
+	(*ClientEpoch)(nil),               // 20: sketchmix.state.v1.ClientEpoch
+	(*ModelPiece)(nil),                // 21: sketchmix.state.v1.ModelPiece
+	nil,                               // 22: sketchmix.state.v1.CommittedVersions.VersionsEntry
+	(*v1.Offer)(nil),                  // 23: sketchmix.v1.Offer
+	(*v1.Skip)(nil),                   // 24: sketchmix.v1.Skip
+	(*v1.MixRequest)(nil),             // 25: sketchmix.v1.MixRequest
+	(*v1.MixReference)(nil),           // 26: sketchmix.v1.MixReference
+	(*v1.DropMembersRequest)(nil),     // 27: sketchmix.v1.DropMembersRequest
+	(*v1.CompleteMixRequest)(nil),     // 28: sketchmix.v1.CompleteMixRequest
+	(*v1.SetSharingRequest)(nil),      // 29: sketchmix.v1.SetSharingRequest
+	(*v1.Model)(nil),                  // 30: sketchmix.v1.Model
+	(*v1.Settings)(nil),               // 31: sketchmix.v1.Settings
+	(*v1.StudioProfile)(nil),          // 32: sketchmix.v1.StudioProfile
+	(*v1.PauseMixesRequest)(nil),      // 33: sketchmix.v1.PauseMixesRequest
+	(*v1.CommitDecisionsRequest)(nil), // 34: sketchmix.v1.CommitDecisionsRequest
+	(*PinnedGeneration)(nil),          // 35: sketchmix.state.v1.PinnedGeneration
+	(*v1.AddDepositKeysRequest)(nil),  // 36: sketchmix.v1.AddDepositKeysRequest
+	(*v1.GetDepositRequest)(nil),      // 37: sketchmix.v1.GetDepositRequest
+	(*v1.DeltaHeader)(nil),            // 38: sketchmix.v1.DeltaHeader
+	(*v1.Studio)(nil),                 // 39: sketchmix.v1.Studio
+	(*v1.CommittedLog)(nil),           // 40: sketchmix.v1.CommittedLog
+	(*v1.HeldStyle)(nil),              // 41: sketchmix.v1.HeldStyle
+	(*v1.Sharing)(nil),                // 42: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
-	19, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
+	20, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
 	1,  // 1: sketchmix.state.v1.Command.upload:type_name -> sketchmix.state.v1.Upload
-	22, // 2: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
-	22, // 3: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
-	23, // 4: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
+	23, // 2: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
+	23, // 3: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
+	24, // 4: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
 	2,  // 5: sketchmix.state.v1.Command.tick:type_name -> sketchmix.state.v1.Tick
-	7,  // 6: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
-	24, // 7: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
-	25, // 8: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
-	26, // 9: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
-	25, // 10: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
-	27, // 11: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
-	28, // 12: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
-	9,  // 13: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
-	10, // 14: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
-	11, // 15: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
-	12, // 16: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
-	29, // 17: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
-	30, // 18: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
-	13, // 19: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
-	14, // 20: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
-	15, // 21: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
-	16, // 22: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
-	31, // 23: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
-	32, // 24: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
-	25, // 25: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
-	17, // 26: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
-	20, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
-	18, // 28: sketchmix.state.v1.Command.add_revocation_forks:type_name -> sketchmix.state.v1.RevocationForks
-	33, // 29: sketchmix.state.v1.Command.commit_decisions:type_name -> sketchmix.v1.CommitDecisionsRequest
-	34, // 30: sketchmix.state.v1.Command.record_pin:type_name -> sketchmix.state.v1.PinnedGeneration
-	35, // 31: sketchmix.state.v1.Command.add_deposit_keys:type_name -> sketchmix.v1.AddDepositKeysRequest
-	36, // 32: sketchmix.state.v1.Command.record_delivery:type_name -> sketchmix.v1.GetDepositRequest
-	37, // 33: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	8,  // 6: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
+	25, // 7: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
+	26, // 8: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
+	27, // 9: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
+	26, // 10: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
+	28, // 11: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
+	29, // 12: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
+	10, // 13: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
+	11, // 14: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
+	12, // 15: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
+	13, // 16: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
+	30, // 17: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
+	31, // 18: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
+	14, // 19: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
+	15, // 20: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
+	16, // 21: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
+	17, // 22: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
+	32, // 23: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
+	33, // 24: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
+	26, // 25: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
+	18, // 26: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
+	21, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
+	19, // 28: sketchmix.state.v1.Command.add_revocation_forks:type_name -> sketchmix.state.v1.RevocationForks
+	34, // 29: sketchmix.state.v1.Command.commit_decisions:type_name -> sketchmix.v1.CommitDecisionsRequest
+	35, // 30: sketchmix.state.v1.Command.record_pin:type_name -> sketchmix.state.v1.PinnedGeneration
+	36, // 31: sketchmix.state.v1.Command.add_deposit_keys:type_name -> sketchmix.v1.AddDepositKeysRequest
+	37, // 32: sketchmix.state.v1.Command.record_delivery:type_name -> sketchmix.v1.GetDepositRequest
+	38, // 33: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
 	3,  // 34: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
-	38, // 35: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
-	6,  // 36: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
-	38, // 37: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
-	5,  // 38: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
-	4,  // 39: sketchmix.state.v1.LostHistory.committed_versions:type_name -> sketchmix.state.v1.CommittedVersions
-	21, // 40: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersions.VersionsEntry
-	39, // 41: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
-	8,  // 42: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	40, // 43: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	39, // 35: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
+	7,  // 36: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
+	39, // 37: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
+	6,  // 38: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
+	5,  // 39: sketchmix.state.v1.LostHistory.committed_versions:type_name -> sketchmix.state.v1.CommittedVersions
+	4,  // 40: sketchmix.state.v1.LostHistory.committed_logs:type_name -> sketchmix.state.v1.LostCommittedLog
+	40, // 41: sketchmix.state.v1.LostCommittedLog.log:type_name -> sketchmix.v1.CommittedLog
+	22, // 42: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersions.VersionsEntry
+	41, // 43: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
+	9,  // 44: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	42, // 45: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
@@ -2246,17 +2315,17 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_RecordDelivery)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[6].OneofWrappers = []any{}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[7].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[9].OneofWrappers = []any{}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_state_statepb_command_proto_rawDesc), len(file_internal_coordinator_state_statepb_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
