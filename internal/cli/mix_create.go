@@ -91,7 +91,7 @@ func newMixCreateCommand() *cobra.Command {
 	flags.StringVar(&request.Name, "name", "", "name of the mix; it stays in this studio")
 	flags.StringVar(&request.Model, "model", "",
 		"model to train (default: the first of studio run --models, or else the largest built-in one that suits every member's files)")
-	flags.Uint32Var(&request.RoundCount, "rounds", 0, "number of averaged rounds, at most the model's (default: the model's)")
+	flags.Uint32Var(&request.RoundCount, "rounds", 0, "number of averaged rounds, at most the model's; above 1, it selects a model with live rounds")
 	flags.Uint32Var(&request.BudgetBytes, "budget-bytes", 0, "each delta must be smaller than this (default 400000)")
 	options.addFlags(command)
 	markFlagsRequired(command, "with")

@@ -66,6 +66,11 @@ func printMixStatus(output io.Writer, mix *apiv1.LocalMix) error {
 		fields = append(fields,
 			[]any{"Generator", fmt.Sprintf("stored %s, %s", formatLocalTime(generator.GetDurableUnixMs()), convergence)})
 	}
+	for _, style := range mix.GetGenerator().GetStyles() {
+		if style.GetOriginMix() != 0 {
+			fields = append(fields, []any{"Reused", fmt.Sprintf("%s from mix #%d", apiv1.FormatLabel(style), style.GetOriginMix())})
+		}
+	}
 	if err := writeTable(output, fmt.Sprintf("Mix\t%s (number %d)", spec.GetRequest().GetId(), spec.GetNumber()),
 		fields); err != nil {
 		return err

@@ -76,6 +76,10 @@ func TestAgentsUpgradeOneAtATime(t *testing.T) {
 			expectedSketch := c.drawSketch(released, "first", token)
 
 			for _, step := range append(strings.Split(order, "-"), "upgraded") {
+				expectedModel := "sketch16-v2"
+				if step == "upgraded" {
+					expectedModel = "sketch16-v3"
+				}
 				for id, partner := range partners {
 					runStudioCommand(id, "mix", "create", "--id", id+"-"+step, "--with", partner)
 				}
@@ -88,7 +92,7 @@ func TestAgentsUpgradeOneAtATime(t *testing.T) {
 					c.restartAgent(present, step)
 				}
 				for id := range partners {
-					require.Contains(t, runStudioCommand(id, "mix", "status", id+"-"+step, "--wait"), "complete")
+					require.Regexp(t, expectedModel+`\s+State +complete`, runStudioCommand(id, "mix", "status", id+"-"+step, "--wait"))
 				}
 				require.Equal(t, expectedSketch, c.drawSketch(binaries["paris"], "first", token))
 			}
@@ -100,5 +104,24 @@ func TestAgentsUpgradeOneAtATime(t *testing.T) {
 			require.NoError(t, err)
 			require.Empty(t, result.Violations)
 		})
+	}
+}
+
+func TestPrivateMixWithOnePartnerSurvivesTheUpgrade(t *testing.T) {
+	t.Parallel()
+	released, present := buildCommit(t, releasedCommit), buildWorkTree(t)
+	c := initCluster(t, released, 1)
+	c.restartNodes(released, c.nodes...)
+	for index, id := range cohortIDs {
+		c.joinWithPairs(released, id, index)
+	}
+	c.restartAgent(released, "paris")
+	runCommand(t, c.directory, released, "studio", "share", "none", "--home", "paris")
+	runCommand(t, c.directory, released, "mix", "create", "--id", "before", "--with", "lagos", "--yes", "--home", "paris")
+	c.restartAgent(present, "paris")
+	runCommand(t, c.directory, present, "mix", "create", "--id", "after", "--with", "lagos", "--home", "paris")
+	c.restartAgent(released, "lagos")
+	for _, id := range []string{"before", "after"} {
+		require.Regexp(t, `State +complete`, runCommand(t, c.directory, present, "mix", "status", id, "--wait", "--home", "paris"))
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-// roundsFraction is the part of a progress bar that the rounds fill. The generator fills the rest.
-const roundsFraction = 0.7
+// These are the parts of a progress bar that the rounds fill. The generator fills the rest.
+const liveRoundsFraction, depositRoundFraction = 0.7, 0.1
 
 // readView returns the current view of a recorded mix.
 func (s *Server) readView(caller account.Account, number uint64) (*apiv1.LocalMix, error) {
@@ -44,7 +44,10 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 	for _, style := range progress.Preview.GetInfo().GetStyles() {
 		view.PreviewLabels = append(view.PreviewLabels, apiv1.FormatLabel(style))
 	}
-	if layout, err := s.compute.FindLayout(spec.GetRequest().GetModel()); err == nil && !mixes.IsLocal(spec) {
+	roundsFraction := liveRoundsFraction
+	if spec.UsesDeposits() {
+		view.PlannedRoundCount, roundsFraction = 1, depositRoundFraction
+	} else if layout, err := s.compute.FindLayout(spec.GetRequest().GetModel()); err == nil && !mixes.IsLocal(spec) {
 		view.PlannedRoundCount = layout.ResolvePlan(spec).GetRoundCount()
 	} else if _, isRetired := retired.GetImageSize(spec.GetRequest().GetModel()); isRetired {
 		view.PlannedRoundCount = retired.PlannedRoundCount

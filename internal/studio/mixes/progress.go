@@ -71,6 +71,10 @@ func (r *Runner) GetProgress(number uint64) Progress {
 // estimateRemainingMs uses the mix's own pace and the measured time of a generator. The caller holds the mutex.
 func (m *liveMix) estimateRemainingMs() *uint64 {
 	generatorTime := m.runner.compute.EstimateCompute(scheduler.NewGeneratorJob(m.record.GetMix(), ""))
+	if m.spec.UsesDeposits() {
+		partnerTime := m.runner.compute.EstimateCompute(scheduler.NewPartnerJob(m.record.GetMix(), scheduler.KindGenerator, false))
+		generatorTime += time.Duration(m.getStatus().CountActiveMembers()-1) * partnerTime
+	}
 	remaining := time.Duration(float64(generatorTime) * (1 - m.generatorFraction))
 	if status := m.getStatus(); !status.GetHasFinishedRounds() {
 		if m.plan == nil || m.getRoundDuration() == 0 {

@@ -42,16 +42,17 @@ func (m Membership) NewRoundJob(status *apiv1.MixStatus, baseVersion uint32) *Jo
 	return job
 }
 
-// The values of Job.Phase in a mix of deposits, whose tasks differ in cost. The assembly has 0.
+// The values of Job.Phase in a mix of deposits, whose tasks differ in cost.
 const (
 	phaseTraining = iota + 1
 	phaseVerification
+	phaseAssembly
 )
 
 // NewPartnerJob returns the job that learns one partner of a mix of deposits. kind is KindGenerator or KindRecovery.
 func NewPartnerJob(mix *apiv1.Mix, kind Kind, hasKeptGenerator bool) *Job {
 	job := NewGeneratorJob(mix, "")
-	if job.Kind, job.Phase, job.PartnerCount = kind, phaseTraining, 1; hasKeptGenerator {
+	if job.Kind, job.Phase = kind, phaseTraining; hasKeptGenerator {
 		job.Phase = phaseVerification
 	}
 	return job
@@ -60,11 +61,15 @@ func NewPartnerJob(mix *apiv1.Mix, kind Kind, hasKeptGenerator bool) *Job {
 // NewGeneratorJob returns the requester's job after the last round.
 func NewGeneratorJob(mix *apiv1.Mix, pool string) *Job {
 	spec := mix.GetSpec()
-	return &Job{
+	job := &Job{
 		Kind: KindGenerator, Requester: spec.GetRequester(), Mix: spec.GetNumber(),
 		Model: spec.GetRequest().GetModel(), Pool: pool,
 		RequestTime: time.UnixMilli(spec.GetCreatedUnixMs()), PartnerCount: mix.GetStatus().CountActiveMembers() - 1,
 	}
+	if spec.UsesDeposits() {
+		job.Phase, job.PartnerCount = phaseAssembly, 0
+	}
+	return job
 }
 
 func (m Membership) countWeights(phase uint32) (weightCount int) {

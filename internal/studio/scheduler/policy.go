@@ -75,9 +75,11 @@ func getRank(job *Job) int {
 	}
 }
 
-// canPreempt lets a deadline interrupt only a long task, and only for a round, for which other studios wait.
+// canPreempt lets a deadline interrupt only a long task, and only for a round, for which other studios wait, or for the short tasks that
+// end a mix of deposits. Those are queued only after the slot has gone to another mix. See journal/reuse.md.
 func (s *Scheduler) canPreempt(queued, running *Job) bool {
-	return (queued.Kind == KindRound && running.Kind != KindRound) || getRank(queued) < getRank(running) ||
+	endsMix := queued.Kind == KindGenerator && queued.Phase > phaseTraining && running.Kind == KindGenerator && running.Phase <= phaseTraining
+	return (queued.Kind == KindRound && running.Kind != KindRound) || endsMix || getRank(queued) < getRank(running) ||
 		s.usage.exceedsShare(running.getResource(), running, queued)
 }
 

@@ -87,6 +87,21 @@ func TestUrgentRoundPreemptsGeneratorWhoseEstimateOmitsTheWait(t *testing.T) {
 	require.Equal(t, 2*time.Second, scheduler.EstimateCompute(&Job{Kind: KindGenerator, PartnerCount: 1}))
 }
 
+func TestAssemblyPreemptsTheTrainingOfALaterMix(t *testing.T) {
+	newMix := func(ageSeconds int64) *apiv1.Mix {
+		return &apiv1.Mix{Spec: &apiv1.MixSpec{Request: &apiv1.MixRequest{UsesDeposits: true}, CreatedUnixMs: startTime.UnixMilli() - 1000*ageSeconds}}
+	}
+	scheduler, running := New(1), NewPartnerJob(newMix(5), KindGenerator, false)
+	queueJobs(scheduler, running)
+	scheduler.Dispatch(startTime)
+	queueJobs(scheduler, NewPartnerJob(newMix(9), KindGenerator, false), NewGeneratorJob(newMix(0), ""))
+	require.False(t, scheduler.Preempt(running, startTime))
+	assembly := NewGeneratorJob(newMix(10), "")
+	queueJobs(scheduler, assembly)
+	require.True(t, scheduler.Preempt(running, startTime))
+	require.Same(t, assembly, runNextJob(t, scheduler, startTime, 0))
+}
+
 func TestForecastOmitsSkippedRounds(t *testing.T) {
 	definition, err := loadmodel.NewModel(125_000)
 	require.NoError(t, err)

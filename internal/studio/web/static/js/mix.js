@@ -28,6 +28,7 @@ export function parseMix({ mix: { spec, status }, ...local }) {
     selector: `#${spec.number}`,
     id: spec.request.id,
     model: spec.request.model,
+    usesDeposits: spec.request.usesDeposits ?? false,
     designer: spec.request.designer ?? "",
     createdUnixMs: spec.createdUnixMs ?? 0,
     title: local.name || `With ${formatList(styles.slice(1).map((style) => style.label))}`,

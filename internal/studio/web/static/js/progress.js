@@ -9,10 +9,23 @@ const ROLE_LABELS = {
   MEMBER_ROLE_EXPECTED: "training", MEMBER_ROLE_DELIVERED: "done with this round", MEMBER_ROLE_SKIPPED: "busy, skips this round",
 };
 
+const DEPOSIT_NEED_LABELS = {
+  DEPOSIT_NEED_DEPOSIT: "style not deposited yet", DEPOSIT_NEED_REVISION: "latest drawings not deposited yet",
+  DEPOSIT_NEED_KEY: "key not sent yet",
+};
+
+/** A member of a mix of deposits matters only while something of it is missing. */
+function describeDepositor(member) {
+  const need = DEPOSIT_NEED_LABELS[member.depositNeed];
+  if (!need) return member.isAwaited ? "offline" : "ready";
+  return [member.isOffline ? "offline" : member.pauseReason, need].filter(Boolean).join(", ");
+}
+
 function describeMember(member, mix) {
   if (member.dropReason) return "left out";
   if (mix.hasFinishedRounds && member.index > 0) return "style received";
   if (member.needsApproval) return "has not approved yet";
+  if (mix.usesDeposits && !mix.hasFinishedRounds) return describeDepositor(member);
   if (member.isOffline) return "offline";
   if (member.pauseReason) return member.pauseReason;
   if (member.isStalled) return "online, but not training";
@@ -24,7 +37,7 @@ function describeStage(mix) {
   const awaited = mix.members.filter((member) => member.isAwaited).map((member) => member.studio);
   if (mix.state === "waiting") return `Waiting for ${formatList(awaited)}`;
   if (mix.hasFinishedRounds) return "Learning to draw your blend";
-  if (mix.isCollectingStyles || mix.version >= mix.plannedRoundCount) return "Collecting the styles";
+  if (mix.usesDeposits || mix.isCollectingStyles || mix.version >= mix.plannedRoundCount) return "Collecting the styles";
   return `Round ${mix.version + 1} of ${mix.plannedRoundCount}`;
 }
 
