@@ -75,12 +75,13 @@ def test_displacement_rounds_as_that_of_go(size: int, expected_checksum: int) ->
     assert zlib.crc32(displaced.permute(1, 2, 0).numpy().tobytes()) == expected_checksum
 
 
-def test_mask_inside_a_margin_is_that_of_go(samples: Path) -> None:
-    weights = network.select_weights(safetensors.torch.load_file(samples / "margin.safetensors"), "finder.")
-    photo = torch.from_numpy(np.fromfile(samples / "margin.photo", np.uint8).reshape(PHOTO_SHAPES["sketch128-v2"]))
-    mask = finder.find_mask(weights, plane.decode_bytes(photo).permute(2, 0, 1)).numpy().flatten()
+@pytest.mark.parametrize(("name", "size"), [("margin", 128), ("rounded", 256)])
+def test_mask_inside_a_margin_is_that_of_go(samples: Path, name: str, size: int) -> None:
+    weights = network.select_weights(safetensors.torch.load_file(samples / f"{name}.safetensors"), "finder.")
+    photo = torch.from_numpy(np.fromfile(samples / f"{name}.photo", np.uint8).reshape(size, size, 3))
+    mask = finder.find_mask(weights, plane.decode_bytes(photo).permute(2, 0, 1), searches_pictures=True).numpy().flatten()
     assert mask.mean() < 0.25, "the mask is the picture and not its garment"
-    np.testing.assert_allclose(mask, np.fromfile(samples / "margin.mask", "<f4"), atol=1e-3)
+    np.testing.assert_allclose(mask, np.fromfile(samples / f"{name}.mask", "<f4"), atol=1e-3)
 
 
 @pytest.mark.parametrize(("name", "go_path"), [("outline.bin", "outline/weights.bin"), ("finder.bin", "finder/public.bin")])

@@ -49,7 +49,8 @@ func main() {
 	group.Go(func() error {
 		return writeFinderSample(filepath.Join(os.Args[1], "finder-256"), renderPairs(2*finder.Size).GetPhoto(0))
 	})
-	group.Go(func() error { return writeFinderSample(filepath.Join(os.Args[1], "margin"), drawPhotoWithMargin()) })
+	group.Go(func() error { return writeFinderSample(filepath.Join(os.Args[1], "margin"), drawPhotoWithMargin(1, 0)) })
+	group.Go(func() error { return writeFinderSample(filepath.Join(os.Args[1], "rounded"), drawPhotoWithMargin(2, 16)) })
 	if err := group.Wait(); err != nil {
 		log.Fatal(err)
 	}
@@ -86,12 +87,14 @@ func trainGenerator(ctx context.Context, config *gan.Config, pairs *dataset.Pair
 	return gan.LoadGeneratorFromTensors(tensors, metadata)
 }
 
-// drawPhotoWithMargin returns a photo with a white margin of another width on each side.
-func drawPhotoWithMargin() []uint8 {
-	photo := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.45, Height: 0.5}.DrawPhoto(finder.Size)
+// drawPhotoWithMargin returns a photo with a white margin of another width on each side, at scale times finder.Size.
+func drawPhotoWithMargin(scale, cornerRadius int) []uint8 {
+	size, core := scale*finder.Size, image.Rect(22*scale, 14*scale, 108*scale, 112*scale).Inset(cornerRadius)
+	inside := plane.Generate(size, size, func(x, y int) float32 { return plane.ConvertBool(image.Pt(x, y).In(core)) }).Dilate(float32(cornerRadius))
+	photo := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.45, Height: 0.5}.DrawPhoto(size)
 	for _, channel := range photo {
 		for index := range channel.Values {
-			if !image.Pt(index%finder.Size, index/finder.Size).In(image.Rect(22, 14, 108, 112)) {
+			if inside.Values[index] == 0 {
 				channel.Values[index] = 1
 			}
 		}
@@ -107,7 +110,7 @@ func writeFinderSample(pathPrefix string, photo []uint8) error {
 	}
 	tensors, tensorsErr := safetensors.EncodeTensors(network.ListTensors(public.ListParameters()), nil)
 	size := int(math.Sqrt(float64(len(photo) / dataset.ColorChannelCount)))
-	mask, maskErr := binary.Append(nil, binary.LittleEndian, public.FindMask(plane.DecodeBytes(photo, size)).Values)
+	mask, maskErr := binary.Append(nil, binary.LittleEndian, public.WithPictureSearch().FindMask(plane.DecodeBytes(photo, size)).Values)
 	return errors.Join(tensorsErr, maskErr, os.WriteFile(pathPrefix+".safetensors", tensors, 0o600),
 		os.WriteFile(pathPrefix+".photo", photo, 0o600), os.WriteFile(pathPrefix+".mask", mask, 0o600))
 }

@@ -1,9 +1,11 @@
 """Finds the garment in a color photo of shape (3, size, size) and prepares the photo, as internal/gan/finder does."""
 
+from functools import partial
+
 import torch
 from torch import Tensor
 
-from sketchmix.builtin import margin, plane, rounding
+from sketchmix.builtin import margin, picture, plane, rounding
 from sketchmix.builtin.network import Weights, apply_deep_unet, split_into_blocks
 
 FINDER_SIZE, NEUTRAL_VALUE = 128, 128
@@ -61,25 +63,28 @@ def compute_logits(weights: Weights, photo: Tensor, border: Tensor) -> Tensor:
 
 def locate_garment(weights: Weights, photo: Tensor) -> Tensor:
     """Returns the logits with the border of the picture inside a margin, or else with that of the photo."""
-    if (picture := margin.find_picture(photo)) is not None:
-        padded, border = margin.replace_margin(photo, picture)
+    if (area := margin.find_picture(photo)) is not None:
+        padded, border = margin.replace_margin(photo, area)
         logits = compute_logits(weights, padded, border)
-        if margin.is_garment_of_picture(logits, border, picture):
+        if margin.is_garment_of_picture(logits, border, area):
             return logits
     return compute_logits(weights, photo, select_border(photo))
 
 
-def find_mask(weights: Weights, photo: Tensor) -> Tensor:
+def find_mask(weights: Weights, photo: Tensor, searches_pictures: bool = False) -> Tensor:
     """Returns the share of each pixel that the garment covers."""
     size = photo.shape[-1]
-    logits = plane.resize_image(locate_garment(weights, plane.resize_image(photo, FINDER_SIZE)), size)
+    logits = locate_garment(weights, plane.resize_image(photo, FINDER_SIZE))
+    if searches_pictures:
+        logits = picture.search_picture(photo, logits, partial(compute_logits, weights))
+    logits = plane.resize_image(logits, size)
     mask = plane.fill_holes(plane.keep_large_components(logits > 0, 0.2), int(0.06 * size * size)).float()
     return torch.where(plane.compute_edges(mask) == 0, mask, (0.5 + logits / (plane.compute_edges(logits) + 1e-6)).clamp(0, 1))
 
 
-def prepare_photo(weights: Weights, photo: Tensor) -> Tensor:
+def prepare_photo(weights: Weights, photo: Tensor, searches_pictures: bool = False) -> Tensor:
     """Returns the bytes of the networks' four input channels: the mask, the tone, the luminance and the chroma."""
-    mask, luminance = find_mask(weights, photo), plane.compute_luminance(photo)
+    mask, luminance = find_mask(weights, photo, searches_pictures), plane.compute_luminance(photo)
     core = (3 * plane.blur_with_replicated_border(mask, len(mask) / 180) - 2).clamp(0, 1)
     mean, deviation = plane.compute_weighted_moments(luminance, core)
     red, blue = (chroma - plane.compute_weighted_moments(chroma, core)[0] for chroma in photo[::2] - luminance)

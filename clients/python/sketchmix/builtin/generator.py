@@ -71,7 +71,8 @@ class Generator:
         values = plane.decode_bytes(torch.from_numpy(photo.copy()))
         if photo.ndim == 2:
             return outline.prepare_photo(values)
-        return finder.prepare_photo(network.select_weights(self.tensors, "finder."), values.permute(2, 0, 1))
+        weights = network.select_weights(self.tensors, "finder.")
+        return finder.prepare_photo(weights, values.permute(2, 0, 1), searches_pictures=self.model_version >= 3)
 
     def draw_style(self, label: str, prepared: Tensor, seed: int) -> Tensor:
         weights = network.select_weights(self.tensors, f"style.{label}.")
