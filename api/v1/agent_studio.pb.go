@@ -47,8 +47,10 @@ type LocalStyle struct {
 	// What the one-time training lost of the style's drawings, if its verdict is poor. The style can still be mixed.
 	QualityProblem string     `protobuf:"bytes,30,opt,name=quality_problem,json=qualityProblem,proto3" json:"quality_problem,omitempty"`
 	OfflineUse     OfflineUse `protobuf:"varint,40,opt,name=offline_use,json=offlineUse,proto3,enum=sketchmix.v1.OfflineUse" json:"offline_use,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The default style has too few pairs left, because they have moved to named styles. Pairs that are only absent do not count.
+	IsEmptied     bool `protobuf:"varint,50,opt,name=is_emptied,json=isEmptied,proto3" json:"is_emptied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocalStyle) Reset() {
@@ -170,6 +172,13 @@ func (x *LocalStyle) GetOfflineUse() OfflineUse {
 		return x.OfflineUse
 	}
 	return OfflineUse_OFFLINE_USE_UNSPECIFIED
+}
+
+func (x *LocalStyle) GetIsEmptied() bool {
+	if x != nil {
+		return x.IsEmptied
+	}
+	return false
 }
 
 type FileProblem struct {
@@ -946,7 +955,7 @@ var File_api_v1_agent_studio_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/v1/agent_studio.proto\x12\fsketchmix.v1\x1a\x1aapi/v1/agent_deposit.proto\x1a\x13api/v1/studio.proto\"\x89\x04\n" +
+	"\x19api/v1/agent_studio.proto\x12\fsketchmix.v1\x1a\x1aapi/v1/agent_deposit.proto\x1a\x13api/v1/studio.proto\"\xa8\x04\n" +
 	"\n" +
 	"LocalStyle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -965,7 +974,9 @@ const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\x06groups\x18\v \x03(\v2\x18.sketchmix.v1.StyleGroupR\x06groups\x12'\n" +
 	"\x0fquality_problem\x18\x1e \x01(\tR\x0equalityProblem\x129\n" +
 	"\voffline_use\x18( \x01(\x0e2\x18.sketchmix.v1.OfflineUseR\n" +
-	"offlineUse\"9\n" +
+	"offlineUse\x12\x1d\n" +
+	"\n" +
+	"is_emptied\x182 \x01(\bR\tisEmptied\"9\n" +
 	"\vFileProblem\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"u\n" +

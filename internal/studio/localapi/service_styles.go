@@ -103,6 +103,9 @@ func (s *Server) listStyles() (listed []*apiv1.LocalStyle) {
 			Activity: status.Progress.Describe(), FileProblemCount: uint32(len(status.Holds) + len(status.FileProblems)),
 			QualityProblem: status.QualityProblem,
 		}
+		if status.Name == dataset.DefaultStyle && status.PairCount < dataset.MinPairCount && len(names) > 1 && slices.Contains(names, status.Name) {
+			style.IsEmptied = s.decisions.GetPolicy().Membership.CountUnmovedSketches(status.Name, 0) < dataset.MinPairCount
+		}
 		for _, problem := range slices.Concat(status.Holds[:min(len(status.Holds), maxHoldCount)],
 			status.FileProblems[:min(len(status.FileProblems), maxFileProblemCount)]) {
 			style.FileProblems = append(style.FileProblems, &apiv1.FileProblem{

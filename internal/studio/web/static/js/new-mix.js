@@ -152,10 +152,10 @@ export function createNewMixView(session, signal) {
   }
 
   const { defaultStyle = "" } = account;
-  const styleNames = new Set(ownStyles.map(({ name = "" }) => name));
+  const styleNames = new Set(ownStyles.filter((style) => !style.isEmptied).map(({ name = "" }) => name));
   if (defaultStyle) styleNames.add(defaultStyle); // While it is absent, only the designer may select another.
   view.style.append(...[...styleNames].map((name) => new Option(formatStyleName(name), name, false, name === defaultStyle)));
-  view.styleField.hidden = styleNames.size < 2;
+  view.styleField.hidden = styleNames.size < 2 && ownStyles.length < 2;
   view.style.addEventListener("change", selectOwnStyle);
   view.model.append(new Option("Automatic", ""), ...models.map((model) => new Option(model)));
   view.model.addEventListener("change", refreshPlan);
