@@ -50,7 +50,9 @@ func main() {
 		return writeFinderSample(filepath.Join(os.Args[1], "finder-256"), renderPairs(2*finder.Size).GetPhoto(0))
 	})
 	group.Go(func() error { return writeFinderSample(filepath.Join(os.Args[1], "margin"), drawPhotoWithMargin(1, 0)) })
-	group.Go(func() error { return writeFinderSample(filepath.Join(os.Args[1], "rounded"), drawPhotoWithMargin(2, 16)) })
+	group.Go(func() error {
+		return writeFinderSample(filepath.Join(os.Args[1], "rounded"), drawPhotoWithMargin(2, 16))
+	})
 	if err := group.Wait(); err != nil {
 		log.Fatal(err)
 	}
