@@ -34,8 +34,8 @@ The final weights, on scenes of the `test` photos, which the search never saw (m
 A segmentation took 75 ms at the median and 360 ms at most, on one core of an overloaded machine.
 
 Twelve real `test` photos with a wrong outline got 1 to 4 strokes each, drawn without seeing any result (model-labelled). All improved. The hanger's
-body went in all 9 that have one, and its ends stayed in one. Narrow gaps between a sleeve and the body stayed filled in 3, and 3 lost or still lacked
-a corner or cuff. Each needs one more stroke. No photo of a real wearer was available.
+body went in all 9 that have one, and its ends stayed in one. Narrow gaps between a sleeve and the body stayed filled in 4, and 5 lost or still lacked
+a corner or cuff. Each needs another stroke. No photo of a real wearer was available.
 
 ## What is stored
 
