@@ -3,6 +3,7 @@ module github.com/sketchmix/sketchmix
 go 1.26.8
 
 require (
+	codeberg.org/go-pdf/fpdf v0.12.0
 	connectrpc.com/connect v1.21.1
 	filippo.io/age v1.3.2
 	github.com/chromedp/cdproto v0.160.1

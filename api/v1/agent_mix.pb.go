@@ -1484,17 +1484,25 @@ func (x *DrawRequest) GetCorrection() *CorrectionFiles {
 	return nil
 }
 
-// SketchFormat selects a sketch's file. The default is an opaque PNG that is aligned with the photo.
+// SketchFormat selects a sketch's file. The default is an opaque PNG that is aligned with the photo. Every file is made
+// from the sketch's curves, except a PNG of the model's size at full detail, which has the model's own pixels.
 type SketchFormat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Pixels of the longer side, at most 4,096. 0 selects the photo's, but at least the model's and at most 1,024.
 	Size uint32 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
 	// Return the model's own square of pixels, in which the photo is centered. size must be 0.
 	IsModelFrame bool `protobuf:"varint,2,opt,name=is_model_frame,json=isModelFrame,proto3" json:"is_model_frame,omitempty"`
-	// Black ink on a transparent background.
+	// Omit the paper. A PNG then has black ink of varying opacity. A PDF never has paper.
 	IsTransparent bool `protobuf:"varint,3,opt,name=is_transparent,json=isTransparent,proto3" json:"is_transparent,omitempty"`
 	// Fill Sketch.svg instead of Sketch.png.
-	IsSvg         bool `protobuf:"varint,4,opt,name=is_svg,json=isSvg,proto3" json:"is_svg,omitempty"`
+	IsSvg bool `protobuf:"varint,4,opt,name=is_svg,json=isSvg,proto3" json:"is_svg,omitempty"`
+	// Fill Sketch.pdf instead of Sketch.png.
+	IsPdf bool `protobuf:"varint,5,opt,name=is_pdf,json=isPdf,proto3" json:"is_pdf,omitempty"`
+	// The page of a PDF, which also determines the dpi of a PNG: a2 to a5, letter, legal, tabloid, or WIDTHxHEIGHT in millimeters.
+	// Empty selects a4.
+	Page string `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
+	// 0 to 100. Lower values remove longer strokes, but never the outline. Absent selects 100, which removes none.
+	Detail        *uint32 `protobuf:"varint,7,opt,name=detail,proto3,oneof" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1555,6 +1563,27 @@ func (x *SketchFormat) GetIsSvg() bool {
 		return x.IsSvg
 	}
 	return false
+}
+
+func (x *SketchFormat) GetIsPdf() bool {
+	if x != nil {
+		return x.IsPdf
+	}
+	return false
+}
+
+func (x *SketchFormat) GetPage() string {
+	if x != nil {
+		return x.Page
+	}
+	return ""
+}
+
+func (x *SketchFormat) GetDetail() uint32 {
+	if x != nil && x.Detail != nil {
+		return *x.Detail
+	}
+	return 0
 }
 
 type DrawResponse struct {
@@ -1619,7 +1648,7 @@ func (x *DrawResponse) GetMix() uint64 {
 	return 0
 }
 
-// Sketch holds png, svg or error.
+// Sketch holds png, svg, pdf or error.
 type Sketch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its text chunks carry the mix ID, the version and the weights.
@@ -1631,6 +1660,7 @@ type Sketch struct {
 	Svg          []byte `protobuf:"bytes,4,opt,name=svg,proto3" json:"svg,omitempty"`
 	// Why the sketch may be wrong, although the photo was drawn.
 	Warning string `protobuf:"bytes,5,opt,name=warning,proto3" json:"warning,omitempty"`
+	Pdf     []byte `protobuf:"bytes,6,opt,name=pdf,proto3" json:"pdf,omitempty"`
 	// The photo has a Correction. The sketch is aligned with its crop, and reduced_photo lacks its marks.
 	IsCorrected   bool `protobuf:"varint,20,opt,name=is_corrected,json=isCorrected,proto3" json:"is_corrected,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1700,6 +1730,13 @@ func (x *Sketch) GetWarning() string {
 		return x.Warning
 	}
 	return ""
+}
+
+func (x *Sketch) GetPdf() []byte {
+	if x != nil {
+		return x.Pdf
+	}
+	return nil
 }
 
 func (x *Sketch) GetIsCorrected() bool {
@@ -1925,23 +1962,28 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x06format\x18\b \x01(\v2\x1a.sketchmix.v1.SketchFormatR\x06format\x12=\n" +
 	"\n" +
 	"correction\x18\x14 \x01(\v2\x1d.sketchmix.v1.CorrectionFilesR\n" +
-	"correction\"\x86\x01\n" +
+	"correction\"\xd9\x01\n" +
 	"\fSketchFormat\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12$\n" +
 	"\x0eis_model_frame\x18\x02 \x01(\bR\fisModelFrame\x12%\n" +
 	"\x0eis_transparent\x18\x03 \x01(\bR\risTransparent\x12\x15\n" +
-	"\x06is_svg\x18\x04 \x01(\bR\x05isSvg\"q\n" +
+	"\x06is_svg\x18\x04 \x01(\bR\x05isSvg\x12\x15\n" +
+	"\x06is_pdf\x18\x05 \x01(\bR\x05isPdf\x12\x12\n" +
+	"\x04page\x18\x06 \x01(\tR\x04page\x12\x1b\n" +
+	"\x06detail\x18\a \x01(\rH\x00R\x06detail\x88\x01\x01B\t\n" +
+	"\a_detail\"q\n" +
 	"\fDrawResponse\x120\n" +
 	"\bsketches\x18\x01 \x03(\v2\x14.sketchmix.v1.SketchR\bsketches\x12\x1d\n" +
 	"\n" +
 	"is_preview\x18\x02 \x01(\bR\tisPreview\x12\x10\n" +
-	"\x03mix\x18\x03 \x01(\x04R\x03mix\"\xa4\x01\n" +
+	"\x03mix\x18\x03 \x01(\x04R\x03mix\"\xb6\x01\n" +
 	"\x06Sketch\x12\x10\n" +
 	"\x03png\x18\x01 \x01(\fR\x03png\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12#\n" +
 	"\rreduced_photo\x18\x03 \x01(\fR\freducedPhoto\x12\x10\n" +
 	"\x03svg\x18\x04 \x01(\fR\x03svg\x12\x18\n" +
-	"\awarning\x18\x05 \x01(\tR\awarning\x12!\n" +
+	"\awarning\x18\x05 \x01(\tR\awarning\x12\x10\n" +
+	"\x03pdf\x18\x06 \x01(\fR\x03pdf\x12!\n" +
 	"\fis_corrected\x18\x14 \x01(\bR\visCorrected\"E\n" +
 	"\x17ListSamplePhotosRequest\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x14\n" +
@@ -2037,6 +2079,7 @@ func file_api_v1_agent_mix_proto_init() {
 	file_api_v1_mix_proto_init()
 	file_api_v1_agent_mix_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_v1_agent_mix_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_v1_agent_mix_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

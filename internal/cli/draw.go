@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,13 +21,16 @@ import (
 // maxExportBytes is far above the export of any built-in model.
 const maxExportBytes = 512 << 20
 
+var sketchExtensions = []string{".png", ".svg", ".pdf"}
+
 // drawOptions holds the flags of draw. request is the template of its batches.
 type drawOptions struct {
-	request                       apiv1.DrawRequest
-	weights                       []string
-	outputDirectory, size, format string
-	isTransparent                 bool
-	correction                    correctionOptions
+	request                             apiv1.DrawRequest
+	weights                             []string
+	outputDirectory, size, format, page string
+	detail                              uint32
+	isTransparent                       bool
+	correction                          correctionOptions
 }
 
 func newDrawCommand() *cobra.Command {
@@ -39,7 +43,8 @@ func newDrawCommand() *cobra.Command {
 		Example: "  sketchmix draw spring-1 coat.jpg\n" +
 			"  sketchmix draw spring-1 photos/ --weights studio-07/flats=3,studio-19=1 --output bold\n" +
 			"  sketchmix draw spring-1 runway.jpg --crop 400,150,900,1400 --mask strokes.png\n" +
-			"  sketchmix draw spring.safetensors coat.jpg --format svg",
+			"  sketchmix draw spring.safetensors coat.jpg --format svg --detail 60\n" +
+			"  sketchmix draw spring-1 photos/ --format pdf --page a3",
 		Args: cobra.MinimumNArgs(2),
 	}, options.drawWithAgent)
 	runWithAgent := command.RunE
@@ -59,7 +64,10 @@ func newDrawCommand() *cobra.Command {
 	flags.StringVar(&options.outputDirectory, "output", "", "`directory` of the sketches (default: MIX_ID-sketches)")
 	flags.StringVar(&options.size, "size", "",
 		"`pixels` of the longer side, or \"model\" for the model's own square (default: the photo's, up to 1024)")
-	flags.StringVar(&options.format, "format", "png", "png or svg")
+	flags.StringVar(&options.format, "format", "png", "png, svg (editable strokes in layers) or pdf")
+	flags.StringVar(&options.page, "page", "a4",
+		"`size` of a PDF's page, which also sets a PNG's dpi: a2 to a5, letter, legal, tabloid, or WIDTHxHEIGHT in mm")
+	flags.Uint32Var(&options.detail, "detail", drawing.MaxDetail, "`level` from 0 to 100; a lower one removes the short strokes")
 	flags.BoolVar(&options.isTransparent, "transparent", false, "draw on a transparent background")
 	flags.Uint64Var(&options.request.Seed, "seed", 0, "seed of the pen; another seed gives another variation")
 	flags.BoolVar(&options.request.AllowsPreview, "preview", false,
@@ -74,13 +82,17 @@ func (o *drawOptions) parseFlags() (err error) {
 	switch {
 	case o.size != "" && o.size != "model" && (sizeErr != nil || size < 1 || size > drawing.MaxSketchSize):
 		return fmt.Errorf("--size is %q, expected \"model\" or 1 to %d pixels", o.size, drawing.MaxSketchSize)
-	case o.format != "png" && o.format != "svg":
-		return fmt.Errorf("--format is %q, expected png or svg", o.format)
-	case extension == ".png" || extension == ".svg":
+	case !slices.Contains(sketchExtensions, "."+o.format):
+		return fmt.Errorf("--format is %q, expected png, svg or pdf", o.format)
+	case slices.Contains(sketchExtensions, extension):
 		return fmt.Errorf("--output is %q, expected a directory: each sketch is named after its photo", o.outputDirectory)
 	}
 	o.request.Format = &apiv1.SketchFormat{
-		Size: uint32(size), IsModelFrame: o.size == "model", IsTransparent: o.isTransparent, IsSvg: o.format == "svg",
+		Size: uint32(size), IsModelFrame: o.size == "model", IsTransparent: o.isTransparent,
+		IsSvg: o.format == "svg", IsPdf: o.format == "pdf", Page: o.page, Detail: &o.detail,
+	}
+	if err := drawing.CheckFormat(o.request.GetFormat()); err != nil {
+		return err
 	}
 	if o.request.Correction, err = o.correction.parseFlags(); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -77,8 +78,10 @@ func drawBatch(ctx context.Context, request *apiv1.DrawRequest, items []drawItem
 		case item.failure != nil:
 		case sketch.GetError() != "":
 			item.failure = errors.New(sketch.GetError())
+		case request.GetFormat().GetIsPdf() && sketch.GetPdf() == nil:
+			item.failure = errors.New("the agent returned no PDF file; upgrade it")
 		default:
-			item.writtenPath, item.failure = writeSketchFile(*item, append(sketch.GetPng(), sketch.GetSvg()...), isReserved)
+			item.writtenPath, item.failure = writeSketchFile(*item, slices.Concat(sketch.GetPng(), sketch.GetSvg(), sketch.GetPdf()), isReserved)
 			item.warning, item.isCorrected = sketch.GetWarning(), sketch.GetIsCorrected()
 		}
 	}

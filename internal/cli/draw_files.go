@@ -89,7 +89,7 @@ func removeEarlierSketches(items []drawItem, arguments []string, extension strin
 	return items
 }
 
-// findOrphanedSketches returns the set of the sketches in the output directory that cannot be drawn: SVG files, and those whose output
+// findOrphanedSketches returns the set of the sketches in the output directory that cannot be drawn: vector files, and those whose output
 // with extension is one of these sketches. It excludes one whose name another item has, because that item's output would replace it.
 func findOrphanedSketches(items []drawItem, isSketch map[string]bool, extension string) map[string]bool {
 	isEarlierOutput, isDrawnStem, isOrphaned := map[string]bool{}, map[string]bool{}, map[string]bool{}
@@ -100,7 +100,7 @@ func findOrphanedSketches(items []drawItem, isSketch map[string]bool, extension 
 	}
 	for _, item := range items {
 		stem := removeExtension(item.sketchPath)
-		if !isOrphaned[item.photoPath] || (filepath.Ext(item.photoPath) != ".svg" && !isEarlierOutput[stem+extension]) {
+		if !isOrphaned[item.photoPath] || (!isVectorPath(item.photoPath) && !isEarlierOutput[stem+extension]) {
 			isDrawnStem[strings.ToLower(stem)], isDrawnStem[strings.ToLower(item.sketchPath)] = true, true
 		}
 	}
@@ -110,6 +110,10 @@ func findOrphanedSketches(items []drawItem, isSketch map[string]bool, extension 
 		}
 	}
 	return isOrphaned
+}
+
+func isVectorPath(path string) bool {
+	return filepath.Ext(path) == ".svg" || filepath.Ext(path) == ".pdf"
 }
 
 func isAtSketchPath(item drawItem) bool { return isSameFile(item.photoPath, item.sketchPath) }

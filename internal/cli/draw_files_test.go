@@ -125,12 +125,13 @@ func TestNamedSketchOfADeletedPhotoIsIgnoredAndNotReplaced(t *testing.T) {
 	t.Chdir(t.TempDir())
 	require.NoError(t, os.Mkdir("other", 0o700))
 	require.NoError(t, os.WriteFile("coat.jpg", nil, 0o600))
-	for _, path := range []string{"hat.png", "hat.svg", "other/hat.png"} {
+	for _, path := range []string{"hat.png", "hat.svg", "hat.pdf", "other/hat.png"} {
 		require.NoError(t, os.WriteFile(path, []byte(earlierSketch), 0o600))
 	}
 	for _, test := range []struct{ arguments, extension, expectedPaths string }{
 		{"coat.jpg hat.png", ".png", "coat.png"},
 		{"coat.jpg hat.svg", ".png", "coat.png"},
+		{"coat.jpg hat.pdf", ".png", "coat.png"},
 		{"coat.jpg hat.png hat.svg", ".png", "coat.png"},
 		{"coat.jpg hat.png hat.svg", ".svg", "coat.svg"},
 		{"coat.jpg hat.png", ".svg", "coat.svg hat.svg"},

@@ -14,24 +14,39 @@ const (
 	digestChunkType = "skDG"
 )
 
-// encodeDigest returns the SHA-256 digest of file as a PNG chunk or an SVG comment, and the trailer of that format.
-func encodeDigest(file []byte) (encoded, trailer []byte) {
-	digest := sha256.Sum256(file)
-	if bytes.HasPrefix(file, []byte(pngSignature)) {
-		return appendChunk(nil, digestChunkType, digest[:]), []byte(pngTrailer)
-	}
-	return fmt.Appendf(nil, "<!-- sketchmix_sha256 %x -->\n", digest), []byte(svgTrailer)
+// digestFormat is how a file type holds a digest, which precedes the last occurrence of marker.
+type digestFormat struct {
+	marker string
+	encode func(digest [sha256.Size]byte) []byte
 }
 
-// AddDigest returns a PNG or SVG file with the digest that IsUnedited verifies.
+func getDigestFormat(file []byte) digestFormat {
+	formatComment := func(format string) func([sha256.Size]byte) []byte {
+		return func(digest [sha256.Size]byte) []byte { return fmt.Appendf(nil, format, digest) }
+	}
+	switch {
+	case bytes.HasPrefix(file, []byte(pngSignature)):
+		return digestFormat{pngTrailer, func(digest [sha256.Size]byte) []byte { return appendChunk(nil, digestChunkType, digest[:]) }}
+	case bytes.HasPrefix(file, []byte(pdfSignature)): // A comment there moves no object.
+		return digestFormat{"startxref\n", formatComment("%% sketchmix_sha256 %x\n")}
+	}
+	return digestFormat{svgTrailer, formatComment("<!-- sketchmix_sha256 %x -->\n")}
+}
+
+// AddDigest returns a PNG, SVG or PDF file with the digest that IsUnedited verifies.
 func AddDigest(file []byte) []byte {
-	digest, trailer := encodeDigest(file)
-	return slices.Concat(bytes.TrimSuffix(file, trailer), digest, trailer)
+	format := getDigestFormat(file)
+	start := bytes.LastIndex(file, []byte(format.marker))
+	if start < 0 {
+		start = len(file)
+	}
+	return slices.Concat(file[:start], format.encode(sha256.Sum256(file)), file[start:])
 }
 
 // IsUnedited reports whether file is exactly a result of AddDigest.
 func IsUnedited(file []byte) bool {
-	placeholder, trailer := encodeDigest(file[:min(len(file), len(pngSignature))])
-	start := len(file) - len(trailer) - len(placeholder)
-	return start >= 0 && bytes.Equal(file, AddDigest(slices.Concat(file[:start], trailer)))
+	format := getDigestFormat(file)
+	end := bytes.LastIndex(file, []byte(format.marker))
+	start := end - len(format.encode([sha256.Size]byte{}))
+	return start >= 0 && bytes.Equal(file, AddDigest(slices.Concat(file[:start], file[end:])))
 }

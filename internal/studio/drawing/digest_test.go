@@ -6,16 +6,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 func TestSketchWithAnyChangedByteIsNotReplaceable(t *testing.T) {
 	photo := encodeRectanglePhoto(t, image.Rect(0, 0, 60, 80), image.Rect(10, 14, 40, 52))
-	for _, isSVG := range []bool{false, true} {
-		sketch := drawCopy(t, testImageSize, photo, &apiv1.SketchFormat{IsSvg: isSVG})
-		file := slices.Concat(sketch.GetPng(), sketch.GetSvg())
+	for _, format := range testFormats {
+		file := getFile(drawCopy(t, testImageSize, photo, format))
 		require.True(t, IsUnedited(file))
+		require.False(t, IsUnedited(append(slices.Clone(file), file[len(file)-40:]...)), "an editor can append its changes")
 		for index := range file {
 			edited := slices.Clone(file)
 			edited[index]++

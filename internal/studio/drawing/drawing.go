@@ -24,7 +24,7 @@ const (
 	MaxSketchPixels = MaxPhotoCount * defaultMaxSketchSize * defaultMaxSketchSize
 	// maxChunkBytes bounds the decoded photos that a request holds at once, which are one task of an external trainer.
 	maxChunkBytes = 16 << 20
-	// maxThreadCount bounds one request's threads, each of which holds an enlarged sketch and a PNG compressor.
+	// maxThreadCount bounds one request's threads, each of which holds a rasterized sketch and a PNG compressor.
 	maxThreadCount = 8
 	// maxInteractivePhotoCount is above what the page asks for at once. A larger request is a batch, which is not repeated
 	// with other weights.
@@ -53,13 +53,13 @@ type drawItem struct {
 
 func checkRequestSize(request *apiv1.DrawRequest) error {
 	photoCount, size := len(request.GetPhotos())+len(request.GetPhotoIds()), int64(request.GetFormat().GetSize())
-	switch {
+	switch formatErr := CheckFormat(request.GetFormat()); {
 	case photoCount > MaxPhotoCount:
 		return apiv1.NewInvalidRequest("the request has %d photos, expected at most %d", photoCount, MaxPhotoCount)
 	case len(request.GetCorrection().GetMask()) > 0 && photoCount > 1:
 		return apiv1.NewInvalidRequest("the request has a mask and %d photos, expected one photo", photoCount)
-	case size > MaxSketchSize || (size != 0 && request.GetFormat().GetIsModelFrame()):
-		return apiv1.NewInvalidRequest("the sketch size is %d, expected at most %d, and 0 with is_model_frame", size, MaxSketchSize)
+	case formatErr != nil:
+		return formatErr
 	case int64(photoCount)*size*size > MaxSketchPixels:
 		return apiv1.NewInvalidRequest("the request has %d photos, expected at most %d at size %d",
 			photoCount, MaxSketchPixels/(size*size), size)
@@ -166,14 +166,8 @@ func (j drawJob) drawAsOneTask(items []*drawItem) error {
 
 func (j drawJob) encodeItem(item *drawItem) (err error) {
 	size, format := j.drawer.GetImageSize(), j.request.GetFormat()
-	output := selectFrame(item.photo.Photo, size, format)
 	item.sketch = &apiv1.Sketch{IsCorrected: item.photo.isCorrected, Warning: j.describePhotoProblem(item.photo)}
-	metadata := addPhotoDigest(j.metadata, item.photo.Photo)
-	if format.GetIsSvg() {
-		item.sketch.Svg = AddDigest(encodeSVG(item.ink, output, format.GetIsTransparent(), metadata))
-	} else if item.sketch.Png, err = encodePNG(output.enlargeInk(item.ink), format.GetIsTransparent(), metadata); err == nil {
-		item.sketch.Png = AddDigest(item.sketch.GetPng())
-	}
+	err = encodeSketch(item.sketch, item.ink, selectFrame(item.photo.Photo, size, format), format, addPhotoDigest(j.metadata, item.photo.Photo))
 	if err == nil && j.request.GetReturnsReducedPhotos() {
 		item.sketch.ReducedPhoto, err = EncodePhoto(item.photo.Pixels, size)
 	}

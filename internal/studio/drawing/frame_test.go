@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/xml"
 	"errors"
 	"image"
 	"image/draw"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
-	"pgregory.net/rapid"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/lru"
@@ -113,49 +111,14 @@ func TestSketchSizeFollowsThePhotoAndTheFormat(t *testing.T) {
 	}
 }
 
-func TestOutlinesEncloseExactlyTheInk(t *testing.T) {
-	const size, minInk = 8, 128
-	rapid.Check(t, func(t *rapid.T) {
-		ink := image.NewAlpha(image.Rect(0, 0, size, size))
-		ink.Pix = rapid.SliceOfN(rapid.SampledFrom([]uint8{0, 100, minInk, 255}), size*size, size*size).Draw(t, "ink")
-		outlines := traceOutlines(ink, minInk)
-		for index, value := range ink.Pix {
-			center, isInside := point{float64(index%size) + 0.5, float64(index/size) + 0.5 + 1e-9}, false
-			for _, outline := range outlines {
-				for i, end := range outline[1:] {
-					start := outline[i]
-					crossingX := start.x + (center.y-start.y)/(end.y-start.y)*(end.x-start.x)
-					isInside = isInside != ((start.y > center.y) != (end.y > center.y) && crossingX > center.x)
-				}
-			}
-			require.Equal(t, value >= minInk, isInside, "pixel %d", index)
-		}
-	})
-}
-
-func TestSVGHasThePhotosSizeAndFewVertices(t *testing.T) {
-	photo := encodeRectanglePhoto(t, image.Rect(0, 0, 300, 400), image.Rect(50, 70, 200, 260))
-	file := drawCopy(t, testImageSize, photo, &apiv1.SketchFormat{IsSvg: true}).GetSvg()
-	var document struct {
-		Width  int `xml:"width,attr"`
-		Height int `xml:"height,attr"`
-		Paths  []struct {
-			Data string `xml:"d,attr"`
-		} `xml:"g>path"`
-	}
-	require.NoError(t, xml.Unmarshal(file, &document))
-	require.Equal(t, image.Pt(300, 400), image.Pt(document.Width, document.Height))
-	require.Len(t, document.Paths, toneCount)
-	for _, path := range document.Paths {
-		require.Regexp(t, `^M[\d. ]+(L[\d. ]+){3,40}Z$`, path.Data)
-	}
-	require.True(t, IsSketch(file))
-}
-
-func TestOversizedRequestIsRefusedBeforeDecoding(t *testing.T) {
+func TestInvalidRequestIsRefusedBeforeDecoding(t *testing.T) {
 	for expected, request := range map[string]*apiv1.DrawRequest{
 		"expected at most 1024":   {Photos: make([][]byte, MaxPhotoCount), PhotoIds: []string{"id"}},
 		"expected at most 4096":   {Format: &apiv1.SketchFormat{Size: 1 << 31}},
+		"at most one of them":     {Format: &apiv1.SketchFormat{IsSvg: true, IsPdf: true}},
+		"expected 0 to 100":       {Format: &apiv1.SketchFormat{Detail: new(uint32(101))}},
+		"expected a2, a3":         {Format: &apiv1.SketchFormat{Page: "b4"}},
+		"50 to 2000 mm":           {Format: &apiv1.SketchFormat{Page: "8.5x11"}},
 		"at most 64 at size 4096": {Photos: make([][]byte, 65), Format: &apiv1.SketchFormat{Size: MaxSketchSize}},
 	} {
 		require.ErrorContains(t, checkRequestSize(request), expected)

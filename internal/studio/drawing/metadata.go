@@ -41,10 +41,10 @@ func addPhotoDigest(metadata map[string]string, photo *dataset.Photo) map[string
 	return metadata
 }
 
-// IsSketch reports whether a file that begins with prefix is a PNG or SVG sketch from DrawSketches.
+// IsSketch reports whether a file that begins with prefix is a PNG, SVG or PDF sketch from DrawSketches.
 func IsSketch(prefix []byte) bool {
-	return dataset.IsGeneratedSketch(prefix) ||
-		(bytes.HasPrefix(prefix, []byte("<svg ")) && bytes.Contains(prefix, []byte(mixIDKey)))
+	isVector := bytes.HasPrefix(prefix, []byte("<svg ")) || bytes.HasPrefix(prefix, []byte(pdfSignature))
+	return dataset.IsGeneratedSketch(prefix) || (isVector && bytes.Contains(prefix, []byte(mixIDKey)))
 }
 
 // HasSamePhoto reports whether two sketches were drawn from the same picture.

@@ -2,7 +2,6 @@ package drawing
 
 import (
 	"image"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,11 +17,11 @@ func TestSketchNamesNoStudioAndNoStyle(t *testing.T) {
 	}})
 	photo := encodeRectanglePhoto(t, image.Rect(0, 0, 60, 80), image.Rect(10, 14, 40, 52))
 	for shares, weights := range map[string][]*apiv1.StudioWeight{"0.75,0.25": nil, "0,1": {{Studio: "lagos", Weight: 1}}} {
-		for _, isSVG := range []bool{false, true} {
-			request := &apiv1.DrawRequest{Photos: [][]byte{photo}, Weights: weights, Format: &apiv1.SketchFormat{IsSvg: isSVG}}
+		for _, format := range testFormats {
+			request := &apiv1.DrawRequest{Photos: [][]byte{photo}, Weights: weights, Format: format}
 			sketches, err := generator.DrawSketches(t.Context(), request, PhotoSource{Cache: lru.NewCache[PhotoKey, *Photo](1 << 20)})
 			require.NoError(t, err)
-			file := string(slices.Concat(sketches[0].GetPng(), sketches[0].GetSvg()))
+			file := string(getFile(sketches[0]))
 			require.Regexp(t, sharesKey+`\W+`+shares, file)
 			require.NotRegexp(t, "paris|unannounced|lagos", file)
 		}
@@ -32,9 +31,9 @@ func TestSketchNamesNoStudioAndNoStyle(t *testing.T) {
 func TestKeptSketchOfAnEarlierReleaseLosesItsStyleNames(t *testing.T) {
 	t.Parallel()
 	ink := image.NewAlpha(image.Rect(0, 0, 2, 2))
-	expected, err := encodePNG(ink, false, map[string]string{mixIDKey: "coats", seedKey: "1"})
+	expected, err := sketchFile{metadata: map[string]string{mixIDKey: "coats", seedKey: "1"}}.encodePNG(ink)
 	require.NoError(t, err)
-	kept, err := encodePNG(ink, false, map[string]string{mixIDKey: "coats", seedKey: "1", revisionsKey: "paris/a=7", weightsKey: "paris/é=1"})
+	kept, err := sketchFile{metadata: map[string]string{mixIDKey: "coats", seedKey: "1", revisionsKey: "paris/a=7", weightsKey: "paris/é=1"}}.encodePNG(ink)
 	require.NoError(t, err)
 	header, replacedBytes := RemoveStyleNames(kept)
 	require.Equal(t, expected, append(header, kept[replacedBytes:]...))

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"image"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"unicode/utf8"
@@ -24,26 +25,31 @@ var compressors = sync.Pool{New: func() any {
 
 // encodePNG returns black ink on white paper or on transparency. image/png takes several times as long, mostly to select each
 // row's filter.
-func encodePNG(ink *image.Alpha, isTransparent bool, metadata map[string]string) ([]byte, error) {
+func (s sketchFile) encodePNG(ink *image.Alpha) ([]byte, error) {
 	const bitDepth, grayColorType, rgbaColorType = 8, 0, 6
 	colorType := byte(grayColorType)
-	if isTransparent {
+	if s.isTransparent {
 		colorType = rgbaColorType
 	}
 	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(ink.Rect.Dx())), uint32(ink.Rect.Dy()))
 	file := appendChunk([]byte(pngSignature), "IHDR", append(header, bitDepth, colorType, 0, 0, 0))
-	for _, key := range slices.Sorted(maps.Keys(metadata)) {
-		if text := metadata[key]; utf8.RuneCountInString(text) == len(text) {
+	for _, key := range slices.Sorted(maps.Keys(s.metadata)) {
+		if text := s.metadata[key]; utf8.RuneCountInString(text) == len(text) {
 			file = appendChunk(file, "tEXt", []byte(key+"\x00"+text))
 		} else {
 			file = appendChunk(file, "iTXt", []byte(key+"\x00\x00\x00\x00\x00"+text))
 		}
 	}
+	if s.page != (pageSize{}) {
+		const meterUnit = 1
+		pixelsPerMeter := binary.BigEndian.AppendUint32(nil, uint32(math.Ceil(1000/s.page.getPixelSize(s.size))))
+		file = appendChunk(file, "pHYs", slices.Concat(pixelsPerMeter, pixelsPerMeter, []byte{meterUnit}))
+	}
 	var compressed bytes.Buffer
 	compressor := compressors.Get().(*zlib.Writer)
 	defer compressors.Put(compressor)
 	compressor.Reset(&compressed)
-	_, err := compressor.Write(filterRows(ink, isTransparent))
+	_, err := compressor.Write(filterRows(ink, s.isTransparent))
 	if err := errors.Join(err, compressor.Close()); err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ const DOWNLOAD_SETTINGS_KEY = "sketchmix-download-settings";
 /** About one screen of tiles. A moved slider waits for at most one batch. */
 const BATCH_SIZE = 6;
 /** Fills a tile on a screen with two pixels per CSS pixel. */
-const TILE_FORMAT = { size: 384 };
+const TILE_SIZE = 384;
 /** Another tab or computer of the account can add and remove photos. */
 const WORKSPACE_INTERVAL_MS = 5000;
 
@@ -57,11 +57,12 @@ function describeRefusedFiles(names) {
 }
 
 /** Keeps the download settings in the browser. */
-function bindDownloadSettings({ format, isTransparent }) {
+function bindDownloadSettings({ format, isTransparent, page, detail }) {
   const stored = JSON.parse(localStorage.getItem(DOWNLOAD_SETTINGS_KEY));
-  if (stored) [format.value, isTransparent.checked] = stored;
-  const storeSettings = () => localStorage.setItem(DOWNLOAD_SETTINGS_KEY, JSON.stringify([format.value, isTransparent.checked]));
-  for (const control of [format, isTransparent]) control.addEventListener("change", storeSettings);
+  if (stored) [format.value, isTransparent.checked, page.value = page.value, detail.value = detail.value] = stored;
+  const storeSettings = () =>
+    localStorage.setItem(DOWNLOAD_SETTINGS_KEY, JSON.stringify([format.value, isTransparent.checked, page.value, detail.value]));
+  for (const control of [format, isTransparent, page, detail]) control.addEventListener("change", storeSettings);
 }
 
 async function waitForUploads() {
@@ -83,11 +84,13 @@ export function createBoard(container, signal) {
   const getSettings = () =>
     ({ ...panel.getSettings(), weights: panel.getSettings().weights.filter((style) => isDrawable(mix, style)) });
   const canDraw = () => getSettings().weights.some((style) => style.weight > 0);
+  const getTileFormat = () => ({ size: TILE_SIZE, detail: Number(board.detail.value) });
   const getDrawingKey = () =>
-    JSON.stringify([getSettings(), mix.hasGenerator || mix.completedFraction, getWorkspace().correctionsVersion]);
+    JSON.stringify([getSettings(), getTileFormat(), mix.hasGenerator || mix.completedFraction, getWorkspace().correctionsVersion]);
   const listPhotos = () => (listOwnPhotos().length ? listOwnPhotos() : samplePhotos);
   const getFormat = () => ({
-    size: Number(board.format.value) || 1024, isSvg: board.format.value === "svg", isTransparent: board.isTransparent.checked,
+    ...getTileFormat(), size: Number(board.format.value) || 1024, page: board.page.value, isTransparent: board.isTransparent.checked,
+    isSvg: board.format.value === "svg", isPdf: board.format.value === "pdf",
   });
   const updateTiles = createTileUpdater(board.tiles, {
     downloadSketch: (photo) => downloadSketch(getSettings(), getFormat(), photo),
@@ -141,7 +144,7 @@ export function createBoard(container, signal) {
     for (let photos = selectBatch(); photos.length && canDraw() && !signal.aborted; photos = selectBatch()) {
       const drawingKey = getDrawingKey();
       const response =
-        await callAgent("Draw", { ...getSettings(), ...selectPhotos(photos), format: TILE_FORMAT, allowsPreview: true });
+        await callAgent("Draw", { ...getSettings(), ...selectPhotos(photos), format: getTileFormat(), allowsPreview: true });
       photos.forEach((photo, index) => sketches.set(photo.key, { ...response.sketches[index], drawingKey }));
       const firstPng = sketches.get(listPhotos()[0]?.key)?.png;
       if (response.isPreview && firstPng) appendPreview(board, firstPng);
@@ -177,6 +180,7 @@ export function createBoard(container, signal) {
   }
 
   bindDownloadSettings(board);
+  board.detail.addEventListener("input", refreshBoard);
   handleDrops(board.element, signal, addFiles);
   workspaceEvents.addEventListener("change", refreshBoard, { signal });
   board.add.addEventListener("click", () => board.files.click());

@@ -18,7 +18,7 @@ function getSketchStem(photo) {
   return `${stem.slice(0, keptLength)}-sketch`;
 }
 
-const getExtension = (format) => (format.isSvg ? "svg" : "png");
+const getExtension = (format) => (format.isSvg && "svg") || (format.isPdf && "pdf") || "png";
 
 async function drawSketches(settings, format, photos) {
   return (await callAgent("Draw", { ...settings, ...selectPhotos(photos), format, allowsPreview: true })).sketches;
@@ -28,7 +28,7 @@ async function drawSketches(settings, format, photos) {
 async function drawFiles(settings, format, photos) {
   return (await drawSketches(settings, format, photos)).map((sketch, index) => {
     if (sketch.error) throw new Error(`${photos[index].name} cannot be drawn: ${sketch.error}.`);
-    return decodeBase64(sketch.png ?? sketch.svg);
+    return decodeBase64(sketch[getExtension(format)]);
   });
 }
 
@@ -37,7 +37,7 @@ export async function downloadSketch(settings, format, photo) {
 }
 
 export async function keepSketch(settings, format, photo, mixNumber) {
-  const file = new Blob(await drawFiles(settings, { ...format, isSvg: false }, [photo]));
+  const file = new Blob(await drawFiles(settings, { ...format, isSvg: false, isPdf: false }, [photo]));
   await uploadFile(file, { name: `${getSketchStem(photo)}.png`, mix: mixNumber });
   await updateWorkspace("GetWorkspace");
   showToast("Kept. You find it under Kept sketches.");
@@ -57,7 +57,7 @@ export async function downloadArchive(settings, format, photos, archiveName) {
       let name = stem;
       for (let number = 2; usedNames.has(name.toLowerCase()); number++) name = `${stem}-${number}`;
       usedNames.add(name.toLowerCase());
-      entries.push({ name: `${name}.${getExtension(format)}`, bytes: decodeBase64(sketch.png ?? sketch.svg) });
+      entries.push({ name: `${name}.${getExtension(format)}`, bytes: decodeBase64(sketch[getExtension(format)]) });
     }
   }
   if (entries.length) saveFile(`${archiveName}.zip`, encodeZip(entries));

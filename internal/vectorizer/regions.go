@@ -1,0 +1,139 @@
+package vectorizer
+
+import (
+	"math"
+
+	"github.com/sketchmix/sketchmix/internal/curve"
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/nn/kernel"
+)
+
+const (
+	// solidInk is the least ink of a solid fill. Lighter regions are washes or shading, on which lines remain visible.
+	solidInk = 0.72
+	// minToneInk is the least ink of a wash or of shading.
+	minToneInk = 0.04
+)
+
+// regions is the ink that is wider than a pen.
+type regions struct {
+	// solids exceeds 0.5 inside the solid fills.
+	solids plane.Plane
+	// tones is the gray under the lines.
+	tones plane.Plane
+	// washes has the flat tones in ascending order. It is empty if tones is blank or varies continuously.
+	washes     []wash
+	hasShading bool
+	// isGrainy is set if tones has a texture, which must not become lines.
+	isGrainy bool
+}
+
+func findRegions(ink plane.Plane, penWidth float64) regions {
+	radius := min(max(int(0.7*penWidth+1.5), 4), 9)
+	opened, means := openPlane(ink.Blur(0.6), radius), ink.Blur(1.5)
+	solidMask := findSolids(ink, opened, penWidth)
+	isNearSolid := dilatePlane(solidMask, 1)
+	result := regions{solids: multiplyPlanes(ink, solidMask).Blur(0.5)}
+	if result.isGrainy = detectGrain(ink, opened, means, isNearSolid); result.isGrainy {
+		// The opening of a grainy tone is far below its mean. The second operand keeps the blur from spreading it.
+		limit := applyFunction(kernel.Combine, kernel.Constants{2.5}, opened, opened)
+		result.tones = applyFunction(kernel.Minimum, kernel.Constants{}, openPlane(means, radius), limit)
+	} else {
+		result.tones = selectEvenTones(opened, means, isNearSolid)
+	}
+	var interior []int
+	for index, value := range erodePlane(result.tones, 2).Values {
+		if value > 2*minToneInk && isNearSolid.Values[index] == 0 {
+			interior = append(interior, index)
+		}
+	}
+	if !result.isGrainy {
+		result.washes = selectWashes(result.tones, ink, interior)
+	}
+	result.hasShading = len(interior) > 0 && result.washes == nil
+	if count := len(result.washes); count > 0 {
+		// What exceeds the darkest wash is left to the lines.
+		kernel.ApplyFlat(kernel.Clamp, kernel.Constants{0, result.washes[count-1].level + 0.04}, result.tones.Values, result.tones.Values)
+	}
+	return result
+}
+
+// detectGrain reports whether much of the ink is uneven gray with no paper showing through, as in pencil shading. Between dense
+// lines, the ink deviates more from its mean.
+func detectGrain(ink, opened, means, isNearSolid plane.Plane) bool {
+	const minShare, minEvenness, maxEvenness, maxDeviation = 0.35, 0.5, 0.7, 0.13
+	var inkSum, openedSum, graySum, deviationSum, grayCount float64
+	for index, value := range opened.Values {
+		if mean := float64(means.Values[index]); isNearSolid.Values[index] == 0 {
+			if inkSum += mean; value > 2*minToneInk {
+				openedSum, graySum, grayCount = openedSum+float64(value), graySum+mean, grayCount+1
+				deviationSum += math.Abs(float64(ink.Values[index]) - mean)
+			}
+		}
+	}
+	return openedSum > minShare*inkSum && openedSum > minEvenness*graySum && openedSum < maxEvenness*graySum &&
+		deviationSum < maxDeviation*grayCount
+}
+
+// findSolids returns a mask that includes the regions that are nearly all dark, and wider than the pen.
+func findSolids(ink, opened plane.Plane, penWidth float64) plane.Plane {
+	const minDarkShare, minCoreArea, minDarkGrayArea = 0.82, 5, 300
+	sigma := min(max(0.45*penWidth, 2.1), 4)
+	darkShares := ink.SelectAbove(0.6).Blur(sigma)
+	cores := darkShares.CombineValues(ink.Blur(sigma), func(darkShare, mean float32) float32 {
+		return plane.ConvertBool(darkShare > minDarkShare && mean > solidInk*darkShare)
+	})
+	// Beside much dark gray, they have no border, and are the darkest of the tones.
+	isDarkGray := erodePlane(opened, 2).CombineValues(opened, func(least, value float32) float32 {
+		return plane.ConvertBool(least > 0.5 && value < solidInk-0.04)
+	})
+	if area := isDarkGray.ComputeMean() * float32(len(ink.Values)); area > minDarkGrayArea && isDarkGray.ComputeMean() > cores.ComputeMean() {
+		return plane.New(ink.Width, ink.Height)
+	}
+	for _, component := range cores.FindComponents() {
+		if float64(len(component)) < minCoreArea*sigma {
+			for _, index := range component {
+				cores.Values[index] = 0
+			}
+		}
+	}
+	return dilatePlane(cores, int(sigma+2.5))
+}
+
+// selectEvenTones keeps the connected parts of opened that are even in the sketch. The others are where dense lines merge.
+func selectEvenTones(opened, means, isNearSolid plane.Plane) plane.Plane {
+	const minEvenArea, minEvenShare, maxUnevenness = 60, 0.2, 1.25
+	tones, interior := plane.New(opened.Width, opened.Height), erodePlane(opened, 2)
+	for _, component := range opened.SelectAbove(minToneInk).FindComponents() {
+		evenCount, grayCount := 0, 0
+		for _, index := range component {
+			if interior.Values[index] > 2*minToneInk && isNearSolid.Values[index] == 0 {
+				grayCount++
+				if means.Values[index] < maxUnevenness*opened.Values[index] {
+					evenCount++
+				}
+			}
+		}
+		if evenCount >= minEvenArea && float64(evenCount) >= minEvenShare*float64(grayCount) {
+			for _, index := range component {
+				tones.Values[index] = opened.Values[index]
+			}
+		}
+	}
+	return tones
+}
+
+func traceSolids(solids, ink plane.Plane) []curve.Shape {
+	var values []float32
+	for index, value := range erodePlane(solids, 1).Values {
+		if value > solidInk {
+			values = append(values, ink.Values[index])
+		}
+	}
+	solidLevel := plane.ComputeQuantile(values, 0.6)
+	if len(values) == 0 {
+		return nil
+	}
+	options := fillOptions{minArea: 2, fit: curve.FitOptions{Tolerance: 0.4, SmoothingCount: 1.6, CornerCount: 4}}
+	return appendFill(nil, solids, solidLevel/2, solidLevel, options)
+}
