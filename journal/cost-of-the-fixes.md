@@ -31,7 +31,7 @@ At 7822db9 it is 8% lower, with less waiting. In the last two throughput series 
 difference beyond their noise. Their whole runs took 12% and 16% more CPU time with the fixes.
 Most of the benchmark's further 8 s
 come after its load, when it removes its studios and the nodes stop. We did not look for the cause. Larger images were not measured. Each
-`bug-*.md` has the costs of its own fix.
+`bugs/*.md` has the costs of its own fix.
 
 ## Quality
 
@@ -52,5 +52,5 @@ The commands of docs/real-photos.md ran alternately, three times each, on one se
 | All three | User CPU time of the whole simulation, s | 452, 430, 424 | 434, 438, 443 |
 
 The fineliner's median style distance fell from 0.16 to 0.11, and its gray share rose from 0.008 to 0.014. Its training changed in
-bug-fineliner-dots.md; that change was not measured alone here. The other medians are within 0.01 of each other. The counts under the two pages'
-limits, and the figures of 1dd2685, were not measured again. bug-rule-lost-with-large-groups.md has the later cost for a color style of several hands.
+bugs/fineliner-dots.md; that change was not measured alone here. The other medians are within 0.01 of each other. The counts under the two pages'
+limits, and the figures of 1dd2685, were not measured again. bugs/rule-lost-with-large-groups.md has the later cost for a color style of several hands.

@@ -1,7 +1,7 @@
 # The owner declares the sides, and the swap detector judges single pairs
 
 **Problem.** Pixels selected a pix2pix layout's photo side. The best rule swapped 1,270 and refused 15,250 of 21,840 deliberately confusing
-layouts (bug-paper-tones-swap-sides.md). Its samples also caused a series of faults with unreadable, renamed and added files.
+layouts (bugs/paper-tones-swap-sides.md). Its samples also caused a series of faults with unreadable, renamed and added files.
 
 **Where the declaration is stored.** A file in the data set would serve `dataset check` without a flag, but the migration would have to write to a
 directory that may be read-only or unmounted. So it is a record of the home, and `dataset check` takes the same flags. The migration declares the side

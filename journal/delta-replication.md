@@ -88,4 +88,4 @@ Now a follower waits 1 s for a copy, or until its proposer's connection ends. Co
 no follower lagged, the longest gap was 0.53 s, and there were 6,400 dials. These are single runs.
 
 A follower that was more than 5 s behind still needed a link to the leader that is faster than all uploads together. See K16 in
-[bug-open-limits-of-replication.md](bug-open-limits-of-replication.md).
+[bugs/open-limits-of-replication.md](bugs/open-limits-of-replication.md).

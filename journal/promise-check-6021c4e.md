@@ -8,7 +8,7 @@ They showed no new loss and no new wrong answer of the coordinator. The earlier 
 
 | Report | Traced cause |
 |---|---|
-| A worker was refused after a restore | [A bug](bug-backup-from-full-disk-is-unrecorded.md) |
+| A worker was refused after a restore | [A bug](bugs/backup-from-full-disk-is-unrecorded.md) |
 | The three consent reads of the earlier check | An error of the checker: a join had replaced the consent 0.5 s before. |
 | A narrower consent after a recovery and a restore | The documented intersection, which the restore announced |
 | Uploads of agents of 178d49d | consent/01 and agent/05 |

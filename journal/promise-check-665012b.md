@@ -8,7 +8,7 @@ workers, approvals, vetoes, studio backups, a large external model, a color mode
 lossy recoveries and expired nodes.
 
 **The other load** failed. It joined beside a running agent, which 669826f refuses, so one studio never returned. With the agent stopped for the join, it found
-[a drop that was undone](bug-rejoin-undoes-shown-drop.md), and a difference in a failed mix's version that stays. Two further runs, with other seeds, passed on ace102c.
+[a drop that was undone](bugs/rejoin-undoes-shown-drop.md), and a difference in a failed mix's version that stays. Two further runs, with other seeds, passed on ace102c.
 
 **Exemptions** that the tester added: a mix may return to `queued`, and may fail at a recovery that warns or, for a retired model, at the upgrade. Mixes that were
 live during a deliberate loss have weaker rules. A removed studio's mix may differ from the coordinator's while its outcome is unknown. No events are expected from before an upgrade has ended,

@@ -12,7 +12,7 @@ Five loads had no report. The others had these:
 | One upload preceded a required approval | That agent still ran 178d49d, which has history/01. |
 | A read returned another consent than the last `SetSharing` | The testers traced such reports in earlier runs to a new join, which replaces the consent. [A later check](promise-check-6021c4e.md) traced these three to it too. |
 | A studio showed `failed` for `partial` mixes | The known issue failed-then-partial, in the load that removes studios. |
-| A lossy recovery undid shown drops | A bug, [fixed since](bug-lossy-recovery-undoes-shown-drop.md). |
+| A lossy recovery undid shown drops | A bug, [fixed since](bugs/lossy-recovery-undoes-shown-drop.md). |
 
 **Exemptions** that the tester added: a started mix may be `queued` again, a deleted mix needs no generator, a late or unconfirmed veto need not drop the studio,
 and a recovery from a lost majority may fail mixes. Before the upgrade, clients send no skips, and agents keep their homes. The lossy load has a reduced checker.

@@ -9,7 +9,7 @@ conversion for gray models. Rounding 16-bit values failed on a TIFF palette that
 |---|---|
 | `gen2brain/jpegli`, `gen2brain/jpegn` | Could not be obtained, so untested |
 | `kovidgoyal/imaging` v1.9.0 | By its source, adds some factors, but neither CMYK nor the restart markers |
-| PDFium as WebAssembly | Misreads damaged files silently (bug-open-blends-hands-and-jpeg.md) |
+| PDFium as WebAssembly | Misreads damaged files silently (bugs/open-blends-hands-and-jpeg.md) |
 | Splitting and re-encoding scans for `image/jpeg`, as before | 249 lines, with a special case for each variant and several still refused |
 | A strict decoder for the files that `image/jpeg` refuses | Chosen: about 470 lines |
 

@@ -22,7 +22,7 @@ proportions, like the many people who drew the shoes, are one group; the generat
 
 ## One hand per sketch
 
-The teacher trains on the largest group, unless the photos determine the groups (bug-rule-lost-with-large-groups.md).
+The teacher trains on the largest group, unless the photos determine the groups (bugs/rule-lost-with-large-groups.md).
 Conditioning it on the group was considered and not built: it would use all pairs, but
 every later stage would still draw one group. A group below the minimum pair count is filled with the most similar other sketches,
-because the leakage measurement holds only from that count. Such a style can still mix two hands, and is then reported as poor (bug-one-hand-marked-as-several.md has the exception).
+because the leakage measurement holds only from that count. Such a style can still mix two hands, and is then reported as poor (bugs/one-hand-marked-as-several.md has the exception).

@@ -12,7 +12,7 @@ hatch, and the aligned ruled and stipple. docs/real-photos.md has the final figu
 
 A finder trained on each studio's own hulls was the first plan. It was not built: its labels are only as good as the
 registration, which needs a mask to begin with, and 128 pairs show few backdrops. A public finder ships instead. Until 178d49d a studio
-adapted it if its sketches disagreed with the masks, which [harmed both data sets that triggered it](bug-adapted-finder.md).
+adapted it if its sketches disagreed with the masks, which [harmed both data sets that triggered it](bugs/adapted-finder.md).
 
 The public finder's labels are model-labelled: a color threshold accepts 2,281 of 3,781 photos, the easy ones. Recoloring and
 compositing make them hard. By eye, about 78 of 84 held-out photos get a right mask, including photos that the threshold rejects.

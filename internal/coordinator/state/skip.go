@@ -109,7 +109,7 @@ func (t *transaction) revokeSkips(mix *mixEntry) {
 
 // restoreTimers keeps a loaded machine at feature level 2 from advancing a mix in which revokeSkips would recall another
 // member, because the running nodes leave that mix idle. It recomputes their timer, unless a change of presence has reset
-// it. journal/bug-restart-forks-state-after-skip.md lists what the records cannot tell.
+// it. journal/bugs/restart-forks-state-after-skip.md lists what the records cannot tell.
 func (m *Machine) restoreTimers() {
 	if m.GetFeatureLevel() != 2 {
 		return
