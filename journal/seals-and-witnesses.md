@@ -61,7 +61,8 @@ The model loses a write without the wait for all members (35,945 states), with o
 - The simulated test of retired nodes asserted nothing about witnesses in the seed that we traced. Its short suspension delay let the
   stopped survivor resume, so the retired nodes waited for its report. It now requires that they wait for the studios.
 - The cluster test had repeated any refused command up to 50 times. Without that, 5 of 10,000 seeds failed: a late heartbeat made one
-  survivor refuse after another was sealed. Only the check before the first seal now refuses a changed log.
+  survivor refuse after another was sealed. Only the check before the first seal now refuses a changed log. In 9 more seeds a late
+  announcement retired a survivor after the plan was shown. That refusal is right, so the test accepts it and that of a late ping.
 - An unfinished seal warned if any of its survivors was lost. It now keeps each set of voters, and warns if most of one are lost.
 - The command succeeded after 30 s beside a survivor that had not heard of it, and its repetition said that no recovery was needed.
 - A revocation missed a certificate of a generation that a recovery by 178d49d had lost, because that stored no time. Without a time, the

@@ -17,7 +17,7 @@ import (
 const (
 	recoveryEpisodeCount    = 4
 	maxRecoveredMemberCount = 6
-	// pingLifetime is how long a late ping makes its sender appear to run.
+	// pingLifetime is how long a late ping makes its sender appear to run, or has retired a survivor whose data the administrator was shown.
 	pingLifetime = 1600 * time.Millisecond
 )
 
@@ -299,10 +299,11 @@ func (a *administrator) runCommand(survivors []*node, isInterrupted bool) bool {
 		if hasLeader && !hasSeal || !hasStatus(func(status protocol.Status) bool { return !status.HasNoData }) {
 			return false
 		}
-		plan, planTime := a.planRecovery(survivors, a.listHomeSeals(survivors)), a.now
+		plan, planTime, discardCount := a.planRecovery(survivors, a.listHomeSeals(survivors)), a.now, a.counts["data moved aside"]
 		switch err := a.runPlan(plan, survivors, isInterrupted); {
 		case err == nil:
-		case strings.Contains(err.Error(), "is not missing") && a.network.lateArrivalTime > planTime-pingLifetime:
+		case a.network.lateArrivalTime > planTime-pingLifetime && (strings.Contains(err.Error(), "is not missing") ||
+			strings.Contains(err.Error(), "has no data") && a.counts["data moved aside"] > discardCount):
 			a.recordEvent("recovery refused after a late message", err)
 			continue
 		case errors.Is(err, errLogChanged) && !isRebuilt:
