@@ -104,4 +104,5 @@ and the changing witnesses. No rule can go: removing any one loses a write.
 ## Still indistinguishable
 
 All members of an earlier membership that return with old homes, and missing nodes that keep running. A retired member that recovered
-the cluster alone and then lost its whole home also counts as having answered. The first pin that reaches such nodes stops them.
+the cluster alone and then lost its whole home also counts as having answered. A studio's whole home from an older disk
+image testifies with its old pin. The first pin that reaches such nodes stops them.

@@ -21,7 +21,7 @@ var ruleRemovals = []struct{ rule, file, expression, replacement, testPattern, f
 	{"higher epoch", "plan.go", "epoch = max(epoch, seal.Epoch)", "_ = seal", "LoseOnly", "lost write|no progress|two leaders"},
 	{"most current source", "plan.go", "plan.Source.Last.IsBefore(survivor.Last)", "!plan.Source.HasData()", "LoseOnly", "lost write"},
 	{"warning of a quorum", "plan.go", "hasMajority(isLostAndCounted)", "hasMajority(isLostAndCounted) && false", "LoseOnly", "lost write"},
-	{"warning of a node's seal", "plan.go", "seals, survivor.Seal)", "seals, Seal{Generation: survivor.Seal.Generation})", "Warns", "a warning is false"},
+	{"warning of a node's seal", "plan.go", "seals, survivor.Seal)", "seals, Seal{Generation: survivor.Seal.Generation})", "Warns", "lost write"},
 	{"warning of the home's seal", "plan.go", "range seals {\n\t\tif seal.isU", "range seals[:len(survivors)] {\n\t\tif seal.isU", "LoseOnly", "lost write"},
 	{"fence", "seal.go", "c.raft == nil || isKnown", "true || isKnown", "PinFences", "stale history"},
 	{"promotion count", "membership.go", "next.PromotionCount++", "", "PinFences", "stale history"},
