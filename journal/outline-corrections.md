@@ -31,7 +31,7 @@ The final weights, on scenes of the `test` photos, which the search never saw (m
 | 30 in clutter | 0.76 (3) | 0.90 (17) | 0.96 (24) | 0.99 (29) | 0.99 (29) |
 | 24 plain | 0.99 (23) | 0.98 (22) | 0.98 (22) | 0.98 (24) | 0.98 (24) |
 
-A segmentation took 75 ms at the median and 360 ms at most, on one core of an overloaded machine.
+A segmentation took 75 ms at the median and 360 ms at most, on one core of an overloaded machine. On a running agent, a stroke on a photo of 12 megapixels was answered in 140 to 180 ms.
 
 Twelve real `test` photos with a wrong outline got 1 to 4 strokes each, drawn without seeing any result (model-labelled). All improved. The hanger's
 body went in all 9 that have one, and its ends stayed in one. Narrow gaps between a sleeve and the body stayed filled in 4, and 5 lost or still lacked

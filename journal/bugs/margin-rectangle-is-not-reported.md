@@ -32,6 +32,6 @@ chosen on the photos above. These were made from 85 other photos:
 
 **Cost.** The last row is drawn correctly, so the warning asks for a crop only if the photo has a margin. The finder runs a second time for a photo with a rectangle in a margin.
 
-**Open.** The sketch is still wrong, and the page shows no warning. `TestSmallGarmentIsFoundInsideAMargin` is the expected failure.
+**Later.** The picture search of ../outline-corrections.md finds most of these garments, and the page shows the warning.
 
 **Tests.** `TestRectangleInAMarginIsReportedUnlessItsGarmentIsFound`, `TestColorModelsReportARectangleInAMargin`.

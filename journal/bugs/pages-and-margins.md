@@ -38,7 +38,7 @@ but a stored generator now draws the garment of a photo with a margin, where it 
 `TestRectangleWithAMotifIsAGarment`, `TestRectangularFabricIsAGarment`, `test_mask_inside_a_margin_is_that_of_go`.
 
 **Open.** About 1 in 10 photos with a margin is still drawn as a rectangle. A small garment is the same picture as a scarf's motif.
-`TestSmallGarmentIsFoundInsideAMargin` is the expected failure. margin-rectangle-is-not-reported.md continues.
+../outline-corrections.md has the later fix. margin-rectangle-is-not-reported.md continues.
 
 **Cost.** A revision names files and not pixels, so it does not change. The image cache (version 3) and the one-time training (version 2)
 have new versions instead: after the upgrade, every image is decoded and every style is trained once more. Finished mixes keep their
