@@ -192,7 +192,7 @@ func TestJoinKeepsTheRestrictionsOfHomeAndCoordinator(t *testing.T) {
 		}
 		remote := policy.ApplySharing(log.GetPolicy().Sharing, &policypb.Record{Sharing: policy.ListStyleSharing(nil, "withdrawn-elsewhere")})
 		_, err = coordinator.CommitDecisions(t.Context(), log.GetPolicy().Point, &apiv1.CommitDecisionsRequest{Ids: []uint64{7}, Sharing: remote})
-		require.NoError(t, errors.Join(err, log.WithdrawStyle("owner", "withdrawn-here"), homeRecords.Close()))
+		require.NoError(t, errors.Join(err, log.Restrict(&policypb.Record{Sharing: policy.ListStyleSharing(nil, "withdrawn-here")}), homeRecords.Close()))
 
 		join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", name, "--replace"), "--share-with", "b"}
 		if isProfileLost {

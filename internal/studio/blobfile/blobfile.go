@@ -4,7 +4,6 @@
 package blobfile
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -50,13 +49,6 @@ func writeParts(file io.Writer, parts [][]byte) error {
 		checksum = crc32.Update(checksum, castagnoli, part)
 	}
 	return binary.Write(file, binary.LittleEndian, checksum)
-}
-
-// Encode returns the contents of the file that holds value.
-func Encode(value []byte) []byte {
-	var contents bytes.Buffer
-	_ = writeParts(&contents, [][]byte{value}) // A buffer never fails.
-	return contents.Bytes()
 }
 
 // Read returns the value in path. Its error wraps fs.ErrNotExist for a missing file, and ErrDamaged for a damaged one.

@@ -75,13 +75,6 @@ func Open(config Config) (*Log, error) {
 	return log, log.loadRecords()
 }
 
-// Reload adopts the records that a merge has added to the store.
-func (l *Log) Reload() error {
-	defer l.notifyChange()
-	defer l.RequestSynchronization()
-	return l.loadRecords()
-}
-
 func (l *Log) loadRecords() error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()

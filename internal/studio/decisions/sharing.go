@@ -67,13 +67,6 @@ func (c SharingCommand) CheckBase(sharing *apiv1.Sharing) error {
 	return nil
 }
 
-// WithdrawStyle shares a style with no studio. Its need for approval stays, for when it is shared again.
-func (l *Log) WithdrawStyle(author, style string) error {
-	return l.SetSharing(context.Background(), SharingCommand{
-		Author: author, Style: style, Sharing: &apiv1.Sharing{RequiresApproval: l.GetPolicy().Sharing.FindStyle(style).GetRequiresApproval()},
-	})
-}
-
 // SetSharing replaces the consent of a style. It first restricts the consent to the stated one, even if that seems redundant, because
 // a widening may be committed without the home's knowledge.
 func (l *Log) SetSharing(ctx context.Context, command SharingCommand) error {

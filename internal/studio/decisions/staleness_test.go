@@ -58,7 +58,7 @@ func TestOnlyRecordsOrAConfirmationMakeAHomeCurrent(t *testing.T) {
 	require.NoError(t, merged.connectSession())
 	require.False(t, merged.GetPolicy().IsCurrent())
 	mergeRecords(merged.config.Store, original.copyRecords())
-	require.NoError(t, merged.Reload())
+	merged = coordinator.openLog(merged.copyRecords())
 	require.True(t, merged.GetPolicy().IsCurrent())
 
 	confirmed := coordinator.openLog(image)
@@ -112,10 +112,11 @@ func TestCurrentHomeOutlastsCompaction(t *testing.T) {
 		require.NoError(t, home.admitPairs(pair))
 	}
 	require.NotZero(t, coordinator.point.GetLog().GetOmittedCount())
+	digest := home.GetPolicy().Membership.ComputeDigest("")
 	home = coordinator.openLog(home.copyRecords())
 	require.NoError(t, home.connectSession())
 	require.True(t, home.GetPolicy().IsCurrent())
-	require.Equal(t, 52, home.GetPolicy().Membership.CountSketches(""))
+	require.Equal(t, digest, home.GetPolicy().Membership.ComputeDigest(""))
 }
 
 func TestMissedRevocationEndsOnlyItsKindOfAccess(t *testing.T) {

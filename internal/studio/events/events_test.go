@@ -3,6 +3,8 @@ package events
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"hash/crc32"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -181,7 +183,7 @@ func TestFilesOfFormatVersion1AreImported(t *testing.T) {
 	for name, test := range map[string]struct {
 		positionFile     []byte
 		expectedPosition uint64
-	}{"intact": {blobfile.Encode([]byte{4}), 4}, "emptied by a power loss": {[]byte{}, 0}, "absent": {nil, 5}} {
+	}{"intact": {binary.LittleEndian.AppendUint32([]byte{4}, crc32.Checksum([]byte{4}, crc32.MakeTable(crc32.Castagnoli))), 4}, "emptied by a power loss": {[]byte{}, 0}, "absent": {nil, 5}} {
 		directory := t.TempDir()
 		require.NoError(t, blobfile.Write(filepath.Join(directory, "events-1"), encoded))
 		if test.positionFile != nil {

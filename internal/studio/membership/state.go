@@ -103,9 +103,6 @@ func (s *State) listKeysInUse(styleName string) (keys []sketchKey) {
 	return keys
 }
 
-// CountSketches returns the number of sketches that a style may use.
-func (s *State) CountSketches(styleName string) int { return len(s.listKeysInUse(styleName)) }
-
 // IsEmptied reports whether a scan has found a style of this name, and the latest one has found no pair of it.
 func (s *State) IsEmptied(styleName string) bool {
 	styleID := s.findStyleID(styleName)

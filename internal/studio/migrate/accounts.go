@@ -12,10 +12,6 @@ import (
 
 const accountsFile = "identity/accounts.json"
 
-func init() {
-	registerStep(step{name: "accounts", oldFiles: []string{accountsFile}, run: migrateAccounts})
-}
-
 // oldAccounts is accountsFile in the format versions 1 to 3.
 type oldAccounts struct {
 	Accounts          []oldAccount `json:"accounts"`

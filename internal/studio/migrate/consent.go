@@ -18,23 +18,13 @@ import (
 )
 
 const (
-	pendingSharingFile = "identity/sharing-pending"
-	mixDecisionsFile   = "identity/mix-decisions.json"
-	descriptionsFile   = "identity/descriptions.json"
+	pendingSharingFile    = "identity/sharing-pending"
+	mixDecisionsFile      = "identity/mix-decisions.json"
+	descriptionsFile      = "identity/descriptions.json"
+	expectedRevisionsFile = "identity/expected-revisions.json"
 	// sealingKeysFile stays, because it also holds the private keys.
 	sealingKeysFile = "identity/sealing-keys.json"
 )
-
-func init() {
-	registerStep(step{
-		name: "consent", run: migrateConsent,
-		oldFiles: []string{pendingSharingFile, "identity/.sharing-pending-marker", "identity/sharing-revision.json"},
-	})
-	registerStep(step{name: "mix decisions", oldFiles: []string{mixDecisionsFile}, run: migrateMixDecisions})
-	registerStep(step{name: "unconfirmed join", run: migrateUnconfirmedJoin})
-	registerStep(step{name: "pinned keys", run: migratePins})
-	registerStep(step{name: "descriptions", oldFiles: []string{descriptionsFile}, run: migrateDescriptions})
-}
 
 func hasAnyFile(home string, names ...string) bool {
 	return slices.ContainsFunc(names, func(name string) bool {
@@ -67,7 +57,7 @@ func migrateConsent(home string, batch *records.Batch) error {
 
 // migrateUnconfirmedJoin makes a home stale that has replaced a lost one, and whose owner has not yet repeated its sharing.
 func migrateUnconfirmedJoin(home string, batch *records.Batch) error {
-	if !hasAnyFile(home, "identity/expected-revisions.json") {
+	if !hasAnyFile(home, expectedRevisionsFile) {
 		return nil
 	}
 	return putDecision(batch, &policypb.Record{Gap: &policypb.Gap{MissingIds: []uint64{0}}})

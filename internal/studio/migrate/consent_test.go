@@ -48,7 +48,8 @@ func TestOldHomeAndOldBackupShareOnlyWhatBothAllow(t *testing.T) {
 		batch.Merge(backup.ListRecords()...)
 		return nil
 	}))
-	require.NoError(t, log.Reload())
+	log, err = decisions.Open(decisions.Config{Studio: "own", Store: home})
+	require.NoError(t, err)
 	merged := log.GetPolicy()
 	require.Equal(t, []string{"a"}, merged.Sharing.GetStudios())
 	require.Equal(t, []string{""}, policy.ListStyleNames(merged.Sharing))

@@ -1,5 +1,4 @@
-// Package migrate is the only reader of the homes and backups that earlier releases wrote. Each file registers the step of one
-// domain.
+// Package migrate is the only reader of the homes and backups that earlier releases wrote.
 //
 // A migration reads the old files into one batch, makes earlier releases refuse the home, commits the batch, which renames the
 // new record files into position, and deletes the old files. The batch includes a marker. So after a crash, the next attempt
@@ -7,6 +6,9 @@
 package migrate
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,9 +16,13 @@ import (
 	"os"
 	"path/filepath"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
@@ -28,23 +34,43 @@ const (
 
 func isBackup(batch *records.Batch) bool { return batch.GetBaseVersion() < homeBaseVersion }
 
-// step migrates one domain. Steps run in the order of their files' names.
+// step migrates one domain.
 type step struct {
 	name string
-	// oldFiles are the patterns of fs.Glob, relative to the home, whose matches are deleted after the commit.
-	oldFiles []string
 	// run reads the old files of home, of which any may be missing, and changes none. It also runs on a new, empty home, and on
 	// an extracted backup, whose records are then merged with a home's. So equal facts must get equal keys, and defaults none.
 	run func(home string, batch *records.Batch) error
+	// oldFiles are the patterns of fs.Glob, relative to the home, whose matches are deleted after the commit.
+	oldFiles []string
 }
 
-var (
-	steps []step
-	// completedSteps has the name of each step that has run.
-	completedSteps = records.NewTable[bool]("migrations")
-)
+// steps is in the order of their writes, on which the versions depend.
+var steps = []step{
+	{"accounts", migrateAccounts, []string{accountsFile}},
+	// The last two files ordered a home and its backups, which a union does not need.
+	{"consent", migrateConsent, []string{
+		pendingSharingFile, "identity/.sharing-pending-marker", "identity/sharing-revision.json", "identity/backup-history.json", "identity/restored-tokens-1",
+	}},
+	{"mix decisions", migrateMixDecisions, []string{mixDecisionsFile}},
+	{"unconfirmed join", migrateUnconfirmedJoin, []string{expectedRevisionsFile}},
+	{"pinned keys", migratePins, nil},
+	{"descriptions", migrateDescriptions, []string{descriptionsFile}},
+	{"limits", migrateLimits, []string{limitsFile}},
+	{"facts of mixes", migrateMixFacts, []string{endLogFile, versionLogFile, deletionsFile}},
+	{"own styles", migrateOwnStyles, []string{ownStylesFile}},
+	{"local mixes", migrateLocalMixes, []string{localMixPattern}},
+	{"models", migrateModels, nil},
+	{"photo sides", migratePhotoSides, nil},
+	{"style membership", migrateMembership, []string{
+		"identity" + membershipFile, "identity" + definitionsFile, "state" + membershipFile, "state" + definitionsFile, "state/content-digests-v1",
+	}},
+	{"style revisions", migrateRevisions, []string{historyPrefix + "*" + historyExtension}},
+	{"workers", migrateWorkers, []string{workersFile}},
+	{"workspaces", migrateWorkspaces, []string{"workspaces/*/index-1"}},
+}
 
-func registerStep(added step) { steps = append(steps, added) }
+// completedSteps has the name of each step that has run.
+var completedSteps = records.NewTable[bool]("migrations")
 
 // OpenHome opens and locks the records of a home of any release. The home need not exist, nor have credentials.
 func OpenHome(home string, logger *slog.Logger) (*records.Store, error) {
@@ -113,4 +139,14 @@ func readOldFile(home, name string, maxFormatVersion int, value any) error {
 		return err
 	}
 	return nil
+}
+
+// putDecision adds record to the decision log. Its ID is a hash of its contents, so equal copies of a home get equal records. Its
+// order, unless it has one, places a backup's baseline below a home's.
+func putDecision(batch *records.Batch, record *policypb.Record) error {
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
+	hash := sha256.Sum256(encoded)
+	record.Id, record.Order = max(1, binary.BigEndian.Uint64(hash[:])), cmp.Or(record.GetOrder(), batch.GetBaseVersion())
+	decisions.PutRecord(batch, record)
+	return err
 }

@@ -26,12 +26,6 @@ const (
 	localMixPattern = "identity/local-mix-*.json"
 )
 
-func init() {
-	registerStep(step{name: "facts of mixes", oldFiles: []string{endLogFile, versionLogFile, deletionsFile}, run: migrateMixFacts})
-	registerStep(step{name: "own styles", oldFiles: []string{ownStylesFile}, run: migrateOwnStyles})
-	registerStep(step{name: "local mixes", oldFiles: []string{localMixPattern}, run: migrateLocalMixes})
-}
-
 func migrateOwnStyles(home string, batch *records.Batch) error {
 	var old struct {
 		Mixes, Requests map[string][]*apiv1.StudioWeight

@@ -21,13 +21,6 @@ const (
 	earlierStyleSuffix = " (earlier)"
 )
 
-func init() {
-	registerStep(step{name: "style membership", run: migrateMembership, oldFiles: []string{
-		"identity" + membershipFile, "identity" + definitionsFile, "state" + membershipFile, "state" + definitionsFile,
-		"identity/expected-revisions.json", "state/content-digests-v1",
-	}})
-}
-
 type oldHold struct {
 	Style string `json:"style"`
 	Path  string `json:"path"`

@@ -17,10 +17,6 @@ import (
 // A history's file name has its style's name in hexadecimal.
 const historyPrefix, historyExtension = "identity/revisions-", ".json"
 
-func init() {
-	registerStep(step{name: "style revisions", oldFiles: []string{historyPrefix + "*" + historyExtension}, run: migrateRevisions})
-}
-
 // oldHistory records which pairs each revision of one style had.
 type oldHistory struct {
 	Changes []styles.Change `json:"changes"`

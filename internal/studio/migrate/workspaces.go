@@ -14,10 +14,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
-func init() {
-	registerStep(step{name: "workspaces", oldFiles: []string{"workspaces/*/index-1"}, run: migrateWorkspaces})
-}
-
 func migrateWorkspaces(home string, batch *records.Batch) error {
 	accountIDs, err := workspace.ListAccountIDs(home)
 	for _, accountID := range accountIDs {

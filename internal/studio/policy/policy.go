@@ -203,10 +203,5 @@ func (f *fold) buildMembership(candidates ...fold) {
 	f.membership = builder.Build()
 }
 
-// HasSameDecisions reports whether other has the same consent and the same membership.
-func (p *Policy) HasSameDecisions(other *Policy) bool {
-	return p.Membership == other.Membership && isEqualSharing(p.Sharing, other.Sharing)
-}
-
 // IsConfirmed reports whether the coordinator has committed every restriction of the home.
 func (p *Policy) IsConfirmed() bool { return len(p.uncommitted) == 0 }

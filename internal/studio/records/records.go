@@ -1,7 +1,7 @@
 // Package records holds the facts of a studio's home that cannot be downloaded or computed again, in typed tables.
 //
 // One Update is one atomic, synced batch. Every record has a version, and a deletion leaves a tombstone, so any two sets of
-// records merge by key into the same result, in any order. That one rule restores a backup, replicates to a standby, and
+// records merge by key into the same result, in any order. That one rule restores a backup, and
 // reconciles the home's two files (file.go), of which either may be lost, damaged or rolled back.
 package records
 
@@ -91,14 +91,13 @@ type Store struct {
 	// clock is the Unix time of the latest write, in microseconds. It rises with each write.
 	clock uint64
 
-	// mutex guards the following fields. A writer holds both mutexes, so either one suffices to read.
+	// mutex guards records. A writer holds both mutexes, so either one suffices to read.
 	mutex   sync.RWMutex
 	records recordSet
-	changed chan struct{}
 }
 
 // NewInMemory returns an empty store without files.
-func NewInMemory() *Store { return &Store{records: recordSet{}, changed: make(chan struct{})} }
+func NewInMemory() *Store { return &Store{records: recordSet{}} }
 
 // CopyToMemory returns a snapshot of s as a store without files.
 func (s *Store) CopyToMemory() *Store {
@@ -190,8 +189,6 @@ func (s *Store) Update(fill func(*Batch) error) error {
 	if len(writes) > 0 {
 		s.mutex.Lock()
 		s.records.merge(writes...)
-		close(s.changed)
-		s.changed = make(chan struct{})
 		s.mutex.Unlock()
 	}
 	for _, callback := range batch.commitCallbacks {
@@ -222,13 +219,6 @@ func (s *Store) ListRecords() []Record {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.records.listSorted()
-}
-
-// WatchChanges returns a channel that the next change of a record closes.
-func (s *Store) WatchChanges() <-chan struct{} {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.changed
 }
 
 func (s *Store) getRecord(table, key string) Record {

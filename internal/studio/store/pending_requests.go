@@ -1,8 +1,6 @@
 package store
 
 import (
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -26,5 +24,5 @@ func (m *Mixes) DeletePendingRequest(requestKey string) error {
 	if value, err := m.getValue(key); value == nil {
 		return err
 	}
-	return m.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return batch.Delete(key, nil) })
+	return m.deleteValue(key)
 }
