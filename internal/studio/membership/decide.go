@@ -234,20 +234,24 @@ func (d *decider) buildAssignment(style *scannedStyle, sketch *scannedSketch, st
 	return next
 }
 
-func (d *decider) getWidening(style *scannedStyle) *pb.Change {
+// selectEntryChange returns the change in which pairs enter the style.
+func (d *decider) selectEntryChange(style *scannedStyle) *pb.Change {
+	if !style.sharing.IsShared() {
+		return d.decision.Restriction
+	}
 	d.decision.Widenings[style.Name] = cmp.Or(d.decision.Widenings[style.Name], &pb.Change{})
 	return d.decision.Widenings[style.Name]
 }
 
 // recordEntry records that the pairs of sketch enter a style. locations also has those of the sketch that the style uses already.
 func (d *decider) recordEntry(style *scannedStyle, sketch *scannedSketch, locations []*pb.Location) {
-	change, next := d.decision.Restriction, d.buildAssignment(style, sketch, statusAssigned, locations)
+	change, next := d.selectEntryChange(style), d.buildAssignment(style, sketch, statusAssigned, locations)
 	verdict := Verdict{Outcome: Assigned, IsNew: true}
 	if style.sharing.IsShared() {
 		if d.state.findAssignment(sketch.key, style.id) == nil { // The sketch counts as this style's even if the widening fails.
-			d.recordAssignment(change, d.buildAssignment(style, sketch, statusWaiting, locations))
+			d.recordAssignment(d.decision.Restriction, d.buildAssignment(style, sketch, statusWaiting, locations))
 		}
-		change, verdict.Outcome = d.getWidening(style), Admitted
+		verdict.Outcome = Admitted
 	}
 	d.recordAssignment(change, next)
 	for _, other := range d.state.assignments[sketch.key] {

@@ -227,6 +227,9 @@ func TestHeldPhotoIsReportedOnceAndCanBeReleased(t *testing.T) {
 	s.sharing["anna"] = sharedWithAll
 	s.requireVerdict(t, publicPath, "held SAME_PHOTO")
 	require.False(t, s.verdicts[publicPath].IsNew)
+	for _, s.sharing[""] = range []*apiv1.Sharing{nil, sharedWithAll} {
+		s.requireVerdict(t, publicPath, "held SAME_PHOTO")
+	}
 	delete(s.sharing, "anna")
 	s.releasePair(publicPath)
 	s.requireVerdict(t, publicPath, "used")

@@ -37,20 +37,33 @@ func addsPhoto(previous, next *pb.Assignment) bool {
 	return false
 }
 
-// splitByPhoto divides the pairs of a sketch into those whose photo the sketch's verdict covers, and the others. A style's first
-// pairs have no others, as in findRelatedPair.
+// computePhotoKey takes a decoded pair.
+func computePhotoKey(pair *Pair) sketchKey {
+	digest := sha256.Sum256([]byte(pair.SketchDigest + pair.PhotoDigest))
+	return sketchKey(digest[:])
+}
+
+// isHeldPhoto reports whether the style has held the pair, or the one that was at its path.
+func (d *decider) isHeldPhoto(style *scannedStyle, pair *Pair) bool {
+	return d.state.findAssignment(computePhotoKey(pair), style.id).GetStatus() == statusHeld ||
+		d.getPathIndex().recordedPairs[foldPath(pair.Path)].GetStatus() == statusHeld
+}
+
+// splitByPhoto divides the pairs of a sketch into those that the sketch's verdict covers, and those that need their own. A private style
+// takes any photo that is not held, and so do a style's first pairs, as in findRelatedPair.
 func (d *decider) splitByPhoto(style *scannedStyle, sketch *scannedSketch, isKnown bool) (coveredIndexes, otherIndexes []int) {
-	if !style.sharing.IsShared() || !style.hadSketch {
-		return sketch.pairIndexes, nil
-	}
+	takesAnyPhoto := !style.sharing.IsShared() || !style.hadSketch
 	own, last := d.state.findAssignment(sketch.key, style.id), d.findLastAssignment(sketch.key)
 	for position, index := range sketch.pairIndexes {
 		pair := &style.Pairs[index]
 		hasPhoto := func(assignment *pb.Assignment) bool {
-			isOrigin := assignment == own || (!isInUse(own) && (assignment == last || d.isRemoved(assignment)))
-			return isOrigin && assignment.GetStatus() != statusWaiting && findLocation(assignment, pair, position) != nil
+			return assignment.GetStatus() != statusWaiting && findLocation(assignment, pair, position) != nil
 		}
-		if (isKnown && slices.ContainsFunc(d.state.assignments[sketch.key], hasPhoto)) || (!isKnown && pair.PhotoDigest == sketch.PhotoDigest) {
+		isMoved := func(origin *pb.Assignment) bool {
+			return !isInUse(own) && (origin == last || d.isRemoved(origin)) && hasPhoto(origin)
+		}
+		if (isKnown && hasPhoto(own)) || (!isKnown && pair.PhotoDigest == sketch.PhotoDigest) ||
+			((takesAnyPhoto || slices.ContainsFunc(d.state.assignments[sketch.key], isMoved)) && !d.isHeldPhoto(style, pair)) {
 			coveredIndexes = append(coveredIndexes, index)
 		} else {
 			otherIndexes = append(otherIndexes, index)
@@ -91,8 +104,7 @@ func (a *admission) decidePhoto(index int) (isAdmitted bool) {
 	if !pair.isDecoded() {
 		return false
 	}
-	digest := sha256.Sum256([]byte(pair.SketchDigest + pair.PhotoDigest))
-	pair.SketchDigest, pair.Signature = string(digest[:]), nil
+	pair.SketchDigest, pair.Signature = string(computePhotoKey(&pair)), nil
 	photo := &scannedSketch{sketchKey(pair.SketchDigest), &pair, []int{index}}
 	if earlier := a.style.sketchesByKey[photo.key]; earlier != nil {
 		photo.pairIndexes = append(earlier.pairIndexes, index)
@@ -105,7 +117,7 @@ func (a *admission) decidePhoto(index int) (isAdmitted bool) {
 		a.style.sketchesByKey[photo.key] = photo
 		a.recordVerdict(a.style, photo, verdict)
 	} else if a.state.findAssignment(photo.key, a.style.id) != nil {
-		a.recordAssignment(a.getWidening(a.style), &pb.Assignment{Sketch: []byte(photo.key), StyleId: a.style.id})
+		a.recordAssignment(a.selectEntryChange(a.style), &pb.Assignment{Sketch: []byte(photo.key), StyleId: a.style.id})
 	}
 	return verdict.Outcome == Assigned
 }

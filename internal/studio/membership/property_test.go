@@ -75,6 +75,17 @@ func (s *simulation) applyRandomChange() {
 	}
 }
 
+// interruptSharing makes a style private for one scan, if none of its pairs waits: a private style takes those.
+func (s *simulation) interruptSharing() {
+	name := s.selectValue("", "open", "season")
+	sharing := s.sharing[name]
+	if !slices.ContainsFunc(s.decision.Verdicts[name], func(verdict Verdict) bool { return verdict.Outcome == Waiting || verdict.Outcome == Admitted }) {
+		delete(s.sharing, name)
+		s.runScan()
+		s.sharing[name] = sharing
+	}
+}
+
 // A sketch's recipients are those of the most widely shared style that used it in the last scan in which any did.
 func TestNoFileChangeAddsARecipient(t *testing.T) {
 	t.Parallel()
@@ -101,6 +112,9 @@ func TestNoFileChangeAddsARecipient(t *testing.T) {
 				}
 			}
 			maps.Copy(allowed, widest)
+			if step%4 == 0 {
+				s.interruptSharing()
+			}
 			for range 1 + s.random.IntN(2) {
 				s.applyRandomChange()
 			}
@@ -120,6 +134,7 @@ func TestNoFileChangeSharesAPrivatePhoto(t *testing.T) {
 				isShared := s.isUsed(photoPath) && s.isShared(s.findStyleName(photoPath))
 				require.False(t, isShared && pair.photo == s.files[privatePath].photo, "seed %d, step %d: %s", seed, step, photoPath)
 			}
+			s.interruptSharing()
 			s.applyRandomChange()
 			s.copyPairs(s.selectDirectory(), s.selectDirectory(), s.takePhoto(privatePath))
 		}
