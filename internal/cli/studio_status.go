@@ -69,7 +69,7 @@ func printAgentStatus(output io.Writer, status *apiv1.AgentStatus) error {
 		{"Skipped rounds", status.GetGrantedSkipCount()},
 	}
 	for _, deposit := range status.GetDeposits() {
-		description := fmt.Sprintf("%s, revision %s, for %d studios", deposit.GetModel(), formatRevision(deposit.GetRevision()), deposit.GetKeyCount())
+		description := fmt.Sprintf("%s, revision %s, studios with a key: %d", deposit.GetModel(), formatRevision(deposit.GetRevision()), deposit.GetKeyCount())
 		if !deposit.GetIsCurrent() {
 			description += "; an update is pending"
 		}

@@ -103,6 +103,9 @@ func (p *Publisher) IsReady() bool {
 
 // Run follows the policy, the bases and the mixes until ctx ends.
 func (p *Publisher) Run(ctx context.Context) error {
+	p.config.Group.StartGoroutine(func() {
+		p.config.Compute.Styles.FollowChanges(ctx, func() bool { return len(p.ListDeposits()) > 0 })
+	})
 	for ctx.Err() == nil {
 		current, policyChanged := p.config.Decisions.WatchPolicy()
 		bases, basesChanged := p.config.Compute.Styles.ListBases()

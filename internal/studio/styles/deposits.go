@@ -2,8 +2,10 @@ package styles
 
 import (
 	"context"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 )
 
 // ClassifySources is CheckSourcesOnDisk for the latest scan, without any wait. Neither result is set while a scan or an import has yet to
@@ -17,4 +19,18 @@ func (g *uploadGuard) ClassifySources(styleName string, sources []*apiv1.PairSou
 // ctx ends.
 func (p *preparer) RequireBase(ctx context.Context, modelName, styleName string) {
 	_, _ = p.waitForWork(ctx, baseKey{modelName, styleName}, func(*view) bool { return false })
+}
+
+// FollowChanges scans soon after the watcher or a directory shows a change, whenever isNeeded is true, until ctx ends. The periodic
+// scan of a large data set would leave a deposit usable for half a minute after one of its pairs was deleted.
+func (g *uploadGuard) FollowChanges(ctx context.Context, isNeeded func() bool) {
+	// Files that keep changing cause scans in at most a tenth of the time.
+	const minInterval, intervalFactor = 250 * time.Millisecond, 10
+	for interval := minInterval; clock.Sleep(ctx, interval) == nil; {
+		startTime := time.Now()
+		if isNeeded() {
+			_ = g.waitForCurrentScan(ctx) // It fails only when ctx ends.
+		}
+		interval = max(minInterval, min(g.config.MaxScanInterval, intervalFactor*time.Since(startTime)))
+	}
 }
