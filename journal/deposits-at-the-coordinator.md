@@ -17,7 +17,8 @@ These choices were reasoned, and the rejected options were not built.
 `BenchmarkDeposits`, on one node with 8 threads of a busy Xeon, for 500 studios that share with all: storing the deposits and their 250,000 keys
 takes 0.41 to 0.49 s, and committing 3,500 mixes of 4 members 0.50 to 0.52 s. A new generation deletes all of it in one entry. With a scan per
 deposit that took 2.8 s in one run, more than a node's stall timeout, because each scan visits the earlier deletions. With one scan it takes 0.23 to
-0.32 s. It is still quadratic, and needs bounded steps from about 1,500 such studios.
+0.32 s. That was still quadratic. Now the entry deletes only the lists, and each tick up to 8,192 keys that no list has: the entry takes 20 to 29 ms
+for 500 studios and 34 to 61 ms for 1,500 (three runs each, under a load average near 200).
 
 ## Live rounds without common hours
 

@@ -24,6 +24,8 @@ homes, and pairs that change. These choices were reasoned, and the rejected opti
 - Without the digests' list, the property test finds in under 100 runs that an owner's confirmation of a stale home turns offline use on again.
 - A pending `invite --replace` deleted the deposits, and a running agent would have uploaded them again at its next listing. The coordinator now
   refuses standing deposits until the invitation is used or expires.
+- On real processes, a deposit of 2,000 pairs outlived a deleted pair by several seconds, because only uploads consulted the file watcher. It is
+  now polled four times a second while a deposit exists, and the deposit was gone within the trial's first second.
 
 ## Open
 
