@@ -105,7 +105,8 @@ func (r *run) trainStep() {
 	crops, targets, reals := r.sampleCrops(random)
 	fakes := r.live.generateSketches(tape, crops, r.matchTileOffsets(targets, random), random)
 	interior := r.selectInterior(crops.photos)
-	residuals := tape.Combine(fakes, 1, r.compensateTargets(targets, fakes, interior), -1)
+	residuals := r.removeWaves(tape.Combine(fakes, 1, r.compensateTargets(targets, fakes, interior), -1))
+	residuals = r.widenToneLoss(residuals, interior)
 	tape.AddSquaredError(residuals, nil, pixelWeight*r.toneWeight)
 	tape.AddSquaredError(tape.Blur(residuals, r.toneTaps), nil, r.toneWeight)
 	if len(r.warps) > 0 {

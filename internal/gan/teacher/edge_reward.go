@@ -70,7 +70,7 @@ func (r *run) sharpenEdgeReward() {
 	if len(r.warps) == 0 {
 		return
 	}
-	tracingShare, share := r.measureTracing()
+	tracingShare, share := r.getTracing()
 	interpolate := func(start, end float64) float64 { return start + share*(end-start) }
 	r.fineTaps = nn.NewGaussianTaps(interpolate(edgeFineSigma*r.getScale(), thinFineSigma))
 	r.ridgeTaps = nn.NewGaussianTaps(interpolate(edgeCoarseSigma*r.getScale(), thinCoarseSigma))

@@ -29,6 +29,8 @@ func (w wave) getPhase(x, y int) int {
 	return ((w.cyclesX+tilePeriod)*x + (w.cyclesY+tilePeriod)*y) % tilePeriod
 }
 
+func (w wave) countCycles() float64 { return math.Hypot(float64(w.cyclesX), float64(w.cyclesY)) }
+
 func computePhasor(phase int) complex128 { return cmplx.Rect(1, 2*math.Pi*float64(phase)/tilePeriod) }
 
 // findWaves returns the periodic patterns of the sketches, at most one for each plane of the tile.
@@ -51,7 +53,25 @@ func (r *run) findWaves() (waves []wave) {
 		}
 		waves = append(waves, found)
 	}
+	if r.options.HasLayout {
+		alignHarmonics(waves)
+	}
 	return waves
+}
+
+// alignHarmonics moves each wave that is near a multiple of another one onto that multiple. Rounded separately, the harmonics of
+// a hatch would cancel its lines in one band of the tile.
+func alignHarmonics(waves []wave) {
+	for _, fundamental := range slices.Clone(waves) {
+		x, y := float64(fundamental.cyclesX), float64(fundamental.cyclesY)
+		for index, other := range waves {
+			order := math.Round((x*float64(other.cyclesX) + y*float64(other.cyclesY)) / (x*x + y*y))
+			// The fundamental's rounding error of half a cycle grows with the order.
+			if max(math.Abs(order*x-float64(other.cyclesX)), math.Abs(order*y-float64(other.cyclesY))) <= math.Abs(order)/2 {
+				waves[index] = wave{int(order * x), int(order * y)}
+			}
+		}
+	}
 }
 
 // initializeTile starts each plane of the tile as a wave. Gradient descent from noise forms only short, crooked stripes.
@@ -72,9 +92,7 @@ func (r *run) initializeTile(random *rand.Rand) {
 // wide. The tone loss sees wide stripes through its blur, so it turns them gray if their phase is random.
 func (r *run) matchTileOffsets(targets *nn.Tensor, random *rand.Rand) (offsets []int) {
 	const maxCycleCount, candidateCount = 4.5, 32 // A period of 10.7 pixels, and several candidates per phase of one wave
-	wide := slices.DeleteFunc(slices.Clone(r.waves), func(w wave) bool {
-		return math.Hypot(float64(w.cyclesX), float64(w.cyclesY)) > maxCycleCount
-	})
+	wide := slices.DeleteFunc(slices.Clone(r.waves), func(w wave) bool { return w.countCycles() > maxCycleCount })
 	for image := 0; image < targets.BatchSize && len(wide) > 0; image++ {
 		var candidates [candidateCount]int
 		var correlations [candidateCount]float64
@@ -146,4 +164,35 @@ func computeProminences(powers []float64) []float64 {
 		}
 	}
 	return prominences
+}
+
+// listBentWaves returns the wide hatches of freehand sketches. Registration bends and stretches them, so no offset of the tile
+// matches their phase, and the tone loss would prefer gray or blank paper to lines.
+func (r *run) listBentWaves() []wave {
+	const maxCycleCount = 7 // The tone loss does not see a finer hatch.
+	if len(r.warps) == 0 || !r.options.HasLayout {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.waves), func(w wave) bool { return w.countCycles() > maxCycleCount })
+}
+
+// removeWaves filters the frequencies near those of listBentWaves out of residuals.
+func (r *run) removeWaves(residuals *nn.Tensor) *nn.Tensor {
+	const windowPeriods = 0.45 // It also removes periods that differ by a third.
+	tape, cosines := &r.tape, [tilePeriod]float32{}
+	for phase := range cosines {
+		cosines[phase] = float32(real(computePhasor(phase)))
+	}
+	for _, pattern := range r.listBentWaves() {
+		taps, filtered := nn.NewGaussianTaps(windowPeriods*tilePeriod/pattern.countCycles()), residuals
+		for _, shift := range []int{0, tilePeriod / 4} {
+			carrier := tape.NewInput(residuals.Shape)
+			for pixel := range carrier.Values {
+				carrier.Values[pixel] = cosines[(pattern.getPhase(pixel%carrier.Width, pixel/carrier.Width)+shift)%tilePeriod]
+			}
+			filtered = tape.Combine(filtered, 1, tape.Multiply(tape.Blur(tape.Multiply(residuals, carrier), taps), carrier), -2)
+		}
+		residuals = filtered
+	}
+	return residuals
 }

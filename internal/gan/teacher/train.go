@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan/finder"
@@ -20,7 +21,7 @@ import (
 // Options configures Train. The zero value trains from public weights alone.
 type Options struct {
 	Seed uint64
-	// HasLayout is the argument of New.
+	// HasLayout is the argument of New. It also selects the losses for bent hatches and sparse marks, which the -v2 models lack.
 	HasLayout bool
 	// Previous is the style's teacher before pairs were added, and Parent is the teacher of another style that may influence
 	// this one. Training starts from the first that is not nil and takes the same inputs, and is then much shorter.
@@ -89,7 +90,10 @@ type run struct {
 	// toneTaps blurs the tone loss. fineTaps minus ridgeTaps is a band-pass filter for lines, and coarseTaps blurs the mask.
 	toneTaps, fineTaps, ridgeTaps, coarseTaps []float32
 	toneWeight, edgeWeight                    float32
-	tape                                      nn.Tape
+	// getTracing caches measureTracing, and sparseShare is the result of measureSparseShare.
+	getTracing  func() (tracingShare, thinLineShare float64)
+	sparseShare float32
+	tape        nn.Tape
 }
 
 // Train returns the teacher of a style with color photos. The result depends only on pairs and options, and not on the
@@ -156,6 +160,9 @@ func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Result, err 
 	r.scaleToneLoss()
 	r.scaleEdgeReward()
 	r.sharpenEdgeReward()
+	r.sparseShare = r.measureSparseShare()
+	// Training would divide the tile into a band of lines and a band of seams.
+	nn.Parameters{r.live.tile}.SetTrainable(len(r.listBentWaves()) == 0)
 	for r.stepIndex < r.plan.stepCount {
 		if err := r.prepareStep(ctx); err != nil {
 			return nil, err
@@ -190,7 +197,7 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.tape.AllowsApproximation = true
+	r.tape.AllowsApproximation, r.getTracing = true, sync.OnceValues(r.measureTracing)
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	switch {
 	case start.hasInputsOf(options.Previous):
