@@ -30,28 +30,28 @@ func (c *Config) newTestSet(ctx context.Context, trained *teacher.Result) (*test
 	})
 }
 
-// measureDifference returns what style loses of the real drawings.
-func (s *testSet) measureDifference(ctx context.Context, style drawer) (fidelity.Difference, error) {
+// profileStyle returns the profiles of the sketches that style draws of the photos.
+func (s *testSet) profileStyle(ctx context.Context, style drawer) ([]fidelity.Profile, error) {
 	profiles := make([]fidelity.Profile, s.getCount())
-	err := training.RunParallel(ctx, len(profiles), func(ctx context.Context, index int) error {
+	return profiles, training.RunParallel(ctx, len(profiles), func(ctx context.Context, index int) error {
 		sketch := style.Draw(s.getPhoto(index), uint64(index))
 		finder.EraseBackdrop(s.getPhoto(index), s.size, sketch)
 		profiles[index] = fidelity.ComputeProfile(plane.DecodeBytes(sketch, s.size)[0])
 		return training.Yield(ctx)
 	})
-	if err != nil {
-		return fidelity.Difference{}, err
-	}
-	return fidelity.CompareProfiles(profiles, s.profiles), nil
 }
 
 // judgeStyle compares the real drawings of a color style with its teacher, and with a generator such as a partner will get.
-func (p *pretraining) judgeStyle(ctx context.Context) (err error) {
+func (p *pretraining) judgeStyle(ctx context.Context) error {
 	if p.tests == nil {
 		return nil
 	}
-	if p.Fit.Difference, err = p.tests.measureDifference(ctx, p.teacher); err != nil || p.Fit.describeTeacherProblem() != "" {
+	teacherProfiles, err := p.tests.profileStyle(ctx, p.teacher)
+	if err != nil {
 		return err
+	}
+	if p.Fit.Difference = fidelity.CompareProfiles(teacherProfiles, p.tests.profiles); p.Fit.describeTeacherProblem() != "" {
+		return nil
 	}
 	var shared drawer = p.generator
 	if !p.HasDeposits {
@@ -59,8 +59,14 @@ func (p *pretraining) judgeStyle(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	p.SharedDifference, err = p.tests.measureDifference(ctx, shared)
-	return err
+	sharedProfiles, err := p.tests.profileStyle(ctx, shared)
+	if err != nil {
+		return err
+	}
+	// The teacher's sketches have the same outlines, so they show a smaller loss than freehand drawings can.
+	p.SharedDifference = fidelity.SelectLargest(
+		fidelity.CompareProfiles(sharedProfiles, p.tests.profiles), fidelity.CompareProfiles(sharedProfiles, teacherProfiles))
+	return nil
 }
 
 // runLocalMix returns the generator of a mix in which this style is the only partner.
@@ -85,11 +91,10 @@ func (p *pretraining) runLocalMix(ctx context.Context) (_ drawer, err error) {
 
 // describeDifference returns "" if the sketches that subject names are close enough to the real drawings.
 func describeDifference(subject string, difference fidelity.Difference) string {
-	if difference.Loss <= fidelity.MaxLoss {
+	if !difference.IsVisible() {
 		return ""
 	}
-	return fmt.Sprintf("%s have %s (difference from the drawings %.2f, limit %.2f)",
-		subject, difference.Description, difference.Loss, fidelity.MaxLoss)
+	return fmt.Sprintf("%s have %s (difference from the drawings %.2f, limit 1)", subject, difference.Description, difference.Loss)
 }
 
 // describeSharedProblem returns why a partner's sketches in this style are wrong, or "".

@@ -44,14 +44,14 @@ func TestVerdictNamesWhatAGeneratorLoses(t *testing.T) {
 	striped, _ := createStripedTrainer(t)
 	for expected, test := range map[string]struct{ style, similar, wrong drawer }{
 		"too little .* vertical pattern": {foldDrawer(0.15), foldDrawer(0.11), foldDrawer(0)},
-		"pattern|dashing":                {stripeDrawer(16), stripeDrawer(14), stripeDrawer(4)},
+		"pattern|dotting":                {stripeDrawer(16), stripeDrawer(14), stripeDrawer(4)},
 		"too little .*":                  {ruleDrawer{hasRules: true}, ruleDrawer{hasRules: true}, ruleDrawer{}},
 	} {
 		tests := createTestSet(striped.base.samples, test.style)
 		describeProblem := func(style drawer) string {
-			difference, err := tests.measureDifference(t.Context(), style)
+			profiles, err := tests.profileStyle(t.Context(), style)
 			require.NoError(t, err)
-			return fit{TargetRMS: 1, Difference: difference}.describeTeacherProblem()
+			return fit{TargetRMS: 1, Difference: fidelity.CompareProfiles(profiles, tests.profiles)}.describeTeacherProblem()
 		}
 		require.Empty(t, describeProblem(test.similar), expected)
 		require.Regexp(t, expected, describeProblem(test.wrong))

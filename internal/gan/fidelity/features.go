@@ -2,9 +2,11 @@ package fidelity
 
 import (
 	"math"
+	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/nn"
+	"github.com/sketchmix/sketchmix/internal/nn/kernel"
 )
 
 // gridSize is the resolution at which features are summed over regions.
@@ -48,14 +50,17 @@ func (s slopes) listContrasts(scaleName string) (features []feature) {
 }
 
 // measureBreaks returns the slope along the local stroke: the root of the structure tensor's smaller eigenvalue. It is near 0 on
-// an unbroken line, and large at dots, dashes and crossings.
-func (s slopes) measureBreaks() feature {
-	xx, xy, yy := shrinkToGrid(s.x.MultiplyValues(s.x)), shrinkToGrid(s.x.MultiplyValues(s.y)), shrinkToGrid(s.y.MultiplyValues(s.y))
+// an unbroken line, and large at dots, dashes and crossings. sigma widens the tensor's window, in cells of the grid.
+func (s slopes) measureBreaks(name string, sigma float64) feature {
+	averageProducts := func(first, second plane.Plane) plane.Plane {
+		return shrinkToGrid(first.MultiplyValues(second)).Blur(sigma)
+	}
+	xx, xy, yy := averageProducts(s.x, s.x), averageProducts(s.x, s.y), averageProducts(s.y, s.y)
 	for index, product := range xy.Values {
 		first, second := float64(xx.Values[index]), float64(yy.Values[index])
 		xy.Values[index] = float32(math.Sqrt(max(0, first+second-math.Hypot(first-second, 2*float64(product))) / 2))
 	}
-	return feature{"dotting or dashing", xy}
+	return feature{name, xy}
 }
 
 // blurInside blurs the part of sketch under mask, so that the outline does not count as a pattern of the interior.
@@ -87,4 +92,37 @@ func (s slopes) listLongLines() (features []feature) {
 		features = append(features, feature{"long " + direction.name + " line work", shrinkToGrid(mean.MultiplyValues(mean))})
 	}
 	return features
+}
+
+// measureMarks returns the range of the ink around each position of mask, which a mark of either polarity raises.
+func measureMarks(sketch, mask plane.Plane) feature {
+	const radius = 3
+	blurred := sketch.Blur(0.8)
+	spreadMaxima := func(image plane.Plane) plane.Plane {
+		image, spare := image.MultiplyValues(mask), plane.New(image.Width, image.Height)
+		for range radius {
+			image.ReduceNeighborhoods(kernel.Maximum, spare.Values)
+			image, spare = spare, image
+		}
+		return image
+	}
+	ranges := spreadMaxima(blurred).CombineValues(spreadMaxima(blurred.Invert()), func(ink, paper float32) float32 { return max(0, ink+paper-1) })
+	return feature{"marking", shrinkToGrid(ranges)}
+}
+
+// measureRegularity returns the amplitude of the strongest wave under mask, as a share of that of all frequencies.
+func measureRegularity(sketch, mask plane.Plane) float64 {
+	// A lower frequency than minCycleCount is a tone's change across the garment. faintEnergy is that of a pattern too faint to see.
+	const minCycleCount, faintEnergy = 4, 0.003
+	size, window := sketch.Width, mask.Blur(1.5).MultiplyValues(mask)
+	mean, _ := sketch.ComputeWeightedMoments(window)
+	spectrum := sketch.CombineValues(window, func(ink, weight float32) float32 { return (ink - mean) * weight })
+	nn.NewHartley(size).TransformImage(spectrum.Values, spectrum.Values)
+	powers := plane.Generate(size, size, func(x, y int) float32 {
+		x, y = x-size/2, y-size/2
+		value, opposite := spectrum.GetPixel((size+x)%size, (size+y)%size), spectrum.GetPixel((size-x)%size, (size-y)%size)
+		return plane.Clamp(float32(x*x+y*y)/(minCycleCount*minCycleCount)-0.5, 0, 1) * (value*value + opposite*opposite) / 2
+	})
+	peak := slices.Max(powers.Blur(1).Values) * 4 * math.Pi // the sum around a frequency and its opposite
+	return float64(peak / (float32(size*size) * (powers.ComputeMean() + faintEnergy*window.ComputeMean() + 1e-9)))
 }

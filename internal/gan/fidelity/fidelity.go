@@ -1,23 +1,22 @@
 // Package fidelity measures what a generator loses of a style. It compares generated sketches with real drawings of the same
-// photos, in features of tone and texture over regions of the garment, and reports the largest difference that is not chance.
-// journal/verdict.md has the measurements behind the constants.
+// photos, and reports the largest difference that is not chance. Three tests complement each other: the means of tone and texture
+// in regions of the garment, their lower quartiles, and a search for each real patch among the generated ones. journal/verdict.md
+// has the measurements behind the constants.
 package fidelity
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 )
 
-const (
-	// MaxLoss separates good styles from wrong ones.
-	MaxLoss = 0.35
-	// fineSideCount regions on each axis resolve a center line or a button. A mark may be displaced by one such region.
-	fineSideCount = 21
-)
+// fineSideCount regions on each axis resolve a center line or a button. A mark may be displaced by one such region.
+const fineSideCount = 21
 
 // Difference is the largest difference between generated sketches and real drawings.
 type Difference struct {
-	// Loss is 0 for equal means, and near 1 if one side lacks a feature that is strong in the other.
+	// Loss is a multiple of the largest difference that a good style has, so a style is wrong above 1.
 	Loss float64 `json:"loss"`
 	// Description is a phrase such as "too little ink inside the garment, at the bottom".
 	Description string `json:"description"`
@@ -35,18 +34,18 @@ type estimate struct {
 }
 
 func estimateMeans(profiles []Profile, tableIndex int) []estimate {
-	estimates := make([]estimate, len(profiles[0][tableIndex].totals))
+	estimates := make([]estimate, len(profiles[0].tables[tableIndex].totals))
 	for region := range estimates {
 		sum, area, count := 0.0, 1e-9, 0
 		for _, profile := range profiles {
-			part := profile[tableIndex].totals[region]
-			if sum, area = sum+part.sum, area+part.area; part.area > profile[tableIndex].minArea {
+			part := profile.tables[tableIndex].totals[region]
+			if sum, area = sum+part.sum, area+part.area; part.area > profile.tables[tableIndex].minArea {
 				count++
 			}
 		}
 		result := estimate{mean: sum / area, contrast: sum / area, isCommon: 3*count > len(profiles)}
 		for _, profile := range profiles {
-			part := profile[tableIndex].totals[region]
+			part := profile.tables[tableIndex].totals[region]
 			result.residuals = append(result.residuals, (part.sum-result.mean*part.area)/area)
 		}
 		estimates[region] = result
@@ -83,62 +82,83 @@ func (t table) computeLoss(actual, expected estimate) float64 {
 	return math.Copysign(difference, actual.mean-expected.mean) / (max(actual.contrast, expected.contrast) + t.floor)
 }
 
+// listNeighbors returns the regions that may correspond to region in another sketch, including itself.
+func (t table) listNeighbors(region int) (neighbors []int) {
+	column, row, radius := region%t.sideCount, region/t.sideCount, t.sideCount/fineSideCount
+	for y := max(row-radius, 0); y <= min(row+radius, t.sideCount-1); y++ {
+		for x := max(column-radius, 0); x <= min(column+radius, t.sideCount-1); x++ {
+			neighbors = append(neighbors, y*t.sideCount+x)
+		}
+	}
+	return neighbors
+}
+
 // measureExcess returns the loss by which a region of first exceeds every region of second that may correspond to it, or the
 // negative one by which it falls short of them all.
 func (t table) measureExcess(first, second []estimate, region int) float64 {
 	if !first[region].isCommon || !second[region].isCommon {
 		return 0
 	}
-	column, row, radius := region%t.sideCount, region/t.sideCount, t.sideCount/fineSideCount
 	low, high := math.Inf(1), math.Inf(-1)
-	for y := max(row-radius, 0); y <= min(row+radius, t.sideCount-1); y++ {
-		for x := max(column-radius, 0); x <= min(column+radius, t.sideCount-1); x++ {
-			if other := second[y*t.sideCount+x]; other.isCommon {
-				loss := t.computeLoss(first[region], other)
-				low, high = min(low, loss), max(high, loss)
-			}
+	for _, neighbor := range t.listNeighbors(region) {
+		if second[neighbor].isCommon {
+			loss := t.computeLoss(first[region], second[neighbor])
+			low, high = min(low, loss), max(high, loss)
 		}
 	}
 	return max(low, 0) + min(high, 0)
 }
 
-func (t table) describeDifference(region int, excess float64) Difference {
-	amount := "much"
-	if excess < 0 {
-		amount = "little"
-	}
-	description := fmt.Sprintf("too %s %s %s", amount, t.featureName, t.zoneName)
-	if t.sideCount > 1 {
-		positions := [3][3]string{{"top left", "top", "top right"}, {"left", "center", "right"}, {"bottom left", "bottom", "bottom right"}}
-		description += ", at the " + positions[region/t.sideCount*3/t.sideCount][region%t.sideCount*3/t.sideCount]
-	}
-	return Difference{math.Abs(excess), description}
+// describePosition names one of 3×3 parts of the garment's bounding box.
+func describePosition(column, row int) string {
+	return [3][3]string{{"top left", "top", "top right"}, {"left", "center", "right"}, {"bottom left", "bottom", "bottom right"}}[row][column]
 }
 
-// compareTable returns the largest difference in one table of the profiles.
-func compareTable(generated, reals []Profile, tableIndex int) (largest Difference) {
-	t, actual, expected := reals[0][tableIndex], estimateMeans(generated, tableIndex), estimateMeans(reals, tableIndex)
+func (t table) describeRegion(amount string, region int) string {
+	description := fmt.Sprintf("too %s %s %s", amount, t.featureName, t.zoneName)
+	if t.sideCount > 1 {
+		description += ", at the " + describePosition(region%t.sideCount*3/t.sideCount, region/t.sideCount*3/t.sideCount)
+	}
+	return description
+}
+
+// compareMeans returns the largest difference of the means in one table of the profiles.
+func compareMeans(generated, reals []Profile, tableIndex int) (largest Difference) {
+	t, actual, expected := reals[0].tables[tableIndex], estimateMeans(generated, tableIndex), estimateMeans(reals, tableIndex)
 	actual[0].isCommon = actual[0].isCommon || t.sideCount == 1 // Blank paper has no zone.
 	if t.sideCount > 1 {
 		relateToTotals(actual, expected)
 	}
 	for region := range actual {
 		for _, excess := range []float64{t.measureExcess(actual, expected, region), -t.measureExcess(expected, actual, region)} {
-			if math.Abs(excess) > largest.Loss && (excess < 0 || !t.allowsExcess) {
-				largest = t.describeDifference(region, excess)
+			amount, limit := "much", t.excess
+			if excess < 0 {
+				amount, limit = "little", t.lack
+			}
+			if limit > 0 && math.Abs(excess)/limit > largest.Loss {
+				largest = Difference{math.Abs(excess) / limit, t.describeRegion(amount, region)}
 			}
 		}
 	}
 	return largest
 }
 
+// IsVisible reports whether the difference makes a style wrong.
+func (d Difference) IsVisible() bool { return d.Loss > 1 }
+
+// SelectLargest returns the difference with the largest loss.
+func SelectLargest(differences ...Difference) Difference {
+	return slices.MaxFunc(differences, func(first, second Difference) int { return cmp.Compare(first.Loss, second.Loss) })
+}
+
 // CompareProfiles takes the profiles of generated sketches and of real drawings, for the same photos in the same order. There
 // must be at least one photo.
 func CompareProfiles(generated, reals []Profile) (largest Difference) {
-	for tableIndex := range reals[0] {
-		if difference := compareTable(generated, reals, tableIndex); difference.Loss > largest.Loss {
-			largest = difference
-		}
+	for tableIndex := range reals[0].tables {
+		largest = SelectLargest(largest, compareMeans(generated, reals, tableIndex), compareQuartiles(generated, reals, tableIndex))
 	}
-	return largest
+	if largest.IsVisible() { // A table's description is more specific.
+		return largest
+	}
+	return SelectLargest(largest, comparePatches(generated, reals))
 }

@@ -38,6 +38,33 @@ func drawDashes(_ phototest.Shirt, outline plane.Plane, _ *rand.Rand) plane.Plan
 	return plane.Generate(testSize, testSize, func(x, y int) float32 { return outline.GetPixel(x, y) * plane.ConvertBool((x+y)%10 < 7) })
 }
 
+// newCheckStyle fills every second square, or random ones.
+func newCheckStyle(isRegular bool) style {
+	return func(shirt phototest.Shirt, outline plane.Plane, random *rand.Rand) plane.Plane {
+		const side = 9
+		mask, squares := shirt.DrawMask(testSize), plane.Generate(testSize, testSize, func(x, y int) float32 {
+			return plane.ConvertBool((x+y)%2 == 0 != (!isRegular && random.IntN(4) == 0))
+		})
+		return plane.Generate(testSize, testSize, func(x, y int) float32 {
+			return max(outline.GetPixel(x, y), 0.5*mask.GetPixel(x, y)*squares.GetPixel(x/side, y/side))
+		})
+	}
+}
+
+// newPrintStyle covers the shirt with gray specks, and draws a short zipper at a random position among them.
+func newPrintStyle(zipperInk float32) style {
+	return func(shirt phototest.Shirt, outline plane.Plane, random *rand.Rand) plane.Plane {
+		mask, density := shirt.DrawMask(testSize), random.Float64()/2
+		zipper := phototest.Shirt{
+			CenterX: shirt.CenterX + 0.16*(random.Float64()-0.5), CenterY: shirt.CenterY + 0.3*(random.Float64()-0.5), Width: 0.08, Height: 0.1,
+		}.DrawMask(testSize)
+		return plane.Generate(testSize, testSize, func(x, y int) float32 {
+			speck := 0.4 * mask.GetPixel(x, y) * plane.ConvertBool(random.Float64() < density)
+			return max(outline.GetPixel(x, y), speck, zipperInk*zipper.GetPixel(x, y)*plane.ConvertBool((x+y)%4 < 2))
+		})
+	}
+}
+
 func drawNothing(phototest.Shirt, plane.Plane, *rand.Rand) plane.Plane {
 	return plane.New(testSize, testSize)
 }
@@ -53,15 +80,19 @@ func TestOnlyASystematicDifferenceExceedsTheLimit(t *testing.T) {
 		"random marks":  {newLogoStyle(1, -0.3, 0.6), newLogoStyle(1, -0.3, 0.6), ""},
 		"both blank":    {drawNothing, drawNothing, ""},
 		"lost mark":     {plain, chestLogo, "too little"},
-		"moved mark":    {newLogoStyle(0.8, 0.3, 0), chestLogo, "too little ink inside the garment, at the top"},
+		"moved mark":    {newLogoStyle(0.8, 0.3, 0), chestLogo, "inside the garment"},
 		"invented mark": {chestLogo, plain, "too much"},
-		"lost dashes":   {plain, drawDashes, "too little dotting or dashing on the outline"},
+		"lost dashes":   {plain, drawDashes, "on the outline"},
+		"same checks":   {newCheckStyle(true), newCheckStyle(true), ""},
+		"lost order":    {newCheckStyle(false), newCheckStyle(true), "too little regular pattern"},
+		"same zipper":   {newPrintStyle(1), newPrintStyle(1), ""},
+		"lost zipper":   {newPrintStyle(0), newPrintStyle(1), "too little of a mark"},
 		"blank paper":   {drawNothing, plain, "too little"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			difference := CompareProfiles(profileShirts(1, test.generated), profileShirts(2, test.real))
-			require.Equal(t, test.expected != "", difference.Loss > MaxLoss, difference)
+			require.Equal(t, test.expected != "", difference.IsVisible(), difference)
 			require.Contains(t, difference.Description, test.expected)
 		})
 	}

@@ -8,21 +8,30 @@ import (
 // total is the sum of a feature over a region, and the region's area in cells of the grid.
 type total struct{ sum, area float64 }
 
+// tolerance holds the largest relative differences of a feature in a good style. A limit of 0 is not tested.
+type tolerance struct {
+	// floor is the value below which the feature is hard to see in a region.
+	floor float64
+	// lack and excess limit the difference of the means, and commonLack the lack in the lower quartile of the sketches.
+	lack, excess, commonLack float64
+}
+
 // table holds one feature's totals in sideCount×sideCount regions of the garment's bounding box, row by row.
 type table struct {
+	tolerance
 	featureName, zoneName string
-	floor                 float64
 	sideCount             int
 	totals                []total
 	// minArea is the area above which the sketch has a region.
 	minArea float64
-	// allowsExcess is set if only a lack of the feature is a loss.
-	allowsExcess bool
 }
 
 // Profile describes one sketch in the frame of its own outline, so a freehand drawing needs no registration. All profiles have
 // the same tables.
-type Profile []table
+type Profile struct {
+	tables  []table
+	patches []patch
+}
 
 // zone is the interior or the outline of a garment, as a weight for each cell of the grid.
 type zone struct {
@@ -30,7 +39,7 @@ type zone struct {
 	weights, garment plane.Plane
 }
 
-func (p *Profile) addTables(z zone, sideCount int, floor float64, features ...feature) {
+func (p *Profile) addTables(z zone, sideCount int, limits tolerance, features ...feature) {
 	const minCoverage = 0.25
 	box := z.garment.FindBounds()
 	for _, measured := range features {
@@ -42,25 +51,24 @@ func (p *Profile) addTables(z zone, sideCount int, floor float64, features ...fe
 				region.sum, region.area = region.sum+weight*float64(measured.values.GetPixel(x, y)), region.area+weight
 			}
 		}
-		*p = append(*p, table{
-			featureName: measured.name, zoneName: z.name, floor: floor, sideCount: sideCount, totals: totals,
+		p.tables = append(p.tables, table{
+			tolerance: limits, featureName: measured.name, zoneName: z.name, sideCount: sideCount, totals: totals,
 			minArea: minCoverage * float64(box.Dx()*box.Dy()) / float64(max(len(totals), 9)),
 		})
 	}
 }
 
-// addShares adds each feature relative to whole. Every sketch then counts equally, so a few printed garments cannot hide a line.
-// An excess is allowed, because a sketch that follows its photo is straighter than a freehand one.
-func (p *Profile) addShares(z zone, whole plane.Plane, floor float64, features ...feature) {
+// addValue adds a table in which every sketch counts equally.
+func (p *Profile) addValue(z zone, limits tolerance, name string, value float64) {
+	p.tables = append(p.tables, table{tolerance: limits, featureName: name, zoneName: z.name, sideCount: 1, totals: []total{{value, 1}}})
+}
+
+// addShares adds each feature relative to whole, so a few printed garments cannot hide a line.
+func (p *Profile) addShares(z zone, whole plane.Plane, limits tolerance, features ...feature) {
 	wholeMean, _ := whole.ComputeWeightedMoments(z.weights)
 	for _, measured := range features {
-		var share total
-		if mean, _ := measured.values.ComputeWeightedMoments(z.weights); wholeMean > 0 {
-			share = total{float64(mean / wholeMean), 1}
-		}
-		*p = append(*p, table{
-			featureName: measured.name, zoneName: z.name, floor: floor, sideCount: 1, totals: []total{share}, allowsExcess: true,
-		})
+		mean, _ := measured.values.ComputeWeightedMoments(z.weights)
+		p.addValue(z, limits, measured.name, float64(mean/(wholeMean+1e-9)))
 	}
 }
 
@@ -72,23 +80,28 @@ func ComputeProfile(sketch plane.Plane) (profile Profile) {
 	halfInterior, garment, ink := hull.Erode(outlineDepth), shrinkToGrid(hull.Dilate(1)), feature{"ink", shrinkToGrid(half)}
 	interior := zone{"inside the garment", shrinkToGrid(halfInterior), garment}
 	outline := zone{"on the outline", garment.MultiplyValues(interior.weights.Invert()), garment}
-	fine := computeSlopes(sketch.Blur(1))
+	fine, strokes := computeSlopes(sketch.Blur(1)), computeSlopes(half.Blur(1))
 	medium, wide := computeSlopes(blurInside(half, halfInterior, 1.2)), computeSlopes(blurInside(ink.values, interior.weights, 1.4))
-	breaks := fine.measureBreaks()
+	breaks, fineContrasts := fine.measureBreaks("dotting or grain", 0), fine.listContrasts("fine")
+	profile.patches = listPatches(ink, append(strokes.listContrasts("medium"), fineContrasts...))
 
-	// A floor is the mean value below which a feature is hard to see in a region of that size.
-	profile.addTables(interior, 1, 0.02, ink)
-	profile.addTables(interior, 5, 0.03, ink)
-	profile.addTables(interior, fineSideCount, 0.06, ink)
-	profile.addTables(outline, 3, 0.15, ink)
-	profile.addTables(outline, 1, 0.002, breaks)
-	profile.addTables(interior, 1, 0.003, breaks)
-	profile.addTables(interior, 1, 0.005, fine.listContrasts("fine")...)
-	profile.addTables(interior, 1, 0.005, medium.listContrasts("medium")...)
-	profile.addTables(interior, 1, 0.005, wide.listContrasts("wide")...)
+	profile.addTables(interior, 1, tolerance{0.02, 0.35, 0.35, 0.35}, ink)
+	profile.addTables(interior, 5, tolerance{0.03, 0.35, 0.42, 0}, ink)
+	profile.addTables(interior, fineSideCount, tolerance{0.06, 0.27, 0.37, 0}, ink)
+	profile.addTables(interior, fineSideCount, tolerance{0.15, 0.16, 0.22, 0.58}, measureMarks(half, halfInterior))
+	profile.addTables(outline, 3, tolerance{0.15, 0.25, 0.25, 0}, ink)
+	profile.addTables(outline, 1, tolerance{0.002, 0.48, 0.35, 0}, breaks)
+	profile.addTables(outline, 1, tolerance{0.002, 0.41, 0.41, 0.41}, strokes.measureBreaks("dashing", 0.5))
+	profile.addTables(interior, 1, tolerance{0.003, 0.35, 0.42, 0.35}, breaks)
+	for _, contrasts := range [][]feature{fineContrasts, medium.listContrasts("medium"), wide.listContrasts("wide")} {
+		profile.addTables(interior, 1, tolerance{0.005, 0.4, 0.4, 0.42}, contrasts...)
+	}
+	// A sketch that follows its photo is straighter and more regular than a freehand one, so the remaining features have no excess.
+	profile.addValue(interior, tolerance{0.03, 0.27, 0, 0.27}, "regular pattern", measureRegularity(half, halfInterior))
 	lines := computeSlopes(half)
 	energy, longLines := lines.computeEnergy(), lines.listLongLines()
-	profile.addShares(interior, energy, 0.015, longLines[:2]...)
-	profile.addShares(interior, energy, 0.2, longLines[2:]...) // A hatch of short strokes is still a hatch.
+	profile.addShares(interior, energy, tolerance{0.015, 0.42, 0, 0.42}, longLines[:2]...)
+	profile.addShares(interior, energy, tolerance{0.2, 0.42, 0, 0.42}, longLines[2:]...) // A hatch of short strokes is still a hatch.
+	profile.addTables(interior, 1, tolerance{0.0002, 0, 0, 0.42}, longLines[:2]...)
 	return profile
 }
