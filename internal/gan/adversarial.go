@@ -75,11 +75,11 @@ func (w *workspace) runGeneratorStep(t *generatorTrainer, o objective, rateFacto
 }
 
 // updateGenerator is runGeneratorStep after the generator has drawn sketches. If others, the same sketches with other noise,
-// is not nil, the distance is that of the mean of both embeddings. That halves its preference for gray over random strokes.
+// is not nil, the gradient comes mostly from its residuals. The distance then hardly prefers gray to random strokes.
 func (w *workspace) updateGenerator(
 	t *generatorTrainer, sketches, others *nn.Tensor, o objective, rateFactor float32,
 ) (_, _ *nn.Tensor) {
-	const maxCriticWeight, distanceMeanRate = 0.3, 0.02
+	const maxCriticWeight, distanceMeanRate, otherShare = 0.3, 0.02, 0.85
 	// Styles that follow the photo have variances of 0.02 to 0.04, and dashes or stipple 0.06 to 0.14.
 	const maxExactVariance, minLocalWeight = 0.035, 0.1
 	tape := w.tape
@@ -90,7 +90,7 @@ func (w *workspace) updateGenerator(
 	residuals := tape.Combine(embeddings, 1, t.compensateTargets(tape, o.targets, embeddings), -1)
 	if others != nil {
 		offsets := tape.Combine(w.filters.EmbedSketches(tape, w.detachTensor(others)), 1, w.detachTensor(embeddings), -1)
-		residuals = tape.Combine(residuals, 1, offsets, 0.5)
+		residuals = tape.Combine(residuals, 1, offsets, otherShare)
 	}
 	localWeight := min(max(maxExactVariance*maxExactVariance/(o.variance*o.variance), minLocalWeight), 1)
 	if w.isColor() {

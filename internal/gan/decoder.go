@@ -60,6 +60,9 @@ func (w *workspace) trainDecoder(
 	generator.StartFrom(d.Discriminator, w.random)
 	hatches, variances := d.Spectrum.SamplePlanes(generator.Planes, w.random), d.Spectrum.ComputeVariances()
 	trainer, meter := newDecoderTrainer(generator, 1), network.NewSpectrumMeter(w.PlaneSize)
+	if len(hatches) > 0 && w.isColor() {
+		criticWeightFactor *= 2 // Only the critic keeps the paper between wide lines free of specks.
+	}
 	goal := objective{variance: d.GetVariance(), critic: d.Critic}
 	if !w.HasNoFakes {
 		goal.criticWeightFactor = criticWeightFactor
@@ -73,8 +76,9 @@ func (w *workspace) trainDecoder(
 		}
 		current := batches[step%len(batches)]
 		sketches, others := generator.GenerateTwice(w.tape, current.encoded, len(hatches), w.random)
+		w.addBlankPaperLoss(w.tape.Clamp(sketches, -blankMargin, 1), current.targets)
+		sketches, others = w.tape.Clamp(sketches, 0, 1), w.tape.Clamp(others, 0, 1)
 		meter.AddLoss(w.tape, sketches, others, variances)
-		w.addBlankPaperLoss(sketches, current.targets)
 		goal.photos, goal.targets = current.photos, current.targets
 		fakes, _ := w.updateGenerator(trainer, sketches, others, goal, computeRateFactor(step, w.GeneratorStepCount))
 		for _, hatch := range hatches {
@@ -85,6 +89,9 @@ func (w *workspace) trainDecoder(
 		}
 	})
 }
+
+// blankMargin is how far below 0 the ink of blank paper is trained to be. At 0, the peaks of a hatch show on the backdrop.
+const blankMargin = 0.04
 
 // addBlankPaperLoss adds the ink at the positions where targets has none. A squared distance alone leaves a faint gray there.
 func (w *workspace) addBlankPaperLoss(sketches, targets *nn.Tensor) {

@@ -69,7 +69,11 @@ func (p *pretraining) simulateAverage() *network.Deposit {
 func (w *workspace) newDepositState(d *network.Deposit, samples *sampleSet) *memberState {
 	// Higher rates gain nothing after the averaging, and from 0.08 the result collapses.
 	const momentum, spatialRate, headKernelRate, gainRate = 0.9, 0.015, 0.01, 0.05
-	m := &memberState{workspace: w, samples: samples, discriminator: d.Discriminator, optimizer: newOptimizer(momentum)}
+	selected := *samples
+	if w.hasLayout() {
+		selected.selector = new(cropSelector)
+	}
+	m := &memberState{workspace: w, samples: &selected, discriminator: d.Discriminator, optimizer: newOptimizer(momentum)}
 	m.optimizer.addParameters(d.ListTrunk(), spatialRate, 0)
 	m.optimizer.addParameters(slices.Concat(d.ListPointwiseKernels(), d.ListPhotoHead()), headKernelRate, gainRate)
 	return m

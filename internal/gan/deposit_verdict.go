@@ -24,6 +24,7 @@ func (w *workspace) measureDepositFit(generator *network.Generator, samples *sam
 			return tape.Combine(tape.Blur(w.filters.EmbedSketches(tape, sketches), taps), 1, targets, -1).Values
 		}
 		first, second := generator.GenerateTwice(tape, generator.EncodePhotos(tape, photos), 0, random)
+		first, second = tape.Clamp(first, 0, 1), tape.Clamp(second, 0, 1)
 		errorSum += float64(nn.ComputeDotProduct(computeResiduals(first), computeResiduals(second)))
 		targetSum += float64(nn.ComputeDotProduct(targets.Values, targets.Values))
 		valueCount += float64(len(targets.Values))

@@ -149,6 +149,9 @@ func (m *memberState) trainSteps(ctx context.Context, first, end int, plan sched
 		}
 		embeddings := m.discriminator.EmbedPhotos(m.tape, reals.photos)
 		distanceSum += network.EmbeddingSize * m.tape.AddSquaredError(embeddings, realEmbeddings, network.EmbeddingSize)
+		if m.samples.selector != nil {
+			m.samples.selector.recordErrors(m.tape.Combine(m.detachTensor(embeddings), 1, realEmbeddings, -1))
+		}
 		if m.stepCount%varianceInterval == 0 { // The loss is the negative log-likelihood of a Gaussian.
 			distance := m.measureDistance(m.tape.Combine(m.detachTensor(embeddings), 1, realEmbeddings, -1), neighborTaps, 0)
 			m.tape.GetGradients(&m.discriminator.LogVariance.Tensor)[0] = 1 - distance/m.discriminator.GetVariance()

@@ -15,6 +15,8 @@ const heldOutDivisor = 32
 type sampleSet struct {
 	size, channelCount int
 	photos, sketches   []uint8
+	// selector, if not nil, filters the crops. The set is then not safe for concurrent use.
+	selector *cropSelector
 }
 
 // batch holds crops of samples. Its tensors belong to a tape.
@@ -63,8 +65,11 @@ func (s *sampleSet) sampleRange(tape *nn.Tape, first, end, count, cropSize int, 
 	const maxShift = 1
 	result := s.newBatch(tape, count, cropSize)
 	for image := range count {
-		index := first + random.IntN(end-first)
-		top, left := s.selectCrop(index, cropSize, random)
+		var index, top, left int
+		for isAccepted := false; !isAccepted; isAccepted = s.selector.acceptCrop(s.getCropCenter(index, top, left, cropSize), random) {
+			index = first + random.IntN(end-first)
+			top, left = s.selectCrop(index, cropSize, random)
+		}
 		top, left = top+random.IntN(2*maxShift+1)-maxShift, left+random.IntN(2*maxShift+1)-maxShift
 		s.copyCrop(result.photos, image, s.getPhoto(index), top, left, network.ConvertPhoto)
 		s.copyCrop(result.sketches, image, s.getSketch(index), top, left, network.ConvertInk)
@@ -72,12 +77,16 @@ func (s *sampleSet) sampleRange(tape *nn.Tape, first, end, count, cropSize int, 
 	return result
 }
 
+func (s *sampleSet) getCropCenter(index, top, left, cropSize int) []uint8 {
+	return s.getPhoto(index)[((top+cropSize/2)*s.size+left+cropSize/2)*s.channelCount:][:s.channelCount]
+}
+
 // selectCrop prefers crops whose center is on the garment, since a crop of the backdrop teaches little.
 func (s *sampleSet) selectCrop(index, cropSize int, random *rand.Rand) (top, left int) {
 	const attemptCount, minGarmentValue = 2, 128
 	for range attemptCount {
 		top, left = random.IntN(s.size-cropSize+1), random.IntN(s.size-cropSize+1)
-		if s.getPhoto(index)[((top+cropSize/2)*s.size+left+cropSize/2)*s.channelCount] >= minGarmentValue {
+		if s.getCropCenter(index, top, left, cropSize)[0] >= minGarmentValue {
 			break
 		}
 	}

@@ -91,7 +91,7 @@ func (g *Generator) EncodePhotos(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
 	return g.body.applyEncoder(tape, photos, skipLayer)
 }
 
-// GenerateTwice takes a result of EncodePhotos, and returns two results of Generate with independent noise. The first hatchCount
+// GenerateTwice takes a result of EncodePhotos, and returns two unclamped sketches with independent noise. The first hatchCount
 // planes hold dark lines, and their negative gains, which would draw light ones, are added to the loss.
 func (g *Generator) GenerateTwice(tape *nn.Tape, encoded *nn.Tensor, hatchCount int, random *rand.Rand) (first, second *nn.Tensor) {
 	const negativeGainWeight = 16
@@ -104,7 +104,7 @@ func (g *Generator) GenerateTwice(tape *nn.Tape, encoded *nn.Tensor, hatchCount 
 		}
 		tape.AddSquaredError(tape.ApplyLeakyReLU(tape.ScaleChannels(output, signs), 0), nil, negativeGainWeight)
 	}
-	return g.drawInk(tape, output, random), g.drawInk(tape, output, random)
+	return g.injectNoise(tape, output, random), g.injectNoise(tape, output, random)
 }
 
 func (g *Generator) computeOutput(tape *nn.Tape, encoded *nn.Tensor) *nn.Tensor {
