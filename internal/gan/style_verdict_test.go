@@ -43,9 +43,9 @@ func TestVerdictNamesWhatAGeneratorLoses(t *testing.T) {
 	t.Parallel()
 	striped, _ := createStripedTrainer(t)
 	for expected, test := range map[string]struct{ style, similar, wrong drawer }{
-		"too little .* vertical pattern": {foldDrawer(0.15), foldDrawer(0.11), foldDrawer(0)},
-		"pattern|dotting":                {stripeDrawer(16), stripeDrawer(14), stripeDrawer(4)},
-		"too little .*":                  {ruleDrawer{hasRules: true}, ruleDrawer{hasRules: true}, ruleDrawer{}},
+		"too little contrast":      {foldDrawer(0.15), foldDrawer(0.11), foldDrawer(0)},
+		"pattern|dotting|contrast": {stripeDrawer(16), stripeDrawer(14), stripeDrawer(4)},
+		"too little .*":            {ruleDrawer{hasRules: true}, ruleDrawer{hasRules: true}, ruleDrawer{}},
 	} {
 		tests := createTestSet(striped.base.samples, test.style)
 		describeProblem := func(style drawer) string {

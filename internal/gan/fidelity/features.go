@@ -107,7 +107,7 @@ func measureMarks(sketch, mask plane.Plane) feature {
 		return image
 	}
 	ranges := spreadMaxima(blurred).CombineValues(spreadMaxima(blurred.Invert()), func(ink, paper float32) float32 { return max(0, ink+paper-1) })
-	return feature{"marking", shrinkToGrid(ranges)}
+	return feature{"contrast", shrinkToGrid(ranges)}
 }
 
 // measureRegularity returns the amplitude of the strongest wave under mask, as a share of that of all frequencies.
