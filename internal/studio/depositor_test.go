@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
@@ -321,4 +322,38 @@ func TestStyleIsDepositedForAPartnersSmallerModel(t *testing.T) {
 	})
 	s.owner.stopAgent()
 	requester.requireHead(requester.createMix(""))
+}
+
+func TestGrowthKeepsDepositsAndARecoveryEndsThem(t *testing.T) {
+	s := newDepositScenario(t)
+	requester, ctx := s.addRequester("b"), s.owner.ctx
+	startAgents(s.owner)
+	s.waitForDeposit("", 1)
+	s.owner.stopAgent()
+	for _, name := range []string{"node-2", "node-3"} {
+		require.NoError(t, s.cluster.Admin.AddNode(ctx, s.cluster.ReserveNode(name), s.cluster.Directory))
+		s.cluster.StartNode(name)
+		s.cluster.WaitUntilServing(name)
+	}
+	coordinatortest.WaitUntil(t, "all nodes vote", func() bool {
+		return !slices.ContainsFunc([]string{"node-2", "node-3"}, func(name string) bool {
+			status, err := s.cluster.Admin.GetNodeStatus(ctx, name)
+			return err != nil || status.GetRole() == "learner"
+		})
+	})
+	requester.requireHead(requester.createMix(""))
+
+	s.cluster.StopNode("node-2")
+	s.cluster.StopNode("node-3")
+	var plan *admin.RecoveryPlan
+	coordinatortest.WaitUntil(t, "the survivor has no leader", func() bool {
+		var err error
+		plan, err = s.cluster.Admin.PlanRecovery(ctx)
+		return err == nil
+	})
+	require.NoError(t, s.cluster.Admin.RecoverCluster(ctx, plan))
+	mix := requester.createMix("")
+	requireNeed(t, mix, apiv1.DepositNeed_DEPOSIT_NEED_DEPOSIT)
+	startAgents(s.owner)
+	requester.requireHead(mix)
 }

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
@@ -118,6 +119,19 @@ func TestSharingFormTurnsOfflineUseOffAndOn(t *testing.T) {
 		page.WaitForText("#toast", "Saved")
 		require.Equal(t, expected, paris.getStatus().GetStyles()[0].GetOfflineUse())
 	}
+}
+
+func TestPageOfAnUpgradedHomeAsksAboutOfflineUse(t *testing.T) {
+	t.Parallel()
+	page, paris := browsertest.OpenPage(t), enrollSyntheticStudio(t, startSyntheticCluster(t), "paris")
+	_, err := sealing.OpenKeyring(paris.config.Home) // The migration takes it for that of an earlier release's agent.
+	require.NoError(t, err)
+	page.Navigate(paris.startAgent().getOwnerLink())
+	page.Click("nav a", "Our style")
+	page.Click("button", "Allow for all styles")
+	page.WaitUntil(`document.querySelector("section.card[hidden] h2")?.textContent.startsWith("May partners")`)
+	page.WaitForText("label:has(:checked)", "They may use it while")
+	require.True(t, paris.getStatus().GetPolicy().GetAllowsOfflineUse())
 }
 
 func TestPolicyChangedDuringItsSaveIsSavedToo(t *testing.T) {
