@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"bytes"
 	"os"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -206,6 +208,27 @@ func TestLostGeneratorNeedsItsDeposits(t *testing.T) {
 	loseGenerator()
 	mix = requester.waitForMix("m", "is unrecoverable", (*apiv1.LocalMix).GetIsGeneratorUnrecoverable)
 	require.Contains(t, mix.GetExplanation(), "was withdrawn")
+}
+
+func TestReplacedHomeRecoversOnceThePartnerSendsAKey(t *testing.T) {
+	cluster, studios := enrollLearningStudios(t, 2)
+	startAndDeposit(studios...)
+	requester, partner := studios[0], studios[1]
+	var archive bytes.Buffer
+	require.NoError(t, backup.WriteArchive(&archive, requester.config.Home, requester.agent.records, requester.agent.store))
+	requester.createMix("m", "b")
+	requester.requirePartners("m", "head 2 average 1.5")
+	requester.stopAgent()
+	partner.stopAgent()
+	requester.config.Home = cluster.EnrollStudio("a").Home
+	_, err := backup.RestoreArchive(&archive, requester.config.Home)
+	require.NoError(t, err)
+	startAgents(requester.testStudio)
+	requester.waitForMix("m", "waits for the key", func(mix *apiv1.LocalMix) bool {
+		return strings.Contains(mix.GetExplanation(), "has yet to send the key") && !mix.GetIsGeneratorUnrecoverable()
+	})
+	startAgents(partner.testStudio)
+	requester.requirePartners("m", "head 2 average 1.5")
 }
 
 func TestChangedHeadKeyWaitsForThePartnersApproval(t *testing.T) {

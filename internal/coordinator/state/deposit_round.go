@@ -161,8 +161,12 @@ func (m *Machine) findDeliverableDeposit(
 		return nil, nil, err
 	}
 	stored := findDeposit(deposits, digest)
-	if stored == nil || !mix.Status.Members[index].IsActive() || index > 0 && wrapped == nil {
+	switch lacksKey := index > 0 && wrapped == nil; {
+	case stored == nil || !mix.Status.Members[index].IsActive() || lacksKey && stored.IsSuperseded:
 		return nil, nil, newEndedDepositRefusal(owner)
+	case lacksKey: // A new invitation has deleted it, and the owner's agent wraps it again.
+		return nil, nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
+			"studio %q has yet to send the key of its deposit again", owner.Studio.Id)
 	}
 	stored.Deposit.Header.ParentStyles = nil
 	return mix, &apiv1.GetDepositResponse{Deposit: stored.Deposit, WrappedKey: wrapped.GetWrappedKey()}, nil

@@ -159,6 +159,9 @@ func (s *Server) explainRecovery(record *storepb.MixRecord) string {
 			strings.ToValidUTF8(refusal, "?"))
 	}
 	spec := record.GetMix().GetSpec()
+	if refusal := s.mixes.GetRecoveryRefusal(spec.GetNumber()); refusal != "" {
+		return fmt.Sprintf("Its generator is not on this machine, and cannot be trained again yet: %s.", strings.ToValidUTF8(refusal, "?"))
+	}
 	modelName := spec.GetRequest().GetModel()
 	if _, err := s.compute.FindLayout(modelName); err != nil {
 		return fmt.Sprintf("Its generator is not on this machine, and cannot be trained again while the model %s is not enabled.", modelName)

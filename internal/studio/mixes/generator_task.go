@@ -162,6 +162,9 @@ func (t *generatorTrainer) learnPartners(ctx context.Context, kind scheduler.Kin
 	if !mix.GetSpec().UsesDeposits() {
 		return learned, nil
 	}
+	if !t.config.Keyring.CanOpenHeads(mix.GetSpec()) {
+		return nil, headError{t.config.Studio, sealing.ErrKeyMissing}
+	}
 	task := partners.Task{Mix: mix, Layout: inputs.plan, Receipt: inputs.receipt, Shared: inputs.shared, Kind: kind}
 	if reportPreview != nil {
 		task.ReportProgress = func(completedFraction float64) { reportPreview(nil, completedFraction) }

@@ -21,6 +21,8 @@ import (
 const (
 	// recoveryRetryInterval follows a failure that may be temporary, such as a model that is not enabled yet.
 	recoveryRetryInterval = 5 * time.Second
+	// maxRefusalRetryInterval bounds the doubling interval after refusals, which can last while a partner is offline.
+	maxRefusalRetryInterval = 5 * time.Minute
 	// scrubInterval finds a damaged generator well within the 7 days for which the coordinator keeps its weights.
 	scrubInterval = 24 * time.Hour
 )
@@ -43,6 +45,8 @@ type generatorRecovery struct {
 	recoveryTrigger chan struct{}
 	// recoveringMixes holds, by number, the model's name of each mix for which recoverWithRetry runs.
 	recoveringMixes sync.Map
+	// refusalMessages holds, by number, the temporary refusal of the latest attempt.
+	refusalMessages sync.Map
 }
 
 func newGeneratorRecovery(config *Config, recorder generatorRecorder) *generatorRecovery {
@@ -118,7 +122,8 @@ func getRecoveryGroup(record *storepb.MixRecord) string {
 }
 
 func (g *generatorRecovery) recoverWithRetry(ctx context.Context, number uint64, groupMutex *sync.Mutex) {
-	for attempt := 1; ; attempt++ {
+	defer g.refusalMessages.Delete(number)
+	for attempt, interval := 1, time.Duration(0); ; attempt++ {
 		groupMutex.Lock()
 		err := g.recoverGenerator(ctx, number)
 		groupMutex.Unlock()
@@ -129,13 +134,25 @@ func (g *generatorRecovery) recoverWithRetry(ctx context.Context, number uint64,
 				return nil
 			})
 		}
-		if err == nil || clock.Sleep(ctx, recoveryRetryInterval) != nil {
+		refusal := apiv1.FindRefusal(err)
+		if g.refusalMessages.Store(number, refusal.GetMessage()); refusal == nil {
+			interval = 0
+		}
+		interval = min(max(recoveryRetryInterval, 2*interval), maxRefusalRetryInterval)
+		if err == nil || clock.Sleep(ctx, interval) != nil {
 			return
 		}
 		if attempt == 1 {
 			g.config.Logger.Warn("cannot train a missing generator again yet", "mix", number, "error", err)
 		}
 	}
+}
+
+// GetRecoveryRefusal returns the temporary refusal that delays the recovery of a mix, or "".
+func (g *generatorRecovery) GetRecoveryRefusal(number uint64) string {
+	stored, _ := g.refusalMessages.Load(number)
+	message, _ := stored.(string)
+	return message
 }
 
 func isPermanentRefusal(err error) bool {
