@@ -1,0 +1,57 @@
+# The requester of a mix of deposits, and its reuse
+
+## Problem
+
+With deposits only the requester trains. In `peak.json`, the busiest one-slot laptop needs 34 partners' styles for 10 mixes, of which 25 differ.
+A generator is shaped by every deposit in its mix's mean, so it may be reused only while all those studios consent, also the ones that are
+not in the later mix.
+
+## Who decides
+
+These options were reasoned, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| As for warm starts: every shaper must be in the later mix | Cohorts hardly repeat, so almost nothing is reused. |
+| The agent compares the catalogue's revisions | It misses a pause and a deleted pair of a parent style, ends reuse at each added pair, grows with the consortium, and tells the shapers nothing. |
+| Train each generator against a mean of two | The mix's own average would do no work. |
+| **The coordinator decides within `GetDeposit`** | Every withdrawal already ends a deposit, and the delivery already costs a log entry, so reuse adds no round trip. |
+
+The kept files therefore need no fsync, no backup and no migration. Consent counts at the delivery, as it does for a head: a mix that then
+waits for its slot does not ask again unless its work restarts.
+
+## Each change by itself
+
+That laptop's 10 mixes, on real agents with a trainer that sleeps for the measured times (0.91 s for a new style, 0.19 s for a reused one and 0.025 s
+for an assembly). Three runs each, whose range is shown if it exceeds 0.1 s:
+
+| Without | Mean | Longest | Styles trained |
+|---|---|---|---|
+| Nothing | 11.3 s | 17.7 s | 25 |
+| Preemption by verification and assembly | 11.8 s | 17.7 s | 25 |
+| Sharing a training in progress | 12.9 to 13.2 s | 20.4 to 21.1 s | 30 or 31 |
+| Any reuse | 13.7 s | 23.2 s | 34 |
+
+The last mix ends after 25.0 s, and the first request plus the sum of the work is 24.9 s. Serving the mixes in order minimizes the longest one, so
+only less work per style can help. Postponing one mix for the others would lower p99 alone, and was not tried.
+
+A mix of two kept styles at 256 pixels, with four slots and 80 ms round trips, takes 0.37 to 0.43 s in `simulate` (10 mixes, on a loaded Xeon), and
+the first mix 0.89 s. Three round trips and the version's 20 KB at 4 Mbit/s are 0.28 s of that, and a verification is about 0.05 s.
+
+## Wrong guesses
+
+- The preemption was meant to shorten the longest mix by one training. It only lowers the mean.
+- A missing key counted as an ended deposit. A new invitation deletes the keys, so a restored home gave up generators that it could recover.
+- `simulate` with a slowdown of 25 could not compare the variants on a shared machine: the same work took 1.1 to 1.5 CPU-seconds.
+
+## A private requester below level 4
+
+Its mix counts it for the quorum, so with one partner the mix failed or was refused. It now uploads zeros, which the norm limit ignores.
+The trunk then moves by half of the partner's delta in each round. What that costs in quality was not measured.
+
+## Open
+
+- A reuse is recorded when it is allowed, also if the verification then rejects the generator.
+- A requester that restarts between a delivery and its assembly asks again, so a partner that has paused in between is dropped.
+- A partner that has joined with 88e3997 and never connected counts as able to deposit. Its first mix waits, and a retry gets live rounds.
+- Previews and warm starts stay, because `-v2` mixes and external trainers still use them.
