@@ -175,6 +175,21 @@ func TestHomeThatReplacesALostOneSharesOtherPairsOnlyAfterANewDecision(t *testin
 	waitForStyleState("has 2 distinct sketches")
 }
 
+func TestNewHomeOfARemovedStudioSharesNoOtherPairs(t *testing.T) {
+	cluster, data := coordinatortest.StartCluster(t, 1), t.TempDir()
+	administrator, lost, owner := testHome{t, cluster.GetHome(admin.AdminHomeName)}, testHome{t, cluster.EnrollStudio("studio-a").Home}, testHome{t, t.TempDir()}
+	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(2, 16)))
+	stopAgent := lost.startAgent("--data", data)
+	lost.waitForOutput("pairs_shared", "studio", "events", "--json")
+	stopAgent()
+	_, err := cluster.Admin.RemoveStudio(t.Context(), "studio-a")
+	require.NoError(t, err)
+	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(3, 16)))
+	owner.requireSuccess("studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "all")
+	owner.startAgent("--data", data)
+	owner.waitForOutput("does not know which pairs were held back", "studio", "style", "list")
+}
+
 func TestJoinKeepsTheRestrictionsOfHomeAndCoordinator(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	administrator := testHome{t, cluster.GetHome(admin.AdminHomeName)}
@@ -192,7 +207,8 @@ func TestJoinKeepsTheRestrictionsOfHomeAndCoordinator(t *testing.T) {
 		}
 		remote := policy.ApplySharing(log.GetPolicy().Sharing, &policypb.Record{Sharing: policy.ListStyleSharing(nil, "withdrawn-elsewhere")})
 		_, err = coordinator.CommitDecisions(t.Context(), log.GetPolicy().Point, &apiv1.CommitDecisionsRequest{Ids: []uint64{7}, Sharing: remote})
-		require.NoError(t, errors.Join(err, log.Restrict(&policypb.Record{Sharing: policy.ListStyleSharing(nil, "withdrawn-here")}), homeRecords.Close()))
+		require.NoError(t, errors.Join(err, log.Restrict(&policypb.Record{Sharing: policy.ListStyleSharing(nil, "withdrawn-here")}),
+			log.SetForbidsPrivateRequests(t.Context(), "owner", true), homeRecords.Close()))
 
 		join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", name, "--replace"), "--share-with", "b"}
 		if isProfileLost {
@@ -204,5 +220,8 @@ func TestJoinKeepsTheRestrictionsOfHomeAndCoordinator(t *testing.T) {
 			interruptJoin(t, owner, join[2], &apiv1.Sharing{Studios: []string{"b"}})
 		}
 		require.Regexp(t, `^Style kept is still shared with all.\nJoined as \w+, sharing with b\.`, owner.requireSuccess(join...))
+		stopAgent := owner.startAgent("--data", t.TempDir())
+		require.Regexp(t, `"forbids_unshared_requests":\s*true`, owner.requireSuccess("studio", "policy", "--json"))
+		stopAgent()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
@@ -262,4 +263,29 @@ func TestOnlyARepeatedConsentConfirmsAfterAJoin(t *testing.T) {
 	}
 	require.NoError(t, home.SetSharing(t.Context(), command))
 	require.NoError(t, home.admitPairs('z'))
+}
+
+func TestOfflineWithdrawalLeavesALiveMixPermanently(t *testing.T) {
+	t.Parallel()
+	_, home := startSharingHome(t)
+	home.config.ListLiveMixes = func() []policy.LiveMix { return []policy.LiveMix{{Spec: buildMixUpload("a").Mix}} }
+	home.EndSession()
+	require.NoError(t, home.shareWith())
+	require.NoError(t, home.connectSession())
+	require.NoError(t, home.shareWith("a"))
+	require.ErrorIs(t, home.checkMixUpload(), policy.ErrForbidden)
+}
+
+func TestKnownBugImageReplacesAnUnconfirmedWithdrawal(t *testing.T) {
+	t.Parallel()
+	coordinator, home := startSharingHome(t)
+	image := coordinator.openLog(home.copyRecords())
+	home.EndSession()
+	require.NoError(t, home.shareWith())
+	require.NoError(t, image.connectSession())
+	var violation error
+	if image.checkMixUpload() == nil {
+		violation = errors.New("the image uploads after the withdrawal")
+	}
+	knownbug.ExpectFailure(t, "review2-backup/03", violation)
 }

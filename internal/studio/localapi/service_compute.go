@@ -21,7 +21,7 @@ func (s *agentService) UpdateLimits(
 		})
 	}
 	if err == nil && request.Msg.IsPaused != nil { // The other limits concern only this machine.
-		err = s.checkInForce(ctx, confirmationTimeout)
+		err = s.checkActiveAgent(ctx, confirmationTimeout)
 	}
 	return buildResponse(limits, err)
 }
@@ -53,7 +53,7 @@ func (s *agentService) DisableModel(ctx context.Context, request *connect.Reques
 		return nil, err
 	}
 	err := s.recordRevocation(ctx, policypb.AccessKind_ACCESS_KIND_MODELS, "disabled model %s", request.Msg.GetName())
-	return buildResponse(&apiv1.EmptyResponse{}, cmp.Or(err, s.checkInForce(ctx, confirmationTimeout)))
+	return buildResponse(&apiv1.EmptyResponse{}, cmp.Or(err, s.checkActiveAgent(ctx, confirmationTimeout)))
 }
 
 func (s *agentService) AddWorker(

@@ -23,20 +23,20 @@ import (
 
 const (
 	confirmationTimeout = decisions.ConfirmationTimeout
-	// recheckTimeout is the timeout of checkInForce in a call that has already waited for the coordinator.
+	// recheckTimeout is the timeout of checkActiveAgent in a call that has already waited for the coordinator.
 	recheckTimeout = time.Second
 	// maxSharedStudioCount keeps a consent within what the coordinator accepts.
 	maxSharedStudioCount = 1000
 )
 
-// checkInForce fails while another agent may act for the studio, because that one lacks the decisions that this home has stored.
+// checkActiveAgent fails while another agent may act for the studio, because that one lacks the decisions that this home has stored.
 // The session's state can be outdated, so it counts only if the coordinator does not answer within timeout.
-func (s *Server) checkInForce(ctx context.Context, timeout time.Duration) error {
+func (s *Server) checkActiveAgent(ctx context.Context, timeout time.Duration) error {
 	_, err := s.checkMembership(ctx, timeout)
 	return err
 }
 
-// checkMembership returns the error of checkInForce, and whether the coordinator reports the studio as removed.
+// checkMembership returns the error of checkActiveAgent, and whether the coordinator reports the studio as removed.
 func (s *Server) checkMembership(ctx context.Context, timeout time.Duration) (isRemoved bool, _ error) {
 	isRemoved, refusal := s.findSessionRefusal(ctx, timeout)
 	if refusal == "" {
@@ -182,9 +182,9 @@ func (s *agentService) UpdatePolicy(
 			return nil, s.explainWideningError(ctx, err)
 		}
 		s.decisions.WaitForConfirmation(ctx)
-		err = s.checkInForce(ctx, recheckTimeout)
+		err = s.checkActiveAgent(ctx, recheckTimeout)
 	case request.Msg.Description != nil || len(descriptions) > 0:
-		err = s.checkInForce(ctx, confirmationTimeout)
+		err = s.checkActiveAgent(ctx, confirmationTimeout)
 	}
 	return buildResponse(s.getStudioPolicy(), err)
 }
@@ -212,7 +212,7 @@ func (s *Server) updateOfflineUse(ctx context.Context, change *apiv1.StudioPolic
 	if len(decided) == 0 || s.decisions.WaitForConfirmation(ctx) {
 		return nil
 	}
-	return s.checkInForce(ctx, recheckTimeout)
+	return s.checkActiveAgent(ctx, recheckTimeout)
 }
 
 func (s *agentService) ApproveMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {
@@ -248,7 +248,7 @@ func (s *agentService) VetoMix(ctx context.Context, request *selectorRequest) (*
 	defer cancel()
 	response, err := s.changeMix(dropCtx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) })
 	if hasErrorCode(err, codeOutcomeUnknown) {
-		if err := s.checkInForce(ctx, recheckTimeout); err != nil {
+		if err := s.checkActiveAgent(ctx, recheckTimeout); err != nil {
 			return nil, err
 		}
 		return buildResponse(s.readView(getCaller(ctx), getMixNumber(record)))
@@ -269,7 +269,7 @@ func (s *agentService) Leave(
 	}
 	holders, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeOutcomeUnknown, s.client.Leave)
 	if err != nil {
-		return nil, cmp.Or(s.checkInForce(ctx, recheckTimeout), err)
+		return nil, cmp.Or(s.checkActiveAgent(ctx, recheckTimeout), err)
 	}
 	if err := s.mixes.EndLiveMixes(mixes.ReasonLeftConsortium); err != nil {
 		return nil, err

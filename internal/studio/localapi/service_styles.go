@@ -170,7 +170,7 @@ func (s *agentService) ListStyles(ctx context.Context, _ *connect.Request[apiv1.
 // buildStylesResponse answers a change of the styles that has ended with err.
 func (s *Server) buildStylesResponse(ctx context.Context, err error) (*stylesResponse, error) {
 	if err == nil {
-		err = s.checkInForce(ctx, confirmationTimeout)
+		err = s.checkActiveAgent(ctx, confirmationTimeout)
 	} else {
 		err = s.explainWideningError(ctx, err)
 	}
@@ -184,18 +184,13 @@ func checkNewStyleName(name string, usedNames []string) error {
 	return apiv1.CheckStyleName(name)
 }
 
-// definePrivateStyle refuses the name of an existing style, and withdraws the consent of any earlier style of that name.
-func (s *Server) definePrivateStyle(ctx context.Context, name string, paths []string) error {
-	if err := apiv1.CheckStyleName(name); err != nil {
-		return err
-	}
-	return s.compute.Styles.DefineStyle(ctx, getCaller(ctx).Name, name, paths)
-}
-
 func (s *agentService) DefineStyle(
 	ctx context.Context, request *connect.Request[apiv1.DefineStyleRequest],
 ) (*stylesResponse, error) {
-	return s.buildStylesResponse(ctx, s.definePrivateStyle(ctx, request.Msg.GetName(), request.Msg.GetSubdirectories()))
+	if err := apiv1.CheckStyleName(request.Msg.GetName()); err != nil {
+		return nil, err
+	}
+	return s.buildStylesResponse(ctx, s.compute.Styles.DefineStyle(ctx, getCaller(ctx).Name, request.Msg.GetName(), request.Msg.GetSubdirectories()))
 }
 
 // SplitStyle groups all pairs, and gives each group the name of the sample's group with which it shares the most pairs.
@@ -232,7 +227,7 @@ func (s *agentService) SplitStyle(
 	}
 	pathsByName, err := assignGroups(complete, shown, names)
 	for name, paths := range pathsByName {
-		err = cmp.Or(err, s.definePrivateStyle(ctx, name, paths))
+		err = cmp.Or(err, s.compute.Styles.DefineStyle(ctx, getCaller(ctx).Name, name, paths))
 	}
 	return s.buildStylesResponse(ctx, err)
 }

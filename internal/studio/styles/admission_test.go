@@ -2,7 +2,9 @@ package styles
 
 import (
 	"context"
+	"fmt"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -58,20 +60,61 @@ func TestOfflineFirstImportTrainsButUploadsNothing(t *testing.T) {
 }
 
 func TestHalfWrittenFileIsNotDeleted(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		const name = "sketches/000003.png"
-		f.restartLibrary()
-		base := f.FindBase(smallModel, "")
-		original := f.rewriteFile(name, name, func(content []byte) []byte { return content[:len(content)/2] })
-		f.advanceToNextScan()
-		require.Contains(t, f.ListStyles()[0].Problem, name)
-		require.Equal(t, StateUnreadable, f.ListStyles()[0].State)
-		require.Equal(t, base.GetRevision(), f.GetLatestRevision(""))
-		require.ErrorIs(t, f.checkSources("", base.Sources), context.DeadlineExceeded)
-		f.rewriteFile(name, name, func([]byte) []byte { return original })
-		f.advanceToNextScan()
-		require.Same(t, base, f.FindBase(smallModel, ""))
-	})
+	for _, name := range []string{"sketches/000003.png", "photos/000003.png"} {
+		for _, writtenPercent := range []int{0, 50, 90} {
+			t.Run(fmt.Sprint(path.Dir(name), writtenPercent), func(t *testing.T) {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					f.restartLibrary()
+					base := f.FindBase(smallModel, "")
+					original := f.rewriteFile(name, name, func(content []byte) []byte { return content[:len(content)*writtenPercent/100] })
+					for _, observeState := range []func(){f.advanceToNextScan, f.restartLibrary} {
+						observeState()
+						require.Contains(t, f.ListStyles()[0].Problem, name)
+						require.Equal(t, StateUnreadable, f.ListStyles()[0].State)
+						require.Equal(t, base.GetRevision(), f.GetLatestRevision(""))
+						require.ErrorIs(t, f.checkSources("", base.Sources), context.DeadlineExceeded)
+					}
+					f.rewriteFile(name, name, func([]byte) []byte { return original })
+					f.advanceToNextScan()
+					require.Equal(t, base.Version, f.FindBase(smallModel, "").Version)
+					for _, record := range f.decisions.GetPolicy().Records {
+						require.Empty(t, record.GetWithdrawnStyles(), "the style's deposits stay")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestHalfWrittenNewPairIsNamedAndUsedOnceComplete(t *testing.T) {
+	for _, name := range []string{"sketches/new-0.png", "photos/new-0.png"} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.restartLibrary()
+			f.writeDirectory(".", "", "new")
+			original := f.rewriteFile(name, name, func(content []byte) []byte { return content[:len(content)/2] })
+			f.advanceToNextScan()
+			require.Equal(t, pairCount+smallPairCount-1, f.ListStyles()[0].PairCount)
+			require.Equal(t, name, f.ListStyles()[0].FileProblems[0].Path)
+			require.NoError(t, f.checkSources("", f.FindBase(smallModel, "").Sources))
+			f.rewriteFile(name, name, func([]byte) []byte { return original })
+			f.advanceToNextScan()
+			require.Equal(t, pairCount+smallPairCount, f.ListStyles()[0].PairCount)
+		})
+	}
+}
+
+func TestHalfWrittenHeldPairStaysHeld(t *testing.T) {
+	for _, name := range []string{"sketches/main/secret-0.png", "photos/main/secret-0.png"} {
+		runWithFixture(t, func(_ *testing.T, f *fixture) {
+			f.startWithClient()
+			f.renamePair("client/secret-0.png", "main/secret-0.png")
+			f.advanceToNextScan()
+			original := f.rewriteFile(name, name, func(content []byte) []byte { return content[:len(content)/2] })
+			f.requireSeeds("", "public")
+			f.rewriteFile(name, name, func([]byte) []byte { return append(original, 0) })
+			f.requireSeeds("", "public")
+		})
+	}
 }
 
 func TestOnlyTheImportsThatAMixNeedsAreAwaited(t *testing.T) {

@@ -27,6 +27,7 @@ export function parseMix({ mix: { spec, status }, ...local }) {
     number: spec.number,
     selector: `#${spec.number}`,
     id: spec.request.id,
+    isSealed: Boolean(spec.request.headKey),
     model: spec.request.model,
     usesDeposits: spec.request.usesDeposits ?? false,
     designer: spec.request.designer ?? "",

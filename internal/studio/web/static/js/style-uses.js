@@ -22,8 +22,9 @@ function createStyleUseRow(ownStudio, created) {
   row.name.append(`${selector} · ${requester}, `, createElement("bdi", "", designer));
   row.approve.addEventListener("click", () => {
     const acceptsNewKey = Boolean(latest.hasKeyChanged);
-    const keyWarning =
-      ` The key of ${requester} has changed, and this accepts it for later mixes too. First ask its owner whether it has joined again.`;
+    const keyWarning = latest.isSealed
+      ? ` The key of ${requester} has changed, and this accepts it for later mixes too. First ask its owner whether it has joined again.`
+      : ` The mix has no key to encrypt the style to. First ask the owner of ${requester} whether an earlier release has requested it.`;
     const text =
       `${formatShares(latest)}. ${requester} will be able to draw in ${label}, also unmixed. That cannot be taken back.` +
       (acceptsNewKey ? keyWarning : "");
