@@ -7,6 +7,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 )
 
+const minBlackInk = 0.92
+
 // crossing is where a contour passes between the pixel at the index inside and the adjacent one at the offset (x, y).
 type crossing struct{ inside, x, y int }
 
@@ -68,7 +70,15 @@ func appendFill(shapes []curve.Shape, source plane.Plane, level, ink float32, op
 	if len(paths) == 0 {
 		return shapes
 	}
-	return append(shapes, curve.Shape{Paths: paths, Ink: quantizeInk(float64(ink))})
+	return append(shapes, curve.Shape{Paths: paths, Ink: selectShapeInk(float64(ink))})
+}
+
+// selectShapeInk turns nearly black into black, which prints without a halftone, and in which touching shapes have no seam.
+func selectShapeInk(ink float64) uint8 {
+	if ink >= minBlackInk {
+		return math.MaxUint8
+	}
+	return quantizeInk(ink)
 }
 
 func quantizeInk(ink float64) uint8 { return uint8(math.MaxUint8*min(max(ink, 0), 1) + 0.5) }

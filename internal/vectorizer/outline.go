@@ -107,42 +107,54 @@ func traceOutline(ink, silhouette plane.Plane) (lines []line, penWidth float64) 
 	return lines, penWidth
 }
 
-// splitAtGaps returns the inked runs of a cycle of sections. It omits short gaps, unless they follow each other as in a dashed line.
-func splitAtGaps(sections []section) (pieces [][]section, isClosed bool) {
-	const maxGapCount = 4
-	isGap := func(s section) bool { return s.peak == 0 }
-	start := slices.IndexFunc(sections, isGap)
-	if start < 0 {
-		return [][]section{sections}, true
-	}
-	for isGap(sections[(start+len(sections)-1)%len(sections)]) && slices.ContainsFunc(sections, func(s section) bool { return !isGap(s) }) {
-		start = (start + len(sections) - 1) % len(sections)
-	}
-	rest, previousCount, firstGapCount := slices.Concat(sections[start:], sections[:start]), 0, 0
-	for len(rest) > 0 {
-		gapCount := 0
-		for gapCount < len(rest) && isGap(rest[gapCount]) {
+// run is a sequence of inked sections, and the number of blank ones before it.
+type run struct {
+	gapCount int
+	sections []section
+}
+
+// listRuns splits a cycle of sections at its gaps.
+func listRuns(sections []section) (runs []run) {
+	gapCount := 0
+	for _, current := range sections {
+		if current.peak == 0 {
 			gapCount++
+			continue
 		}
-		run := rest[gapCount:]
-		if end := slices.IndexFunc(run, isGap); end >= 0 {
-			run = run[:end]
+		if gapCount > 0 || runs == nil {
+			runs, gapCount = append(runs, run{gapCount: gapCount}), 0
 		}
-		if rest = rest[gapCount+len(run):]; pieces == nil {
-			firstGapCount = gapCount
-		}
-		if pieces != nil && gapCount <= maxGapCount && max(previousCount, len(run)) >= minOutlineSampleCount {
-			pieces[len(pieces)-1] = append(pieces[len(pieces)-1], run...)
-		} else {
-			pieces = append(pieces, slices.Clone(run))
-		}
-		previousCount = len(run)
+		runs[len(runs)-1].sections = append(runs[len(runs)-1].sections, current)
 	}
-	if last := len(pieces) - 1; firstGapCount <= maxGapCount && last > 0 {
-		pieces[0], pieces = append(pieces[last], pieces[0]...), pieces[:last]
-		return pieces, false
+	if runs != nil {
+		runs[0].gapCount += gapCount
 	}
-	return pieces, firstGapCount <= maxGapCount
+	return runs
+}
+
+// isContinuation reports whether the gap before next is an accident. The runs of a dashed outline are short, and stay apart.
+func isContinuation(previous, next run) bool {
+	const maxGapCountBesideLongRun, maxGapCountBetweenLongRuns = 4, 10
+	shorter, longer := min(len(previous.sections), len(next.sections)), max(len(previous.sections), len(next.sections))
+	return next.gapCount == 0 || (next.gapCount <= maxGapCountBesideLongRun && longer >= minOutlineSampleCount) ||
+		(next.gapCount <= maxGapCountBetweenLongRuns && shorter >= minOutlineSampleCount)
+}
+
+// splitAtGaps returns the connected pieces of a cycle of sections.
+func splitAtGaps(sections []section) (pieces [][]section, isClosed bool) {
+	runs := listRuns(sections)
+	startsPiece := func(index int) bool { return !isContinuation(runs[(index+len(runs)-1)%len(runs)], runs[index%len(runs)]) }
+	first := 0
+	for first < len(runs) && !startsPiece(first) {
+		first++
+	}
+	for index := first; index < first+len(runs); index++ {
+		if index == first || startsPiece(index) {
+			pieces = append(pieces, nil)
+		}
+		pieces[len(pieces)-1] = append(pieces[len(pieces)-1], runs[index%len(runs)].sections...)
+	}
+	return pieces, first == len(runs)
 }
 
 // convertSections centers a line behind the edges. Lines that touch the outline widen its sections, so it uses a low quantile of the

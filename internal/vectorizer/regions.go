@@ -123,17 +123,17 @@ func selectEvenTones(opened, means, isNearSolid plane.Plane) plane.Plane {
 	return tones
 }
 
-func traceSolids(solids, ink plane.Plane) []curve.Shape {
+func (r regions) traceSolids(ink plane.Plane) []curve.Shape {
+	const minAreaOnGrain = 300 // Smaller ones are part of the grain.
 	var values []float32
-	for index, value := range erodePlane(solids, 1).Values {
+	for index, value := range erodePlane(r.solids, 1).Values {
 		if value > solidInk {
 			values = append(values, ink.Values[index])
 		}
 	}
-	solidLevel := plane.ComputeQuantile(values, 0.6)
-	if len(values) == 0 {
+	if len(values) == 0 || (r.isGrainy && len(values) < minAreaOnGrain) {
 		return nil
 	}
-	options := fillOptions{minArea: 2, fit: curve.FitOptions{Tolerance: 0.4, SmoothingCount: 1.6, CornerCount: 4}}
-	return appendFill(nil, solids, solidLevel/2, solidLevel, options)
+	level := plane.ComputeQuantile(values, 0.6)
+	return appendFill(nil, r.solids, level/2, level, fillOptions{minArea: 2, fit: curve.FitOptions{Tolerance: 0.4, SmoothingCount: 1.6, CornerCount: 4}})
 }

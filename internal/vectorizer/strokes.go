@@ -64,14 +64,15 @@ func (l line) convertToStroke() (result stroke, isVisible bool) {
 	// The pixels blur a thin line, which is therefore narrower and darker than it appears. A faint one stays faint.
 	thinness := min(max(2-mass/(max(contrast, 0.03)*(length+1)), 0)/0.6, 1)
 	contrast *= 1 + 0.25*thinness*min(max(contrast-0.35, 0)/0.25, 1)
-	contrast = max(0.03, min(1-background, contrast))
+	ink := selectShapeInk(background + max(0.03, contrast))
+	contrast = max(0.03, float64(ink)/math.MaxUint8-background)
 	if mass*contrast < minStrokeEnergy {
 		return stroke{}, false
 	}
 	width := (math.Sqrt(length*length+math.Pi*mass/contrast) - length) * 2 / math.Pi // The area is width × length plus the caps.
 	width = min(width, 2.4*radius+0.8)
 	fit := curve.FitOptions{Tolerance: 0.38 + 0.02*width, SmoothingCount: 2 + 0.15*width, CornerCount: 4 + int(width/4)}
-	shape := curve.Shape{Paths: []curve.Path{curve.FitPath(l.points, fit)}, Width: width, Ink: quantizeInk(background + contrast)}
+	shape := curve.Shape{Paths: []curve.Path{curve.FitPath(l.points, fit)}, Width: width, Ink: ink}
 	return stroke{Shape: shape}, true
 }
 

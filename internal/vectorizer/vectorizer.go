@@ -58,7 +58,7 @@ func traceParts(original plane.Plane) (parts sketchParts) {
 	silhouette := findSilhouette(ink)
 	outline, penWidth := traceOutline(ink, silhouette)
 	wide := findRegions(ink, penWidth)
-	parts.outline, parts.fills = convertToStrokes(outline), traceSolids(wide.solids, ink)
+	parts.outline, parts.fills = convertToStrokes(outline), wide.traceSolids(ink)
 	parts.lines = convertToStrokes(traceLines(ink, parts.outline, wide))
 	switch {
 	case wide.isGrainy:

@@ -69,6 +69,21 @@ func TestOutlineIsOneClosedStrokeAndCrossingLinesStayWhole(t *testing.T) {
 	}
 }
 
+func TestOutlineWithAGapOrCutOffByThePhotoIsStillTheOutline(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		shapes        []curve.Shape
+		expectedCount int
+	}{
+		{[]curve.Shape{buildShape(2, 255, 126, 30, 90, 30, 40, 220, 220, 220, 170, 30, 132, 30)}, 1},
+		{[]curve.Shape{buildShape(2, 255, 90, -5, 40, 260), buildShape(2, 255, 170, -5, 220, 260)}, 2},
+	} {
+		layers := vectorizeLayers(t, rasterizeShapes(append(test.shapes, buildShape(2, 255, 130, 60, 130, 150))...))
+		require.Len(t, layers[OutlineLayer], test.expectedCount)
+		require.Len(t, layers[LineLayer], 1)
+	}
+}
+
 func TestTopstitchingStaysDashedUntilShortLinesAreRemoved(t *testing.T) {
 	t.Parallel()
 	const dashCount = 20
@@ -84,14 +99,14 @@ func TestTopstitchingStaysDashedUntilShortLinesAreRemoved(t *testing.T) {
 
 func TestWashAndDarkRegionBecomeFillsInsideAWholeOutline(t *testing.T) {
 	t.Parallel()
-	belt := buildShape(0, 240, 85, 50, 175, 50, 180, 70, 80, 70, 85, 50)
+	belt := buildShape(0, 220, 85, 50, 175, 50, 180, 70, 80, 70, 85, 50)
 	layers := vectorizeLayers(t, rasterizeShapes(buildSkirt(0, 77), belt, buildShape(2, 200, 130, 100, 130, 200), buildSkirt(2, 255)))
 	for _, name := range []string{WashLayer, LineLayer, FillLayer, OutlineLayer} {
 		require.Len(t, layers[name], 1, name)
 	}
 	require.Empty(t, layers[ShadingLayer])
 	require.InDelta(t, 77, layers[WashLayer][0].Ink, 2)
-	require.InDelta(t, 240, layers[FillLayer][0].Ink, 2)
+	require.InDelta(t, 220, layers[FillLayer][0].Ink, 2)
 	wash := rasterizeShapes(layers[WashLayer]...)
 	for index, inside := range rasterizeShapes(buildSkirt(0, 255), buildSkirt(2, 255)) {
 		require.False(t, inside == 0 && wash[index] > 4, "the wash shows outside the outline at pixel %d", index)
