@@ -1484,8 +1484,8 @@ func (x *DrawRequest) GetCorrection() *CorrectionFiles {
 	return nil
 }
 
-// SketchFormat selects a sketch's file. The default is an opaque PNG that is aligned with the photo. Every file is made
-// from the sketch's curves, except a PNG of the model's size at full detail, which has the model's own pixels.
+// SketchFormat selects a sketch's file. The default is an opaque PNG in the photo's frame. Every file is made from the
+// sketch's curves, except an aligned PNG of the model's size at full detail, which has the model's own pixels.
 type SketchFormat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Pixels of the longer side, at most 4,096. 0 selects the photo's, but at least the model's and at most 1,024.
@@ -1502,7 +1502,9 @@ type SketchFormat struct {
 	// Empty selects a4.
 	Page string `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
 	// 0 to 100. Lower values remove longer strokes, but never the outline. Absent selects 100, which removes none.
-	Detail        *uint32 `protobuf:"varint,7,opt,name=detail,proto3,oneof" json:"detail,omitempty"`
+	Detail *uint32 `protobuf:"varint,7,opt,name=detail,proto3,oneof" json:"detail,omitempty"`
+	// Keep the photo's shape, although a style of this studio has proportions of its own. is_model_frame implies it.
+	IsAligned     bool `protobuf:"varint,8,opt,name=is_aligned,json=isAligned,proto3" json:"is_aligned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1584,6 +1586,13 @@ func (x *SketchFormat) GetDetail() uint32 {
 		return *x.Detail
 	}
 	return 0
+}
+
+func (x *SketchFormat) GetIsAligned() bool {
+	if x != nil {
+		return x.IsAligned
+	}
+	return false
 }
 
 type DrawResponse struct {
@@ -1962,7 +1971,7 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x06format\x18\b \x01(\v2\x1a.sketchmix.v1.SketchFormatR\x06format\x12=\n" +
 	"\n" +
 	"correction\x18\x14 \x01(\v2\x1d.sketchmix.v1.CorrectionFilesR\n" +
-	"correction\"\xd9\x01\n" +
+	"correction\"\xf8\x01\n" +
 	"\fSketchFormat\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12$\n" +
 	"\x0eis_model_frame\x18\x02 \x01(\bR\fisModelFrame\x12%\n" +
@@ -1970,7 +1979,9 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x06is_svg\x18\x04 \x01(\bR\x05isSvg\x12\x15\n" +
 	"\x06is_pdf\x18\x05 \x01(\bR\x05isPdf\x12\x12\n" +
 	"\x04page\x18\x06 \x01(\tR\x04page\x12\x1b\n" +
-	"\x06detail\x18\a \x01(\rH\x00R\x06detail\x88\x01\x01B\t\n" +
+	"\x06detail\x18\a \x01(\rH\x00R\x06detail\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"is_aligned\x18\b \x01(\bR\tisAlignedB\t\n" +
 	"\a_detail\"q\n" +
 	"\fDrawResponse\x120\n" +
 	"\bsketches\x18\x01 \x03(\v2\x14.sketchmix.v1.SketchR\bsketches\x12\x1d\n" +

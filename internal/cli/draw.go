@@ -29,7 +29,7 @@ type drawOptions struct {
 	weights                             []string
 	outputDirectory, size, format, page string
 	detail                              uint32
-	isTransparent                       bool
+	isTransparent, isAligned            bool
 	correction                          correctionOptions
 }
 
@@ -69,6 +69,7 @@ func newDrawCommand() *cobra.Command {
 		"`size` of a PDF's page, which also sets a PNG's dpi: a2 to a5, letter, legal, tabloid, or WIDTHxHEIGHT in mm")
 	flags.Uint32Var(&options.detail, "detail", drawing.MaxDetail, "`level` from 0 to 100; a lower one removes the short strokes")
 	flags.BoolVar(&options.isTransparent, "transparent", false, "draw on a transparent background")
+	flags.BoolVar(&options.isAligned, "aligned", false, "keep the photo's shape, although one of this studio's styles has its own proportions")
 	flags.Uint64Var(&options.request.Seed, "seed", 0, "seed of the pen; another seed gives another variation")
 	flags.BoolVar(&options.request.AllowsPreview, "preview", false,
 		"use the latest intermediate generator if the mix has not finished")
@@ -89,7 +90,7 @@ func (o *drawOptions) parseFlags() (err error) {
 	}
 	o.request.Format = &apiv1.SketchFormat{
 		Size: uint32(size), IsModelFrame: o.size == "model", IsTransparent: o.isTransparent,
-		IsSvg: o.format == "svg", IsPdf: o.format == "pdf", Page: o.page, Detail: &o.detail,
+		IsSvg: o.format == "svg", IsPdf: o.format == "pdf", Page: o.page, Detail: &o.detail, IsAligned: o.isAligned,
 	}
 	if err := drawing.CheckFormat(o.request.GetFormat()); err != nil {
 		return err

@@ -98,3 +98,15 @@ func TestRasterizedShapesCoverTheirArea(t *testing.T) {
 		require.InEpsilon(t, test.expectedArea, sumInk(ink), 0.01, name)
 	}
 }
+
+func TestWarpedPathFollowsTheWarpedPoints(t *testing.T) {
+	t.Parallel()
+	mapPoint := func(point Point) Point { return Point{point.X * (1 + 0.3*math.Sin(point.Y/20)), point.Y} }
+	path := buildPolygon(Point{0, 0}, Point{60, 0}, Point{60, 200})
+	warped := Drawing{{Shapes: []Shape{{Paths: []Path{path}, Width: 3}}}}.Warp(mapPoint, 0.1)[0].Shapes[0]
+	require.EqualValues(t, 3, warped.Width)
+	require.True(t, warped.Paths[0].IsClosed())
+	for _, point := range path.Flatten(1).Resample(10) {
+		require.Less(t, computeDistance(mapPoint(point), warped.Paths[0].Flatten(0.01)), 0.15)
+	}
+}

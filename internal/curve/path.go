@@ -54,6 +54,12 @@ func (c *Cubic) computeVelocity(t float64) Point {
 	return c[1].Subtract(c[0]).Scale(3 * u * u).Add(c[2].Subtract(c[1]).Scale(6 * u * t)).Add(c[3].Subtract(c[2]).Scale(3 * t * t))
 }
 
+func (c *Cubic) splitInHalves() (first, second Cubic) {
+	middle, handle := c.computePoint(0.5), c.computeVelocity(0.5).Scale(1.0/6)
+	return Cubic{c[0], c[0].Add(c[1]).Scale(0.5), middle.Subtract(handle), middle},
+		Cubic{middle, middle.Add(handle), c[2].Add(c[3]).Scale(0.5), c[3]}
+}
+
 // Path is a nonempty sequence of segments, each of which starts at the end of the previous one.
 type Path []Cubic
 

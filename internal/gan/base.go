@@ -10,6 +10,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan/fidelity"
 	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/gan/outline"
+	"github.com/sketchmix/sketchmix/internal/gan/proportion"
 	"github.com/sketchmix/sketchmix/internal/gan/record"
 	"github.com/sketchmix/sketchmix/internal/gan/teacher"
 	"github.com/sketchmix/sketchmix/internal/model"
@@ -75,6 +76,8 @@ type baseHeader struct {
 	// SharedDifference compares those pairs with a generator that was trained as a requester's will be.
 	SharedDifference fidelity.Difference `json:"shared_difference,omitzero"`
 	SampleChecksum   uint32              `json:"sample_checksum"`
+	// Proportions is a statistic of the real sketches, so only the studio's own generators get it.
+	Proportions proportion.Parameters `json:"proportions,omitzero"`
 }
 
 func (b *base) listTensors() []model.NamedTensor {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/sketchmix/sketchmix/internal/gan/proportion"
 	"github.com/sketchmix/sketchmix/internal/gan/record"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/retired"
@@ -26,6 +27,8 @@ type member struct {
 	Weight float64 `json:"weight"`
 	// IsTeacher marks a style of the requester.
 	IsTeacher bool `json:"is_teacher,omitempty"`
+	// Proportions is the identity for a partner's style.
+	Proportions proportion.Parameters `json:"proportions,omitzero"`
 }
 
 // generatorHeader determines the tensors of a stored generator.

@@ -127,7 +127,7 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.preparer, p.teacher = trained.Finder, trained.Teacher
+	p.preparer, p.teacher, p.Proportions = trained.Finder, trained.Teacher, trained.Proportions
 	if p.tests, err = p.newTestSet(ctx, trained); err != nil {
 		return err
 	}

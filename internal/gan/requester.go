@@ -43,7 +43,7 @@ func (t *trainer) buildGenerator(
 	result := &apiv1.GeneratorResult{Styles: make([]*apiv1.StyleResult, len(members)), IsConverged: true, CompletedFraction: 1}
 	var finishedCount atomic.Int64
 	err := training.RunParallel(ctx, len(members), func(ctx context.Context, index int) (err error) {
-		if styles.drawers[index], result.Styles[index], err = t.learnStyle(ctx, task, index, getPartner); err != nil {
+		if styles.drawers[index], result.Styles[index], err = t.learnStyle(ctx, task, index, &header.Members[index], getPartner); err != nil {
 			return fmt.Errorf("style %s: %w", members[index].GetLabel(), err)
 		}
 		if count := int(finishedCount.Add(1)); reportProgress != nil && index > 0 && count < len(members) {
@@ -61,9 +61,9 @@ func (t *trainer) buildGenerator(
 	return result, err
 }
 
-// learnStyle returns the drawer and the quality verdict of member index.
+// learnStyle returns the drawer and the quality verdict of member index, and completes its entry in the header.
 func (t *trainer) learnStyle(
-	ctx context.Context, task *apiv1.GeneratorTask, index int, getPartner partnerSource,
+	ctx context.Context, task *apiv1.GeneratorTask, index int, entry *member, getPartner partnerSource,
 ) (drawer, *apiv1.StyleResult, error) {
 	style := task.GetMembers()[index]
 	result := &apiv1.StyleResult{Studio: style.GetStudio(), Style: style.GetStyle()}
@@ -79,5 +79,6 @@ func (t *trainer) learnStyle(
 		}
 	}
 	result.HeldOutError, result.QualityProblem = own.Fit.Error, own.Fit.describeTeacherProblem()
+	entry.Proportions = own.Proportions
 	return own.teacher, result, nil
 }

@@ -143,7 +143,9 @@ func isContinuation(previous, next run) bool {
 // splitAtGaps returns the connected pieces of a cycle of sections.
 func splitAtGaps(sections []section) (pieces [][]section, isClosed bool) {
 	runs := listRuns(sections)
-	startsPiece := func(index int) bool { return !isContinuation(runs[(index+len(runs)-1)%len(runs)], runs[index%len(runs)]) }
+	startsPiece := func(index int) bool {
+		return !isContinuation(runs[(index+len(runs)-1)%len(runs)], runs[index%len(runs)])
+	}
 	first := 0
 	for first < len(runs) && !startsPiece(first) {
 		first++

@@ -13,6 +13,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan/finder"
 	"github.com/sketchmix/sketchmix/internal/gan/groups"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/gan/proportion"
 	"github.com/sketchmix/sketchmix/internal/gan/registration"
 	"github.com/sketchmix/sketchmix/internal/nn"
 	"github.com/sketchmix/sketchmix/internal/training"
@@ -39,6 +40,8 @@ type Result struct {
 	*Teacher
 	// TestPairs are from the hand that the teacher learned. As many as the style could spare were held out from the training.
 	TestPairs *dataset.Pairs
+	// Proportions is how the sketches differ in shape from the photos, whose shapes the teacher draws.
+	Proportions proportion.Parameters
 }
 
 // plan is the amount of work of a run.
@@ -173,7 +176,11 @@ func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Result, err 
 	if err != nil {
 		return nil, err
 	}
-	return &Result{trained, r.testPairs}, nil
+	proportions, err := r.measureProportions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &Result{trained, r.testPairs, proportions}, nil
 }
 
 func (r *run) prepareStep(ctx context.Context) error {

@@ -246,7 +246,7 @@ func (m *mixTracker) drawFiles(ctx context.Context, files [][]byte) (sketches []
 		if err != nil {
 			return err
 		}
-		response, err := agent.Draw(ctx, connect.NewRequest(&apiv1.DrawRequest{Mix: m.id, Photos: files}))
+		response, err := agent.Draw(ctx, connect.NewRequest(&apiv1.DrawRequest{Mix: m.id, Photos: files, Format: &apiv1.SketchFormat{IsAligned: true}}))
 		if err == nil {
 			sketches = response.Msg.GetSketches()
 		}

@@ -18,7 +18,7 @@ func BenchmarkEncodeSketch(b *testing.B) {
 		output := selectFrame(&dataset.Photo{Width: 1, Height: 1}, modelSize, &apiv1.SketchFormat{Size: size})
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			for b.Loop() {
-				require.NoError(b, encodeSketch(&apiv1.Sketch{}, ink, output, nil, nil))
+				require.NoError(b, encodeSketch(&apiv1.Sketch{}, sketchContent{ink: ink}, output, nil))
 			}
 		})
 	}

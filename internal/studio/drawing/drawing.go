@@ -167,7 +167,10 @@ func (j drawJob) drawAsOneTask(items []*drawItem) error {
 func (j drawJob) encodeItem(item *drawItem) (err error) {
 	size, format := j.drawer.GetImageSize(), j.request.GetFormat()
 	item.sketch = &apiv1.Sketch{IsCorrected: item.photo.isCorrected, Warning: j.describePhotoProblem(item.photo)}
-	err = encodeSketch(item.sketch, item.ink, selectFrame(item.photo.Photo, size, format), format, addPhotoDigest(j.metadata, item.photo.Photo))
+	content := sketchContent{ink: item.ink, metadata: addPhotoDigest(j.metadata, item.photo.Photo)}
+	if content.proportions, err = j.selectProportions(j.weights, format); err == nil {
+		err = encodeSketch(item.sketch, content, selectFrame(item.photo.Photo, size, format), format)
+	}
 	if err == nil && j.request.GetReturnsReducedPhotos() {
 		item.sketch.ReducedPhoto, err = EncodePhoto(item.photo.Pixels, size)
 	}

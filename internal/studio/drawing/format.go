@@ -4,6 +4,7 @@ import (
 	"image"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/gan/proportion"
 	"github.com/sketchmix/sketchmix/internal/vectorizer"
 )
 
@@ -47,18 +48,27 @@ type sketchFile struct {
 	metadata      map[string]string
 }
 
-// encodeSketch sets the file of sketch that format selects to the model's ink.
-func encodeSketch(sketch *apiv1.Sketch, ink []uint8, output frame, format *apiv1.SketchFormat, metadata map[string]string) (err error) {
-	file := sketchFile{size: output.getSize(), isTransparent: format.GetIsTransparent(), metadata: metadata}
+// sketchContent is what a sketch shows, and its provenance.
+type sketchContent struct {
+	// ink is the model's square, which is aligned with the photo.
+	ink         []uint8
+	proportions proportion.Parameters
+	metadata    map[string]string
+}
+
+// encodeSketch sets the file of sketch that format selects.
+func encodeSketch(sketch *apiv1.Sketch, content sketchContent, output frame, format *apiv1.SketchFormat) (err error) {
+	file := sketchFile{size: output.getSize(), isTransparent: format.GetIsTransparent(), metadata: content.metadata}
 	minLineLength := getMinLineLength(format, output.modelSize)
-	if !format.GetIsSvg() && !format.GetIsPdf() && output.size == output.modelSize && minLineLength == 0 {
-		sketch.Png, err = addDigestUnlessFailed(file.encodePNG(output.cropInk(ink)))
+	if !format.GetIsSvg() && !format.GetIsPdf() && output.size == output.modelSize && minLineLength == 0 && content.proportions.IsIdentity() {
+		sketch.Png, err = addDigestUnlessFailed(file.encodePNG(output.cropInk(content.ink)))
 		return err
 	}
 	if file.page, err = selectPage(format.GetPage(), file.size); err != nil {
 		return err
 	}
-	switch curves := output.mapCurves(vectorizer.Vectorize(ink, output.modelSize, minLineLength)); {
+	curves := output.mapCurves(output.applyProportions(vectorizer.Vectorize(content.ink, output.modelSize, minLineLength), content.proportions))
+	switch {
 	case format.GetIsSvg():
 		sketch.Svg = AddDigest(file.encodeSVG(curves))
 	case format.GetIsPdf():

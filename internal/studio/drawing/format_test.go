@@ -50,7 +50,7 @@ func buildGarmentInk() []uint8 {
 
 func encodeFile(t *testing.T, ink []uint8, output frame, format *apiv1.SketchFormat, metadata map[string]string) []byte {
 	var sketch apiv1.Sketch
-	require.NoError(t, encodeSketch(&sketch, ink, output, format, metadata))
+	require.NoError(t, encodeSketch(&sketch, sketchContent{ink: ink, metadata: metadata}, output, format))
 	return getFile(&sketch)
 }
 

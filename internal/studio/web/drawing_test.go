@@ -98,7 +98,8 @@ func drawPhotos(t *testing.T, page *browsertest.Page, host *testStudio) {
 	// The test model draws too little for the detail to show, so this watches the requests.
 	browsertest.Evaluate[int](page, `((send) => (fetch = (url, init) => (bodies.push(init?.body), send(url, init)), window.bodies = [], 0))(fetch)`)
 	page.TypeInto("[name=detail]", kb.Home)
-	page.WaitUntil(fmt.Sprintf(`bodies.some((body) => String(body).includes('"size":%d,"detail":0'))`, tileSize))
+	page.Click("label", "proportions")
+	page.WaitUntil(fmt.Sprintf(`bodies.some((body) => String(body).includes('"size":%d,"detail":0,"isAligned":true'))`, tileSize))
 	browsertest.Evaluate[string](page, `(document.querySelector("[name=format]").value = "pdf", document.querySelector("[name=page]").value = "a3")`)
 	page.Click(".tile .download", "")
 	expected = drawExpected("lagos", 1, &apiv1.SketchFormat{Size: downloadSize, IsPdf: true, Page: "a3", Detail: new(uint32(0))})[0].GetPdf()

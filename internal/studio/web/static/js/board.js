@@ -57,12 +57,14 @@ function describeRefusedFiles(names) {
 }
 
 /** Keeps the download settings in the browser. */
-function bindDownloadSettings({ format, isTransparent, page, detail }) {
-  const stored = JSON.parse(localStorage.getItem(DOWNLOAD_SETTINGS_KEY));
-  if (stored) [format.value, isTransparent.checked, page.value = page.value, detail.value = detail.value] = stored;
+function bindDownloadSettings({ format, isTransparent, page, detail, isAligned }) {
+  const controls = [format, isTransparent, page, detail, isAligned];
+  const getProperty = (control) => (control.type === "checkbox" ? "checked" : "value");
+  const stored = JSON.parse(localStorage.getItem(DOWNLOAD_SETTINGS_KEY)) ?? [];
+  stored.forEach((value, index) => (controls[index][getProperty(controls[index])] = value));
   const storeSettings = () =>
-    localStorage.setItem(DOWNLOAD_SETTINGS_KEY, JSON.stringify([format.value, isTransparent.checked, page.value, detail.value]));
-  for (const control of [format, isTransparent, page, detail]) control.addEventListener("change", storeSettings);
+    localStorage.setItem(DOWNLOAD_SETTINGS_KEY, JSON.stringify(controls.map((control) => control[getProperty(control)])));
+  for (const control of controls) control.addEventListener("change", storeSettings);
 }
 
 async function waitForUploads() {
@@ -84,7 +86,7 @@ export function createBoard(container, signal) {
   const getSettings = () =>
     ({ ...panel.getSettings(), weights: panel.getSettings().weights.filter((style) => isDrawable(mix, style)) });
   const canDraw = () => getSettings().weights.some((style) => style.weight > 0);
-  const getTileFormat = () => ({ size: TILE_SIZE, detail: Number(board.detail.value) });
+  const getTileFormat = () => ({ size: TILE_SIZE, detail: Number(board.detail.value), isAligned: board.isAligned.checked });
   const getDrawingKey = () =>
     JSON.stringify([getSettings(), getTileFormat(), mix.hasGenerator || mix.completedFraction, getWorkspace().correctionsVersion]);
   const listPhotos = () => (listOwnPhotos().length ? listOwnPhotos() : samplePhotos);
@@ -180,7 +182,7 @@ export function createBoard(container, signal) {
   }
 
   bindDownloadSettings(board);
-  board.detail.addEventListener("input", refreshBoard);
+  for (const control of [board.detail, board.isAligned]) control.addEventListener("input", refreshBoard);
   handleDrops(board.element, signal, addFiles);
   workspaceEvents.addEventListener("change", refreshBoard, { signal });
   board.add.addEventListener("click", () => board.files.click());

@@ -1,0 +1,49 @@
+package drawing
+
+import (
+	"image"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/gan/proportion"
+)
+
+func TestProportionsChangeTheShapeButNotThePenOrTheFrame(t *testing.T) {
+	t.Parallel()
+	output := selectFrame(&dataset.Photo{Width: 1, Height: 1}, formatModelSize, nil)
+	for widthFactor, expected := range map[float64]image.Point{0.75: {60, 110}, 1.49: {116, 108}} {
+		var sketch apiv1.Sketch
+		content := sketchContent{ink: buildGarmentInk(), proportions: proportion.Parameters{math.Log(widthFactor)}}
+		require.NoError(t, encodeSketch(&sketch, content, output, nil))
+		ink := plane.DecodeBytes(decodeGray(t, sketch.GetPng()).Pix, formatModelSize)[0].Invert().SelectAbove(0.6)
+		bounds := ink.FindBounds()
+		require.InDelta(t, expected.X, bounds.Dx(), 2)
+		require.InDelta(t, expected.Y, bounds.Dy(), 2)
+		require.Positive(t, bounds.Min.X)
+		require.Equal(t, 2, slices.Index(ink.GetRow(110)[bounds.Min.X:], 0))
+	}
+}
+
+type proportionedDrawer struct{ copyingDrawer }
+
+func (proportionedDrawer) BlendProportions(map[string]float64) (proportion.Parameters, error) {
+	return proportion.Parameters{-0.3}, nil
+}
+
+func TestOnlyUnalignedFormatsHaveProportions(t *testing.T) {
+	t.Parallel()
+	photo := encodeRectanglePhoto(t, image.Rect(0, 0, 32, 32), image.Rect(4, 4, 28, 28))
+	info := &apiv1.GeneratorInfo{Styles: []*apiv1.GeneratorStyle{{Studio: "a", Weight: 1}}}
+	generator := NewGenerator(proportionedDrawer{copyingDrawer{testImageSize}}, nil, info)
+	for format, isAligned := range map[*apiv1.SketchFormat]bool{nil: false, {IsAligned: true}: true, {IsModelFrame: true}: true} {
+		sketches, err := generator.DrawSketches(t.Context(), &apiv1.DrawRequest{Photos: [][]byte{photo}, Format: format}, PhotoSource{})
+		require.NoError(t, err)
+		require.Equal(t, isAligned, slices.Equal(drawCopy(t, testImageSize, photo, nil).GetPng(), sketches[0].GetPng()), format)
+	}
+}
