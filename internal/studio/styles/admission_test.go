@@ -132,3 +132,13 @@ func TestOnlyTheImportsThatAMixNeedsAreAwaited(t *testing.T) {
 		})
 	}
 }
+
+func TestAdditionDuringTheFirstImportGivesNoEmptyRevision(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.beforeWork.Store(new(func() { f.writeDirectory(".", "", "late") }))
+		f.restartLibrary()
+		require.Equal(t, pairCount+smallPairCount, f.ListStyles()[0].PairCount)
+		f.stopLibrary()
+		require.NotContains(t, f.logOutput.String(), "0 distinct sketches")
+	})
+}

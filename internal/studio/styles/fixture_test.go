@@ -1,16 +1,19 @@
 package styles
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,6 +53,9 @@ type fixture struct {
 	isOffline       bool
 	// modelSize, if set, replaces smallSize as the image size of the first model.
 	modelSize int
+	logOutput bytes.Buffer
+	// beforeWork, if set, runs once, before the next work in a slot.
+	beforeWork atomic.Pointer[func()]
 
 	stateMutex sync.Mutex // guards the fields below
 	events     []string
@@ -182,6 +188,9 @@ func (f *fixture) restartLibrary() {
 			if resumed != nil && lifecycle.WaitForTrigger(ctx, resumed) != nil {
 				return ctx.Err()
 			}
+			if hook := f.beforeWork.Swap(nil); hook != nil {
+				(*hook)()
+			}
 			return work(ctx)
 		},
 		ReportEvent: func(kind, message string) {
@@ -190,7 +199,7 @@ func (f *fixture) restartLibrary() {
 			f.events = append(f.events, kind+" "+message)
 		},
 		OnStyleEnded: func(string) error { return nil },
-		OnChange:     func() {}, Group: f.group, Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
+		OnChange:     func() {}, Group: f.group, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(f.t.Output(), &f.logOutput), nil)),
 	}
 	for index, name := range []string{smallModel, largeModel} {
 		config.Models = append(config.Models, training.Model{

@@ -51,7 +51,7 @@ func (i importer) reconcileImport(next *view, target *style) {
 	}
 	switch {
 	case target.snapshot == nil || !target.importing.canStart() || next.finishedScanCount < target.decodedScanNumber:
-	case target.hasUndecodedFile && (target.decodedScanNumber == 0 || target.awaitsOtherStyle):
+	case target.hasUndecodedFile && (target.decodedScanNumber == 0 || target.awaitsOtherStyle || target.snapshot.GetPairCount() == 0):
 		// Decoding and importing alternate, so that continuous additions do not postpone the import.
 		i.startDecoding(target)
 	case target.awaitsOtherStyle || target.isInvalid:
