@@ -11,8 +11,7 @@ was exempt. The event comes from the `pause_reason`, which a mix of feature leve
 **Fix.** Before it pins a requester's first key, the agent records that requester's live mixes without a key in `mix-decisions.json`, and they continue. The record is no approval.
 A mix without a key that the agent learns later still waits. At feature level 1 that is now a problem after a minute, and `studio approve` names the missing key.
 
-**Limit.** If 178d49d has pinned the key, nothing records which came first, so the mix needs that approval. The `pause_reason` and the mix's explanation still speak of a changed key.
-This is the known issue load5/05, with the expected failure `TestKnownBugFirstKeyThatAReleasePinnedCountsAsAChange`.
+**Limit.** If 178d49d has pinned the key, nothing records which came first, so the mix needs that approval. The mix's explanation, `studio mixes` and the page say that it has no key.
 
 **Cost.** One optional field, and one durable write per requester that has such a mix.
 
