@@ -13,36 +13,64 @@ type Hatch struct {
 	values []float32
 	// phases holds each value's position across the lines, from 0 to size - 1.
 	phases []int
-	size   int
+	// waves holds the cosine and the sine, by phase, of each harmonic from 0 to the highest that the pixels resolve.
+	waves [][]float32
 }
 
-// StraightenLines replaces each value of the plane with the mean along its line. Without that, training breaks the lines into dashes.
+// StraightenLines replaces the plane with the nearest sum of its harmonics. Without that, training breaks the lines into dashes,
+// and gives each line another profile if the period is not a whole number of pixels.
 func (h Hatch) StraightenLines() {
-	sums, counts := make([]float32, h.size), make([]float32, h.size)
+	size := len(h.waves[0])
+	sums, counts, profile := make([]float32, size), make([]float32, size), make([]float32, size)
 	for i, phase := range h.phases {
 		sums[phase] += h.values[i]
 		counts[phase]++
 	}
-	for i, phase := range h.phases {
-		h.values[i] = sums[phase] / counts[phase]
+	for _, wave := range h.waves {
+		var squareSum float32
+		for phase, value := range wave {
+			squareSum += counts[phase] * value * value
+		}
+		if squareSum > 1 { // The sine of frequency 0 and that of the highest one are 0 at every pixel.
+			nn.AddScaledValues(profile, wave, nn.ComputeDotProduct(sums, wave)/squareSum)
+		}
 	}
+	for i, phase := range h.phases {
+		h.values[i] = profile[phase]
+	}
+}
+
+func (s *Spectrum) newHatch(values []float32, harmonicCount int) Hatch {
+	hatch := Hatch{values: values, phases: make([]int, len(values))}
+	for harmonic := range harmonicCount + 1 {
+		cosines, sines := make([]float32, s.size), make([]float32, s.size)
+		for phase := range s.size {
+			sine, cosine := math.Sincos(2 * math.Pi * float64(harmonic*phase) / float64(s.size))
+			cosines[phase], sines[phase] = float32(cosine), float32(sine)
+		}
+		hatch.waves = append(hatch.waves, cosines, sines)
+	}
+	return hatch
 }
 
 // SamplePlanes sets a generator's noise planes to strokes of this spectrum. Each hatch gets a plane of its own, because the
 // generator must be able to draw it without the others. The remaining planes get noise of the other frequencies.
-// After two hatches the last plane is one of frequency 0 instead, because noise would turn a cross-hatch into specks.
+// After two hatches, or one with most of the variance, they are flat instead, because noise would put specks between the lines.
 func (s *Spectrum) SamplePlanes(planes *nn.Parameter, random *rand.Rand) (hatches []Hatch) {
 	// A hatch's frequency has 7% or more of the remaining variance, and the strongest one of stipple about 1%.
 	const minHatchShare, noiseDeviation = 0.04, 0.3
 	variances, transform := s.ComputeVariances(), nn.NewHartley(s.size)
 	variances[0] = 0
+	initialTotal := sumValues(variances)
 	for values := range slices.Chunk(planes.Values, len(variances)) {
 		peak, total := s.findFundamental(variances), sumValues(variances)
-		if len(hatches) == planeCount-1 {
+		isHatch := 2*slices.Max(variances) >= minHatchShare*total
+		if len(hatches) == planeCount-1 || !isHatch && total < initialTotal/2 {
 			clear(values)
-			return append(hatches, Hatch{values: values, phases: make([]int, len(values)), size: s.size})
+			hatches = append(hatches, s.newHatch(values, 0))
+			continue
 		}
-		if 2*slices.Max(variances) >= minHatchShare*total {
+		if isHatch {
 			hatches = append(hatches, s.extractHatch(values, variances, peak))
 			continue
 		}
@@ -76,15 +104,12 @@ func (s *Spectrum) extractHatch(values, variances []float32, peak int) Hatch {
 	const maxDistance = 1.5 // in cycles per plane
 	peakX, peakY := s.getCycles(peak)
 	getHarmonic := func(order int) int { return order*(peak/s.size)%s.size*s.size + order*peak%s.size }
-	profile := make([]float32, s.size)
-	for harmonic := 1; float64(2*harmonic)*max(math.Abs(peakX), math.Abs(peakY)) <= float64(s.size); harmonic++ {
-		variance := variances[getHarmonic(harmonic)]
-		amplitude := math.Sqrt(float64(2 * variance / variances[peak]))
-		for phase := range profile {
-			profile[phase] += float32(amplitude * math.Cos(2*math.Pi*float64(harmonic*phase)/float64(s.size)))
-		}
+	harmonicCount := s.size / 2 / max(int(max(math.Abs(peakX), math.Abs(peakY))), 1)
+	hatch, profile := s.newHatch(values, harmonicCount), make([]float32, s.size)
+	for harmonic := 1; harmonic <= harmonicCount; harmonic++ {
+		amplitude := math.Sqrt(float64(2 * variances[getHarmonic(harmonic)] / variances[peak]))
+		nn.AddScaledValues(profile, hatch.waves[2*harmonic], float32(amplitude))
 	}
-	hatch := Hatch{values: values, phases: make([]int, len(values)), size: s.size}
 	for i := range values {
 		hatch.phases[i] = (i%s.size*(peak%s.size) + i/s.size*(peak/s.size)) % s.size
 		values[i] = profile[hatch.phases[i]]

@@ -32,8 +32,8 @@ func TestHatchGetsAPlaneOfThinStraightLines(t *testing.T) {
 	random, planes := rand.New(rand.NewPCG(1, 1)), nn.NewParameter("planes", nn.NewShape(planeCount, testPlaneSize, testPlaneSize, 1))
 	spectrum, _ := trainTestSpectrum(random, func(x, y, phase int) bool { return (x+7*y+phase)%8 == 0 })
 	hatches := spectrum.SamplePlanes(planes, random)
-	require.Len(t, hatches, 1)
 	values := planes.Values[:testPlaneSize*testPlaneSize]
+	require.Zero(t, slices.Max(planes.Values[len(values):]), "a hatch has no noise")
 	values[0] = 0 // A gap in a line
 	hatches[0].StraightenLines()
 	threshold := slices.Max(values) / 2
@@ -47,6 +47,19 @@ func TestHatchGetsAPlaneOfThinStraightLines(t *testing.T) {
 
 	spectrum, _ = trainTestSpectrum(random, func(_, _, _ int) bool { return random.IntN(8) == 0 })
 	require.Empty(t, spectrum.SamplePlanes(planes, random), "stipple is no hatch")
+}
+
+func TestLinesOfAFractionalPeriodStayAlike(t *testing.T) {
+	const cycleCount = 5
+	spectrum, values := NewSpectrum(48), make([]float32, 48*48)
+	variances := spectrum.ComputeVariances()
+	variances[cycleCount*48] = 1
+	hatch := spectrum.extractHatch(values, variances, cycleCount*48)
+	for index := range values[:48] {
+		values[index]++ // One of the lines is darker.
+	}
+	hatch.StraightenLines()
+	require.InDelta(t, values[0], values[19*48], 0.05)
 }
 
 func TestMissingRandomStrokesAreAPatternLoss(t *testing.T) {
