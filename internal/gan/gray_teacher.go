@@ -35,9 +35,9 @@ func (p *pretraining) samplePairs(maxCount int) *dataset.Pairs {
 	return p.pairs.SelectPairs(indexes)
 }
 
-// prepareRealPairs returns the pairs of one hand of sampled, with the photos registered and prepared.
-func (p *pretraining) prepareRealPairs(ctx context.Context, sampled *dataset.Pairs) (*sampleSet, error) {
-	pairs := teacher.AlignPairs(groups.SelectOneHand(sampled))
+// prepareRealPairs returns selected with the photos registered and prepared.
+func (p *pretraining) prepareRealPairs(ctx context.Context, selected *dataset.Pairs) (*sampleSet, error) {
+	pairs := teacher.AlignPairs(selected)
 	reals, source, seed := p.newSampleSet(pairs.GetCount(), p.ImageSize), newPhotoSource(pairs, p.preparer), p.random.Uint64()
 	return reals, training.RunParallel(ctx, pairs.GetCount(), func(ctx context.Context, index int) error {
 		copy(reals.getPhoto(index), source.preparePhoto(pairs.GetPhoto(index), rand.New(rand.NewPCG(seed, uint64(index)))))
@@ -66,23 +66,47 @@ func (l *exteriorLoss) addLoss(tape *nn.Tape, sketches *nn.Tensor, reals batch) 
 	l.meanError += meanRate * (tape.AddSquaredError(residuals, nil, maxWeight*exactness*exactness) - l.meanError)
 }
 
-// trainGrayTeacher trains a generator on the real pairs, against a critic that is then discarded.
+// trainGrayTeacher trains the teacher on the style's largest group of sketches, or on all groups if the photos determine them.
 func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
-	const criticRate, reportInterval = 0.008, 512
 	// A teacher that continues from another one already has the features of the photos.
 	const updateDivisor, childDivisor = 6, 12
-	generator, stepCount, teacherRate := network.NewGenerator(p.Teacher, p.PlaneSize), p.TeacherStepCount, float32(0.012)
+	stepCount := p.TeacherStepCount
+	if p.isUpdate {
+		stepCount /= updateDivisor
+	} else if p.start != nil {
+		stepCount /= childDivisor
+	}
+	sampled := p.samplePairs(min(p.MaxPairCount, max(stepCount, minPairCount)))
+	oneHand, progress := groups.SelectOneHand(sampled), [2]float64{0, teacherShare}
+	if p.HasDeposits && oneHand.GetCount() < sampled.GetCount() { // The groups may be one hand's rule, such as a fill for dark garments.
+		err := p.fitGrayTeacher(ctx, sampled, stepCount, [2]float64{0, teacherShare / 2})
+		if err != nil || groups.ReproducesGroups(sampled, p.drawWithTeacher) {
+			return err
+		}
+		progress[0] = teacherShare / 2
+	}
+	if err := p.fitGrayTeacher(ctx, oneHand, stepCount, progress); err != nil {
+		return err
+	}
+	p.Fit.OtherHandShare = groups.MeasureOtherHandShare(sampled, p.drawWithTeacher)
+	return nil
+}
+
+// fitGrayTeacher trains a generator on real pairs, against a critic that is then discarded. It reports the fractions of progress
+// from the first to the second.
+func (p *pretraining) fitGrayTeacher(ctx context.Context, selected *dataset.Pairs, stepCount int, progress [2]float64) error {
+	const criticRate, reportInterval = 0.008, 512
+	generator, teacherRate := network.NewGenerator(p.Teacher, p.PlaneSize), float32(0.012)
 	generator.Initialize(p.random)
 	if p.start != nil {
 		copyParameters(generator.ListParameters(), p.start.teacher.ListParameters())
-		if stepCount /= updateDivisor; !p.isUpdate {
+		if !p.isUpdate {
 			generator.ResetStyle(p.random)
-			stepCount, teacherRate = p.TeacherStepCount/childDivisor, generatorRate
+			teacherRate = generatorRate
 		}
 	}
 	p.preparer, p.teacher = grayPreparer{}, generator
-	sampled := p.samplePairs(min(p.MaxPairCount, max(stepCount, minPairCount)))
-	reals, err := p.prepareRealPairs(ctx, sampled)
+	reals, err := p.prepareRealPairs(ctx, selected)
 	if err != nil {
 		return err
 	}
@@ -98,7 +122,7 @@ func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
 	}
 	err = p.runSteps(ctx, 0, stepCount, func(step int) {
 		if step%reportInterval == 0 {
-			p.reportProgress(&apiv1.PretrainProgress{CompletedFraction: teacherShare * float64(step) / float64(stepCount)})
+			p.reportProgress(&apiv1.PretrainProgress{CompletedFraction: progress[0] + (progress[1]-progress[0])*float64(step)/float64(stepCount)})
 		}
 		pairs, rateFactor := reals.sampleBatch(p.tape, teacherBatchSize, p.CropSize, p.random), computeRateFactor(step, stepCount)
 		goal := objective{pairs.photos, p.filters.EmbedSketches(p.tape, pairs.sketches), trainer.meanDistance, critic, 1}
@@ -108,7 +132,6 @@ func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
 	})
 	if err == nil {
 		p.Fit = p.measureTeacherFit(generator, reals, reals.countHeldOut())
-		p.Fit.OtherHandShare = groups.MeasureOtherHandShare(sampled, p.drawWithTeacher)
 	}
 	return err
 }
