@@ -46,6 +46,8 @@ type Config struct {
 	DiscriminatorBatchSize, GeneratorBatchSize, CropSize int
 	// The teacher of a gray model trains on at most MaxPairCount pairs. Every teacher then draws SampleCount photos.
 	MaxPairCount, SampleCount int
+	// KeptSampleCount, unless it is 0, limits the samples in a base. After the deposit, they only supply the crops of partners' generators.
+	KeptSampleCount int
 	// TeacherStepCount of 0 selects the default of package teacher.
 	TeacherStepCount int
 	// CriticRunCount is the number of generators, of GeneratorStepCount steps each, against which a style's critic is pretrained.
@@ -106,7 +108,7 @@ func listDepositConfigs() []*Config {
 		config.Name, config.HasDeposits = strings.Replace(config.Name, "-v2", "-v3", 1), true
 		if config.isColor() { // The gray models see whole images.
 			config.Discriminator.ChannelCount += layout.PlaneCount
-			config.Discriminator.HasLayout = true
+			config.Discriminator.HasLayout, config.KeptSampleCount = true, config.SampleCount*3/8
 			// The noise planes have the period of a teacher's tile, so they hold its hatches exactly.
 			config.PlaneSize, config.CropSize, config.GeneratorBatchSize = 48, 48, 2
 		}

@@ -1,6 +1,7 @@
 package gan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -58,6 +59,7 @@ func (c *Config) Pretrain(
 	if err := chainStages(trainTeacher, p.drawSamples, trainDiscriminator)(ctx); err != nil {
 		return nil, err
 	}
+	p.samples.truncateSamples(cmp.Or(c.KeptSampleCount, c.SampleCount))
 	encoded, err := p.encodeBase()
 	if err != nil {
 		return nil, err

@@ -31,6 +31,11 @@ func (c *Config) newSampleSet(count, size int) *sampleSet {
 
 func (s *sampleSet) getCount() int { return len(s.sketches) / (s.size * s.size) }
 
+func (s *sampleSet) truncateSamples(maxCount int) {
+	pixelCount := min(maxCount, s.getCount()) * s.size * s.size
+	s.photos, s.sketches = s.photos[:pixelCount*s.channelCount], s.sketches[:pixelCount]
+}
+
 func (s *sampleSet) countHeldOut() int { return min(max(s.getCount()/heldOutDivisor, 2), 32) }
 
 func (s *sampleSet) getPhoto(index int) []uint8 {

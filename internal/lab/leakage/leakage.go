@@ -87,6 +87,8 @@ func Measure(ctx context.Context, config *gan.Config, pairs *dataset.Pairs, opti
 		return fmt.Errorf("pair count is %d; expected from %d, twice the logo count, to %d, the size of the data set",
 			options.PairCount, 2*options.LogoCount, pairs.GetCount())
 	}
+	config = new(*config)
+	config.KeptSampleCount = 0 // The observed deposits train on all samples, as a real one does.
 	e := &experiment{Options: options, config: config, results: results}
 	random := e.newRandom(0)
 	indices := random.Perm(pairs.GetCount())[:options.PairCount]
