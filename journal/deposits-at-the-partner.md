@@ -26,6 +26,8 @@ homes, and pairs that change. These choices were reasoned, and the rejected opti
   refuses standing deposits until the invitation is used or expires.
 - On real processes, a deposit of 2,000 pairs outlived a deleted pair by several seconds, because only uploads consulted the file watcher. It is
   now polled four times a second while a deposit exists, and the deposit was gone within the trial's first second.
+- After a studio joined again, the catalogue still had its old key for a moment, and partners wrapped for the lost home again. The end of a
+  studio's key now also ends its published one.
 
 ## Open
 

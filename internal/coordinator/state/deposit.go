@@ -106,7 +106,8 @@ func (t *transaction) deleteAllDeposits(owner *studio) {
 	t.deleteDeposits(owner, func(*depositRecord) bool { return true })
 }
 
-// endDepositAccess follows the end of a studio's key. It deletes the studio's deposits, and the keys that are wrapped for it.
+// endDepositAccess follows the end of a studio's key. It deletes the studio's deposits, the keys that are wrapped for it, and its
+// published head_key, for which partners would otherwise wrap them again after its next join.
 func (t *transaction) endDepositAccess(ended *studio) {
 	t.deleteAllDeposits(ended)
 	if !ended.isEnrolled() { // Only an enrolled studio has keys.
@@ -118,6 +119,7 @@ func (t *transaction) endDepositAccess(ended *studio) {
 		}
 	}
 	if t.HasLevel4() {
+		t.deleteHeadKey(ended)
 		resetTimers(ended.liveMixes)
 	}
 }

@@ -78,6 +78,17 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 	return nil
 }
 
+func (t *transaction) deleteHeadKey(owner *studio) {
+	profileKey := newKey(profilePrefix).addName(owner.Studio.Id)
+	profile, err := readRecord[apiv1.StudioProfile](t.batch, profileKey)
+	if t.recordError(err); hasOnlyHeadKey(profile) {
+		t.batch.Delete(profileKey)
+	} else if len(profile.GetHeadKey()) > 0 {
+		profile.HeadKey = nil
+		t.writeRecord(profileKey, profile)
+	}
+}
+
 func hasOnlyHeadKey(profile *apiv1.StudioProfile) bool {
 	return len(profile.GetHeadKey()) > 0 && proto.Equal(profile, &apiv1.StudioProfile{HeadKey: profile.HeadKey})
 }
