@@ -71,9 +71,6 @@ func (s *Server) RemoveNode(
 		return nil, encodeError(fmt.Errorf("node %q would exit before it could confirm its own removal", name))
 	}
 	return s.changeMembership(ctx, request, name, func() error {
-		if !slices.ContainsFunc(s.listMembers(), func(member *apiv1.NodeAddress) bool { return member.GetName() == name }) {
-			return nil // a repeated request
-		}
 		return s.config.Node.RemoveMember(ctx, name, request.Msg.GetBaseMembershipIndex())
 	})
 }

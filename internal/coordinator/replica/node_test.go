@@ -231,7 +231,7 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 	cluster.requireKeyCount(3, added)
 
 	leader, followers = cluster.findRoles()
-	require.ErrorContains(t, added.RemoveMember(cluster.ctx, "node-9", 0), "not a member")
+	require.NoError(t, added.RemoveMember(cluster.ctx, "node-9", 0), "a repeated removal finds no member")
 	require.NoError(t, followers[0].RemoveMember(cluster.ctx, leader.peer.Name, 0))
 	require.ErrorIs(t, cluster.waitForExit(leader), ErrRemoved)
 

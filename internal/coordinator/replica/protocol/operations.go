@@ -77,10 +77,9 @@ func (c *Core) AddMember(request *Request, peer Peer, baseIndex uint64) {
 }
 
 // RemoveMember removes the named member, unless the remaining voters would lack a healthy majority. The leader repeats
-// that check. baseIndex is as for AddMember.
+// that check. An absent member is no error, because a hedged call can arrive twice. baseIndex is as for AddMember.
 func (c *Core) RemoveMember(request *Request, name string, baseIndex uint64) {
 	baseIndex = cmp.Or(baseIndex, c.latestMembership.Position.Index)
-	_, wasMember := c.latestMembership.FindByName(name)
 	decisionTick, isRequested := c.tick+healthTicks, false
 	isHealthy := func(other Member) bool { return c.isHealthy(other.Name) }
 	isKeepingUp := func(other Member) bool {
@@ -89,8 +88,6 @@ func (c *Core) RemoveMember(request *Request, name string, baseIndex uint64) {
 	c.startOperation(request, func() (*Message, error) {
 		member, isMember := c.latestMembership.FindByName(name)
 		switch {
-		case !wasMember:
-			return nil, fmt.Errorf("%q is not a member of the cluster", name)
 		case !isMember:
 			return nil, nil
 		case member.IsLeaving:
