@@ -119,19 +119,26 @@ func (c *canvas) coverSegment(start, end Point, width float64) {
 	}
 	reach, step := width/2+0.5, end.Subtract(start)
 	inverseSquaredLength, inverseHeight, maxCoverage := 1/max(step.Dot(step), 1e-12), 1/max(step.Y, 1e-12), min(width, 1)
+	innerRadius := reach - maxCoverage
+	// The segment covers no pixel farther than this from its line in a row.
+	bandReach := reach * (step.GetLength() + 1e-6) * inverseHeight
 	for y := max(0, int(start.Y-reach+0.5)); y < min(c.ink.Rect.Dy(), int(end.Y+reach+0.5)); y++ {
 		// Only the part of the segment within reach of the row can cover it.
 		offsetY := float64(y) + 0.5 - start.Y
 		first, second := step.X*clampUnit((offsetY-reach)*inverseHeight), step.X*clampUnit((offsetY+reach)*inverseHeight)
-		left, right := int(start.X+min(first, second)-reach+0.5), int(start.X+max(first, second)+reach+0.5)
+		crossing := step.X * offsetY * inverseHeight
+		left := int(start.X + max(min(first, second)-reach, crossing-bandReach) + 0.5)
+		right := int(start.X + min(max(first, second)+reach, crossing+bandReach) + 0.5)
 		for x := max(0, left); x < min(c.ink.Rect.Dx(), right); x++ {
 			index, offset := y*c.ink.Stride+x, Point{float64(x) + 0.5 - start.X, offsetY}
 			if c.coverage[index] == math.MaxUint8 {
 				continue
 			}
-			coverage := reach - offset.Subtract(step.Scale(clampUnit(offset.Dot(step)*inverseSquaredLength))).GetLength()
-			if coverage > maxCoverage {
-				coverage = maxCoverage
+			coverage, offset := maxCoverage, offset.Subtract(step.Scale(clampUnit(offset.Dot(step)*inverseSquaredLength)))
+			if squaredDistance := offset.Dot(offset); squaredDistance >= reach*reach {
+				continue
+			} else if squaredDistance > innerRadius*innerRadius {
+				coverage = reach - math.Sqrt(squaredDistance)
 			}
 			if level := int(math.MaxUint8*coverage + 0.5); level > int(c.coverage[index]) {
 				if c.coverage[index] == 0 {

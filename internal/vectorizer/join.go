@@ -83,7 +83,8 @@ func (t *lineTracer) computeJoinCost(first, second *branchEnd) (cost float64, is
 	mismatch := math.Abs(first.logWeight - second.logWeight)
 	cost = 1 - alignment + 0.5*mismatch - 0.25*min(first.logWeight, second.logWeight)
 	if isJunction {
-		return cost, alignment > -0.3 && mismatch < 0.9
+		// Two long branches are rather a corner than one of them continues in a short mark.
+		return cost - 0.08*min(float64(min(len(first.points), len(second.points)))/gridScale, 10), alignment > -0.3 && mismatch < 0.9
 	}
 	return cost + 1 + 0.1*distance, alignment > 0.87 && mismatch < 0.9 && distance <= maxGap && !t.areDashes(first, second)
 }

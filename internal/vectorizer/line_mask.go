@@ -46,7 +46,7 @@ func segmentLines(contrast plane.Plane, minContrast float32) (mask bitmap, index
 	for y := range smooth.Height {
 		for cellX, peak := range peaks.GetRow(y / gridScale) {
 			for index := y*width + gridScale*cellX; peak > minContrast && index < y*width+gridScale*(cellX+1); index++ {
-				if value := values[index]; value > 0.5*peak && (value >= min(0.7, 0.94*peak) || !isValley(values, index, width, peak)) {
+				if value := values[index]; value > minRidgeShare*peak && isLinePixel(values, index, width, peak) {
 					mask.pixels[index], indexes = 1, append(indexes, int32(index))
 				}
 			}
@@ -70,17 +70,25 @@ func computeCellMaxima(grid plane.Plane) plane.Plane {
 	return result
 }
 
-// isValley tests the eigenvalues of the Hessian matrix, relative to the local peak.
-func isValley(values []float32, index, width int, peak float32) bool {
+// minRidgeShare is the least share of the local peak that a line has between two darker crossings.
+const minRidgeShare = 0.3
+
+// isLinePixel accepts the pixels above half of peak that lie in no valley, and lighter ones on a ridge. It compares the eigenvalues
+// of the Hessian matrix with peak.
+func isLinePixel(values []float32, index, width int, peak float32) bool {
 	const unit = gridScale * gridScale / 4.0
-	secondX := unit * (values[index-2] + values[index+2] - 2*values[index])
-	secondY := unit * (values[index-2*width] + values[index+2*width] - 2*values[index])
-	mean := (secondX + secondY) / 2
-	if mean <= 0.03*peak {
-		return false
+	value := values[index]
+	if value >= max(0.5*peak, min(0.7, 0.94*peak)) {
+		return true
 	}
+	secondX := unit * (values[index-2] + values[index+2] - 2*value)
+	secondY := unit * (values[index-2*width] + values[index+2*width] - 2*value)
 	mixed := unit * (values[index-width-1] + values[index+width+1] - values[index-width+1] - values[index+width-1])
-	return mean+float32(math.Sqrt(float64((secondX-mean)*(secondX-mean)+mixed*mixed))) > 0.14*peak
+	mean := (secondX + secondY) / 2
+	spread := float32(math.Sqrt(float64((secondX-mean)*(secondX-mean) + mixed*mixed)))
+	// A saddle that is as deep as it is narrow is the gap between two dashes, unless the pixels have broken a diagonal line.
+	isRidge := mean-spread < -0.48*peak && (mean < -0.12*peak || mixed*mixed > 0.75*spread*spread)
+	return isRidge || (value > 0.5*peak && (mean <= 0.03*peak || mean+spread <= 0.14*peak))
 }
 
 // fillPinholes sets the holes of up to one sketch pixel, each of which would become a loop. It appends their pixels to indexes.

@@ -97,6 +97,24 @@ func TestTopstitchingStaysDashedUntilShortLinesAreRemoved(t *testing.T) {
 	require.Equal(t, OutlineLayer, Vectorize(pixels, testSize, 1000)[0].Name)
 }
 
+func TestCrossHatchWithDarkCrossingsKeepsBothDirections(t *testing.T) {
+	t.Parallel()
+	const period, left, side = 8, 96, 64
+	hatch := plane.Generate(testSize, testSize, func(x, y int) float32 {
+		isInside := x >= left && x < left+side && y >= left && y < left+side
+		return plane.ConvertBool(isInside) * (0.5*plane.ConvertBool((x+y)%period == 0) + 0.42*plane.ConvertBool((x-y)%period == 0))
+	})
+	drawing := Vectorize(plane.EncodeBytes(hatch), testSize, 0)
+	require.InDelta(t, 4*side/period, len(listLayerShapes(drawing)), 8)
+}
+
+func listLayerShapes(drawing curve.Drawing) (shapes []curve.Shape) {
+	for _, layer := range drawing {
+		shapes = append(shapes, layer.Shapes...)
+	}
+	return shapes
+}
+
 func TestWashAndDarkRegionBecomeFillsInsideAWholeOutline(t *testing.T) {
 	t.Parallel()
 	belt := buildShape(0, 220, 85, 50, 175, 50, 180, 70, 80, 70, 85, 50)
