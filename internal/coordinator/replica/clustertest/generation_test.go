@@ -68,6 +68,7 @@ func TestRetiredNodesThatSuspendedTheSurvivorNeverServe(t *testing.T) {
 		a.suspendNode(survivor)
 		a.requireRecovery(survivor)
 		a.stopNodes(survivor)
+		a.advanceTime(exchangeDuration) // The last messages are dropped.
 		a.startNodes(retired...)
 		a.requireWaitForStudios(retired...)
 	})
@@ -81,6 +82,7 @@ func TestOldHomeOfASurvivorNeverServesWithTheMissingNode(t *testing.T) {
 		oldMembership := old.knownMembership
 		a.requireRecovery(old, suspended)
 		a.stopNodes(old, suspended)
+		a.advanceTime(exchangeDuration) // The last messages are dropped.
 		old.fs, old.knownMembership, old.hasLostData = a.oldDisks[old], oldMembership, true
 		a.startNodes(old, missing)
 		a.requireWaitForStudios(old, missing)
@@ -219,6 +221,7 @@ func TestLostChangesOfStudiosLeaveNoSecondQuorum(t *testing.T) {
 		a.requireRecovery(survivor)
 		a.studios[0].isAsleep, a.studios[1].isAsleep = true, true
 		a.stopNodes(survivor)
+		a.advanceTime(exchangeDuration) // The last messages are dropped.
 		a.startNodes(retired...)
 		a.requireWaitForStudios(retired...)
 		return a.simulation
@@ -240,6 +243,7 @@ func TestOldHomeCountsTheLatestReportedWitnesses(t *testing.T) {
 		a.requireRecovery(survivor)
 		a.studios[0].isAsleep, a.studios[1].isAsleep = true, true
 		a.stopNodes(survivor)
+		a.advanceTime(exchangeDuration) // The last messages are dropped.
 		old.fs, old.hasLostData = a.oldDisks[old], true
 		a.startNodes(retired...)
 		a.requireWaitForStudios(retired...)
@@ -247,7 +251,7 @@ func TestOldHomeCountsTheLatestReportedWitnesses(t *testing.T) {
 	})
 }
 
-// The survivor stops at the first of the two steps that add witnesses, which it may or may not have stored.
+// Only the retired nodes have the first of the two steps that add witnesses.
 func TestQuorumOfOneSetOfWitnessesDoesNotSuffice(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) *simulation {
 		a := newAdministrator(t, seed, 3, 300*time.Millisecond)
@@ -256,13 +260,17 @@ func TestQuorumOfOneSetOfWitnessesDoesNotSuffice(t *testing.T) {
 		a.addStudio(retired[0], "studio-2")
 		a.addStudio(retired[0], "studio-3")
 		stepCount := a.counts["witness step"]
-		a.runUntil(resumeTimeout, func() bool { return a.counts["witness step"] > stepCount })
+		hasStepped := func() bool { return a.counts["witness step"] > stepCount }
+		a.network.shouldDrop = func(message protocol.Message) bool { return message.To == survivor.peer.Name && hasStepped() }
+		a.runUntil(resumeTimeout, hasStepped)
 		a.suspendNode(survivor)
+		a.healNetwork()
 		a.requireRecovery(survivor)
 		for _, witness := range a.studios {
 			witness.isAsleep = !witness.isCutOff
 		}
 		a.stopNodes(survivor)
+		a.advanceTime(exchangeDuration) // The last messages are dropped.
 		a.startNodes(retired...)
 		a.requireWaitForStudios(retired...)
 		return a.simulation

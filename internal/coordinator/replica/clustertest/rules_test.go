@@ -55,7 +55,7 @@ func TestRemovingAnyRuleFailsASeed(t *testing.T) {
 			require.NoError(t, err)
 			source, err := os.ReadFile(path)
 			require.NoError(t, err)
-			mutantPath, overlayPath := filepath.Join(t.TempDir(), removal.file), filepath.Join(t.TempDir(), "overlay.json")
+			mutantPath, overlayPath := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
 			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutantPath}})
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
