@@ -38,6 +38,9 @@ only less work per style can help. Postponing one mix for the others would lower
 A mix of two kept styles at 256 pixels, with four slots and 80 ms round trips, takes 0.37 to 0.43 s in `simulate` (10 mixes, on a loaded Xeon), and
 the first mix 0.89 s. Three round trips and the version's 20 KB at 4 Mbit/s are 0.28 s of that, and a verification is about 0.05 s.
 
+`LearnPartner` at 256 pixels takes 0.285 s for a new style (training 78%, fit 15%) and 0.053 s for a kept one (fit 66%, verdict 30%), the best
+of 30 calls each. 85% of both is in the SIMD kernels, so what remains to gain is steps, which quality sets.
+
 ## Wrong guesses
 
 - The preemption was meant to shorten the longest mix by one training. It only lowers the mean.
@@ -53,5 +56,4 @@ The trunk then moves by half of the partner's delta in each round. What that cos
 
 - A reuse is recorded when it is allowed, also if the verification then rejects the generator.
 - A requester that restarts between a delivery and its assembly asks again, so a partner that has paused in between is dropped.
-- A partner that has joined with 88e3997 and never connected counts as able to deposit. Its first mix waits, and a retry gets live rounds.
 - Previews and warm starts stay, because `-v2` mixes and external trainers still use them.

@@ -125,3 +125,16 @@ func TestPrivateMixWithOnePartnerSurvivesTheUpgrade(t *testing.T) {
 		require.Regexp(t, `State +complete`, runCommand(t, c.directory, present, "mix", "status", id, "--wait", "--home", "paris"))
 	}
 }
+
+func TestPartnerThatOnlyJoinedWithTheReleaseGetsLiveRounds(t *testing.T) {
+	t.Parallel()
+	released, present := buildCommit(t, releasedCommit), buildWorkTree(t)
+	c := initCluster(t, present, 1)
+	c.restartNodes(present, c.nodes...)
+	c.joinWithPairs(present, "paris", 0)
+	c.joinWithPairs(released, "lagos", 1)
+	c.restartAgent(present, "paris")
+	require.Contains(t, runCommand(t, c.directory, present, "mix", "create", "--id", "m", "--with", "lagos", "--home", "paris"), "sketch16-v2")
+	c.restartAgent(released, "lagos")
+	require.Regexp(t, `State +complete`, runCommand(t, c.directory, present, "mix", "status", "m", "--wait", "--home", "paris"))
+}

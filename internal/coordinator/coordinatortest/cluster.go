@@ -188,9 +188,12 @@ func (c *Cluster) EnrollStudio(studio string) *Studio {
 	ctx, home := NewContext(c.t), c.t.TempDir()
 	invitation, err := c.Admin.InviteAgain(ctx, studio, time.Hour)
 	require.NoError(c.t, err)
-	credentials, err := enrollment.Join(ctx,
-		enrollment.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+	request := enrollment.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
+	credentials, err := enrollment.Join(ctx, request)
 	require.NoError(c.t, err)
+	token, err := pki.ParseToken(invitation.Token)
+	require.NoError(c.t, err)
+	require.NoError(c.t, enrollment.FinishJoin(ctx, request, token, credentials))
 	return &Studio{
 		Home: home, Credentials: credentials,
 		Config: client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS()},

@@ -21,9 +21,10 @@ func (mix *mixEntry) acceptsDeposit(index int, header *apiv1.DepositHeader) bool
 		(header.Mix == 0 || header.Mix == mix.Spec.Number)
 }
 
-// hasOlderAgent reports whether the studio's agent is known to make no deposits.
+// hasOlderAgent reports whether the studio's agent makes no deposits. Until one has connected, the join decides: only a release
+// with deposits confirms it.
 func (s *studio) hasOlderAgent() bool {
-	return !s.HasCommitted && s.Studio.ProtocolVersion > 0 && s.Studio.ProtocolVersion < 3
+	return !s.HasCommitted && s.Studio.ProtocolVersion < 3 && (s.Studio.ProtocolVersion > 0 || !s.IsJoinConfirmed)
 }
 
 func (t *transaction) checkDepositRequest(request *apiv1.MixRequest) error {

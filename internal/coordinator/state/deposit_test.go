@@ -206,6 +206,8 @@ func TestStyleWithApprovalHasOneDepositPerMix(t *testing.T) {
 
 func TestMemberWithoutADepositIsDroppedAfterItsAbsence(t *testing.T) {
 	f := newDepositFixture(t)
+	f.requireRefused(f.newDepositMix("a", "b", "d"), apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED)
+	f.commitDecisions("d", &commitRequest{})
 	mix := f.createDepositMix("a", "b", "d")
 	f.skipTime(71 * time.Hour)
 	require.Empty(t, f.getReceipts(mix))
