@@ -17,6 +17,7 @@ So every fault errs towards sharing less, and merging two homes is a union. `pol
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Bounded commit point | The last 1,024 IDs and a chain hash of the others. A home keeps the whole list, and proves its prefix by the hash. | A version vector needs a new writer ID per process, because a copy cannot know that it is one, so it grows with restarts. A checkpoint record makes every older backup stale at once. |
+| The home's list of IDs | Immutable segments of 64, keyed by their chain hash, so a merge is a union. With 1,280 IDs a commit writes under 2 KB. | The whole list in the point wrote 27 KB per commit at that length. |
 | Consent from before the log | A baseline that precedes all records. One applies per name: the committed one, else the home's, else a backup's. The same consent is also a restriction. | As an ordinary widening, an old backup's consent would follow later withdrawals. |
 | The consent of a join | A record that sets values, but is committed as a restriction, which cannot widen the coordinator's copy. Its ID comes from the key and its order from the certificate. | With a random ID and the present time, a copy that starts later would place the join after an unconfirmed withdrawal. |
 | Tokens, workers and models | Their tables hold them. The log holds the revocations, and the digest covers only those. | As widenings they would need the coordinator for `account add` and `account reset`, and one missed addition would end every token. A random token can never undo a revocation. |
@@ -31,10 +32,23 @@ rollbacks. Its first version let a stale home commit any admission that left the
 why that is wrong: the assignment changes nothing in that home, but follows a hold that it lacks, and ends the hold after a merge. A stale
 home now assigns pairs in a style only if the result has the committed digest. 8,000 sequences then passed, in 13 s.
 
+## On real processes
+
+Each sequence had 30 random steps on two agents and a node: private pairs copied or moved into a shared style, also with new metadata or beside a
+shared sketch; additions; SIGKILL; disk images; studio and cluster restores; outages; withdrawing and sharing. A partner requested a mix at every
+second step. The check was that none completed after a confirmed withdrawal, or with a revision of more pairs than were ever public.
+
+Two of the first 12 sequences found a released photo ([membership](style-membership.md)). After that fix, 14 sequences passed: 128 mixes completed, 66 were
+refused, and 16 waited for the owner of a stale home. The check's first version was wrong: pairs that enter a style while it is private are shared with it.
+
+## Below feature level 4
+
+The catalogue entry is the only evidence of another home, so each start compares it. Two mistakes hid behind that: the home's own digests verified
+its pairs despite the gap, and a command without the agent took every published revision for another home's. A hold that changes no shared
+revision still leaves no evidence there.
+
 ## Open
 
 - `mixes.Runner` still holds the session's state and the instance file.
 - A restriction that only one home has is lost with that home, and a home whose key was replaced cannot commit one. No reachable machine has
   the fact, so `studio share` says that the previous consent still applies elsewhere.
-- The event and the page call a mix without any key one with a changed key. `studio approve` tells them apart.
-- Each commit rewrites the home's whole list of IDs, 8 bytes per record.

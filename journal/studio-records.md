@@ -47,6 +47,10 @@ A restore used to guess whether the home or the backup was later, from common ke
 entry. Now it never asks. Two behaviors changed with that: a removal in a later backup also removes the account from an older home, and of
 two blends with one name only the later remains.
 
+Backups of earlier releases have no versions, and a plain union lost three of their rules. They enabled a model that the home had disabled by deleting
+its file, so a home that continues the backup now takes only the models that it has recorded. An older home's styles replaced a later backup's, so the
+record with more writes now applies. Two accounts of one name owned each other's mixes, so each side attributes its requests before the merge.
+
 A token is bound to the fingerprint of the studio's key. A join therefore ends the tokens of a backup whether the restore comes before
 or after it, which needed a marker file before.
 

@@ -15,6 +15,15 @@ of a sketch to a style: waiting, assigned or held, and present or absent.
 - **A stale home can take a shared style for private.** So the fold, and not the writer, ensures that a restriction admits nothing.
 - **Style IDs are a name and a generation.** With random IDs, two copies of a home would create two styles for one directory.
 - **A common photo holds only additions.** Designers draw the same garments, so it would otherwise hold a whole style at its first scan.
+- **Admitting only sketches let any photo join a shared one.** A new photo is now judged like an unknown sketch, under a key of both images, and the
+  style's digest covers the photos. Making the pair the unit was rejected: a private sketch would return under each new photo. The first fix
+  skipped private styles, so withdrawing a style and sharing it again released the photo. Random sequences on real processes found that.
+- **An undeclared pix2pix pair keeps its content ID,** and each of its images gets a waiting assignment as a possible sketch. Guessing the side
+  instead would change every key at the declaration, and a style without its earlier sketches becomes private.
+- **A new subdirectory waits an hour only beside a less shared definition.** With the delay everywhere, a refresh missed the season that a designer
+  had just copied. The owner who keeps subdirectories private is the one who is likely to add another.
+- **A replaced definition receives no returned line.** Permanent IDs took a new `client.txt` with one old pair for the same style. If another
+  hand-written definition has one of its lines or sketches, the lines go to a new private style.
 - **A style's first pairs enter together.** The first version admitted them as they were decoded, so the later directories counted as new and waited an hour.
 - **A style without a committed pair trains on its uncommitted ones,** and uploads nothing, so that own mixes need no coordinator.
 
@@ -47,8 +56,21 @@ A triangle filter for the sheet found more strokes (24 and 93 to 100), but only 
 A signature takes 0.4 ms. `BenchmarkDecide` has 10,000 shared and 10,000 private pairs in 15 styles. In single runs on a busy machine, the first
 decision took 1.6 s, an addition 0.16 s and an unchanged scan 27 ms. The tests of `styles` take 14 s instead of 98 s.
 
+One run each on real processes, with 16,000 shared and 4,000 private pairs of 128 pixels, one slot, and a load average of 70 to 200 on 32 cores:
+
+| Step | Result |
+|---|---|
+| First import, in the library alone | 131 s and 160 CPU-seconds, of which decoding took 105 and signatures 7. The agent of 88e3997 took 187 s and 99. |
+| Start after the upgrade from 88e3997 | Answers after 1.2 s. The next addition was used after 325 s, because every file is decoded again. No pair was held. |
+| Record file | 16 to 20 MB. An addition appends 4 KB, and renaming 2,000 pairs 0.7 MB. |
+| An addition, or a hold | 25 to 38 s, most of it the scan interval |
+| `studio share`; backup; restart until the first answer | 0.2 to 0.5 s; 1.4 to 1.9 s; 1.0 to 1.2 s |
+| Memory | 0.3 GB after a restart, and 1.4 to 2.6 GB once the one-time training runs |
+
+The sketches were random polygons with 12 corners. A first scan held 60 of the 16,000 as resembling a private one, although none was a copy.
+
 ## Open
 
+- Simple outlines cause such false holds. The threshold does not fall with the number of comparisons.
 - Every file is still decoded before a style's first admission. Importing only what training needs must admit the decoded pairs as first pairs.
 - `studio uses` still derives predecessors from the revisions, now also by pixel digest and resemblance.
-- A private photo that is put beside an already shared sketch is not held.
