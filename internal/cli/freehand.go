@@ -18,12 +18,30 @@ import (
 func newFreehandCommand() *cobra.Command {
 	return newGroupCommand("freehand", "Make and score test sketches of real garment photos",
 		"  sketchmix freehand pairs ~/photos test-set",
-		newFreehandPairsCommand(), newFreehandScoreCommand(), newTrainFinderCommand())
+		newFreehandPhotosCommand(), newFreehandPairsCommand(), newFreehandScoreCommand(), newTrainFinderCommand())
 }
 
 // createParallelContext returns the command's context, in which training uses every core.
 func createParallelContext(command *cobra.Command) context.Context {
 	return training.WithThreadCount(command.Context(), runtime.GOMAXPROCS(0))
+}
+
+func newFreehandPhotosCommand() *cobra.Command {
+	var photoCount uint16
+	command := &cobra.Command{
+		Use:     "photos OUTPUT_DIR",
+		Short:   "Draw procedural color photos of garments, which can stand in for real ones",
+		Example: "  sketchmix freehand photos drawn-photos --count 1000",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := freehand.WriteDrawnPhotos(createParallelContext(command), arguments[0], int(photoCount)); err != nil {
+				return err
+			}
+			return printOutcome(command, outcome{"photo_count": photoCount}, fmt.Sprintf("Drew %d photos.", photoCount))
+		},
+	}
+	command.Flags().Uint16Var(&photoCount, "count", 100, "`number` of photos")
+	return addOutcomeFlag(command)
 }
 
 func newFreehandPairsCommand() *cobra.Command {

@@ -34,6 +34,17 @@ func WriteDrawnPairs(ctx context.Context, stylesByDirectory map[string]string, p
 	})
 }
 
+// WriteDrawnPhotos writes an input of WritePairs to an empty directory.
+func WriteDrawnPhotos(ctx context.Context, outputDirectory string, photoCount int) error {
+	if err := checkEmptyDirectory(outputDirectory); err != nil {
+		return err
+	}
+	return training.RunParallel(ctx, photoCount, func(_ context.Context, index int) error {
+		photo := drawGarment(rand.New(rand.NewPCG(0, uint64(index)))).photo
+		return writeImage(filepath.Join(outputDirectory, fmt.Sprintf("%05d.jpg", index)), photo...)
+	})
+}
+
 // DrawPhoto returns the interleaved RGB pixels of a photo such as WriteDrawnPairs draws.
 func DrawPhoto(size int, random *rand.Rand) []uint8 {
 	return plane.EncodeBytes(plane.MapChannels(drawGarment(random).photo, func(channel plane.Plane) plane.Plane {

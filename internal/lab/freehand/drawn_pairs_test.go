@@ -35,3 +35,13 @@ func TestEachDirectoryGetsDrawnPairsInItsStyle(t *testing.T) {
 	}
 	require.Less(t, measurePaper(filled), measurePaper(thin)-0.02)
 }
+
+func TestDrawnPhotosAreAnInputOfWritePairs(t *testing.T) {
+	t.Parallel()
+	photos := t.TempDir()
+	require.NoError(t, WriteDrawnPhotos(t.Context(), photos, 3))
+	require.ErrorContains(t, WriteDrawnPhotos(t.Context(), photos, 3), "not empty")
+	pairCount, err := WritePairs(t.Context(), photos, t.TempDir(), PairOptions{Styles: []string{"wash"}})
+	require.NoError(t, err)
+	require.Positive(t, pairCount)
+}

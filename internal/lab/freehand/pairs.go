@@ -69,14 +69,21 @@ func visitGarments(ctx context.Context, directory string, visit func(index int, 
 	return int(garmentCount.Load()), err
 }
 
+func checkEmptyDirectory(outputDirectory string) error {
+	if entries, _ := os.ReadDir(outputDirectory); len(entries) > 0 {
+		return fmt.Errorf("output directory %s is not empty", outputDirectory)
+	}
+	return nil
+}
+
 // WritePairs sketches the photos under photoDirectory, and returns the number of photos that it used. It writes
 // studios/STYLE/{photos,sketches}, held-out photos to held-out, and their aligned sketches to references/STYLE.
 func WritePairs(ctx context.Context, photoDirectory, outputDirectory string, options PairOptions) (int, error) {
 	if err := options.checkValues(); err != nil {
 		return 0, err
 	}
-	if entries, _ := os.ReadDir(outputDirectory); len(entries) > 0 {
-		return 0, fmt.Errorf("output directory %s is not empty", outputDirectory)
+	if err := checkEmptyDirectory(outputDirectory); err != nil {
+		return 0, err
 	}
 	return visitGarments(ctx, photoDirectory, func(index int, g garment) error {
 		random, name := rand.New(rand.NewPCG(options.Seed, uint64(index))), fmt.Sprintf("%05d", index)
