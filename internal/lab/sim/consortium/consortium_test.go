@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
 func TestStudioNamesAreValidAndDistinct(t *testing.T) {
@@ -34,4 +35,19 @@ func TestSecondCopyReflectsChangesSinceTheDraft(t *testing.T) {
 	}
 	require.NoFileExists(t, filepath.Join(destination, "deleted"))
 	require.NoFileExists(t, filepath.Join(draft, "db/table"))
+}
+
+func TestCallsToOneStartOfAnAgentShareAClient(t *testing.T) {
+	studio := &Studio{Member: Member{Home: t.TempDir()}}
+	openAgent := func(address string) any {
+		path := agentclient.GetAddressPath(studio.Home)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte(address), 0o600))
+		agent, err := studio.OpenAgent()
+		require.NoError(t, err)
+		return agent
+	}
+	first := openAgent("http://127.0.0.1:1\nfirst")
+	require.Same(t, first, openAgent("http://127.0.0.1:1\nfirst"))
+	require.NotSame(t, first, openAgent("http://127.0.0.1:1\nsecond"))
 }

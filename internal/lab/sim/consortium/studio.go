@@ -36,6 +36,8 @@ type Studio struct {
 	index int
 	// cacheDirectory is the entry of the training cache, if there is one.
 	cacheDirectory string
+	// clientsByAddress holds a client for the URL and the token of each start of the agent.
+	clientsByAddress sync.Map
 
 	statusMutex sync.Mutex // guards the fields below
 	// statuses holds the latest status of each start of the agent. The last element is that of the current start.
@@ -128,7 +130,13 @@ func (s *Studio) shareStyles(ctx context.Context) error {
 
 // OpenAgent returns a client of the agent's current start, or an error while the agent is down.
 func (s *Studio) OpenAgent() (apiv1connect.AgentServiceClient, error) {
-	return agentclient.Open(s.Home)
+	url, token, err := agentclient.ReadAddress(s.Home)
+	if err != nil {
+		return nil, err
+	}
+	// Each client keeps its idle connections, so a new one for each call would exhaust the file descriptors.
+	client, _ := s.clientsByAddress.LoadOrStore([2]string{url, token}, agentclient.New(url, token))
+	return client.(apiv1connect.AgentServiceClient), nil
 }
 
 // RefreshStatus reads the agent's status and keeps it for ListStatuses.
