@@ -83,8 +83,8 @@ func (t *lineTracer) sampleLine(points curve.Polyline) line {
 // Every second sample is enough for that.
 func (t *lineTracer) distributeMass(lines []line, isOutline []uint8) {
 	const fringeWidth, minContrast = 1.5, 0.02
-	// Strokes overlap where they meet, and so cover less than the sum of their areas.
-	const overlapFactor = 1.05
+	// Strokes overlap where they meet, and specks and haze are dropped. The factor restores the sketch's total ink.
+	const overlapFactor = 1.12
 	// A claim has a proximity above 1 + an index of samples, so the largest claim wins. A sketch has fewer samples than pixels.
 	const indexBits, maxProximity = 20, 1<<11 - 1
 	var samples []*sample

@@ -39,7 +39,7 @@ func findRegions(ink plane.Plane, penWidth float64) regions {
 		limit := applyFunction(kernel.Combine, kernel.Constants{2.5}, opened, opened)
 		result.tones = applyFunction(kernel.Minimum, kernel.Constants{}, openPlane(means, radius), limit)
 	} else {
-		result.tones = selectEvenTones(opened, means, isNearSolid)
+		result.tones = selectEvenTones(ink, opened, means, isNearSolid)
 	}
 	var interior []int
 	for index, value := range erodePlane(result.tones, 2).Values {
@@ -100,24 +100,30 @@ func findSolids(ink, opened plane.Plane, penWidth float64) plane.Plane {
 	return dilatePlane(cores, int(sigma+2.5))
 }
 
-// selectEvenTones keeps the connected parts of opened that are even in the sketch. The others are where dense lines merge.
-func selectEvenTones(opened, means, isNearSolid plane.Plane) plane.Plane {
-	const minEvenArea, minEvenShare, maxUnevenness = 60, 0.2, 1.25
-	tones, interior := plane.New(opened.Width, opened.Height), erodePlane(opened, 2)
+// selectEvenTones keeps the connected parts of opened that are even in the sketch. The others are where dense lines merge, and get
+// only the tone that shows between those lines, if any.
+func selectEvenTones(ink, opened, means, isNearSolid plane.Plane) plane.Plane {
+	const minEvenArea, minEvenShare, maxUnevenness, minUnevenArea = 60, 0.2, 1.25, 3000
+	tones, interior, floors := plane.New(opened.Width, opened.Height), erodePlane(opened, 2), erodePlane(ink, 3)
 	for _, component := range opened.SelectAbove(minToneInk).FindComponents() {
 		evenCount, grayCount := 0, 0
+		var floorInks histogram
 		for _, index := range component {
 			if interior.Values[index] > 2*minToneInk && isNearSolid.Values[index] == 0 {
-				grayCount++
-				if means.Values[index] < maxUnevenness*opened.Values[index] {
+				floorInks.addValue(floors.Values[index])
+				if grayCount++; means.Values[index] < maxUnevenness*opened.Values[index] {
 					evenCount++
 				}
 			}
 		}
+		var maxTone float32
 		if evenCount >= minEvenArea && float64(evenCount) >= minEvenShare*float64(grayCount) {
-			for _, index := range component {
-				tones.Values[index] = opened.Values[index]
-			}
+			maxTone = 1
+		} else if grayCount >= minUnevenArea && floorInks.computeMedian() > 2*minToneInk {
+			maxTone = floorInks.computeMedian()
+		}
+		for _, index := range component {
+			tones.Values[index] = min(opened.Values[index], maxTone)
 		}
 	}
 	return tones
@@ -134,6 +140,6 @@ func (r regions) traceSolids(ink plane.Plane) []curve.Shape {
 	if len(values) == 0 || (r.isGrainy && len(values) < minAreaOnGrain) {
 		return nil
 	}
-	level := plane.ComputeQuantile(values, 0.6)
-	return appendFill(nil, r.solids, level/2, level, fillOptions{minArea: 2, fit: curve.FitOptions{Tolerance: 0.4, SmoothingCount: 1.6, CornerCount: 4}})
+	level := plane.Plane{Values: values}.ComputeMean()
+	return appendFill(nil, r.solids, 0.55*level, level, fillOptions{minArea: 2, fit: curve.FitOptions{Tolerance: 0.4, SmoothingCount: 1.6, CornerCount: 4}})
 }

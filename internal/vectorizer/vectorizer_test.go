@@ -131,6 +131,17 @@ func TestWashAndDarkRegionBecomeFillsInsideAWholeOutline(t *testing.T) {
 	}
 }
 
+func TestWashUnderDenseLinesStays(t *testing.T) {
+	t.Parallel()
+	shapes := []curve.Shape{buildSkirt(0, 40), buildSkirt(2, 255)}
+	for y := 32.5; y < 220; y += 4 {
+		shapes = append(shapes, buildShape(1, 200, 90-(y-30)/3.8, y, 170+(y-30)/3.8, y))
+	}
+	layers := vectorizeLayers(t, rasterizeShapes(shapes...))
+	require.Len(t, layers[WashLayer], 1)
+	require.InDelta(t, 40, layers[WashLayer][0].Ink, 10)
+}
+
 func TestShadingKeepsItsTonesAndGivesNoLines(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
