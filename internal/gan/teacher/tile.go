@@ -38,8 +38,13 @@ func (r *run) findWaves() (waves []wave) {
 	powers := r.measureSpectrum()
 	prominences := computeProminences(powers)
 	// The harmonics of wide stripes are more prominent than their fundamental, so unmistakable peaks are ordered by their power.
+	// A -v3 teacher orders all peaks so, because a faint alias can be more prominent than a fundamental between two frequencies.
+	minOrderedProminence := float64(minStripeProminence)
+	if r.options.HasLayout {
+		minOrderedProminence = minProminence
+	}
 	for index, prominence := range prominences {
-		if prominence >= minStripeProminence {
+		if prominence >= minOrderedProminence {
 			prominences[index] += powers[index]
 		}
 	}
@@ -166,24 +171,29 @@ func computeProminences(powers []float64) []float64 {
 	return prominences
 }
 
-// listBentWaves returns the wide hatches of freehand sketches. Registration bends and stretches them, so no offset of the tile
-// matches their phase, and the tone loss would prefer gray or blank paper to lines.
-func (r *run) listBentWaves() []wave {
-	const maxCycleCount = 7 // The tone loss does not see a finer hatch.
-	if len(r.warps) == 0 || !r.options.HasLayout {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(r.waves), func(w wave) bool { return w.countCycles() > maxCycleCount })
+// hasFixedTile reports whether the tile stays as initializeTile has set it, because training would break the lines of a hatch. A
+// finer wave may be an artifact of resampling, in a style that needs a trained tile.
+func (r *run) hasFixedTile() bool {
+	const maxCycleCount = 12
+	return r.options.HasLayout && slices.ContainsFunc(r.waves, func(w wave) bool { return w.countCycles() <= maxCycleCount })
 }
 
-// removeWaves filters the frequencies near those of listBentWaves out of residuals.
+// removeWaves filters the wide hatches of freehand sketches out of residuals. Registration bends and stretches them, so no offset
+// of the tile matches their phase, and the tone loss would prefer gray or blank paper to lines.
 func (r *run) removeWaves(residuals *nn.Tensor) *nn.Tensor {
-	const windowPeriods = 0.45 // It also removes periods that differ by a third.
+	// The tone loss does not see a finer hatch. The window also removes periods that differ by a third.
+	const maxCycleCount, windowPeriods = 7, 0.45
+	if len(r.warps) == 0 || !r.options.HasLayout {
+		return residuals
+	}
 	tape, cosines := &r.tape, [tilePeriod]float32{}
 	for phase := range cosines {
 		cosines[phase] = float32(real(computePhasor(phase)))
 	}
-	for _, pattern := range r.listBentWaves() {
+	for _, pattern := range r.waves {
+		if pattern.countCycles() > maxCycleCount {
+			continue
+		}
 		taps, filtered := nn.NewGaussianTaps(windowPeriods*tilePeriod/pattern.countCycles()), residuals
 		for _, shift := range []int{0, tilePeriod / 4} {
 			carrier := tape.NewInput(residuals.Shape)

@@ -164,8 +164,7 @@ func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Result, err 
 	r.scaleEdgeReward()
 	r.sharpenEdgeReward()
 	r.sparseShare = r.measureSparseShare()
-	// Training would divide the tile into a band of lines and a band of seams.
-	nn.Parameters{r.live.tile}.SetTrainable(len(r.listBentWaves()) == 0)
+	nn.Parameters{r.live.tile}.SetTrainable(!r.hasFixedTile())
 	for r.stepIndex < r.plan.stepCount {
 		if err := r.prepareStep(ctx); err != nil {
 			return nil, err
