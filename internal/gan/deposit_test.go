@@ -173,3 +173,21 @@ func BenchmarkLearnPartner(b *testing.B) {
 		})
 	}
 }
+
+func TestGrayTeacherStartsWithTheHatchOfItsSketches(t *testing.T) {
+	const period = 3
+	config := getShortConfig("sketch16-v3")
+	p, generator := &pretraining{workspace: config.acquireWorkspace(1, 0)}, config.newGenerator()
+	defer p.releaseTape()
+	reals := config.newSampleSet(minPairCount, config.ImageSize)
+	for index := range reals.sketches {
+		row, image := index/config.ImageSize%config.ImageSize, index/(config.ImageSize*config.ImageSize)
+		if (index%config.ImageSize+row+image)%period == 0 {
+			reals.sketches[index] = 255
+		}
+	}
+	p.initializeHatches(generator, reals)
+	for index, value := range generator.Planes.Values[:config.PlaneSize*config.PlaneSize] {
+		require.Equal(t, (index%config.PlaneSize+index/config.PlaneSize)%period == 0, value > 0, "index %d", index)
+	}
+}

@@ -3,6 +3,7 @@ package gan
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
@@ -111,6 +112,9 @@ func (p *pretraining) fitGrayTeacher(ctx context.Context, selected *dataset.Pair
 		return err
 	}
 	stepCount = min(stepCount, maxTeacherStepsPerPair*reals.getCount())
+	if p.HasDeposits && !p.isUpdate {
+		p.initializeHatches(generator, reals)
+	}
 	critic := network.NewCritic(reals.channelCount)
 	network.InitializeKernels(critic.ListParameters(), p.random)
 	trainer := newGeneratorTrainer(generator, teacherRate, liveCriticTuning)
@@ -134,4 +138,27 @@ func (p *pretraining) fitGrayTeacher(ctx context.Context, selected *dataset.Pair
 		p.Fit = p.measureTeacherFit(generator, reals, reals.countHeldOut())
 	}
 	return err
+}
+
+// initializeHatches starts a noise plane as straight lines for each hatch of the real sketches. From noise, a plane forms patches
+// of different phases, and some sketches then lack the hatch.
+func (p *pretraining) initializeHatches(generator *network.Generator, reals *sampleSet) {
+	const batchCount, planeRMS = 32, 0.5
+	meter, spectrum, taps := network.NewSpectrumMeter(p.PlaneSize), network.NewSpectrum(p.PlaneSize), nn.NewGaussianTaps(1)
+	sampleStrokes := func() *nn.Tensor {
+		sketches := reals.sampleBatch(p.tape, teacherBatchSize, p.CropSize, p.random).sketches
+		return p.tape.ApplyAffine(p.tape.Combine(sketches, 1, p.tape.Blur(sketches, taps), -1), 1, 0.1) // The meter divides by the mean.
+	}
+	for range batchCount {
+		p.tape.ResetForInference()
+		meter.AddSketches(sampleStrokes(), sampleStrokes(), 1)
+	}
+	spectrum.Train(meter)
+	planes := nn.NewParameter("planes", generator.Planes.Shape)
+	hatchCount, length := len(spectrum.SamplePlanes(planes, p.random)), p.PlaneSize*p.PlaneSize
+	for index := range hatchCount {
+		if values := planes.Values[index*length:][:length]; slices.Max(values) > 0 {
+			nn.CombineValues(generator.Planes.Values[index*length:][:length], values, planeRMS/computeRMS(values), values, 0)
+		}
+	}
 }

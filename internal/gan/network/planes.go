@@ -91,11 +91,22 @@ func (s *Spectrum) getCycles(index int) (x, y float64) {
 func (s *Spectrum) findFundamental(variances []float32) (fundamental int) {
 	threshold, minCycleCount := 0.6*slices.Max(variances), math.Inf(1)
 	for i, variance := range variances {
-		if variance >= threshold && math.Hypot(s.getCycles(i)) < minCycleCount {
+		if variance >= threshold && math.Hypot(s.getCycles(i)) < minCycleCount && s.isLocalMaximum(variances, i) {
 			fundamental, minCycleCount = i, math.Hypot(s.getCycles(i))
 		}
 	}
 	return fundamental
+}
+
+// isLocalMaximum compares frequency index with its neighbors. A narrow garment spreads a hatch over several frequencies.
+func (s *Spectrum) isLocalMaximum(variances []float32, index int) bool {
+	for neighbor := range 9 {
+		x, y := (index+s.size+neighbor%3-1)%s.size, (index/s.size+s.size+neighbor/3-1)%s.size
+		if variances[y*s.size+x] > variances[index] {
+			return false
+		}
+	}
+	return true
 }
 
 // extractHatch sets values to lines of frequency peak, and clears the variances of that direction. The harmonics have their

@@ -62,6 +62,13 @@ func TestLinesOfAFractionalPeriodStayAlike(t *testing.T) {
 	require.InDelta(t, values[0], values[19*48], 0.05)
 }
 
+func TestFundamentalIsTheCenterOfAWidePeak(t *testing.T) {
+	spectrum := NewSpectrum(testPlaneSize)
+	variances := spectrum.ComputeVariances()
+	variances[7], variances[8], variances[9] = 0.8, 1, 0.8
+	require.Equal(t, 8, spectrum.findFundamental(variances))
+}
+
 func TestMissingRandomStrokesAreAPatternLoss(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	stipple, stippleMeter := trainTestSpectrum(random, func(_, _, _ int) bool { return random.IntN(4) == 0 })
