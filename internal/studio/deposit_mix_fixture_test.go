@@ -55,7 +55,9 @@ func (f *fakeLearner) AssembleGenerator(ctx context.Context, members []training.
 	for _, member := range members {
 		style := &apiv1.MemberStyle{Studio: member.GetStudio(), Style: member.GetStyle()}
 		if member.Partner != nil {
-			style.WarmStart = member.Partner.Generator
+			if style.WarmStart = member.Partner.Generator; !bytes.HasPrefix(style.GetWarmStart(), []byte("head ")) {
+				return nil, fmt.Errorf("generator %q is malformed", style.GetWarmStart())
+			}
 		}
 		task.Members, result.Styles = append(task.Members, style), append(result.Styles, &apiv1.StyleResult{})
 	}

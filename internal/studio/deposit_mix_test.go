@@ -2,6 +2,7 @@ package studio
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"strings"
 	"testing"
@@ -246,9 +247,9 @@ func TestChangedHeadKeyWaitsForThePartnersApproval(t *testing.T) {
 	requester.requirePartners("after", "head 2 average 1.5")
 }
 
-func TestWorkerLearnsPartners(t *testing.T) {
+func startWithLearningWorker(t *testing.T, onWorker training.DepositTrainer) learningStudio {
 	_, studios := enrollLearningStudios(t, 2)
-	requester, onWorker := studios[0], &fakeLearner{}
+	requester := studios[0]
 	requester.openWorkerPort()
 	startAndDeposit(studios...)
 	added := requester.addWorker("w")
@@ -256,8 +257,27 @@ func TestWorkerLearnsPartners(t *testing.T) {
 	added.config.Models[1].NewDepositTrainer = func([]byte) (training.DepositTrainer, error) { return onWorker, nil }
 	added.startWorker()
 	added.waitUntilOnline()
+	return requester
+}
+
+func TestWorkerLearnsPartners(t *testing.T) {
+	onWorker := &fakeLearner{}
+	requester := startWithLearningWorker(t, onWorker)
 	requester.createMix("m", "b")
 	requester.requirePartners("m", "head 2 average 1.5")
 	require.EqualValues(t, 1, onWorker.trainedCount.Load())
 	require.Zero(t, requester.learner.trainedCount.Load())
+}
+
+// corruptingLearner returns generators that no assembly accepts.
+type corruptingLearner struct{ *fakeLearner }
+
+func (corruptingLearner) LearnPartner(context.Context, training.PartnerTask) (*training.PartnerStyle, error) {
+	return &training.PartnerStyle{Generator: []byte("corrupt")}, nil
+}
+
+func TestCorruptGeneratorOfAWorkerIsLearnedAgain(t *testing.T) {
+	requester := startWithLearningWorker(t, corruptingLearner{&fakeLearner{}})
+	requester.createMix("m", "b")
+	requester.requirePartners("m", "head 2 average 1.5")
 }

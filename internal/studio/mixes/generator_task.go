@@ -211,6 +211,9 @@ func (t *generatorTrainer) trainGenerator(ctx context.Context, kind scheduler.Ki
 		}
 	}
 	request.BuildTask = func(isClean bool) (*apiv1.TrainingTask, error) {
+		if isClean && mix.GetSpec().UsesDeposits() {
+			return nil, errors.New("the partners' generators cannot be assembled, so they are learned again")
+		}
 		task := &apiv1.GeneratorTask{
 			Model: modelName, MixSeed: mix.GetSpec().GetSeed(), Seed: rand.Uint64(), Shared: inputs.shared,
 			Members: listMembers(styles), IsPreview: inputs.isPreview,
