@@ -44,6 +44,7 @@ of 30 calls each. 85% of both is in the SIMD kernels, so what remains to gain is
 ## Wrong guesses
 
 - The preemption was meant to shorten the longest mix by one training. It only lowers the mean.
+- A kept generator first named only the requester's present base. Its own deposit in the mean can be older, and hold a pair that is deleted since.
 - A missing key counted as an ended deposit. A new invitation deletes the keys, so a restored home gave up generators that it could recover.
 - `simulate` with a slowdown of 25 could not compare the variants on a shared machine: the same work took 1.1 to 1.5 CPU-seconds.
 

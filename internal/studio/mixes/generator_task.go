@@ -32,6 +32,7 @@ func newGeneratorTrainer(config *Config) *generatorTrainer {
 	return &generatorTrainer{config: config, partners: partners.NewLearner(partners.Config{
 		Directory: filepath.Join(pki.GetStateDirectory(config.Home), "kept-styles"), Coordinator: config.Client, Trainer: config.Compute,
 		OpenHead: config.Keyring.OpenDepositHead, AreSourcesIntact: config.Compute.Styles.AreSourcesIntact, Logger: config.Logger,
+		DeriveAncestryDigest: config.Keyring.DeriveAncestryDigest,
 	})}
 }
 

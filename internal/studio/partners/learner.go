@@ -44,10 +44,11 @@ type Config struct {
 	Directory   string
 	Coordinator Coordinator
 	Trainer     Trainer
-	// OpenHead is sealing.Keyring.OpenDepositHead, and AreSourcesIntact is that of styles.Library.
-	OpenHead         func(spec *apiv1.MixSpec, memberIndex int, download *apiv1.GetDepositResponse) ([]byte, error)
-	AreSourcesIntact func(sources []*apiv1.PairSource) (isIntact, isKnown bool)
-	Logger           *slog.Logger
+	// OpenHead and DeriveAncestryDigest are those of sealing.Keyring, and AreSourcesIntact is that of styles.Library.
+	DeriveAncestryDigest func(style string, sources []*apiv1.PairSource) uint32
+	OpenHead             func(spec *apiv1.MixSpec, memberIndex int, download *apiv1.GetDepositResponse) ([]byte, error)
+	AreSourcesIntact     func(sources []*apiv1.PairSource) (isIntact, isKnown bool)
+	Logger               *slog.Logger
 }
 
 // Learner is safe for concurrent use.
@@ -273,13 +274,25 @@ func (r *partnerRun) trainStyle(ctx context.Context, kept *storepb.KeptStyle) (*
 		}
 		return style, nil, nil
 	}
+	sources, areSourcesComplete := r.addOwnDepositSources(result.Sources)
 	trained := &storepb.KeptStyle{
-		Download: r.download, HeadKey: r.getSpec().GetRequest().GetHeadKey(), OriginMix: r.getSpec().GetNumber(), Sources: result.Sources,
+		Download: r.download, HeadKey: r.getSpec().GetRequest().GetHeadKey(), OriginMix: r.getSpec().GetNumber(), Sources: sources,
 	}
-	if style.Result.GetQualityProblem() == "" {
+	if style.Result.GetQualityProblem() == "" && areSourcesComplete {
 		trained.Generator = style.Result.GetGenerator()
 	}
 	return style, trained, nil
+}
+
+// addOwnDepositSources adds to the sources of the requester's base those of its deposit in the version, which may be of an earlier base. Only
+// the present base names the other styles from which a training has started, so the result is incomplete if those have changed.
+func (r *partnerRun) addOwnDepositSources(baseSources []*apiv1.PairSource) (sources []*apiv1.PairSource, isComplete bool) {
+	member, style := r.task.Mix.GetStatus().GetMembers()[0], r.getSpec().GetRequest().GetCohort()[0].GetStyle()
+	if member.GetContributionCount() == 0 {
+		return baseSources, true
+	}
+	return styles.MergeSources(baseSources, []*apiv1.PairSource{{Style: style, Revision: member.GetStyleRevision()}}),
+		r.config.DeriveAncestryDigest(style, baseSources) == member.GetAncestryDigest()
 }
 
 func checkResult(result *compute.Result) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -24,6 +25,9 @@ import (
 )
 
 const roundTrip, trainingTime = 100 * time.Millisecond, time.Second
+
+// deletedRevision is a revision of the requester that has lost a pair.
+const deletedRevision = 1000
 
 // fixture is the coordinator and the trainer of a Learner. A generator is the number of the mix that has trained it.
 type fixture struct {
@@ -64,7 +68,11 @@ func newFixture(t *testing.T) *fixture {
 			}
 			return download.GetSealedHead(), nil
 		},
+		DeriveAncestryDigest: func(string, []*apiv1.PairSource) uint32 { return 1 },
 		AreSourcesIntact: func(sources []*apiv1.PairSource) (bool, bool) {
+			if slices.ContainsFunc(sources, func(source *apiv1.PairSource) bool { return source.GetRevision() == deletedRevision }) {
+				return false, true
+			}
 			isAffected := len(sources) > 0 && (f.areSourcesDeleted || f.areSourcesUnknown)
 			return !isAffected, !isAffected || f.areSourcesDeleted
 		},
@@ -196,6 +204,21 @@ func TestUnusableKeptGeneratorIsTrainedAgain(t *testing.T) {
 				require.Equal(t, test.downloadCount, f.downloadCount)
 				require.Equal(t, 1, f.countFiles(t))
 			})
+		})
+	}
+}
+
+func TestOwnDepositInTheOriginMustBeIntact(t *testing.T) {
+	for own, isReused := range map[*apiv1.MemberStatus]bool{
+		{ContributionCount: 1, StyleRevision: 7, AncestryDigest: 1}:               true,
+		{ContributionCount: 1, StyleRevision: deletedRevision, AncestryDigest: 1}: false,
+		{ContributionCount: 1, StyleRevision: 7, AncestryDigest: 2}:               false,
+	} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			origin := f.addMix("b", 1)
+			origin.Mix.Status.Members[0] = own
+			f.learnStyle(t, origin)
+			require.Equal(t, isReused, f.learnStyle(t, f.addMix("b", 1)).Result.GetIsReused(), own)
 		})
 	}
 }
