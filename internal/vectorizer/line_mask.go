@@ -13,7 +13,7 @@ import (
 
 // A line exceeds its background by at least this much ink.
 const (
-	minLineContrast    = 0.09
+	minLineContrast    = 0.06
 	minContrastOnGrain = 0.21
 )
 

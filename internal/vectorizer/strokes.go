@@ -8,8 +8,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/curve"
 )
 
-// minStrokeEnergy is the least product of a stroke's mass and contrast. Less is a speck.
-const minStrokeEnergy = 0.35
+// A stroke whose mass times contrast is below minStrokeEnergy is a speck. The limit falls for lengths above maxSpeckLength, because
+// a small share of a hatch in a blend gives long faint lines.
+const minStrokeEnergy, maxSpeckLength = 0.35, 8
 
 // stroke is a part of a line with one width and one ink.
 type stroke struct {
@@ -66,7 +67,7 @@ func (l line) convertToStroke() (result stroke, isVisible bool) {
 	contrast *= 1 + 0.25*thinness*min(max(contrast-0.35, 0)/0.25, 1)
 	ink := selectShapeInk(background + max(0.03, contrast))
 	contrast = max(0.03, float64(ink)/math.MaxUint8-background)
-	if mass*contrast < minStrokeEnergy {
+	if mass*contrast*max(1, length*length/(maxSpeckLength*maxSpeckLength)) < minStrokeEnergy {
 		return stroke{}, false
 	}
 	width := (math.Sqrt(length*length+math.Pi*mass/contrast) - length) * 2 / math.Pi // The area is width × length plus the caps.

@@ -9,8 +9,12 @@ import (
 	"github.com/sketchmix/sketchmix/internal/nn/kernel"
 )
 
-// maxWashCount flat tones are washes. More are shading.
-const maxWashCount = 3
+const (
+	// maxWashCount flat tones are washes. More are shading.
+	maxWashCount = 3
+	// maxWashNoise separates the pixels of a wash from those of the lines on it.
+	maxWashNoise = 0.09
+)
 
 // wash is one flat tone.
 type wash struct {
@@ -80,7 +84,7 @@ func selectWashes(tones, ink plane.Plane, indexes []int) (washes []wash) {
 		}
 		var inks [maxWashCount]histogram
 		for _, index := range indexes {
-			if ink.Values[index] < tones.Values[index]+minLineContrast {
+			if ink.Values[index] < tones.Values[index]+maxWashNoise {
 				inks[findNearestLevel(levels, tones.Values[index])].addValue(ink.Values[index])
 			}
 		}
