@@ -1,0 +1,59 @@
+# Sketches as strokes
+
+## Problem
+
+A sketch had 22 dpi on A4. Its SVG was 12 nested outlines with a median of 72,000 anchors and no stroke, and an enlarged PNG was an
+interpolation. A Python prototype (fills by morphological opening, thinning, greedy joins, widths that conserve ink, Schneider's curve
+fit) showed that centerlines are possible without training, in 0.8 s per sketch.
+
+## Measures
+
+A sketch passes if its SVG, rendered by rsvg-convert, has against the model's raster: an L1 error after a blur of 1 pixel of at most
+0.25 of the ink; an F-score within 1 pixel of at least 0.95, at half of the 90th percentile of ink; sharp edges; at most 800 paths and
+2,500 nodes. The targets were 95% of the sketches without `shading`, at most 20% with it, a median of 300 paths, and 50 ms.
+
+| Set of 256-pixel sketches | Count | With `shading` | Others that pass | Paths | Nodes | Error | ms, median and p95 |
+|---|---|---|---|---|---|---|---|
+| Tuning: `-v3` mixes, 10 styles and 2 blends | 180 | 14% | 97.4% | 180 | 519 | 0.148 | 29, 58 |
+| New photos, same generators, through `draw`, measured once | 360 | 17% | 97.7% | 179 | 519 | 0.149 | 27, 55 |
+| Teachers of 55 styles, photos that were not tuned on | 220 | 17% | 92.3% | 122 | 479 | 0.138 | 31, 61 |
+
+Times are CPU time of one thread on a machine with a load of about 100 on 32 cores. Rasterizing at 1,024 pixels adds 5 ms, and at 4,096
+about 70. Noise takes up to 0.23 s at 256 pixels and 4.2 s at 1,024. The failures that were inspected are mostly a wash or a gray line whose ink
+lies at the F-score's threshold, so that a difference of 0.01 flips a whole region. The third set misses the target through them.
+
+Drawing 100 photos at the default size went from 12 to 15 CPU-seconds, as SVG from 17 to 15, and at 4,096 pixels from 20 to 30.
+
+## Decisions
+
+Scores did not show most of these defects. They were found in enlarged renderings, judged by a model. No designer has seen the
+files, and none was opened in Illustrator or Inkscape.
+
+| Defect of the direct port | Tried | Kept |
+|---|---|---|
+| The outline bent toward each line that touched it, and broke in textured brush strokes. | Preferring joins along the silhouette still broke it. | The outline is traced first, from sections across the silhouette, and its band is cut out of the skeleton. 85% of the tuning set has one outline path. |
+| Merged marker lines became tangles. | An opening misses them, because they have pinholes. | A fill is where the share of dark pixels in a window scaled by the pen exceeds 0.82. |
+| A dark gray wash got black blotches. | Requiring a darker mean turned stripes into shading. | No fills beside a larger area of dark gray. |
+| Pencil became worms. | A smooth tone with short strokes on it looked like litter. | Grain is traced as 10 tones, under the lines above 10 pixels. Dense fineliner differs from grain by its mean deviation: 0.19 to 0.22 against 0.04 to 0.16. The limit is 0.13. |
+| Gap joins turned topstitching into a line. | | Blank paper beside a short branch prevents a join. |
+| A clean cross-hatch became rows of dots, because its crossings double the local peak. | Accepting every ridge merged dashes and stipple. Refusing deep saddles brought the dots back. | Deep saddles count only on diagonal ridges. Diagonal dashes with gaps of a pixel can merge. |
+| Pockets had bowed sides, and wrinkles had hooks. | | A corner must turn alike over two distances, and is moved to the intersection of its sides. |
+| Thin styles lost 7 to 10% of their ink. | | Lines get 12% more than their measured mass. |
+| At 16 and 32 pixels, and for wide plaids, strokes showed another garment and still passed. | An error relative to the ink did not separate them from good thin styles (0.15 to 0.27 against up to 0.23). | The RMS error over the inked area does. Above 0.105, the sketch is 12 tones with steepened edges: 20 of 24 synthetic sketches at 16 pixels, 17 at 32, and at most 8 at 128. |
+
+`freehand score` of 40 photos in 10 styles hardly tells the curves from the earlier interpolation. Margins differ by at most 0.002. The
+style distance fell for fineliner (0.108 to 0.062) and woodcut (0.162 to 0.127), and rose most for marker (0.167 to 0.199), whose
+texture becomes solid black.
+
+## Speed
+
+The first Go version took 24 to 38 ms, with the filters on the vector kernels of `nn/kernel`, and radii measured only at the skeleton.
+The profile is flat: no function has more than 13%. Distributing ink from every second sample with a packed maximum halved that step (11% to 7%).
+Thinning only near the last changes gained nothing, because most lines are thin, and was removed. Allocation is 16%, and an arena for
+planes is the next step.
+
+## Libraries
+
+`fpdf` writes the PDF, and `x/image/vector` rasterizes fills. It has no strokes, and its time grows with a shape's bounding box, which
+is large for a hatch line, so strokes are covered by their distance. The PDF is not compressed, so that its provenance is in
+the first 2 KiB, where `draw` looks before it replaces a file. Its dates are fixed, so that equal requests give equal bytes.
