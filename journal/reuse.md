@@ -45,6 +45,7 @@ of 30 calls each. 85% of both is in the SIMD kernels, so what remains to gain is
 
 - The preemption was meant to shorten the longest mix by one training. It only lowers the mean.
 - A kept generator first named only the requester's present base. Its own deposit in the mean can be older, and hold a pair that is deleted since.
+- A requester cannot drop its last partner, so a mix whose only deposit had ended waited for days. It now leaves the mix, which fails it.
 - A missing key counted as an ended deposit. A new invitation deletes the keys, so a restored home gave up generators that it could recover.
 - `simulate` with a slowdown of 25 could not compare the variants on a shared machine: the same work took 1.1 to 1.5 CPU-seconds.
 
@@ -56,5 +57,5 @@ The trunk then moves by half of the partner's delta in each round. What that cos
 ## Open
 
 - A reuse is recorded when it is allowed, also if the verification then rejects the generator.
-- A requester that restarts between a delivery and its assembly asks again, so a partner that has paused in between is dropped.
+- A requester that restarts between a delivery and its assembly asks again, so a partner whose deposit has ended in between is dropped, even if it has deposited again. So is one whose requester went to sleep just before the commit. Keeping it would need a second version.
 - Previews and warm starts stay, because `-v2` mixes and external trainers still use them.

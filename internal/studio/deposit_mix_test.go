@@ -150,6 +150,7 @@ func TestDepositThatEndsAfterTheCommitDropsItsMember(t *testing.T) {
 	startAndDeposit(studios...)
 	requester.createMix("m", "b", "c")
 	blocker.waitUntilReached(t)
+	require.EqualValues(t, 1, requester.createMix("alone", "c").GetMix().GetStatus().GetVersion())
 	requester.stopAgent()
 	studios[2].withdrawDeposits()
 	close(blocker.opened)
@@ -157,6 +158,7 @@ func TestDepositThatEndsAfterTheCommitDropsItsMember(t *testing.T) {
 	mix := requester.requirePartners("m", "head 2 average 2.0")
 	require.Equal(t, statePartial, mix.GetMix().GetStatus().GetState())
 	require.Contains(t, mix.GetExplanation(), "c (its deposit was withdrawn")
+	require.Contains(t, requester.requireFinalState("alone", stateFailed).GetExplanation(), "last partner c (its deposit was withdrawn")
 }
 
 func TestMixOfDepositsSurvivesEachInterruption(t *testing.T) {

@@ -53,10 +53,15 @@ func (m *liveMix) deliverGenerator(ctx context.Context) error {
 	if unusable, isHeadError := errors.AsType[headError](err); isHeadError && !errors.Is(unusable.cause, errHeadMissing) {
 		// A final head cannot be replaced.
 		m.runner.logger.Error("cannot train a generator", "mix", m.spec.GetNumber(), "error", err)
+		reason := reasonInvalidHead
 		if apiv1.FindRefusal(unusable.cause) != nil {
-			return m.dropMember(ctx, unusable.studio, reasonDepositEnded)
+			reason = reasonDepositEnded
 		}
-		return m.dropMember(ctx, unusable.studio, reasonInvalidHead)
+		// A requester cannot drop its last partner. It fails the mix by leaving it.
+		if unusable.studio != m.runner.studio && inputs.record.GetMix().GetStatus().CountActiveMembers() <= apiv1.MinCohortSize {
+			return m.dropMember(ctx, m.runner.studio, fmt.Sprintf("it cannot learn its last partner %s (%s)", unusable.studio, reason))
+		}
+		return m.dropMember(ctx, unusable.studio, reason)
 	}
 	if err != nil {
 		return err
