@@ -286,7 +286,8 @@ func (d *decider) recordAssignment(change *pb.Change, assignment *pb.Assignment)
 	previous := d.state.findAssignment(sketchKey(assignment.GetSketch()), assignment.GetStyleId())
 	isLost := func(earlier *pb.Location) bool {
 		return !isInUse(assignment) || !slices.ContainsFunc(assignment.GetLocations(), func(location *pb.Location) bool {
-			return location.GetContentId() == earlier.GetContentId()
+			// A location that was never decoded may have the pair's ImportID.
+			return location.GetContentId() == earlier.GetContentId() || (len(earlier.GetPhotoDigest()) == 0 && location.GetPhotoPath() == earlier.GetPhotoPath())
 		})
 	}
 	if name, _ := d.state.GetStyleName(assignment.GetStyleId()); isInUse(previous) && d.getSharing(previous.GetStyleId()).IsShared() &&

@@ -342,3 +342,35 @@ func BenchmarkDecide(b *testing.B) {
 		s.runScan()
 	}
 }
+
+// A migration without a stored membership assigns each pair by its ImportID.
+func TestDecodingMigratedPairsWithdrawsAndAdmitsNothing(t *testing.T) {
+	s := newStudio(publicPath)
+	s.copyPairs(publicPath, targetPath, replacePhoto)
+	migrated := &pb.Change{Styles: []*pb.Style{{}}}
+	setImportIDs := func(scan *Scan) {
+		for index := range scan.Styles[0].Pairs {
+			scan.Styles[0].Pairs[index].ImportID = uint64(index + 1)
+		}
+	}
+	for index, photoPath := range []string{publicPath, targetPath} {
+		id := uint64(index + 1)
+		migrated.Assignments = append(migrated.Assignments, &pb.Assignment{
+			Sketch: EncodeContentID(id), StyleId: "#0", Status: statusAssigned, Locations: []*pb.Location{{PhotoPath: photoPath, ContentId: id}},
+		})
+	}
+	builder := NewBuilder(nil)
+	builder.Apply(migrated, true, s.isShared)
+	s.state, s.isOffline = builder.Build(), true
+	for _, s.isPaused = range []bool{true, false} {
+		s.runScan(func(scan *Scan) {
+			if !s.isPaused {
+				setImportIDs(scan)
+			}
+		})
+		require.Empty(t, s.decision.ReducedStyles)
+		require.Empty(t, s.decision.Widenings)
+	}
+	s.requireVerdict(t, publicPath, "used")
+	s.requireVerdict(t, targetPath, "used")
+}

@@ -273,7 +273,11 @@ func (b *Builder) putSketch(sketch *pb.Sketch) {
 		contentKey := sketchKey(EncodeContentID(contentID))
 		for _, assignment := range b.state.assignments[contentKey] {
 			existing := b.state.findAssignment(key, assignment.GetStyleId())
-			if assignment.GetStatus() > existing.GetStatus() || (assignment.GetStatus() == existing.GetStatus() && existing.GetIsAbsent()) {
+			if isInUse(assignment) && isInUse(existing) { // Two pairs have the sketch.
+				existing = proto.CloneOf(existing)
+				existing.Locations = append(existing.Locations, assignment.GetLocations()...)
+				b.putAssignment(existing)
+			} else if assignment.GetStatus() > existing.GetStatus() || (assignment.GetStatus() == existing.GetStatus() && existing.GetIsAbsent()) {
 				assignment = proto.CloneOf(assignment)
 				assignment.Sketch = sketch.GetDigest()
 				b.putAssignment(assignment)
