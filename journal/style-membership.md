@@ -68,9 +68,11 @@ One run each on real processes, with 16,000 shared and 4,000 private pairs of 12
 | Memory | 0.3 GB after a restart, and 1.4 to 2.6 GB once the one-time training runs |
 
 The sketches were random polygons with 12 corners. A first scan held 60 of the 16,000 as resembling a private one, although none was a copy.
+The nearest of 4,000 simple outlines is close by chance, so the threshold now follows the median distance between nearest private sketches. That
+holds 3. Of 100 polygons it finds 92 instead of 94 crops, and 90 instead of 96 rotations. Two freehand styles of about 430 gave the same results as before.
 
 ## Open
 
-- Simple outlines cause such false holds. The threshold does not fall with the number of comparisons.
+- One long stroke across a bare polygon was found in 0 of 100 cases, with either threshold.
 - Every file is still decoded before a style's first admission. Importing only what training needs must admit the decoded pairs as first pairs.
 - `studio uses` still derives predecessors from the revisions, now also by pixel digest and resemblance.

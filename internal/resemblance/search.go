@@ -1,6 +1,9 @@
 package resemblance
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // Distances are in differing bits of a simHash.
 const (
@@ -10,6 +13,9 @@ const (
 	copyNeighborhoodFactor = 3
 	// maxEditDistance is a correlation of 0.6 between two drawings, and editNeighborhoodDistance one of 0.45.
 	maxEditDistance, editNeighborhoodDistance = 302, 360
+	// A collection lowers maxEditDistance to chanceDistanceFactor times the median distance from one of its sketches to the nearest other.
+	// minEditDistance, a correlation of 0.74, is the limit, because those may be versions of one drawing.
+	chanceDistanceFactor, minEditDistance = 0.68, 240
 	// maxNeighborCount allows for several versions of one sketch. One with more neighbors has a common shape.
 	maxNeighborCount = 8
 	// A collection is distinctive if, in a sample of at least minSampleCount, at most maxNeighborFraction of all pairs are neighbors.
@@ -38,6 +44,8 @@ type Collection struct {
 	originals []Signature
 	// isDistinctive is set if the sketches rarely resemble each other, like freehand drawings and unlike flats from a template.
 	isDistinctive bool
+	// editDistance is the largest distance of an edit.
+	editDistance int
 }
 
 // NewCollection retains originals.
@@ -51,7 +59,27 @@ func NewCollection(originals []Signature) *Collection {
 		}
 	}
 	pairCount := sampleCount * (sampleCount - 1) / 2
-	return &Collection{originals, sampleCount >= minSampleCount && float64(neighborCount) <= maxNeighborFraction*float64(pairCount)}
+	collection := &Collection{originals: originals}
+	if sampleCount >= minSampleCount && float64(neighborCount) <= maxNeighborFraction*float64(pairCount) {
+		collection.isDistinctive = true
+		collection.editDistance = min(maxEditDistance, max(minEditDistance, int(chanceDistanceFactor*float64(measureChanceDistance(originals, sampleCount)))))
+	}
+	return collection
+}
+
+// measureChanceDistance returns the median distance from each of sampleCount originals to its nearest other one.
+func measureChanceDistance(originals []Signature, sampleCount int) int {
+	distances := slices.Repeat([]int{hashBits / 2}, sampleCount)
+	for sample := range distances {
+		sampledIndex := sample * len(originals) / sampleCount
+		for index := range originals {
+			if index != sampledIndex {
+				distances[sample] = min(distances[sample], computeDistance(&originals[sampledIndex].Drawing, &originals[index].Drawing, distances[sample]))
+			}
+		}
+	}
+	slices.Sort(distances)
+	return distances[sampleCount/2]
 }
 
 func (s *Signature) isEditNeighbor(other *Signature) bool {
@@ -61,7 +89,7 @@ func (s *Signature) isEditNeighbor(other *Signature) bool {
 // FindOriginal returns the index of the original of which signature is a copy or an edit, or -1. accepted holds the sketches of the
 // style that it would enter, and all holds every sketch of the studio. A match counts only if few of them are similarly close.
 func (c *Collection) FindOriginal(signature *Signature, accepted, all []Signature) (originalIndex int, isCopy bool) {
-	copyIndex, copyDistance, editIndex, editDistance := -1, maxCopyDistance, -1, maxEditDistance
+	copyIndex, copyDistance, editIndex, editDistance := -1, maxCopyDistance, -1, c.editDistance
 	for index := range c.originals {
 		if distance := computeDistance(&signature.Sheet, &c.originals[index].Sheet, copyDistance); distance <= copyDistance {
 			copyIndex, copyDistance = index, distance

@@ -1,6 +1,7 @@
 package resemblance
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -34,4 +35,43 @@ func TestCroppedSketchMatchesOnlyADistinctiveOriginal(t *testing.T) {
 	require.Equal(t, -1, findIndex(distinctive, drawSignature(99, 20, 90)))
 	require.Equal(t, -1, findIndex(templates, drawSignature(3, 4, 120)))
 	require.Equal(t, 3, findIndex(templates, drawSignature(3, 10, 90)))
+}
+
+// The signatures vary in few dimensions, like simple outlines, so the nearest of many originals is close by chance.
+func TestLargeCollectionMatchesFewUnrelatedSketches(t *testing.T) {
+	const dimensionCount, originalCount, unrelatedCount = 36, 4000, 1000
+	random := rand.New(rand.NewPCG(1, 0))
+	generateVector := func() (vector [dimensionCount]float64) {
+		for index := range vector {
+			vector[index] = random.NormFloat64()
+		}
+		return vector
+	}
+	var projections [hashBits][dimensionCount]float64
+	for bit := range projections {
+		projections[bit] = generateVector()
+	}
+	signatures := make([]Signature, originalCount+unrelatedCount)
+	for index := range signatures {
+		vector := generateVector()
+		for bit, projection := range projections {
+			var product float64
+			for dimension, value := range vector {
+				product += value * projection[dimension]
+			}
+			signatures[index].Drawing[bit/64] |= math.Float64bits(product) >> 63 << (bit % 64)
+			signatures[index].Sheet[bit/64] = random.Uint64()
+		}
+	}
+	collection, matchCount := NewCollection(signatures[:originalCount]), 0
+	for _, unrelated := range signatures[originalCount:] {
+		if index, _ := collection.FindOriginal(&unrelated, nil, nil); index >= 0 {
+			matchCount++
+		}
+	}
+	require.LessOrEqual(t, matchCount, unrelatedCount/200)
+	edited := signatures[7]
+	edited.Sheet, edited.Drawing[0], edited.Drawing[8], edited.Drawing[15] = simHash{}, ^edited.Drawing[0], ^edited.Drawing[8], ^edited.Drawing[15]
+	index, _ := collection.FindOriginal(&edited, nil, nil)
+	require.Equal(t, 7, index)
 }
