@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
@@ -72,4 +73,36 @@ func TestPrivateStyleWhoseDirectoryIsReplacedHasNoDescription(t *testing.T) {
 	member.startAgent()
 	require.NoError(t, member.agent.compute.Styles.WaitUntilUsable(member.ctx, "client"))
 	require.Empty(t, member.agent.catalog.GetDescriptions().Styles)
+}
+
+func TestEarlierHomeConfirmsNoSharingThatIsNotInForce(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	member, all := studios[0], &apiv1.Sharing{IsSharedWithAll: true}
+	startAgents(member)
+	member.stopAgent()
+	runningHome, stoppedHome := copyDirectory(t, member.config.Home), copyDirectory(t, member.config.Home)
+	startAgents(member)
+	member.setSharing(&apiv1.Sharing{Studios: []string{"b"}})
+	member.stopAgent()
+
+	result, isConfirmed, err := RestrictSharing(t.Context(), stoppedHome, "", all, false)
+	require.NoError(t, err)
+	require.True(t, isConfirmed)
+	require.Equal(t, []string{"b"}, result.GetStudios())
+
+	member.config.Home = runningHome
+	comparison := newBarrier()
+	member.interceptComparisons(comparison.waitUntilOpen)
+	member.startAgent()
+	comparison.waitUntilReached(t)
+	log := member.agent.decisions
+	recordCount := len(log.GetPolicy().Records)
+	go func() {
+		_, _ = log.WaitUntil(t.Context(), func(current *policy.Policy) bool { return len(current.Records) > recordCount })
+		close(comparison.opened)
+	}()
+	request := &apiv1.SetLocalSharingRequest{Sharing: all}
+	require.ErrorContains(t, getCallError(member, member.api.SetSharing, request), "shares it with b")
+	require.True(t, callAgent(member, member.api.SetSharing, request).GetIsConfirmed())
+	require.True(t, member.getStatus().GetSharing().GetIsSharedWithAll())
 }

@@ -69,6 +69,7 @@ func RestrictSharing(
 		defer cancel()
 		log.BeginSession()
 		isConfirmed = log.Synchronize(ctx) == nil && log.GetPolicy().IsConfirmed()
+		result = policy.ExtractStyle(log.GetPolicy().Sharing, name) // Another home may have narrowed it.
 		return nil
 	})
 	return result, isConfirmed, err

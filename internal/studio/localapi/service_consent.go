@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
@@ -110,6 +111,9 @@ func (s *agentService) SetSharing(
 	}
 	if response.IsConfirmed = s.decisions.WaitForConfirmation(ctx); !response.IsConfirmed {
 		response.IsStudioRemoved, err = s.checkMembership(ctx, recheckTimeout)
+	} else if actual := policy.ExtractStyle(s.getSharing(), style); policy.AllowsMore(actual, policy.ExtractStyle(change.GetSharing(), "")) {
+		err = apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_SHARING_CHANGED, "another decision has narrowed this style's sharing, so "+
+			"the studio shares it with %s; repeat the change to widen that", enrollment.DescribeSharing(actual))
 	}
 	return buildResponse(response, err)
 }
