@@ -1486,8 +1486,11 @@ func (x *MixResponse) GetMix() *Mix {
 }
 
 type ListMixesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AfterMix      uint64                 `protobuf:"varint,1,opt,name=after_mix,json=afterMix,proto3" json:"after_mix,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	AfterMix uint64                 `protobuf:"varint,1,opt,name=after_mix,json=afterMix,proto3" json:"after_mix,omitempty"`
+	// AdminService omits the mixes that were created outside this half-open interval. Release 88e3997 ignores it.
+	StartUnixMs   *int64 `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3,oneof" json:"start_unix_ms,omitempty"`
+	EndUnixMs     *int64 `protobuf:"varint,3,opt,name=end_unix_ms,json=endUnixMs,proto3,oneof" json:"end_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1525,6 +1528,20 @@ func (*ListMixesRequest) Descriptor() ([]byte, []int) {
 func (x *ListMixesRequest) GetAfterMix() uint64 {
 	if x != nil {
 		return x.AfterMix
+	}
+	return 0
+}
+
+func (x *ListMixesRequest) GetStartUnixMs() int64 {
+	if x != nil && x.StartUnixMs != nil {
+		return *x.StartUnixMs
+	}
+	return 0
+}
+
+func (x *ListMixesRequest) GetEndUnixMs() int64 {
+	if x != nil && x.EndUnixMs != nil {
+		return *x.EndUnixMs
 	}
 	return 0
 }
@@ -2513,9 +2530,13 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\fMixReference\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\"2\n" +
 	"\vMixResponse\x12#\n" +
-	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\"/\n" +
+	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\"\x9f\x01\n" +
 	"\x10ListMixesRequest\x12\x1b\n" +
-	"\tafter_mix\x18\x01 \x01(\x04R\bafterMix\"\xf5\x01\n" +
+	"\tafter_mix\x18\x01 \x01(\x04R\bafterMix\x12'\n" +
+	"\rstart_unix_ms\x18\x02 \x01(\x03H\x00R\vstartUnixMs\x88\x01\x01\x12#\n" +
+	"\vend_unix_ms\x18\x03 \x01(\x03H\x01R\tendUnixMs\x88\x01\x01B\x10\n" +
+	"\x0e_start_unix_msB\x0e\n" +
+	"\f_end_unix_ms\"\xf5\x01\n" +
 	"\x11ListMixesResponse\x12'\n" +
 	"\x05mixes\x18\x01 \x03(\v2\x11.sketchmix.v1.MixR\x05mixes\x120\n" +
 	"\x14receipt_retention_ms\x18\x02 \x01(\x04R\x12receiptRetentionMs\x12&\n" +
@@ -2781,6 +2802,7 @@ func file_api_v1_coordinator_proto_init() {
 	file_api_v1_refusal_proto_init()
 	file_api_v1_studio_proto_init()
 	file_api_v1_coordinator_proto_msgTypes[0].OneofWrappers = []any{}
+	file_api_v1_coordinator_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_v1_coordinator_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -8,7 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 )
 
 // AuditRecord says who requested a mix, and whose deltas are in each of its versions.
@@ -58,7 +61,7 @@ type AuditDelta struct {
 func (c *Client) VisitAuditRecords(
 	ctx context.Context, afterMix uint64, requestTimeout time.Duration, visit func(AuditRecord) error,
 ) error {
-	return c.visitMixPages(ctx, afterMix, requestTimeout, func(mixes []*apiv1.Mix) error {
+	return c.visitMixPages(ctx, &apiv1.ListMixesRequest{AfterMix: afterMix}, requestTimeout, func(mixes []*apiv1.Mix) error {
 		for group := range slices.Chunk(mixes, maxConcurrentAuditRequests) {
 			records, err := c.readAuditRecords(ctx, group, requestTimeout)
 			if err != nil {
@@ -75,19 +78,21 @@ func (c *Client) VisitAuditRecords(
 }
 
 func (c *Client) visitMixPages(
-	ctx context.Context, afterMix uint64, timeout time.Duration, visit func([]*apiv1.Mix) error,
+	ctx context.Context, request *apiv1.ListMixesRequest, timeout time.Duration, visit func([]*apiv1.Mix) error,
 ) error {
 	for {
 		requestCtx, cancel := context.WithTimeout(ctx, timeout)
-		mixes, err := c.ListMixes(requestCtx, afterMix)
+		response, err := callAdmin(requestCtx, c, apiv1connect.AdminServiceClient.ListMixes, request)
 		cancel()
+		mixes := response.GetMixes()
 		if err != nil || len(mixes) == 0 {
 			return err
 		}
 		if err := visit(mixes); err != nil {
 			return err
 		}
-		afterMix = mixes[len(mixes)-1].GetSpec().GetNumber()
+		request = proto.CloneOf(request) // An abandoned attempt may still read it.
+		request.AfterMix = mixes[len(mixes)-1].GetSpec().GetNumber()
 	}
 }
 

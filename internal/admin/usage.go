@@ -29,10 +29,14 @@ type StudioUsage struct {
 // SumUsage returns the usage of each studio in the retained mixes that were requested in [start, end). A zero end is unbounded.
 func (c *Client) SumUsage(ctx context.Context, start, end time.Time, requestTimeout time.Duration) ([]StudioUsage, error) {
 	totals := map[string]StudioUsage{}
-	err := c.visitMixPages(ctx, 0, requestTimeout, func(mixes []*apiv1.Mix) error {
+	request := &apiv1.ListMixesRequest{StartUnixMs: new(start.UnixMilli())}
+	if !end.IsZero() {
+		request.EndUnixMs = new(end.UnixMilli())
+	}
+	err := c.visitMixPages(ctx, request, requestTimeout, func(mixes []*apiv1.Mix) error {
 		for _, mix := range mixes {
-			if created := time.UnixMilli(mix.GetSpec().GetCreatedUnixMs()); !created.Before(start) &&
-				(end.IsZero() || created.Before(end)) {
+			// A node of release 88e3997 does not filter.
+			if createdMs := mix.GetSpec().GetCreatedUnixMs(); request.OverlapsPeriod(createdMs, createdMs) {
 				addUsage(totals, mix)
 			}
 		}

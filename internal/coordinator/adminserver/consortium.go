@@ -133,6 +133,9 @@ func (s *Server) GetOverview(
 func (s *Server) ListMixes(
 	ctx context.Context, request *connect.Request[apiv1.ListMixesRequest],
 ) (*connect.Response[apiv1.ListMixesResponse], error) {
+	if request.Msg.StartUnixMs != nil || request.Msg.EndUnixMs != nil {
+		return buildResponse(s.listMixesOfPeriod(ctx, request.Msg))
+	}
 	response := &apiv1.ListMixesResponse{}
 	return buildResponse(response, s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
 		response.Mixes, err = machine.ListMixes(store, "", request.Msg.GetAfterMix(), mixPageSize)

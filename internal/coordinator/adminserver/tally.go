@@ -25,6 +25,8 @@ type endedMixCounter struct {
 	recentMixes []*apiv1.Mix
 	// countedMixes are those in counts.
 	countedMixes []countedMix
+	// creationTimes covers the mixes up to lastNumber.
+	creationTimes creationIndex
 }
 
 type countedMix struct {
@@ -37,15 +39,25 @@ type countedMix struct {
 const maxRecentMixCount = 20
 
 func (t *endedMixCounter) addEndedMixes(overview *apiv1.Overview, stateMachine *server.StateMachine) error {
+	return t.readUpdatedCounts(stateMachine, func() error {
+		overview.EndedMixCounts, overview.EndedMixes = maps.Clone(t.counts), slices.Clone(t.recentMixes)
+		return nil
+	})
+}
+
+// readUpdatedCounts calls read with the mutex held, and again if the node has loaded another state meanwhile.
+func (t *endedMixCounter) readUpdatedCounts(stateMachine *server.StateMachine, read func() error) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for {
 		if loadCount := stateMachine.GetLoadCount(); t.counts == nil || t.loadCount != loadCount {
 			t.loadCount, t.counts, t.liveNumbers = loadCount, map[string]uint32{}, map[uint64]bool{}
-			t.lastNumber, t.recentMixes, t.countedMixes = 0, nil, nil
+			t.lastNumber, t.recentMixes, t.countedMixes, t.creationTimes = 0, nil, nil, nil
 		}
-		if err := t.updateCounts(stateMachine); err != nil || t.loadCount == stateMachine.GetLoadCount() {
-			overview.EndedMixCounts, overview.EndedMixes = maps.Clone(t.counts), slices.Clone(t.recentMixes)
+		if err := t.updateCounts(stateMachine); err != nil {
+			return err
+		}
+		if err := read(); err != nil || t.loadCount == stateMachine.GetLoadCount() {
 			return err
 		}
 	}
@@ -59,6 +71,7 @@ func (t *endedMixCounter) updateCounts(stateMachine *server.StateMachine) error 
 			mixes, err := machine.ListMixes(store, "", t.lastNumber, mixPageSize)
 			for _, mix := range mixes {
 				t.recordMix(mix)
+				t.creationTimes.addMix(mix.GetSpec())
 				t.lastNumber = mix.GetSpec().GetNumber()
 			}
 			hasMore = len(mixes) > 0
