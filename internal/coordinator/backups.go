@@ -25,6 +25,13 @@ func (s backupSource) GetRoster() *apiv1.Roster {
 	return roster
 }
 
+func (s backupSource) GetRosterRevision() string {
+	if !s.owner.server.CanServe() {
+		return ""
+	}
+	return s.owner.adminServer.GetRosterRevision()
+}
+
 func (s backupSource) CountErasures() (count uint64) {
 	_ = s.owner.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
 		count = machine.CountUnsealedErasures()

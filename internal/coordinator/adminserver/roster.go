@@ -2,6 +2,7 @@ package adminserver
 
 import (
 	"context"
+	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -35,9 +36,22 @@ func (s *Server) ReadAppliedRoster() (roster *apiv1.Roster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	credentials := s.config.Credentials
 	// After a restore of roster version 1, the home has a newer list than the replicated state.
-	_ = credentials.InstallRevocationLists(roster.ListSignedForms()) // A list that cannot be stored is still adopted.
+	_ = s.config.Credentials.InstallRevocationLists(roster.ListSignedForms()) // A list that cannot be stored is still adopted.
+	s.addNodeFields(roster)
+	return roster, nil
+}
+
+// GetRosterRevision changes whenever the result of ReadAppliedRoster may have changed in more than its time.
+func (s *Server) GetRosterRevision() string {
+	nodeFields := new(apiv1.Roster)
+	s.addNodeFields(nodeFields)
+	return fmt.Sprint(s.config.StateMachine.GetRosterRevision(), nodeFields)
+}
+
+// addNodeFields sets the fields of roster that come from the node's home and from the membership.
+func (s *Server) addNodeFields(roster *apiv1.Roster) {
+	credentials := s.config.Credentials
 	list, profile := credentials.GetRevocationList(), credentials.GetProfile()
 	roster.RevocationList, roster.RevocationSequence = list.Signed, list.Sequence
 	if signedForms := list.ListSignedForms(); len(signedForms) > 0 {
@@ -51,7 +65,6 @@ func (s *Server) ReadAppliedRoster() (roster *apiv1.Roster, err error) {
 		roster.AddressChanges = append(roster.AddressChanges,
 			&apiv1.NodeAddressChange{From: encodeNode(change.From), To: encodeNode(change.To)})
 	}
-	return roster, nil
 }
 
 func encodeNode(node pki.Node) *apiv1.NodeAddress {

@@ -45,6 +45,8 @@ type Schedule struct {
 type Source interface {
 	// GetRoster returns nil while the node has not caught up.
 	GetRoster() *apiv1.Roster
+	// GetRosterRevision changes whenever the result of GetRoster may have changed in more than its time. It is empty if that is unknown.
+	GetRosterRevision() string
 	// CountErasures changes when the earlier backups hold readable heads of a removed studio. It is 0 if none ever did.
 	CountErasures() uint64
 	WriteBackup(ctx context.Context, writer io.Writer) error
@@ -167,16 +169,25 @@ func (s *Scheduler) writeBackup(ctx context.Context, startTime time.Time) error 
 func (s *Scheduler) writeRosters(ctx context.Context) {
 	var written *apiv1.Roster
 	var writeTime time.Time
+	var handledRevision string // The file needs no write for it.
 	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, pollInterval) {
+		revision := s.source.GetRosterRevision()
+		isNumberDue := time.Since(writeTime) >= rosterRefreshInterval
+		if revision != "" && revision == handledRevision && (!isNumberDue || s.polledRoster.Load().Compare(written) <= 0) {
+			continue
+		}
 		roster := s.source.GetRoster()
 		s.polledRoster.Store(roster)
-		isDue := !roster.HasSameContents(written) || roster.Compare(written) > 0 && time.Since(writeTime) >= rosterRefreshInterval
-		if roster == nil || roster.Compare(written) < 0 || !isDue {
+		if handledRevision = ""; roster == nil {
+			continue
+		}
+		if order := roster.Compare(written); order < 0 || (order == 0 || !isNumberDue) && roster.HasSameContents(written) {
+			handledRevision = revision
 			continue
 		}
 		err := s.writeRoster(ctx, roster)
 		if err == nil {
-			written, writeTime = roster, time.Now()
+			written, writeTime, handledRevision = roster, time.Now(), revision
 		}
 		s.mutex.Lock()
 		s.rosterErr = err

@@ -31,6 +31,8 @@ func (s *fakeSource) GetRoster() *apiv1.Roster {
 	return &apiv1.Roster{AuditEventCount: s.auditEventCount.Load()}
 }
 
+func (s *fakeSource) GetRosterRevision() string { return "" }
+
 func (s *fakeSource) CountErasures() uint64 { return s.erasureCount.Load() }
 
 func (s *fakeSource) WriteBackup(_ context.Context, writer io.Writer) error { return s.write(writer) }

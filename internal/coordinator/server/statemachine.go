@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -20,6 +21,8 @@ var errNotLoaded = errors.New("the node has not loaded its state")
 type StateMachine struct {
 	directory *directory
 	hashes    hashHistory
+	// rosterRevision changes only under mutex.
+	rosterRevision atomic.Uint64
 
 	mutex   sync.RWMutex // guards the fields below; changes are published under it, so they are in log order
 	machine *state.Machine
@@ -42,6 +45,7 @@ func (m *StateMachine) Load(store kv.Reader) error {
 	defer m.mutex.Unlock()
 	m.machine, m.store = machine, store
 	m.hashes.clearHashes()
+	m.rosterRevision.Add(1)
 	return m.directory.loadState(machine)
 }
 
@@ -57,6 +61,9 @@ func (m *StateMachine) Apply(batch kv.Batch, encoded [][]byte, commit func() err
 	results, changes, err := m.machine.Apply(batch, commands)
 	if err != nil {
 		return nil, err
+	}
+	if changes.MayChangeRoster {
+		m.rosterRevision.Add(1)
 	}
 	// An event may precede the commit, because any read that it causes waits for the mutex.
 	boxed := make([]any, len(results))
@@ -94,6 +101,9 @@ func getFreedSlot(command *statepb.Command) *apiv1.DeltaHeader {
 // GetLoadCount changes with each Load, and is constant within a View. The new state need not continue the previous one, as
 // after a recovery, so a cache of the state is valid for one count only.
 func (m *StateMachine) GetLoadCount() uint64 { return m.directory.loadCount.Load() }
+
+// GetRosterRevision increases whenever the roster may have changed in more than its time, and is constant within a View.
+func (m *StateMachine) GetRosterRevision() uint64 { return m.rosterRevision.Load() }
 
 // CountLiveMixes does not wait for Apply.
 func (m *StateMachine) CountLiveMixes() int {

@@ -37,6 +37,8 @@ type Changes struct {
 	RekeyedStudios []string
 	// StateHashes has one entry per tick.
 	StateHashes []*statepb.StateHash
+	// MayChangeRoster is false only if the roster is the same apart from its time.
+	MayChangeRoster bool
 }
 
 // transaction applies one batch.
@@ -55,6 +57,8 @@ type transaction struct {
 	queuedWeightCount int
 	// committedWeightCount is the arithmetic that the current command has caused. See admitCommit.
 	committedWeightCount int
+	// mayChangeRoster becomes Changes.MayChangeRoster.
+	mayChangeRoster bool
 	// hasPostponedCommit tells advanceMix that admitCommit has refused its mix.
 	hasPostponedCommit bool
 	// prefetchSum keeps the compiler from removing the loads of prefetchMixes. Nothing reads it.
@@ -77,6 +81,7 @@ func (m *Machine) Apply(batch kv.Batch, commands []*statepb.Command) ([]Result, 
 			continue
 		}
 		t.commandIndex, t.administrator, t.committedWeightCount = index, command.Administrator, 0
+		t.mayChangeRoster = t.mayChangeRoster || !m.isPeriodicCommand(command)
 		err := t.applyAtRevision(command, &results[index])
 		if results[index].Refusal = apiv1.FindRefusal(err); results[index].Refusal == nil {
 			t.recordError(err)
@@ -87,6 +92,12 @@ func (m *Machine) Apply(batch kv.Batch, commands []*statepb.Command) ([]Result, 
 	}
 	changes := t.writeChanges()
 	return results, changes, t.err
+}
+
+// isPeriodicCommand reports whether an idle cluster applies command too. The first tick of a term can report a recovery.
+func (m *Machine) isPeriodicCommand(command *statepb.Command) bool {
+	tick := command.GetTick()
+	return command.GetPresence() != nil || tick != nil && tick.Term == m.globals.LastTick.GetTerm() && tick.LostHistory == nil
 }
 
 // applyCommand returns a refusal or a fatal error.

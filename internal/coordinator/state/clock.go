@@ -29,6 +29,9 @@ const (
 	minOfflineTimeoutMs = nodeSilenceMs + uint64((HeartbeatInterval+2*PresenceInterval)/time.Millisecond)
 )
 
+// GetUnixMs returns the leader's wall clock at the last tick.
+func (m *Machine) GetUnixMs() int64 { return m.globals.LastTick.GetUnixMs() }
+
 func (t *transaction) applyTick(tick *statepb.Tick) {
 	if tick.LostHistory != nil {
 		t.raiseLevelAtOnce(3)

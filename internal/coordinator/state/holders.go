@@ -11,6 +11,7 @@ import (
 
 // recordStyleHolder notes that the requester can read a head of the member.
 func (t *transaction) recordStyleHolder(spec *apiv1.MixSpec, index int) {
+	t.mayChangeRoster = true // A tick can close a round.
 	switch share := spec.Request.Cohort[index]; {
 	case index == 0:
 	case t.HasLevel4():

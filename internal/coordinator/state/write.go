@@ -48,7 +48,7 @@ func (t *transaction) writeChanges() Changes {
 	}
 	t.batch.Set(newKey(globalsPrefix), t.encodeRecord(t.globals))
 	t.batch.SetDeferred(t.writeDirtyRecords)
-	return Changes{Mixes: snapshots, RekeyedStudios: t.rekeyedStudios, StateHashes: t.stateHashes}
+	return Changes{Mixes: snapshots, RekeyedStudios: t.rekeyedStudios, StateHashes: t.stateHashes, MayChangeRoster: t.mayChangeRoster}
 }
 
 // writeDirtyRecords is a kv.DeferredWrite, so a record is encoded once per flush and not once per upload. Reads of the
