@@ -97,7 +97,9 @@ func (AuditAction) EnumDescriptor() ([]byte, []int) {
 }
 
 type GetRosterRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digest of the studios and histories of a roster that the caller holds. A node that knows it answers with a delta.
+	BaseDigest    []byte `protobuf:"bytes,1,opt,name=base_digest,json=baseDigest,proto3" json:"base_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +132,13 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetRosterRequest) GetBaseDigest() []byte {
+	if x != nil {
+		return x.BaseDigest
+	}
+	return nil
 }
 
 // Roster is the part of the state that a restore must not take back. Administrators' homes and the nodes' backup
@@ -165,8 +174,11 @@ type Roster struct {
 	RevocationSequence uint64 `protobuf:"varint,16,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
 	// Further signed lists, which may hold entries that revocation_list lacks.
 	RevocationForks [][]byte `protobuf:"bytes,17,rep,name=revocation_forks,json=revocationForks,proto3" json:"revocation_forks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set only in a delta, which is never stored: the digest of the complete roster. A delta omits the studios, histories, style
+	// holders and held styles that have not changed since GetRosterRequest.base_digest.
+	CompleteDigest []byte `protobuf:"bytes,18,opt,name=complete_digest,json=completeDigest,proto3" json:"complete_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -314,6 +326,13 @@ func (x *Roster) GetRevocationSequence() uint64 {
 func (x *Roster) GetRevocationForks() [][]byte {
 	if x != nil {
 		return x.RevocationForks
+	}
+	return nil
+}
+
+func (x *Roster) GetCompleteDigest() []byte {
+	if x != nil {
+		return x.CompleteDigest
 	}
 	return nil
 }
@@ -2614,8 +2633,10 @@ var File_api_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x17api/v1/generation.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\x12\n" +
-	"\x10GetRosterRequest\"\x8a\a\n" +
+	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x17api/v1/generation.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"3\n" +
+	"\x10GetRosterRequest\x12\x1f\n" +
+	"\vbase_digest\x18\x01 \x01(\fR\n" +
+	"baseDigest\"\xb3\a\n" +
 	"\x06Roster\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x12&\n" +
 	"\x0flast_mix_number\x18\x02 \x01(\x04R\rlastMixNumber\x12*\n" +
@@ -2634,7 +2655,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x13replacement_unix_ms\x18\x0e \x01(\x03R\x11replacementUnixMs\x12H\n" +
 	"\x0faddress_changes\x18\x0f \x03(\v2\x1f.sketchmix.v1.NodeAddressChangeR\x0eaddressChanges\x12/\n" +
 	"\x13revocation_sequence\x18\x10 \x01(\x04R\x12revocationSequence\x12)\n" +
-	"\x10revocation_forks\x18\x11 \x03(\fR\x0frevocationForks\x1aY\n" +
+	"\x10revocation_forks\x18\x11 \x03(\fR\x0frevocationForks\x12'\n" +
+	"\x0fcomplete_digest\x18\x12 \x01(\fR\x0ecompleteDigest\x1aY\n" +
 	"\x0eHistoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01J\x06\b\xe8\a\x10\xe9\a\"\xf7\x01\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 type countingConnection struct {
@@ -52,4 +55,30 @@ func TestUsageDownloadsNoMixOutsideItsPeriod(t *testing.T) {
 		_, err := adminClient.SumUsage(ctx, time.Time{}, time.Now().AddDate(-1, 0, 0), coordinatortest.Timeout)
 		return err
 	}), int64(500))
+}
+
+func TestInvitationDownloadsOnlyTheRostersChanges(t *testing.T) {
+	t.Parallel()
+	f := startMix(t, 1)
+	countInvitationBytes := func(studio string) int64 {
+		return f.countDownloadedBytes(func(ctx context.Context, adminClient *admin.Client) error {
+			_, err := adminClient.Invite(ctx, studio, time.Hour)
+			return err
+		})
+	}
+	initialBytes := countInvitationBytes("first")
+	for index := range 30 {
+		f.EnrollStudio(fmt.Sprint("joined-", index))
+	}
+	_, err := f.clients[1].Leave(coordinatortest.NewContext(t))
+	require.NoError(t, err)
+	require.Less(t, countInvitationBytes("last"), initialBytes+500)
+
+	home := f.GetHome(admin.AdminHomeName)
+	roster, err := backup.ReadRoster(filepath.Join(pki.GetIdentityDirectory(home), "latest.roster"), home)
+	require.NoError(t, err)
+	require.Len(t, roster.Studios, 33)
+	require.Equal(t, "studio-b", roster.Studios[32].Id)
+	require.True(t, roster.Studios[32].IsRemoved)
+	require.Empty(t, roster.CompleteDigest)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
+	"github.com/sketchmix/sketchmix/internal/coordinator/rosterdelta"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -20,9 +21,24 @@ func getRosterPath(home string) string {
 	return filepath.Join(pki.GetIdentityDirectory(home), "latest.roster")
 }
 
+// fetchRoster returns the cluster's roster. If the node knows the one in the home, it downloads only the changes.
+func (c *Client) fetchRoster(ctx context.Context) (*apiv1.Roster, error) {
+	if base, err := backup.ReadRoster(getRosterPath(c.home), c.home); err == nil {
+		request := &apiv1.GetRosterRequest{BaseDigest: rosterdelta.ComputeDigest(base)}
+		response, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.GetRoster, request)
+		if err != nil {
+			return nil, err
+		}
+		if roster := rosterdelta.ApplyResponse(base, response); roster != nil {
+			return roster, nil
+		}
+	}
+	return callAdmin(ctx, c, apiv1connect.AdminServiceClient.GetRoster, &apiv1.GetRosterRequest{})
+}
+
 // refreshRoster adopts the cluster's revocation list, and keeps its roster in the home for a later restore.
 func (c *Client) refreshRoster(ctx context.Context) (*apiv1.Roster, error) {
-	roster, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.GetRoster, &apiv1.GetRosterRequest{})
+	roster, err := c.fetchRoster(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -3,23 +3,59 @@ package adminserver
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/rosterdelta"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
+// servedRoster is the roster that GetRoster has built last.
+type servedRoster struct {
+	mutex sync.Mutex // guards the fields below
+	// revision is the result of GetRosterRevision before the roster was read.
+	revision string
+	index    rosterdelta.Index
+}
+
 // GetRoster implements AdminService.
 func (s *Server) GetRoster(
-	ctx context.Context, _ *connect.Request[apiv1.GetRosterRequest],
+	ctx context.Context, request *connect.Request[apiv1.GetRosterRequest],
 ) (*connect.Response[apiv1.Roster], error) {
 	if err := s.waitLinearizable(ctx); err != nil {
 		return nil, encodeError(err)
 	}
-	return buildResponse(s.ReadAppliedRoster())
+	return buildResponse(s.buildRosterResponse(request.Msg.GetBaseDigest()))
+}
+
+func (s *Server) buildRosterResponse(baseDigest []byte) (*apiv1.Roster, error) {
+	served := &s.servedRoster
+	served.mutex.Lock()
+	defer served.mutex.Unlock()
+	// The time precedes the revision, so that no roster has a later time than a change that it lacks.
+	var unixMs int64
+	err := s.config.StateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
+		unixMs = machine.GetUnixMs()
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if revision := s.GetRosterRevision(); revision != served.revision {
+		roster, err := s.ReadAppliedRoster()
+		if err != nil {
+			return nil, err
+		}
+		served.index.SetRoster(roster)
+		served.revision, unixMs = revision, roster.UnixMs
+	}
+	response := served.index.BuildResponse(baseDigest)
+	response.UnixMs = unixMs
+	return response, nil
 }
 
 // ReadAppliedRoster returns the roster of the state that this node has applied, which may be stale.

@@ -54,9 +54,10 @@ type Config struct {
 
 // Server implements AdminService and IdentityService.
 type Server struct {
-	config     Config
-	endedMixes endedMixCounter
-	auditIndex state.AuditIndex
+	config       Config
+	endedMixes   endedMixCounter
+	auditIndex   state.AuditIndex
+	servedRoster servedRoster
 }
 
 // New returns a server and registers its metrics.
