@@ -22,8 +22,9 @@ distortions were added to 200 freehand pairs in fineliner, with brush in parenth
 | Longer, high waist, flare | 3.4 | 2.5 (2.5) | 1.2 (1.0) | 1.0 (1.1) | 0.12 |
 
 - Bounding boxes failed: a wavy outline enlarges the box, so every style seemed 10% narrower. Moments and omitting the outer rows fixed most of that.
-- A reduction below 0.05 gives the identity, so an ordinary style stays exactly aligned. Six undistorted styles had at most 0.023, one of
-  them people's drawings of shoes.
+- A reduction below 0.04 + 3.5 / pairs gives the identity, so an ordinary style stays exactly aligned. The first limit, a constant 0.05,
+  was a wrong guess from one sample: another 64 pairs exceeded it in nearly every style. In 200 resamplings of each of three styles, the 99th
+  percentile is up to 0.070 with 64 pairs, 0.051 with 100 and 0.030 with 256. People's drawings of shoes have a median of 0.02 to 0.07, and so are near the limit.
 - The finder's masks are as good a source as the teacher's sketches, and cost nothing. But one style reached 0.04 against masks and 0.005
   against its teacher, so a result other than the identity is fitted again to the teacher's sketches.
 - A partner's style has the identity, so its share dilutes the proportions. The Python package draws without them.

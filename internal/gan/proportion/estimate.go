@@ -10,8 +10,6 @@ import (
 const (
 	// MinPairCount pairs are needed to tell a style's proportions from the accidents of freehand drawing.
 	MinPairCount = 64
-	// minLossReduction is above the 0.02 of freehand styles, and below the 0.12 of the mildest distortion that was measured.
-	minLossReduction = 0.05
 	rowCount         = 32
 )
 
@@ -100,7 +98,8 @@ func Estimate(pairs []Pair) Parameters {
 		return Parameters{}
 	}
 	best, loss := minimizeLoss(pairs)
-	if computeLoss(Parameters{}, pairs)-loss < minLossReduction {
+	// By chance, 1 in 100 freehand styles reaches 0.07 with 64 pairs and 0.03 with 256. A mild distortion gives 0.12.
+	if minReduction := 0.04 + 3.5/float64(len(pairs)); computeLoss(Parameters{}, pairs)-loss < minReduction {
 		return Parameters{}
 	}
 	return best

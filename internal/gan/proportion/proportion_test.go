@@ -3,6 +3,7 @@ package proportion
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,13 @@ func TestRandomErrorsAndFewPairsGiveTheIdentity(t *testing.T) {
 	t.Parallel()
 	require.Zero(t, Estimate(drawPairs(MinPairCount, Parameters{})))
 	require.Zero(t, Estimate(drawPairs(MinPairCount-1, Parameters{-0.3})))
+}
+
+func TestSlightProportionsNeedMorePairs(t *testing.T) {
+	t.Parallel()
+	pairs := drawPairs(MinPairCount, Parameters{-0.095})
+	require.Zero(t, Estimate(pairs))
+	require.NotZero(t, Estimate(slices.Repeat(pairs, 4)))
 }
 
 func TestLimitedWarpKeepsTheOrderOfRows(t *testing.T) {
