@@ -10,7 +10,7 @@ import (
 const (
 	// MinPairCount pairs are needed to tell a style's proportions from the accidents of freehand drawing.
 	MinPairCount = 64
-	rowCount         = 32
+	rowCount     = 32
 )
 
 // Profile is a garment's width at evenly spaced rows of its bounding box, in halves of its height. It is nil for an empty region.
