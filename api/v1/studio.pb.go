@@ -320,7 +320,9 @@ type StyleProfile struct {
 	// named ones. The coordinator keeps it from feature level 3.
 	UndersizedRevision uint64 `protobuf:"varint,6,opt,name=undersized_revision,json=undersizedRevision,proto3" json:"undersized_revision,omitempty"`
 	// The coordinator keeps it from feature level 4.
-	State         StyleState `protobuf:"varint,7,opt,name=state,proto3,enum=sketchmix.v1.StyleState" json:"state,omitempty"`
+	State StyleState `protobuf:"varint,7,opt,name=state,proto3,enum=sketchmix.v1.StyleState" json:"state,omitempty"`
+	// The coordinator sets it in a Partner: the caller has the key of a deposit, so a mix need not wait for the studio's agent.
+	HasDeposit    bool `protobuf:"varint,8,opt,name=has_deposit,json=hasDeposit,proto3" json:"has_deposit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +404,13 @@ func (x *StyleProfile) GetState() StyleState {
 		return x.State
 	}
 	return StyleState_STYLE_STATE_UNSPECIFIED
+}
+
+func (x *StyleProfile) GetHasDeposit() bool {
+	if x != nil {
+		return x.HasDeposit
+	}
+	return false
 }
 
 // HeldStyle says that a requester has received a head of one of a studio's styles.
@@ -714,7 +723,7 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x06models\x18\x02 \x03(\tR\x06models\x12\x19\n" +
 	"\bhead_key\x18\x03 \x01(\fR\aheadKey\x122\n" +
 	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\x12)\n" +
-	"\x10predates_restore\x18\x05 \x01(\bR\x0fpredatesRestore\"\x8f\x02\n" +
+	"\x10predates_restore\x18\x05 \x01(\bR\x0fpredatesRestore\"\xb0\x02\n" +
 	"\fStyleProfile\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1a\n" +
@@ -723,7 +732,9 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\n" +
 	"image_size\x18\x05 \x01(\rR\timageSize\x12/\n" +
 	"\x13undersized_revision\x18\x06 \x01(\x04R\x12undersizedRevision\x12.\n" +
-	"\x05state\x18\a \x01(\x0e2\x18.sketchmix.v1.StyleStateR\x05state\"K\n" +
+	"\x05state\x18\a \x01(\x0e2\x18.sketchmix.v1.StyleStateR\x05state\x12\x1f\n" +
+	"\vhas_deposit\x18\b \x01(\bR\n" +
+	"hasDeposit\"K\n" +
 	"\tHeldStyle\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x10\n" +

@@ -19,3 +19,8 @@ func TestStudioHasNotLeftAMixThatEndedBeforeItsVeto(t *testing.T) {
 	status.State, member.DropReason = apiv1.MixState_MIX_STATE_FAILED, "its owner vetoed the mix"
 	require.Equal(t, "left after 3 rounds", describeParticipation(mix, "b"))
 }
+
+func TestReuseIsAttributedToTheMixAndNotToTheDeposit(t *testing.T) {
+	mix := &apiv1.LocalMix{Mix: &apiv1.Mix{Usage: &apiv1.MixUsage{ReuseCount: 1, ReusingMixes: []uint64{2}}}}
+	require.Equal(t, "deposit used, and a generator of this mix reused in mix 2", describeDepositUse(mix, &apiv1.MemberStatus{}))
+}

@@ -88,7 +88,8 @@ func describeParticipation(mix *apiv1.LocalMix, studioID string) string {
 func describeDepositUse(mix *apiv1.LocalMix, member *apiv1.MemberStatus) string {
 	description := "deposit used"
 	if usage := mix.GetMix().GetUsage(); usage.GetReuseCount() > 0 {
-		description += ", reused in mix " + strings.Trim(fmt.Sprint(usage.GetReusingMixes()), "[]")
+		// The generator may be that of another member, which this studio's deposit has shaped through the average.
+		description += ", and a generator of this mix reused in mix " + strings.Trim(fmt.Sprint(usage.GetReusingMixes()), "[]")
 		if earlierCount := usage.GetReuseCount() - uint64(len(usage.GetReusingMixes())); earlierCount > 0 {
 			description += fmt.Sprintf(" and %d earlier ones", earlierCount)
 		}

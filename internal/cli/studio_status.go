@@ -68,6 +68,9 @@ func printAgentStatus(output io.Writer, status *apiv1.AgentStatus) error {
 			status.GetSentBytes(), status.GetReceivedBytes())},
 		{"Skipped rounds", status.GetGrantedSkipCount()},
 	}
+	if status.GetHasUnconfirmedRestriction() {
+		fields = append(fields, []any{"Unconfirmed", "a restriction; partners can still use the deposits until the coordinator confirms it, so keep the agent running"})
+	}
 	for _, deposit := range status.GetDeposits() {
 		description := fmt.Sprintf("%s, revision %s, studios with a key: %d", deposit.GetModel(), formatRevision(deposit.GetRevision()), deposit.GetKeyCount())
 		if !deposit.GetIsCurrent() {

@@ -19,3 +19,11 @@ func TestStatusNamesALaterStyleInPreparationAndAnOutage(t *testing.T) {
 		require.NotContains(t, output.String(), "starting")
 	}
 }
+
+func TestStatusNamesAnUnconfirmedRestriction(t *testing.T) {
+	for _, isUnconfirmed := range []bool{true, false} {
+		var output strings.Builder
+		require.NoError(t, printAgentStatus(&output, &apiv1.AgentStatus{HasUnconfirmedRestriction: isUnconfirmed}))
+		require.Equal(t, isUnconfirmed, strings.Contains(output.String(), "partners can still use the deposits"))
+	}
+}

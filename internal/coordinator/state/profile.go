@@ -135,6 +135,9 @@ func (m *Machine) ListPartners(store kv.Reader, viewer string) (*apiv1.ListPartn
 		case len(listed.KeyFingerprint) > 0:
 			profile = cmp.Or(profile, new(apiv1.StudioProfile))
 			profile.Styles = listSharedStyles(profile, listed.Sharing, viewer)
+			if err := m.studios[listed.Id].markDepositedStyles(store, profile.Styles, viewer); err != nil {
+				return nil, err
+			}
 			response.Partners = append(response.Partners, &apiv1.Partner{
 				Studio: listed.Id, IsOnline: listed.IsOnline, Profile: profile, HasOlderAgent: m.studios[listed.Id].hasOlderAgent(),
 				IsSharedWithCaller: listed.Sharing.IsSharedWith(viewer), RequiresApproval: listed.Sharing.GetRequiresApproval(),

@@ -12,6 +12,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/studio/web"
 	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
@@ -33,4 +34,28 @@ func TestPageNamesTheMissingDeposit(t *testing.T) {
 	page.CheckLayout("deposit")
 	lagos.startAgent()
 	page.WaitForText("button", "Export generator")
+}
+
+func TestPageSaysWhileAnOfflineStyleIsUsable(t *testing.T) {
+	t.Parallel()
+	page, models := browsertest.OpenPage(t), gan.ListTestModels()
+	model := models[slices.IndexFunc(models, studio.Model.UsesDeposits)]
+	cluster := coordinatortest.StartCluster(t, 1, model.Definition)
+	paris := enrollTrainingStudio(t, cluster, "paris", 0, model).startAgent()
+	lagos := enrollTrainingStudio(t, cluster, "lagos", 1, model).startAgent()
+	waitForPartner := func(description string, isExpected func(*apiv1.Partner) bool) {
+		coordinatortest.WaitUntil(t, description, func() bool {
+			return isExpected(studiotest.CallMethod(t, paris.ListPartners, &apiv1.ListPartnersRequest{}).GetPartners()[0])
+		})
+	}
+	waitForPartner("lagos has deposited", func(partner *apiv1.Partner) bool { return partner.GetProfile().GetStyles()[0].GetHasDeposit() })
+	lagos.Stop()
+	waitForPartner("lagos is offline", func(partner *apiv1.Partner) bool { return !partner.GetIsOnline() })
+	page.Navigate(paris.getOwnerLink())
+	page.Click("a", "New mix")
+	page.WaitForText(".partner", "Offline, but ready to mix")
+
+	cluster.StopNode("node-1")
+	studiotest.CallMethod(t, paris.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}})
+	page.WaitForText(".banner", "partners can still use")
 }

@@ -18,6 +18,11 @@ export function listOwnEntries({ studio, styles = [] }) {
   }));
 }
 
+function describeAvailability(isOnline, { hasDeposit }) {
+  if (isOnline) return "Online";
+  return hasDeposit ? "Offline, but ready to mix" : "Offline: the mix will wait for them";
+}
+
 export function listPartnerEntries({ studio, isOnline, isSharedWithCaller, requiresApproval, profile = {} }) {
   const styles = profile.styles ?? (isSharedWithCaller ? [{ requiresApproval }] : []);
   const { description, models } = profile;
@@ -25,8 +30,7 @@ export function listPartnerEntries({ studio, isOnline, isSharedWithCaller, requi
   return styles.map((style) => ({
     studio, style: style.style, label: formatLabel({ studio, ...style }), isAvailable: true, models,
     description: [description, style.description].filter(Boolean).join(" · "),
-    detail: (isOnline ? "Online" : "Offline: the mix will wait for them") +
-      (style.requiresApproval ? " · asks its owner first" : ""),
+    detail: describeAvailability(isOnline, style) + (style.requiresApproval ? " · asks its owner first" : ""),
   }));
 }
 

@@ -14,7 +14,7 @@ const MIN_CROP_SIZE = 16;
 /** Relative to the longer side of the visible area. The second keeps a stroke in a small crop two pixels of the marks wide. */
 const [STROKE_WIDTH, MIN_STROKE_WIDTH] = [0.014, 0.002];
 const HINTS = {
-  garment: "Draw a stroke over each part of the garment that is pale.",
+  garment: "Draw a stroke over each part of the garment that is outside the blue outline.",
   backdrop: "Draw a stroke over what is not the garment, such as skin or a hanger.",
   crop: "Drag a frame around the garment.",
 };
@@ -139,7 +139,7 @@ export async function openOutlineEditor(photo) {
       const { correction } = await callAgent("SetCorrection", { photoId: photo.id, correction: encodeCorrection(getDraft(), whole) });
       await updateWorkspace("GetWorkspace");
       const isCorrected = correction?.crop || correction?.marks;
-      showToast(isCorrected ? "Saved. Every mix of your studio draws this photo so." : "This photo has its automatic outline again.");
+      showToast(isCorrected ? "Saved. Every mix of your studio uses this outline." : "This photo has its automatic outline again.");
     }
     editor.element.close();
   });

@@ -36,6 +36,12 @@ function describeCondition(status) {
   return `${preparation} ${outage}`.trim();
 }
 
+/** While the agent is connected, a restriction is unconfirmed only for one round trip. */
+function describeUnconfirmedRestriction({ hasUnconfirmedRestriction, isConnected, account }) {
+  if (!hasUnconfirmedRestriction || isConnected || !isOwner(account)) return "";
+  return "The consortium has not confirmed your latest restriction, so partners can still use what is at the coordinator. Keep the agent running.";
+}
+
 /** Only an owner’s status has `backup`. */
 function describeBackups({ backup }) {
   if (backup && !backup.schedule) {
@@ -91,7 +97,7 @@ export function showShell(root, initialStatus, signOut, signInNotice) {
 
   async function refreshStatus() {
     session.status = await callAgent("GetStatus");
-    setMessage(shell.banner, describeCondition(session.status));
+    setMessage(shell.banner, `${describeUnconfirmedRestriction(session.status)} ${describeCondition(session.status)}`.trim());
     setMessage(shell.backupNotice, describeBackups(session.status));
     const approvalCount = hasOwnerRole ? await countApprovals() : 0;
     setMessage(shell.approvalCount, approvalCount ? `${approvalCount} to approve` : "");
