@@ -105,8 +105,8 @@ func (s *Server) listLineagesByName(caller account.Account, name string) (lineag
 		return nil, nil
 	}
 	indexByOrigin, chains := map[uint64]int{}, map[*storepb.MixRecord][]uint64{}
-	err = s.store.VisitMixes(func(record *storepb.MixRecord) (err error) {
-		if _, isMatch := apiv1.MatchName([]string{record.GetName()}, name); !isMatch || record.GetIsDeleted() {
+	err = s.store.VisitNamedMixes(name, func(record *storepb.MixRecord) (err error) {
+		if record.GetIsDeleted() {
 			return nil
 		}
 		chains[record], err = s.listRepeatedMixes(record)

@@ -63,6 +63,7 @@ func (m *Mixes) PutMix(record *storepb.MixRecord, events ...*storepb.Event) erro
 func (d *database) setMix(database *pebble.DB, writer pebble.Writer, record *storepb.MixRecord) error {
 	spec := record.GetMix().GetSpec()
 	mix := spec.GetNumber()
+	d.mixNames.addRecord(record)
 	encoded, err := proto.Marshal(record)
 	err = errors.Join(err, d.setValue(writer, makeKey(prefixMix, mix), encoded))
 	if spec.FindMember(d.getStudio()) == 0 {
@@ -135,16 +136,27 @@ func (m *Mixes) VisitMixes(visit func(*storepb.MixRecord) error) error {
 	if err != nil {
 		return err
 	}
+	keys := makePrefixRange(prefixMix)
+	keys.isReversed = true
+	return interleaveRecords(localRecords, func(visitStored func(*storepb.MixRecord) error) error {
+		return visitMessages(m.database, keys, visitStored)
+	}, visit)
+}
+
+func isLocalNumber(mix uint64) bool { return mix >= FirstLocalMix && mix <= LastLocalMix }
+
+// interleaveRecords visits the coordinator's mixes that scan yields, and localRecords between them by time.
+func interleaveRecords(
+	localRecords []*storepb.MixRecord, scan func(func(*storepb.MixRecord) error) error, visit func(*storepb.MixRecord) error,
+) error {
 	var visitErr error
 	visitLocalRecords := func(sinceUnixMs int64) {
 		for visitErr == nil && len(localRecords) > 0 && localRecords[0].GetMix().GetSpec().GetCreatedUnixMs() >= sinceUnixMs {
 			visitErr, localRecords = visit(localRecords[0]), localRecords[1:]
 		}
 	}
-	keys := makePrefixRange(prefixMix)
-	keys.isReversed = true
-	err = visitMessages(m.database, keys, func(record *storepb.MixRecord) error {
-		if spec := record.GetMix().GetSpec(); spec.GetNumber() < FirstLocalMix || spec.GetNumber() > LastLocalMix {
+	err := scan(func(record *storepb.MixRecord) error {
+		if spec := record.GetMix().GetSpec(); !isLocalNumber(spec.GetNumber()) {
 			if visitLocalRecords(spec.GetCreatedUnixMs()); visitErr == nil {
 				visitErr = visit(record)
 			}

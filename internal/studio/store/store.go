@@ -87,6 +87,7 @@ type database struct {
 	writeCount, syncedCount atomic.Uint64
 	// sequence is that of the latest envelope.
 	sequence atomic.Uint64
+	mixNames nameIndex
 
 	// mutex guards pebble. Each use of the database holds a read lock, and its replacement the write lock.
 	mutex  sync.RWMutex
