@@ -12,12 +12,39 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 )
 
+// maxUnlistedMixCount is the number of mixes that the session reports between two calls of CopyMixList. They have about 20 KB.
+const maxUnlistedMixCount = 100
+
+// countUnlistedMix is called for each mix that the runner learns of. The caller holds the mutex.
+func (r *Runner) countUnlistedMix() {
+	if r.unlistedMixCount++; r.unlistedMixCount%maxUnlistedMixCount == 0 {
+		lifecycle.SendTrigger(r.listTrigger)
+	}
+}
+
+// waitForHistoryTrigger advances the store's cursor meanwhile, so that the cost of a connection does not grow with the previous
+// session. The session's reports cannot advance it, because only the list shows the uploads of another agent of this studio.
+func (r *Runner) waitForHistoryTrigger(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.historyTrigger:
+			return nil
+		case <-r.listTrigger:
+			if err := r.CopyMixList(ctx); err != nil && ctx.Err() == nil {
+				r.logger.Warn("cannot copy the coordinator's list of mixes", "error", err)
+			}
+		}
+	}
+}
+
 // runHistoryLoop runs after each connection. It records the mixes that the session does not
 // report: those that ended while the agent was away, or before its state directory was lost.
 func (r *Runner) runHistoryLoop(ctx context.Context) error {
 	_, isRecording := r.config.Observer.(client.MixListObserver)
 	var observedRestoreUnixMs, comparedRestoreUnixMs int64
-	for lifecycle.WaitForTrigger(ctx, r.historyTrigger) == nil {
+	for r.waitForHistoryTrigger(ctx) == nil {
 		err := errors.Join(r.CopyMixList(ctx), r.sendDeletions(ctx))
 		if restoreUnixMs := r.client.GetRestoreUnixMs(); err == nil && isRecording && restoreUnixMs != observedRestoreUnixMs {
 			if err = r.observeAllMixes(ctx); err == nil {

@@ -120,6 +120,9 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	} else if err := r.applyPendingRequest(record, latest.GetSpec()); err != nil {
 		return nil, err
 	}
+	if mix == nil && !IsLocal(latest.GetSpec()) {
+		r.countUnlistedMix()
+	}
 	if record.Mix = latest; !isFinal {
 		return r.addLiveMix(record), r.saveRecord(record)
 	}

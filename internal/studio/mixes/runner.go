@@ -73,6 +73,8 @@ type Runner struct {
 	logger  *slog.Logger
 	// The triggers wake the loops of the same names.
 	historyTrigger, pauseTrigger chan struct{}
+	// listTrigger makes runHistoryLoop only copy the list.
+	listTrigger chan struct{}
 	// generatorMutexes order the writes of each mix's generator file. One is taken before mutex.
 	generatorMutexes [16]sync.Mutex
 
@@ -88,6 +90,8 @@ type Runner struct {
 	depositUploads map[*openUpload]struct{}
 	// blockedRecoveryTimes holds, by model, since when a recovery has lacked a trainer.
 	blockedRecoveryTimes map[string]time.Time
+	// unlistedMixCount counts the calls of countUnlistedMix.
+	unlistedMixCount uint64
 }
 
 // Open restores the stored mixes. None of them works before Run.
@@ -95,7 +99,7 @@ func Open(config Config) (*Runner, error) {
 	runner := &Runner{
 		config: config, studio: config.Studio, group: config.Group, store: config.Store, ledger: config.Ledger,
 		client: config.Client, compute: config.Compute, logger: config.Logger,
-		historyTrigger: make(chan struct{}, 1), pauseTrigger: make(chan struct{}, 1),
+		historyTrigger: make(chan struct{}, 1), listTrigger: make(chan struct{}, 1), pauseTrigger: make(chan struct{}, 1),
 		liveMixes: map[uint64]*liveMix{}, watchers: map[*Watcher]struct{}{},
 		depositUploads: map[*openUpload]struct{}{},
 	}
