@@ -31,6 +31,8 @@ type assignment struct {
 	// pendingPairCount is the number of pairs that wait or cannot be read.
 	pendingPairCount                                   int
 	hasUndecodedFile, hasUndecodedSketch, hasReadError bool
+	// undecodedPaths is the set of the photo paths of the pairs with a new or changed file.
+	undecodedPaths map[string]bool
 	// awaitsOtherStyle is set while new pairs wait for the decoding of a less widely shared style.
 	awaitsOtherStyle bool
 	// admissionErr is set if the style uses pairs whose admission is not committed. It does so only while it has no others, so
@@ -158,7 +160,7 @@ func formatPath(name string) string { return strings.ToValidUTF8(name, "?") }
 
 // applyVerdicts removes from the style the pairs that it may not use.
 func applyVerdicts(style dataset.IdentifiedStyle, report styleReport) assignment {
-	result := assignment{listed: style.Style, isInvalid: style.IsInvalid, holds: report.describeHolds()}
+	result := assignment{listed: style.Style, isInvalid: style.IsInvalid, holds: report.describeHolds(), undecodedPaths: map[string]bool{}}
 	if countOutcomes(report.verdicts, membership.Assigned) == 0 {
 		result.admissionErr = report.admissionErr
 	}
@@ -171,7 +173,9 @@ func applyVerdicts(style dataset.IdentifiedStyle, report styleReport) assignment
 			result.pendingPairCount++
 		}
 		result.hasReadError = result.hasReadError || pair.HasReadError || verdict.Reason == membershippb.Reason_REASON_UNREADABLE_STYLE
-		result.hasUndecodedFile = result.hasUndecodedFile || pair.IsUndecoded
+		if pair.IsUndecoded {
+			result.hasUndecodedFile, result.undecodedPaths[pair.Path] = true, true
+		}
 		result.hasUndecodedSketch = result.hasUndecodedSketch || (pair.IsUndecoded && pair.SketchDigest == "")
 	}
 	result.awaitsOtherStyle = slices.ContainsFunc(report.verdicts, func(verdict membership.Verdict) bool {

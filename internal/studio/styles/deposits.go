@@ -2,6 +2,7 @@ package styles
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -9,10 +10,27 @@ import (
 )
 
 // ClassifySources is CheckSourcesOnDisk for the latest scan, without any wait. Neither result is set while a scan or an import has yet to
-// show which pairs exist.
+// show which pairs exist. A pair with a changed file counts as edited before its decoding, which can wait for the active hours.
 func (g *uploadGuard) ClassifySources(styleName string, sources []*apiv1.PairSource) (isValid, isInvalid bool) {
-	result := g.getView().validateUpload(styleName, sources)
+	current := g.getView()
+	if slices.ContainsFunc(sources, func(source *apiv1.PairSource) bool { return current.findStyle(source.GetStyle()).hasChangedPair() }) {
+		return false, true
+	}
+	result := current.validateUpload(styleName, sources)
 	return result == sourcesValid, result == sourcesInvalid
+}
+
+// hasChangedPair reports whether a pair of the last import has a file that has yet to be decoded.
+func (s *style) hasChangedPair() bool {
+	if len(s.undecodedPaths) == 0 {
+		return false
+	}
+	for _, photoPaths := range s.history.listLatestPairs() {
+		if slices.ContainsFunc(photoPaths, func(photoPath string) bool { return s.undecodedPaths[photoPath] }) {
+			return true
+		}
+	}
+	return false
 }
 
 // RequireBase starts the one-time training of a model if the style has no valid base, and gives it and its updates precedence until
