@@ -9,7 +9,7 @@ import "testing"
 func ExpectFailure(t testing.TB, id string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("known bug %s did not occur: assert the correct behavior, and remove the bug from the known issues in README.md", id)
+		t.Errorf("known bug %s did not occur: assert the correct behavior, and remove the bug from docs/known-issues.md", id)
 		return
 	}
 	t.Logf("expected failure, known bug %s: %v", id, violation)
