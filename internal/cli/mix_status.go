@@ -45,7 +45,9 @@ func printMixStatus(output io.Writer, mix *apiv1.LocalMix) error {
 	if status.GetState() == apiv1.MixState_MIX_STATE_WAITING {
 		fields = append(fields, []any{"Options", "wait, or use `sketchmix mix finish --without STUDIO` or `sketchmix mix cancel`"})
 	}
-	if mix.GetIsOutdated() {
+	if mix.GetIsOutdated() && mix.GetGenerator() == nil {
+		fields = append(fields, []any{"Options", "`sketchmix mix refresh` requests it with the present drawings"})
+	} else if mix.GetIsOutdated() {
 		fields = append(fields, []any{"Options", "draw with it as it is, or use `sketchmix mix refresh`"})
 	} else if status.GetState() > apiv1.MixState_MIX_STATE_COMPLETE {
 		fields = append(fields, []any{"Options", "`sketchmix mix retry` requests it again"})
