@@ -181,6 +181,11 @@ func (c *Client) ListPartners(ctx context.Context) (*apiv1.ListPartnersResponse,
 	return callUnary(ctx, c, service.ListPartners, &apiv1.ListPartnersRequest{})
 }
 
+// ListNamedPartners is ListPartners for a caller that needs only its own entry and those of studios. An older node returns all.
+func (c *Client) ListNamedPartners(ctx context.Context, studios ...string) (*apiv1.ListPartnersResponse, error) {
+	return callUnary(ctx, c, service.ListPartners, &apiv1.ListPartnersRequest{ListsOnlyNamed: true, Studios: studios})
+}
+
 // Leave removes the studio from the consortium and returns the requesters that hold its style. It can be repeated.
 func (c *Client) Leave(ctx context.Context) ([]string, error) {
 	response, err := callUnary(ctx, c, service.Leave, &apiv1.LeaveRequest{})

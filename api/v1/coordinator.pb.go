@@ -2135,10 +2135,13 @@ func (*PauseMixesResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
+// With lists_only_named, CoordinatorService omits the partners that are not in studios. Release 88e3997 and AgentService list all.
 type ListPartnersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ListsOnlyNamed bool                   `protobuf:"varint,1,opt,name=lists_only_named,json=listsOnlyNamed,proto3" json:"lists_only_named,omitempty"`
+	Studios        []string               `protobuf:"bytes,2,rep,name=studios,proto3" json:"studios,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListPartnersRequest) Reset() {
@@ -2169,6 +2172,20 @@ func (x *ListPartnersRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListPartnersRequest.ProtoReflect.Descriptor instead.
 func (*ListPartnersRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ListPartnersRequest) GetListsOnlyNamed() bool {
+	if x != nil {
+		return x.ListsOnlyNamed
+	}
+	return false
+}
+
+func (x *ListPartnersRequest) GetStudios() []string {
+	if x != nil {
+		return x.Studios
+	}
+	return nil
 }
 
 // Partner is another studio, as the caller may see it.
@@ -2572,8 +2589,10 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x11PauseMixesRequest\x12\x14\n" +
 	"\x05mixes\x18\x01 \x03(\x04R\x05mixes\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x14\n" +
-	"\x12PauseMixesResponse\"\x15\n" +
-	"\x13ListPartnersRequest\"\xfd\x01\n" +
+	"\x12PauseMixesResponse\"Y\n" +
+	"\x13ListPartnersRequest\x12(\n" +
+	"\x10lists_only_named\x18\x01 \x01(\bR\x0elistsOnlyNamed\x12\x18\n" +
+	"\astudios\x18\x02 \x03(\tR\astudios\"\xfd\x01\n" +
 	"\aPartner\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1b\n" +
 	"\tis_online\x18\x02 \x01(\bR\bisOnline\x121\n" +

@@ -106,12 +106,16 @@ func (s *service) ListMixes(
 }
 
 func (s *service) ListPartners(
-	ctx context.Context, _ *connect.Request[apiv1.ListPartnersRequest],
+	ctx context.Context, request *connect.Request[apiv1.ListPartnersRequest],
 ) (*connect.Response[apiv1.ListPartnersResponse], error) {
 	return serveRead(ctx, s, func(
 		machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListPartnersResponse,
 	) error {
-		partners, err := machine.ListPartners(store, caller)
+		var named []string
+		if request.Msg.GetListsOnlyNamed() {
+			named = append([]string{caller}, request.Msg.GetStudios()...)
+		}
+		partners, err := machine.ListPartners(store, caller, named...)
 		proto.Merge(response, partners)
 		return err
 	})

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -119,10 +120,17 @@ func (t *transaction) markProfileRestored(latest *apiv1.Studio) error {
 	return nil
 }
 
-// ListPartners returns the catalogue as the viewer may see it.
-func (m *Machine) ListPartners(store kv.Reader, viewer string) (*apiv1.ListPartnersResponse, error) {
+// ListPartners returns the catalogue as the viewer may see it, or only the entries of studioIDs if there are any.
+func (m *Machine) ListPartners(store kv.Reader, viewer string, studioIDs ...string) (*apiv1.ListPartnersResponse, error) {
+	if len(studioIDs) == 0 {
+		studioIDs = slices.Collect(maps.Keys(m.studios))
+	}
 	response := new(apiv1.ListPartnersResponse)
-	for _, listed := range m.ListStudios() {
+	for _, studioID := range slices.Compact(slices.Sorted(slices.Values(studioIDs))) {
+		listed := m.GetStudio(studioID)
+		if listed == nil {
+			continue
+		}
 		profile, err := readRecord[apiv1.StudioProfile](store, newKey(profilePrefix).addName(listed.Id))
 		switch {
 		case err != nil:

@@ -137,7 +137,7 @@ func (p *Publisher) adoptDescriptions(ctx context.Context) error {
 	if _, exists, err := descriptionTable.Get(p.config.Records, ""); exists || err != nil {
 		return err
 	}
-	catalog, err := p.config.Client.ListPartners(ctx)
+	catalog, err := p.config.Client.ListNamedPartners(ctx)
 	if err != nil {
 		return err
 	}
@@ -159,7 +159,7 @@ func (p *Publisher) adoptDescriptions(ctx context.Context) error {
 func (p *Publisher) fillImageSizes(ctx context.Context, profile *apiv1.StudioProfile) error {
 	isUnmeasured := func(style *apiv1.StyleProfile) bool { return style.GetImageSize() == 0 }
 	if !p.hasFetchedImageSizes && slices.ContainsFunc(profile.GetStyles(), isUnmeasured) {
-		catalog, err := p.config.Client.ListPartners(ctx)
+		catalog, err := p.config.Client.ListNamedPartners(ctx)
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ func OpenEnrolled(
 		config.Coordinator = NewCoordinator(cluster)
 	}
 	config.listForeignRevisions = func(ctx context.Context) (styles []string, isPublished bool, err error) {
-		catalog, err := cluster.ListPartners(ctx)
+		catalog, err := cluster.ListNamedPartners(ctx)
 		for _, style := range catalog.GetProfile().GetStyles() {
 			revision := cmp.Or(style.GetRevision(), style.GetUndersizedRevision())
 			if revision != 0 && (hasRevision == nil || !hasRevision(style.GetStyle(), revision)) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,6 +79,35 @@ func (c *partnerCatalog) storeFetch(fetchOrdinal uint64, profiles map[string]*ap
 	}
 }
 
+// storeNamedFetch completes profiles and revisions with the stored entries of all but studios, which is sorted, and stores them. It does
+// nothing if another catalogue has replaced base meanwhile.
+func (c *partnerCatalog) storeNamedFetch(
+	base *partnerRevisions, studios []string, profiles map[string]*apiv1.StudioProfile, revisions *partnerRevisions,
+) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.revisions.Load() != base {
+		return
+	}
+	isKept := func(studio string) bool {
+		_, isNamed := slices.BinarySearch(studios, studio)
+		_, isFetched := profiles[studio]
+		return !isNamed && !isFetched
+	}
+	for label, style := range base.byLabel {
+		if studio, _, _ := strings.Cut(label, "/"); isKept(studio) {
+			revisions.byLabel[label] = style
+		}
+	}
+	for studio, profile := range *c.profiles.Load() {
+		if isKept(studio) {
+			profiles[studio], revisions.hasOlderAgent[studio] = profile, base.hasOlderAgent[studio]
+		}
+	}
+	c.revisions.Store(revisions)
+	c.profiles.Store(&profiles)
+}
+
 // partnerRevisions holds the revisions of one catalogue. Revisions are hashes, so only successCount tells whether those of a mix
 // can be newer.
 type partnerRevisions struct {
@@ -127,35 +157,61 @@ func removeUnusableStyles(partner *apiv1.Partner) {
 	}
 }
 
+// indexPartners also removes the unusable styles from partners.
+func indexPartners(partners []*apiv1.Partner, successCount int) (map[string]*apiv1.StudioProfile, *partnerRevisions) {
+	profiles := map[string]*apiv1.StudioProfile{}
+	revisions := &partnerRevisions{byLabel: map[string]*apiv1.StyleProfile{}, hasOlderAgent: map[string]bool{}, successCount: successCount}
+	for _, partner := range partners {
+		revisions.hasOlderAgent[partner.GetStudio()] = partner.GetHasOlderAgent()
+		inferStyleStates(partner.GetProfile().GetStyles())
+		for _, style := range partner.GetProfile().GetStyles() {
+			revisions.byLabel[apiv1.FormatLabel(&apiv1.Share{Studio: partner.GetStudio(), Style: style.GetStyle()})] = style
+		}
+		removeUnusableStyles(partner)
+		profiles[partner.GetStudio()] = partner.GetProfile()
+	}
+	return profiles, revisions
+}
+
+// fetchMembersOfSuccesses updates the entries of the studios whose mixes have succeeded since the stored catalogue was requested.
+func (s *Server) fetchMembersOfSuccesses(ctx context.Context) {
+	base := s.catalog.getRevisions()
+	studios, successCount := s.mixes.ListStudiosOfSuccessesSince(base.successCount)
+	if len(studios) == 0 {
+		return
+	}
+	response, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable,
+		func(ctx context.Context) (*apiv1.ListPartnersResponse, error) {
+			return s.client.ListNamedPartners(ctx, studios...)
+		})
+	if err == nil {
+		profiles, revisions := indexPartners(response.GetPartners(), successCount)
+		s.catalog.storeNamedFetch(base, studios, profiles, revisions)
+	}
+}
+
 func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse, error) {
 	fetchOrdinal, successCount := s.catalog.fetchCount.Add(1), s.mixes.GetSuccessCount()
 	response, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable, s.client.ListPartners)
 	if err == nil {
-		profiles, byLabel := map[string]*apiv1.StudioProfile{}, map[string]*apiv1.StyleProfile{}
-		hasOlderAgent := map[string]bool{}
-		for _, partner := range response.GetPartners() {
-			hasOlderAgent[partner.GetStudio()] = partner.GetHasOlderAgent()
-			inferStyleStates(partner.GetProfile().GetStyles())
-			for _, style := range partner.GetProfile().GetStyles() {
-				byLabel[apiv1.FormatLabel(&apiv1.Share{Studio: partner.GetStudio(), Style: style.GetStyle()})] = style
-			}
-			removeUnusableStyles(partner)
-			profiles[partner.GetStudio()] = partner.GetProfile()
-		}
-		s.catalog.storeFetch(fetchOrdinal, profiles, &partnerRevisions{byLabel: byLabel, hasOlderAgent: hasOlderAgent, successCount: successCount})
+		profiles, revisions := indexPartners(response.GetPartners(), successCount)
+		s.catalog.storeFetch(fetchOrdinal, profiles, revisions)
 	}
 	return response, err
 }
 
-// refreshCatalog fetches a catalogue that has expired or precedes the success of a mix. It waits up to twice viewTimeout.
+// refreshCatalog fetches a catalogue that has expired, or else the entries that precede the success of a mix. It waits
+// up to twice viewTimeout.
 func (s *Server) refreshCatalog(ctx context.Context) {
 	if !s.mixes.GetSessionStatus().IsConnected {
 		return
 	}
 	s.catalog.waitForRefresh(ctx, func() { // It ends with the agent's context, and uses nothing that closing the agent invalidates.
-		if time.Now().After(s.catalog.expiry) || s.catalog.getRevisions().successCount < s.mixes.GetSuccessCount() {
+		if time.Now().After(s.catalog.expiry) {
 			response, _ := s.fetchCatalog(s.config.Group.GetContext()) // The previous catalogue stays.
 			s.catalog.expiry = time.Now().Add(time.Duration(proto.Size(response)) * catalogTimePerByte)
+		} else {
+			s.fetchMembersOfSuccesses(s.config.Group.GetContext())
 		}
 	})
 }

@@ -3,6 +3,7 @@ package mixes
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -23,10 +24,12 @@ type recordKeeper struct {
 	earlierConnectionUnixMs int64
 	// successOrdinals numbers, from 1, the mixes with partners whose success this process has recorded.
 	successOrdinals map[uint64]int
+	// lastSuccessOrdinals holds, by studio, the highest of those numbers among its mixes.
+	lastSuccessOrdinals map[string]int
 }
 
 func newRecordKeeper(config *Config) *recordKeeper {
-	return &recordKeeper{config: config, successOrdinals: map[uint64]int{}}
+	return &recordKeeper{config: config, successOrdinals: map[uint64]int{}, lastSuccessOrdinals: map[string]int{}}
 }
 
 // putRecord stores record together with the events of its change from previous, which may be nil.
@@ -40,6 +43,9 @@ func (k *recordKeeper) putRecord(previous, record *storepb.MixRecord) error {
 	}
 	if HasSucceeded(status) && !HasSucceeded(held) && !IsLocal(spec) {
 		k.successOrdinals[spec.GetNumber()] = len(k.successOrdinals) + 1
+		for _, share := range spec.GetRequest().GetCohort() {
+			k.lastSuccessOrdinals[share.GetStudio()] = k.successOrdinals[spec.GetNumber()]
+		}
 	}
 	isCopied, err := k.config.Store.HasCopiedHistory()
 	if err := errors.Join(err, k.recordDepositUse(record)); err != nil {
@@ -68,6 +74,19 @@ func (k *recordKeeper) GetSuccessCount() int {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	return len(k.successOrdinals)
+}
+
+// ListStudiosOfSuccessesSince returns the members of the mixes for which HasSucceededSince holds, and the present GetSuccessCount.
+func (k *recordKeeper) ListStudiosOfSuccessesSince(successCount int) (studios []string, latestCount int) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for studio, ordinal := range k.lastSuccessOrdinals {
+		if ordinal > successCount {
+			studios = append(studios, studio)
+		}
+	}
+	slices.Sort(studios)
+	return studios, len(k.successOrdinals)
 }
 
 // HasSucceededSince reports whether the success of a mix was recorded after GetSuccessCount returned successCount.
