@@ -105,6 +105,8 @@ func (a *audit) isExplained(source string, field protoreflect.FieldDescriptor, v
 		return true
 	case field.FullName() == "sketchmix.v1.MixRequest.sealed_own_styles":
 		return string(value.Bytes()) == "\x00" // An audit's requester has one style.
+	case field.FullName() == "sketchmix.v1.GetRosterRequest.base_digest":
+		return len(value.Bytes()) == sha256.Size // The administrator computes it from what a node has sent.
 	case field.Name() == "public_key":
 		return len(value.Bytes()) == publicKeyBytes
 	case strings.HasSuffix(string(field.Name()), "_fingerprint"):
