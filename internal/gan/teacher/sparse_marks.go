@@ -5,22 +5,29 @@ import (
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
-// measureSparseShare returns 1 for a style whose marks ignore the photo's edges and lie on blank paper, such as a stipple. It
-// returns 0 for seams, which a wide tone loss turns gray, and for fills, which it lets the tile cover with repeating specks.
-func (r *run) measureSparseShare() float32 {
-	const maxBlankInk, filledBlankShare, sparseBlankShare = 0.05, 0.3, 0.5
-	if !r.options.HasLayout {
-		return 0
-	}
-	indices, blankShare := spreadIndices(r.pairs.GetCount(), alignmentSampleCount/4), 0.0
+// Of the garments' interiors, a filled style leaves less than filledBlankShare blank, and a sparse one more than sparseBlankShare.
+const filledBlankShare, sparseBlankShare = 0.3, 0.5
+
+func (r *run) measureBlankShare() (blankShare float64) {
+	const maxBlankInk = 0.05
+	indices := spreadIndices(r.pairs.GetCount(), alignmentSampleCount/4)
 	for _, index := range indices {
 		sketch := r.decodeSketch(index)
 		interior := registration.ComputeHull(sketch).Erode(hullTolerance * float32(sketch.Width))
 		inkedShare, _ := sketch.SelectAbove(maxBlankInk).ComputeWeightedMoments(interior)
 		blankShare += float64(1-inkedShare) / float64(len(indices))
 	}
+	return blankShare
+}
+
+// measureSparseShare returns 1 for a style whose marks ignore the photo's edges and lie on blank paper, such as a stipple. It
+// returns 0 for seams, which a wide tone loss turns gray, and for fills, which gain nothing.
+func (r *run) measureSparseShare() float32 {
+	if !r.options.HasLayout {
+		return 0
+	}
 	tracingShare, _ := r.getTracing()
-	return float32((1 - tracingShare) * computeRamp(blankShare, filledBlankShare, sparseBlankShare))
+	return float32((1 - tracingShare) * computeRamp(r.measureBlankShare(), filledBlankShare, sparseBlankShare))
 }
 
 // widenToneLoss moves the weight of the tone loss inside the garment to a wider blur, by r.sparseShare, and returns the residuals

@@ -172,10 +172,12 @@ func computeProminences(powers []float64) []float64 {
 }
 
 // hasFixedTile reports whether the tile stays as initializeTile has set it, because training would break the lines of a hatch. A
-// finer wave may be an artifact of resampling, in a style that needs a trained tile.
+// finer wave may be an artifact of resampling, in a style that needs a trained tile. On a fill, a trained tile repeats one fold
+// in every period.
 func (r *run) hasFixedTile() bool {
 	const maxCycleCount = 12
-	return r.options.HasLayout && slices.ContainsFunc(r.waves, func(w wave) bool { return w.countCycles() <= maxCycleCount })
+	return r.options.HasLayout && (slices.ContainsFunc(r.waves, func(w wave) bool { return w.countCycles() <= maxCycleCount }) ||
+		r.measureBlankShare() < filledBlankShare)
 }
 
 // removeWaves filters the wide hatches of freehand sketches out of residuals. Registration bends and stretches them, so no offset
