@@ -12,7 +12,8 @@ type total struct{ sum, area float64 }
 type tolerance struct {
 	// floor is the value below which the feature is hard to see in a region.
 	floor float64
-	// lack and excess limit the difference of the means, and commonLack the lack in the lower quartile of the sketches.
+	// lack and excess limit the difference of the means, and commonLack the lack in the lower quartile of the sketches. That
+	// needs a table of one region, because a quartile jumps where the edge of a mark crosses it.
 	lack, excess, commonLack float64
 }
 
@@ -89,7 +90,7 @@ func ComputeProfile(sketch plane.Plane) (profile Profile) {
 	profile.addTables(interior, 5, tolerance{0.03, 0.35, 0.42, 0}, ink)
 	profile.addTables(interior, fineSideCount, tolerance{0.06, 0.27, 0.37, 0}, ink)
 	marks := measureMarks(half, halfInterior)
-	profile.addTables(interior, fineSideCount, tolerance{0.15, 0.16, 0.32, 0.62}, marks)
+	profile.addTables(interior, fineSideCount, tolerance{0.15, 0.16, 0.32, 0}, marks)
 	blank := marks.values.SelectAbove(0.08).Dilate(1).Invert()
 	profile.addTables(interior, 1, tolerance{0.1, 0.4, 0.27, 0}, feature{"plain area", blank})
 	profile.addTables(outline, 3, tolerance{0.15, 0.25, 0.25, 0}, ink)
@@ -97,7 +98,7 @@ func ComputeProfile(sketch plane.Plane) (profile Profile) {
 	profile.addTables(outline, 1, tolerance{0.002, 0.41, 0.41, 0.41}, strokes.measureBreaks("dashing", 0.5))
 	profile.addTables(interior, 1, tolerance{0.003, 0.35, 0.42, 0.35}, breaks)
 	for _, contrasts := range [][]feature{fineContrasts, medium.listContrasts("medium"), wide.listContrasts("wide")} {
-		profile.addTables(interior, 1, tolerance{0.005, 0.4, 0.4, 0.42}, contrasts...)
+		profile.addTables(interior, 1, tolerance{0.005, 0.52, 0.4, 0.55}, contrasts...)
 	}
 	// A sketch that follows its photo is straighter and more regular than a freehand one, so the remaining features have no excess.
 	profile.addValue(interior, tolerance{0.03, 0.27, 0, 0.27}, "regular pattern", measureRegularity(half, halfInterior))
@@ -105,6 +106,6 @@ func ComputeProfile(sketch plane.Plane) (profile Profile) {
 	energy, longLines := lines.computeEnergy(), lines.listLongLines()
 	profile.addShares(interior, energy, tolerance{0.015, 0.42, 0, 0.42}, longLines[:2]...)
 	profile.addShares(interior, energy, tolerance{0.2, 0.42, 0, 0.42}, longLines[2:]...) // A hatch of short strokes is still a hatch.
-	profile.addTables(interior, 1, tolerance{0.0002, 0, 0, 0.42}, longLines[:2]...)
+	profile.addTables(interior, 1, tolerance{0.0002, 0, 0, 0.55}, longLines[:2]...)
 	return profile
 }
