@@ -41,7 +41,22 @@ Fault runs, each with every mix complete, no violation and no refused round:
 With one studio killed permanently, its 8 unfinished mixes ended `partial` (6) or `failed` (2, which it had requested) and
 named it, 5 minutes later.
 
+## Deposits
+
+| Question | Choice | Alternatives |
+|---|---|---|
+| What `--cold` times | The agent waits inside its one-time training, before the deposit's stage, and runs that stage with its slowdown | Holding back only the upload omits 11 CPU-seconds per style. Timing the teacher too measures work that live rounds never timed. |
+| The setup's cost | No slowdown, and `--training-cache`. It copies the agent's own stored training, which the agent accepts only for the same pairs. | Without it, `sleep.json` trains 120 styles of about 2 CPU-minutes, of which 10 differ. With it, the setup took 367 s once on a loaded host. |
+| The cost of a new and of a reused style | Least squares over the requesters' totals. It includes repeated trainings, so it overstates the required work by those. | The agent counts both as one kind of task, because a reuse can turn into a training. |
+| Omitting one mix in a hundred | A style's training is saved only if all its mixes are omitted, so they share the saving. This is exact for one omission. | Charging a training to its first mix lets three omissions remove most of a requester's styles. Enumerating subsets is exponential. |
+
+The first real-photo peak took 21.2 s at p99 against a bound of 12.1 s, on a host at a load average of 100. It also marked 182 of 300
+mixes as poor, through 3 of the 10 styles. A speed figure therefore needs the count of poor mixes beside it.
+
 ## What failed
+
+The setup polled every agent through a new HTTP client, each of which kept its idle connection. With 120 studios and minutes of
+training that exhausted 20,000 file descriptors. Runs with 40 studios had stayed below the limit.
 
 The children first shared the simulator's process group. A background run with a permanent `pause` then lost its processes to
 SIGHUP when its shell exited: the kernel hangs up an orphaned group that has a stopped member. On Linux each child now has
