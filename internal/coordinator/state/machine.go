@@ -20,6 +20,9 @@ type Machine struct {
 	// dirtyMixes and dirtyStudios differ from their stored records, until writeDirtyRecords.
 	dirtyMixes   []*mixEntry
 	dirtyStudios []*studio
+	// No entry of the expiry queues has a time below these, so a sweep need not visit the deletions of earlier ones. They are not
+	// stored, and 0 is always correct.
+	weightQueueStartMs, receiptQueueStartMs uint64
 }
 
 // studio is a StudioRecord with the indexes derived from the live mixes.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/sketchmix/sketchmix/internal/parallel"
 )
@@ -23,7 +24,7 @@ func (t *transaction) sweepExpiredMixes() {
 	if t.HasLevel3() {
 		weightRetentionMs = min(weightRetentionMs, t.globals.Settings.ReceiptRetentionMs) // Weights do not outlive their record.
 	}
-	t.sweepQueue(weightExpiryPrefix, weightRetentionMs, func(mix *mixEntry, queueKey key) {
+	t.sweepQueue(weightExpiryPrefix, &t.weightQueueStartMs, weightRetentionMs, func(mix *mixEntry, queueKey key) {
 		t.deleteVersions(mix, mix.CheckpointVersion+1, mix.Status.Version)
 		for index := range mix.studios {
 			t.deleteHead(mix, index)
@@ -32,8 +33,9 @@ func (t *transaction) sweepExpiredMixes() {
 		mix.AreWeightsExpired = true
 		t.writeRecord(newKey(endedPrefix, mix.Spec.Number), mix.MixRecord)
 		t.batch.Set(append(key{receiptExpiryPrefix}, queueKey[1:]...), marker)
+		t.receiptQueueStartMs = min(t.receiptQueueStartMs, parseQueueTime(queueKey))
 	})
-	t.sweepQueue(receiptExpiryPrefix, t.globals.Settings.ReceiptRetentionMs, func(mix *mixEntry, _ key) {
+	t.sweepQueue(receiptExpiryPrefix, &t.receiptQueueStartMs, t.globals.Settings.ReceiptRetentionMs, func(mix *mixEntry, _ key) {
 		for round := range mix.Status.Round {
 			t.batch.Delete(mix.getReceiptKey(round + 1))
 		}
@@ -46,15 +48,18 @@ func (t *transaction) sweepExpiredMixes() {
 }
 
 // sweepQueue removes the entries of an expiry queue that are older than retentionMs, and calls expire for each.
-func (t *transaction) sweepQueue(prefix byte, retentionMs uint64, expire func(mix *mixEntry, queueKey key)) {
-	if t.globals.NowMs <= retentionMs {
+func (t *transaction) sweepQueue(prefix byte, startMs *uint64, retentionMs uint64, expire func(mix *mixEntry, queueKey key)) {
+	if t.globals.NowMs <= retentionMs || t.globals.NowMs-retentionMs <= *startMs {
 		return
 	}
 	limit := maxLevel1SweepCount
 	if t.hasLevel2() {
 		limit = maxSweepCount
 	}
-	queueKeys := t.readKeys(newKey(prefix), newKey(prefix, t.globals.NowMs-retentionMs), limit)
+	queueKeys := t.readKeys(newKey(prefix, *startMs), newKey(prefix, t.globals.NowMs-retentionMs), limit)
+	if *startMs = t.globals.NowMs - retentionMs; len(queueKeys) == limit {
+		*startMs = parseQueueTime(queueKeys[limit-1])
+	}
 	mixes := make([]*mixEntry, len(queueKeys))
 	err := parallel.RunRanges(len(mixes), recordsPerWorker, func(index int) (err error) {
 		mixes[index], _, err = t.findMix(t.batch, "", parseLastNumber(queueKeys[index]))
@@ -68,6 +73,8 @@ func (t *transaction) sweepQueue(prefix byte, retentionMs uint64, expire func(mi
 		t.batch.Delete(queueKey)
 	}
 }
+
+func parseQueueTime(queueKey key) uint64 { return binary.BigEndian.Uint64(queueKey[1:]) }
 
 func (t *transaction) readKeys(lower, upper key, limit int) []key {
 	var keys []key
