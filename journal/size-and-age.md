@@ -1,0 +1,58 @@
+# Calls that grew with the consortium and its history
+
+Measurements of 88e3997 with 10,000 studios and 300,000 mixes found six routine calls whose cost grew with one or the other. The
+figures here are single runs of one node on 32 vCPUs at a load average of 40 to 140, so bytes are reliable and times are not. "Before"
+is the commit before these changes. Each row measures only the call that its change affects.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| The node selects a usage report's period | Empty period, 3,000 mixes | 129,329 bytes | 2,718 |
+| Roster deltas | `admin invite`, 2,000 studios (3,000 bytes with none) | 156,172 bytes | 4,042 |
+| The same | `cluster status`, 1,000 studios, 24,000 and 33,000 mixes | 547,058 bytes, 4.9 s at 1 Mbit/s | 96,992, 1.1 s |
+| No rebuild of an unchanged roster | Idle node of that cluster | 0.28 cores | 0.09 and 0.16 |
+| Sweeps begin where the last ended | Idle node, 24,500 mixes | 0.09 and 0.16 cores | 0.03 |
+| Index of names | `GetMix` by name, 10,000 records (about 1 ms by number) | 51.9 ms | 1.1 |
+| The list's cursor advances in a session | Restart after 3,000 mixes | 654,318 bytes | 7,006 |
+| Only a mix's members are fetched | One mix, 2,002 studios (7,400 bytes with 2) | 65,135 bytes | 7,039 |
+
+The 7,006 bytes are the best case, because 3,000 is a multiple of the interval of 100 mixes. The worst adds about 21 KB. A run with
+200,000 mixes did not reach that count within 480 s, at a load average of about 100. The cause was not examined, so the idle cost at
+that age is not measured.
+
+## Decisions
+
+The rejected options were reasoned about and not built.
+
+**Usage.** Creation times are the leader's wall clock and can go back, so a binary search by number would miss mixes. The node keeps
+the minimum and maximum time of each 500 mixes in memory. Summing on the node would also shrink a long period, but needs a second
+path for older nodes. With a filter, the client's own check covers them.
+
+**The home's roster.** Dropping the refresh from `admin invite` is the cheapest fix, but that refresh is how a withdrawal reaches the
+home and survives a restore. "Not modified" does not help either, because every join modifies the roster. Hashed buckets need no
+state on the node, but the holders that a day's mixes change would touch nearly all of them. So the node numbers the versions of the
+rosters that it serves, and records for each item the version in which it appeared. The digest that names the base also verifies the
+result. A delta cannot express a deletion: after a recovery the digest differs, and the client downloads everything.
+
+**The node's roster.** A list of the commands that change the roster would lose a revocation when someone forgets an entry. `Apply`
+instead reports a possible change for everything except presence reports and ticks within a term, and for any new holder. A property
+test compares the roster before and after every other command.
+
+**A wrong guess.** The roster was taken to be the whole idle cost. A profile afterwards showed 57% in `sweepQueue`, which sorted the
+write buffer's deletions of all earlier sweeps on each tick. The lower bound that avoids them is not stored, so `Apply` is unchanged.
+
+**Names.** A stored index needs a migration and a rule for salvage. The one in memory only ever gains entries and each candidate is
+read and compared, so a failed write or a rename cannot give a wrong result. The first lookup of a process scans all records.
+
+**Reconnections.** Advancing the cursor from the session's events would save the 210 bytes per mix altogether. But only the list has
+the usage that reveals uploads of another agent or a lost store, so the agent copies it every 100 mixes instead.
+
+**Catalogue.** A digest of the catalogue changes with any studio's profile. What a view needs after a success is only the members'
+revisions, so the agent fetches those and merges them.
+
+## What still grows
+
+- A busy node rebuilds the roster every second, because each mix changes its holders and the file must stay as fresh.
+- An invitation reads, hashes and rewrites the home's roster, so enrollment is still quadratic in local CPU time. Enrolling 1,000
+  studios took 5.7 s before and 3.0 and 3.2 s after. A linear one needs a roster file that is appended to.
+- `mix partners` and the page download the whole catalogue, without search or pages, as does an agent when its copy expires.
+- `sendDeletions` scans the agent's records at each connection, and the first status or usage report after a node's start scans its mixes.
