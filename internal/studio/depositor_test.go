@@ -357,3 +357,26 @@ func TestGrowthKeepsDepositsAndARecoveryEndsThem(t *testing.T) {
 	startAgents(s.owner)
 	requester.requireHead(mix)
 }
+
+func TestAgentIsReadyOnlyOnceItsDepositFollowsADecision(t *testing.T) {
+	t.Parallel()
+	for name, decide := range map[string]func(*depositScenario){
+		"narrower list": func(s *depositScenario) { s.owner.setSharing(&apiv1.Sharing{Studios: []string{"b"}}) },
+		"resume": func(s *depositScenario) {
+			s.setPaused(true)
+			coordinatortest.WaitUntil(s.t, "the deposit has ended", func() bool { return len(s.owner.getStatus().GetDeposits()) == 0 })
+			s.setPaused(false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newDepositScenario(t)
+			requester := s.addRequester("b")
+			startAgents(s.owner)
+			s.waitForDeposit("", 1)
+			decide(s)
+			coordinatortest.WaitUntil(t, "the agent is ready", func() bool { return s.owner.getStatus().GetIsReady() })
+			s.owner.stopAgent()
+			requireNeed(t, requester.createMix(""), apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED)
+		})
+	}
+}

@@ -156,7 +156,8 @@ func TestOfflineDepartureOutlastsLostState(t *testing.T) {
 			_, err := member.agent.mixes.VetoMix("owner", member.agent.mixes.ListActiveMixes()[0].Spec)
 			require.NoError(t, err)
 		},
-		"does not share": func(_ *testing.T, member *testStudio) {
+		// The coordinator words the reason if the commit of the restriction arrives before the request to leave.
+		"does not share|stopped sharing": func(_ *testing.T, member *testStudio) {
 			member.restrictSharing(&apiv1.Sharing{})
 		},
 		"disabled the model": func(t *testing.T, member *testStudio) {
@@ -176,7 +177,7 @@ func TestOfflineDepartureOutlastsLostState(t *testing.T) {
 			close(blocker.opened)
 			cluster.StartNode("node-1")
 			startAgents(member)
-			require.Contains(t, requester.requireFinalState("coats", stateFailed).GetExplanation(), reason)
+			require.Regexp(t, reason, requester.requireFinalState("coats", stateFailed).GetExplanation())
 			member.requireNoUpload()
 		})
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +49,14 @@ type listing struct {
 	imageSizes           []uint32
 }
 
+// settlement is the result of the last plan that had no step left. It holds only under the same commit point and pause.
+type settlement struct {
+	commitToken uint64
+	isPaused    bool
+	// baseVersions identifies the bases whose deposit is current, refused or paused.
+	baseVersions []string
+}
+
 // Publisher executes the plans. It is safe for concurrent use.
 type Publisher struct {
 	config  Config
@@ -57,8 +64,7 @@ type Publisher struct {
 	// isListingOutdated is set when the coordinator has announced a change.
 	isListingOutdated atomic.Bool
 	status            atomic.Pointer[[]*apiv1.StyleDeposit]
-	// settledBases holds the Version of each base whose deposit has been current, refused or paused.
-	settledBases sync.Map
+	settled           atomic.Pointer[settlement]
 
 	// The remaining fields belong to Run. listing is nil after an error.
 	listing *listing
@@ -75,6 +81,7 @@ type Publisher struct {
 func NewPublisher(config Config) *Publisher {
 	publisher := &Publisher{config: config, trigger: make(chan struct{}, 1), retryTimes: map[slot]time.Time{}, baseWaits: map[slot]context.CancelFunc{}}
 	publisher.status.Store(new([]*apiv1.StyleDeposit))
+	publisher.settled.Store(&settlement{})
 	return publisher
 }
 
@@ -90,13 +97,16 @@ func (p *Publisher) RequestListing() {
 // ListDeposits returns the value of AgentStatus.deposits, which the caller must not modify.
 func (p *Publisher) ListDeposits() []*apiv1.StyleDeposit { return *p.status.Load() }
 
-// IsReady is false while the agent is connected and has yet to upload the first standing deposit of a base, or its keys. After that, the
-// owner can turn the machine off.
+// IsReady is false while the agent is connected and has yet to upload a standing deposit, or its keys, for the present bases and
+// decisions. After that, the owner can turn the machine off.
 func (p *Publisher) IsReady() bool {
 	current := p.config.Decisions.GetPolicy()
 	bases, _ := p.config.Compute.Styles.ListBases()
+	settled := p.settled.Load()
+	isUnchanged := current.IsConfirmed() && settled.commitToken == current.Point.GetToken() &&
+		settled.isPaused == p.config.Compute.GetLimits().GetIsPaused()
 	return !current.IsSynchronized || current.Point.GetToken() == 0 || !slices.ContainsFunc(bases, func(base *styles.Base) bool {
-		_, isSettled := p.settledBases.Load(base.Version)
+		isSettled := isUnchanged && slices.Contains(settled.baseVersions, base.Version)
 		return !isSettled && p.config.Compute.UsesDeposits(base.Model) && current.CheckStandingDeposit(base.Style, base.Sources) == nil
 	})
 }
@@ -163,11 +173,13 @@ func (p *Publisher) runStep(ctx context.Context, current *policy.Policy, bases [
 	case len(next.tasks) > 0:
 		return true, p.runTask(ctx, current, next.tasks[0])
 	}
+	settled := &settlement{commitToken: current.Point.GetToken(), isPaused: in.isPaused}
 	for _, base := range bases {
 		if standing := (slot{Style: base.Style, Model: base.Model}); next.currentSlots[standing] || in.isDeferred[standing] || in.isPaused {
-			p.settledBases.Store(base.Version, nil)
+			settled.baseVersions = append(settled.baseVersions, base.Version)
 		}
 	}
+	p.settled.Store(settled)
 	return false, p.deleteUnusedRecords(needs)
 }
 
