@@ -32,6 +32,7 @@ One of 1,000 studios repeated `ListPartners` on 32 connections per node. Each re
 | **The same, charged by its time** | 2.7 and 4.7 |
 
 The size was a wrong guess: a studio with which few others share gets a small response after a scan of all of them. Commands have a limit of
-their own, so that a studio's reads cannot delay its withdrawal. That limit has a unit test and no measurement.
+their own, so that a studio's reads cannot delay its withdrawal. That limit first refused at once, which broke a plain script that creates
+3,000 mixes on 16 connections, so a command now waits briefly instead. Its effect on other studios is not measured.
 
 **Open.** One large read still blocks `Apply` for its duration, and requests inside a session have no rate.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -32,8 +33,11 @@ func newRateRefusal(kind string) *apiv1.Refusal {
 	return newOverloadRefusal("the studio has exceeded its limit of %d %s per second", callsPerSecond, kind)
 }
 
-func (r *callRates) admitCommand() error {
-	if !r.commands.Allow() {
+// admitCommand paces a script with few concurrent calls, which then needs no retries.
+func (r *callRates) admitCommand(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, overloadRetryMs*time.Millisecond)
+	defer cancel()
+	if r.commands.Wait(ctx) != nil {
 		return newRateRefusal("commands")
 	}
 	return nil

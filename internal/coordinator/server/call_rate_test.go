@@ -25,18 +25,29 @@ func TestReadFloodHoldsTheStateForABoundedTime(t *testing.T) {
 			}
 		}
 		require.InDelta(t, 0.05, heldDuration.Seconds()/floodDuration.Seconds(), 0.005)
-		require.NoError(t, rates.admitCommand())
+		require.NoError(t, rates.admitCommand(t.Context()))
 	})
 }
 
-func TestCommandFloodIsRefusedUntilItPauses(t *testing.T) {
+func TestCommandsArePacedAndAFloodIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		rates := newCallRates()
-		for range callBurstCount {
-			require.NoError(t, rates.admitCommand())
+		rates, startTime := newCallRates(), time.Now()
+		for range callBurstCount + callsPerSecond {
+			require.NoError(t, rates.admitCommand(t.Context()))
 		}
-		require.ErrorContains(t, rates.admitCommand(), "500 commands per second")
-		time.Sleep(overloadRetryMs * time.Millisecond)
-		require.NoError(t, rates.admitCommand())
+		require.InDelta(t, 1, time.Since(startTime).Seconds(), 0.01)
+
+		results := make(chan error)
+		for range callsPerSecond {
+			go func() { results <- rates.admitCommand(t.Context()) }()
+		}
+		refusedCount := 0
+		for range callsPerSecond {
+			if err := <-results; err != nil {
+				require.ErrorContains(t, err, "500 commands per second")
+				refusedCount++
+			}
+		}
+		require.InDelta(t, callsPerSecond*(1-overloadRetryMs/1000.0), refusedCount, 2)
 	})
 }

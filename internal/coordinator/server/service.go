@@ -48,7 +48,7 @@ func serveRead[Response any](
 // proposeAdmitted counts command against the studio's small uploads, so that a flood of calls cannot fill the log's queue.
 func (s *service) proposeAdmitted(ctx context.Context, command *statepb.Command) (state.Result, error) {
 	caller, costBytes := getCall(ctx).studio, proto.Size(command)+requestOverheadBytes
-	if err := caller.rates.admitCommand(); err != nil {
+	if err := caller.rates.admitCommand(ctx); err != nil {
 		return state.Result{}, err
 	}
 	if refusal := s.inlinePool.reserveBytes(caller, costBytes); refusal != nil {
