@@ -180,6 +180,7 @@ func TestGrayTeacherStartsWithTheHatchOfItsSketches(t *testing.T) {
 	p, generator := &pretraining{workspace: config.acquireWorkspace(1, 0)}, config.newGenerator()
 	defer p.releaseTape()
 	reals := config.newSampleSet(minPairCount, config.ImageSize)
+	reals.photos = slices.Repeat([]uint8{255}, len(reals.photos))
 	for index := range reals.sketches {
 		row, image := index/config.ImageSize%config.ImageSize, index/(config.ImageSize*config.ImageSize)
 		if (index%config.ImageSize+row+image)%period == 0 {

@@ -146,8 +146,11 @@ func (p *pretraining) initializeHatches(generator *network.Generator, reals *sam
 	const batchCount, planeRMS = 32, 0.5
 	meter, spectrum, taps := network.NewSpectrumMeter(p.PlaneSize), network.NewSpectrum(p.PlaneSize), nn.NewGaussianTaps(1)
 	sampleStrokes := func() *nn.Tensor {
-		sketches := reals.sampleBatch(p.tape, teacherBatchSize, p.CropSize, p.random).sketches
-		return p.tape.ApplyAffine(p.tape.Combine(sketches, 1, p.tape.Blur(sketches, taps), -1), 1, 0.1) // The meter divides by the mean.
+		pairs := reals.sampleBatch(p.tape, teacherBatchSize, p.CropSize, p.random)
+		// A thick outline would hide the hatch of a narrow garment.
+		interior := p.tape.Clamp(p.tape.ApplyAffine(p.tape.SliceChannels(pairs.photos, outline.DepthChannel, 1), 4, -1.6), 0, 1)
+		strokes := p.tape.Multiply(p.tape.Combine(pairs.sketches, 1, p.tape.Blur(pairs.sketches, taps), -1), interior)
+		return p.tape.ApplyAffine(strokes, 1, 0.1) // The meter divides by the mean.
 	}
 	for range batchCount {
 		p.tape.ResetForInference()
