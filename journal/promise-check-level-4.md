@@ -4,7 +4,7 @@ A model that wrote none of the code ran the unchanged programs as separate proce
 
 ## Load with faults
 
-Eight Go clients and five agents ran behind a proxy. Nodes were killed, paused, partitioned, rolled back, replaced and recovered.
+Eight Go clients and five agents ran behind a proxy. Nodes were killed, paused, partitioned, emptied, rolled back, replaced and recovered.
 Studios were killed, disconnected and lost their state. Checkers with their own codec and averaging compared the recorded calls with
 the promises: acknowledged deltas survive, a version has one delta per member, versions never decrease, rounds are atomic, and consent holds.
 
@@ -37,6 +37,6 @@ The reviewed changes keep their assertions on lost writes. Most deleted tests co
 
 ## Not covered
 
-Loss of unsynchronized writes (SIGKILL keeps the page cache), empty, corrupt or full node disks, restores from backups, the 40-studio scenarios,
+Loss of unsynchronized writes (SIGKILL keeps the page cache), corrupt or full node disks, restores from backups, the 40-studio scenarios,
 stalled log readers, a cold start that witnesses release, and an interruption known to follow a durable seal. The checkers predate level 4 and
-have no rules for deposits, private requesters or commit points. The review omitted `plan_test.go` and the stored-format tests, and compared deleted files by test name only.
+have no rules for [deposits](promise-check-deposits.md), private requesters or commit points. The review omitted `plan_test.go` and the stored-format tests, and compared deleted files by test name only.
