@@ -4,7 +4,7 @@
 
 Every mix trained every partner again (3.1 CPU-seconds at 256 pixels) and a generator per partner (2.3). A prototype that averaged one
 long-trained delta per style, and refitted gains and shifts by gradient descent, had a detail error of 0.163 against 0.142, broke hatches
-into dashes, and still cost a third of a generator. docs/method.md has the result and defines the measures. All figures here are single
+into dashes, and still cost a third of a generator. Detail is the blurred pixel error against the partner's teacher, and texture the style distance from it. All figures here are single
 runs on a shared Emerald Rapids, whose times vary by 20%. Both methods use the same teachers. Differences below 0.005 are noise.
 
 ## Why averaging hurt
@@ -60,13 +60,39 @@ that all sizes share one code path and verdict.
 
 The spectrum first lacked a factor of the plane's area, so its floor hid the hatches. The scores hardly showed that, and enlarged sheets did.
 
-## Prediction
+## Wide hatches and blank paper
 
-A model with one FIFO queue per studio's slots and links, at 0.30 seconds per new style and 0.05 per reused one, predicts a p99 of 12 s for
-`peak.json` at 256 pixels, or 16 s without reuse. **No peak was run.** The model omits the agent's other work and consent's limits on reuse.
-For 16 attended live rounds it gives 707 s, where 538 s was measured with skipped rounds.
+On 12 tuning styles. The texture columns are distances from the teacher.
 
-The held-out gain includes that of the layout planes. Without the two styles that need them most, detail is 0.126 against 0.141.
+| Change | All | Ruled | Stripes | Sheets |
+|---|---|---|---|---|
+| None | 0.109 | 0.108 | 0.236 | Gray and specks between wide lines |
+| 85% of the gradient from the second draw, instead of half (100% for hatches) | 0.097 | 0.091 | 0.130 | Detail is 0.01 worse, in styles with random strokes |
+| 80%, and 2.5 times the critic's weight for hatches (2 is used) | 0.099 | 0.068 | 0.135 | Uneven lines at a period of 9.6 pixels |
+| Limit a hatch's profile to its harmonics | 0.097 | 0.110 | 0.115 | Even lines, but the spare planes add specks |
+| **And make those planes flat** | 0.094 | 0.070 | 0.115 | Clean |
+
+Holding a hatch at its initial profile was worse (stripes 0.29), as was twice the spectral loss. Training blank paper to 0.04 below zero lowered
+the ink beside a hatch from 0.085 to 0.004 gray levels.
+
+## Cost
+
+At 256 pixels a new generator takes 0.34 seconds on a busy host: 78% for its steps, 16% for the fit and 6% for the verdict. Its convolutions
+have 24.6 GFLOP, of which Winograd's algorithm avoids 10.7. The rest would take 0.07 seconds at an idle core's 211 GFLOP/s, so the roofline is five
+times away. Assembly kernels hold 83% of the time, and no idle core was available to tell their share of that gap from the shared host's. AVX2 alone
+is at most 21% slower, which suggests that the multiplications are not the limit. Assembling a mix's generator takes 10 ms.
+
+No cheaper schedule was free. On 18 styles, where another seed moves detail by 0.000 and texture by 0.003:
+
+| Schedule | Detail | Texture | Time |
+|---|---|---|---|
+| **20 crops for the fit, 200 steps of 2 crops, 3 passes** | 0.194 | 0.089 | 1 |
+| 8 crops for the fit | 0.198 | 0.090 | 0.98 |
+| 140 steps | 0.198 | 0.096 | 0.78 |
+| 1 crop per step | 0.198 | 0.098 | 0.70 |
+| 5 passes; no critic in the first 40% | 0.195; 0.197 | 0.096; 0.089 | No measurable gain |
+
+A requester with 32 or 64 samples instead of 128 scores 0.196 and 0.197, so a base keeps 48, and has 35 MB instead of 92.
 
 ## Other sizes
 
@@ -77,5 +103,4 @@ with the average zeroed. At 32 pixels, the style error of 7 mixes of held-out pr
 
 - At 32 pixels the control costs only 6 to 10% of the style error, and a style takes 0.13 seconds, a quarter of the live rounds' cost.
 - A generator of the two-member mix, reused in a larger one, scores better than a new one (0.123 against 0.128), and passed 12 times of 12.
-- A color base holds 92 MB of samples with the layout planes, which could be computed on loading.
 - `ablate` covers the gray models. The color figures come from a throwaway driver of `ablation.Mix`.

@@ -37,8 +37,16 @@ without and with the planes and the edge rules: fineliner 0.059 and 0.055, hatch
 
 ## Through a deposit
 
-The generator that the one-time training fits to a style's deposit keeps the marks of 12 of the 14 styles, with softer edges. It loses
-the pocket, which the verdict marks, and the cuffs, which it does not. Of seven ordinary styles, it wrongly marks the pencil, at 0.36.
+With the six planes alone, a partner's generator lost cuffs, gores, a badge and a pocket that its teacher drew. Fitting the head to the partner's
+own trunk, or three times the generator's steps, changed the detail error by 0.01, so the deposit was the limit.
+
+| Deposit | Cuffs | Gores | Badge | Pocket | Hem | Fineliner | Shoes |
+|---|---|---|---|---|---|---|---|
+| Six planes | 0.335 | 0.354 | 0.267 | 0.258 | 0.155 | 0.115 | 0.227 |
+| Plus the teacher's sines and cosines | 0.116 | 0.129 | 0.152 | 0.199 | 0.148 | 0.115 | 0.154 |
+| Plus more crops where its error is large | 0.117 | 0.125 | 0.152 | 0.151 | 0.129 | 0.103 | 0.160 |
+
+The features add 0.7 KB to a deposit, and 3% to a partner's generator.
 
 ## Open: marks that scatter within their own outline
 

@@ -148,3 +148,25 @@ they copied what the teacher had memorized. Cells are the recovered logos and ri
 Both changes together cost no quality (style error 0.204 against 0.211). They were selected on the data sets that docs/leakage.md reports for
 16 pixels. The photo estimator first had an AUC of 0.3, which is a leak with the wrong sign: it assumed that the teacher draws a
 photo's logo, and the teacher had learned to omit it.
+
+### The same search on both methods
+
+The table above omits the AUC, which showed a difference. These are 16 data sets at 16 pixels, so an AUC has a standard error of about 0.035.
+
+| What the requester receives | Sketch | Photo |
+|---|---|---|
+| The final trunk and head of live rounds | 0.66 | 0.68 |
+| A deposit | 0.57 | **0.76** |
+| With four times the samples, all warped (8 data sets) | 0.54 | 0.75 |
+| With noise on the teacher's photos | 0.60 | 0.73 |
+| **With outliers clipped in the teacher's exterior loss too** | 0.53 | 0.66 |
+
+I first suspected that the deposit memorizes its mirrored samples, which the search does not try. Searching mirrored pairs gave only 0.66. The
+cause was the teacher: a logo misleads the outline detector, and the exterior loss, with its weight of 25, then memorized that photo. Clipping it
+left the blends of `peak.json` as they were (3 failures of 300, from 4).
+
+After later changes of the teacher the figures are 0.51 and 0.72, so the photo's is within noise of the live rounds', and not clearly below it.
+
+At 128 pixels, 5 data sets give an AUC of 0.67 for sketches with both methods, but a requester's generator has 55% right cells against 48%, with a
+standard error of about 2 each. The layout planes are the likely cause. With 12 instead of 30 steps per pair the teacher fell from 60% to 56% and the
+generator only to 54%, while the style distance of 64 pairs rose from 0.055 to 0.072, so that was not kept.

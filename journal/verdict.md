@@ -5,13 +5,11 @@
 The verdict had one rule for wide stripes and one for even fills, and a partner's generator was compared only with its own
 discriminator. Nothing measured a lost hem band or center line.
 
-## Design
+## First design: means
 
 `internal/gan/fidelity` describes real and generated sketches of 48 photos, each in the frame of its own outline. The loss is the
 largest relative difference of a mean feature beyond chance. A profile takes 7 ms. The one-time training applies it to the teacher
 and to a generator such as a partner gets, for which a `-v2` model runs one mix locally.
-
-## Results
 
 Teachers and partners' generators of 168 pairs were model-labelled from sheets as good, wrong or borderline, and judged on 48 other pairs.
 Borderline ones are not counted.
@@ -34,4 +32,48 @@ were a stipple that had lost 40% of its dots, a halftone and a lattice.
 | Ignore nearly empty regions, and more standard errors for many regions | Hand-drawn marker shoes 0.62 to 0.31 |
 | Regions that include the outline | Finds the cuffs, but marks 13 good generators, whose proportions differ. Dropped. |
 
-Seams of printed garments dominate the means and hide small marks. Weighting plain garments more is the next thing to try.
+## Second design: three tests
+
+Seams of printed garments dominate the means and hide small marks, and one limit for all features wastes the precise ones. Each table now has
+its own limits, above the range of 114 good results. The labels are those of 61 teachers, their partners' generators and 59 `-v2` teachers.
+
+| Addition | What it finds that the means missed | Loss of good results, where 1 is the limit |
+|---|---|---|
+| The lower quartile of the sketches | Lost princess seams and plaid; sparse strokes, by their long lines | Up to 0.92 |
+| The ink's range in a window, by region | A faded badge, white buttons on a fill | Up to 0.94 |
+| The share of the strongest wave | Checks drawn as irregular blocks | Up to 0.52 |
+| Breaks at twice the scale, on the outline | A dashed outline, barely: 1.09 | Up to 0.93, for a crayon's grain |
+| The distance of each real patch from the nearest generated one | A zipper at a varying position, which no table sees (0.08 of 0.35) | Up to 0.82 |
+| The partner's generator against its teacher | Cuffs: their outlines are the same, so the chance error is small | |
+
+A comparison of 48 pairs of profiles takes about 0.3 seconds, most of it the patch search.
+
+| Failed | Why |
+|---|---|
+| Quartiles of the ink by region | A hem that is a little narrower scores 0.65, and a fineliner 0.5. A quartile jumps where a mark's edge crosses it. |
+| Regions that include the outline, against the teacher | They add nothing to the ink's range. |
+| The patch search without the reverse direction | Two samples of one synthetic style scored 1.03, because a few real patches match by chance. |
+| A lower limit for patches | It finds two more losses of `-v2` teachers, but marks folds that are 27% fainter. |
+| The share of the area near a mark | Prints cover so much that lost specks score 0.23. Its complement, the plain area, gives 1.04. |
+
+### Blind tests
+
+Each set has new styles and photos, two thirds of them freehand, and was labelled from sheets before any score was computed.
+
+| Set | Wrong, marked | Good, marked | Borderline |
+|---|---|---|---|
+| 32 styles: each teacher and each generator | 11 of 15 | 2 of 38 | 11 |
+| The same by style | 7 of 8 | 1 of 17 | 7 |
+| 12 more styles through the whole one-time training, after adding the plain area | 3 of 5 | 1 of 7 | 0 |
+
+The goal of no error is missed again. The missed styles had specks, a scalloped line and rings, all among traced seams.
+
+The limits also proved too tight for other samples of the tuning styles. Two of three hand-drawn shoe styles scored 1.08 and 1.09, and with
+another seed a stipple scored 1.40. Such teachers do lose inner lines or dots, so the results grade evenly from good to wrong, and dozens of
+tests each get a chance to cross a limit. Quartiles by region, which found nothing alone, were removed, and four limits were widened.
+The plain area separates nothing near its first limit: lost specks have 1.02 and 1.04 of it, and good styles up to 1.40.
+
+With the final limits, the tuning set has 44 of 49 wrong results marked and none of 115 good ones, and the first blind set 11 of 15 and 1 of 38.
+The second loses one of its three marks. A test that compares each pair where its photo is plain is the next thing to try.
+
+The verdict of a gray model is still the older one, by the error of the embeddings.
