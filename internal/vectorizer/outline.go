@@ -135,9 +135,12 @@ func listRuns(sections []section) (runs []run) {
 // isContinuation reports whether the gap before next is an accident. The runs of a dashed outline are short, and stay apart.
 func isContinuation(previous, next run) bool {
 	const maxGapCountBesideLongRun, maxGapCountBetweenLongRuns = 4, 10
+	// A longer gap is an accident too if the outline is otherwise continuous.
+	const maxRareGapCount, minCountPerRareGapCount = 24, 20
 	shorter, longer := min(len(previous.sections), len(next.sections)), max(len(previous.sections), len(next.sections))
 	return next.gapCount == 0 || (next.gapCount <= maxGapCountBesideLongRun && longer >= minOutlineSampleCount) ||
-		(next.gapCount <= maxGapCountBetweenLongRuns && shorter >= minOutlineSampleCount)
+		(next.gapCount <= maxGapCountBetweenLongRuns && shorter >= minOutlineSampleCount) ||
+		next.gapCount <= min(maxRareGapCount, longer/minCountPerRareGapCount)
 }
 
 // splitAtGaps returns the connected pieces of a cycle of sections.

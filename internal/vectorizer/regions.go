@@ -11,8 +11,14 @@ import (
 const (
 	// solidInk is the least ink of a solid fill. Lighter regions are washes or shading, on which lines remain visible.
 	solidInk = 0.72
-	// minToneInk is the least ink of a wash or of shading.
-	minToneInk = 0.04
+	// minToneInk is the least ink of a wash or of shading. It is far below minLineContrast, so that no even tone becomes lines.
+	minToneInk = 0.015
+	// minGrainInk is the least ink of grain.
+	minGrainInk = 0.08
+	// maxToneNoise is how far the pixels of a flat tone exceed their lower envelope.
+	maxToneNoise = 0.01
+	// minFlatShare of the pixels of a wash under lines are within maxToneNoise of their envelope. Grain and dense lines have fewer.
+	minFlatShare = 0.22
 )
 
 // regions is the ink that is wider than a pen.
@@ -31,26 +37,27 @@ type regions struct {
 func findRegions(ink plane.Plane, penWidth float64) regions {
 	radius := min(max(int(0.7*penWidth+1.5), 4), 9)
 	opened, means := openPlane(ink.Blur(0.6), radius), ink.Blur(1.5)
+	// The blur in opened fills the gaps between dense lines, which the envelope keeps.
+	envelope := openPlane(ink, radius)
 	solidMask := findSolids(ink, opened, penWidth)
 	isNearSolid := dilatePlane(solidMask, 1)
 	result := regions{solids: multiplyPlanes(ink, solidMask).Blur(0.5)}
-	if result.isGrainy = detectGrain(ink, opened, means, isNearSolid); result.isGrainy {
+	if result.isGrainy = detectGrain(ink, opened, envelope, means, isNearSolid); result.isGrainy {
 		// The opening of a grainy tone is far below its mean. The second operand keeps the blur from spreading it.
 		limit := applyFunction(kernel.Combine, kernel.Constants{2.5}, opened, opened)
 		result.tones = applyFunction(kernel.Minimum, kernel.Constants{}, openPlane(means, radius), limit)
 	} else {
-		result.tones = selectEvenTones(ink, opened, means, isNearSolid)
+		result.tones = selectEvenTones(ink, opened, envelope, means, isNearSolid)
 	}
 	var interior []int
 	for index, value := range erodePlane(result.tones, 2).Values {
-		if value > 2*minToneInk && isNearSolid.Values[index] == 0 {
+		if value > minToneInk && isNearSolid.Values[index] == 0 {
 			interior = append(interior, index)
 		}
 	}
 	if !result.isGrainy {
-		result.washes = selectWashes(result.tones, ink, interior)
+		result.washes, result.hasShading = selectWashes(result.tones, ink, interior)
 	}
-	result.hasShading = len(interior) > 0 && result.washes == nil
 	if count := len(result.washes); count > 0 {
 		// What exceeds the darkest wash is left to the lines.
 		kernel.ApplyFlat(kernel.Clamp, kernel.Constants{0, result.washes[count-1].level + 0.04}, result.tones.Values, result.tones.Values)
@@ -59,20 +66,23 @@ func findRegions(ink plane.Plane, penWidth float64) regions {
 }
 
 // detectGrain reports whether much of the ink is uneven gray with no paper showing through, as in pencil shading. Between dense
-// lines, the ink deviates more from its mean.
-func detectGrain(ink, opened, means, isNearSolid plane.Plane) bool {
+// lines, the ink deviates more from its mean, and between the lines on a wash, it is flat.
+func detectGrain(ink, opened, envelope, means, isNearSolid plane.Plane) bool {
 	const minShare, minEvenness, maxEvenness, maxDeviation = 0.35, 0.5, 0.7, 0.13
-	var inkSum, openedSum, graySum, deviationSum, grayCount float64
+	var inkSum, openedSum, graySum, deviationSum, grayCount, flatCount float64
 	for index, value := range opened.Values {
 		if mean := float64(means.Values[index]); isNearSolid.Values[index] == 0 {
-			if inkSum += mean; value > 2*minToneInk {
+			if inkSum += mean; value > minGrainInk {
 				openedSum, graySum, grayCount = openedSum+float64(value), graySum+mean, grayCount+1
 				deviationSum += math.Abs(float64(ink.Values[index]) - mean)
+				if ink.Values[index] < envelope.Values[index]+maxToneNoise {
+					flatCount++
+				}
 			}
 		}
 	}
 	return openedSum > minShare*inkSum && openedSum > minEvenness*graySum && openedSum < maxEvenness*graySum &&
-		deviationSum < maxDeviation*grayCount
+		deviationSum < maxDeviation*grayCount && flatCount < minFlatShare*grayCount
 }
 
 // findSolids returns a mask that includes the regions that are nearly all dark, and wider than the pen.
@@ -101,29 +111,37 @@ func findSolids(ink, opened plane.Plane, penWidth float64) plane.Plane {
 }
 
 // selectEvenTones keeps the connected parts of opened that are even in the sketch. The others are where dense lines merge, and get
-// only the tone that shows between those lines, if any.
-func selectEvenTones(ink, opened, means, isNearSolid plane.Plane) plane.Plane {
-	const minEvenArea, minEvenShare, maxUnevenness, minUnevenArea = 60, 0.2, 1.25, 3000
+// only the tone that shows between those lines, if any. No tone exceeds envelope by more than its noise.
+func selectEvenTones(ink, opened, envelope, means, isNearSolid plane.Plane) plane.Plane {
+	const minEvenArea, minEvenShare, maxUnevenness, minWashArea, minUnevenArea = 60, 0.2, 1.25, 500, 3000
 	tones, interior, floors := plane.New(opened.Width, opened.Height), erodePlane(opened, 2), erodePlane(ink, 3)
 	for _, component := range opened.SelectAbove(minToneInk).FindComponents() {
-		evenCount, grayCount := 0, 0
+		evenCount, unlinedCount, flatCount, grayCount := 0, 0, 0, 0
 		var floorInks histogram
 		for _, index := range component {
-			if interior.Values[index] > 2*minToneInk && isNearSolid.Values[index] == 0 {
+			if interior.Values[index] > minToneInk && isNearSolid.Values[index] == 0 {
 				floorInks.addValue(floors.Values[index])
 				if grayCount++; means.Values[index] < maxUnevenness*opened.Values[index] {
 					evenCount++
 				}
+				if floor := floors.Values[index]; floor > minToneInk && means.Values[index] < floor+2*maxToneNoise {
+					unlinedCount++
+				}
+				if lowest := envelope.Values[index]; lowest > minToneInk && ink.Values[index] < lowest+maxToneNoise {
+					flatCount++
+				}
 			}
 		}
+		isFlatBetweenLines := grayCount >= minWashArea && float64(flatCount) >= minFlatShare*float64(grayCount)
 		var maxTone float32
-		if evenCount >= minEvenArea && float64(evenCount) >= minEvenShare*float64(grayCount) {
+		if unlinedCount >= minWashArea || (evenCount >= minEvenArea && float64(evenCount) >= minEvenShare*float64(grayCount)) {
 			maxTone = 1
-		} else if grayCount >= minUnevenArea && floorInks.computeMedian() > 2*minToneInk {
-			maxTone = floorInks.computeMedian()
+		} else if floor := floorInks.computeMedian(); floor > minToneInk && (isFlatBetweenLines || grayCount >= minUnevenArea) {
+			maxTone = floor
 		}
 		for _, index := range component {
-			tones.Values[index] = min(opened.Values[index], maxTone)
+			lowest := envelope.Values[index]
+			tones.Values[index] = min(opened.Values[index], maxTone, lowest+min(lowest/2, 2*maxToneNoise))
 		}
 	}
 	return tones

@@ -9,10 +9,23 @@ import (
 // minLineLengthOnGrain leaves shorter marks in the grain, where they do not stand out as specks.
 const minLineLengthOnGrain = 10
 
-// traceTones returns nested shapes for levelCount equal steps from paper to black.
+// traceTones returns nested shapes for levelCount equal steps from paper to black. The first step is subdivided, so that no
+// visible tone is rounded to paper.
 func traceTones(tones plane.Plane, levelCount int, options fillOptions) (shapes []curve.Shape) {
-	for level := 1; level <= levelCount && len(shapes) == level-1; level++ {
-		shapes = appendFill(shapes, tones, (float32(level)-0.5)/float32(levelCount), float32(level)/float32(levelCount), options)
+	step := 1 / float32(levelCount)
+	var inks []float32
+	for ink := float32(2 * minToneInk); 1.5*ink < step; ink *= 2 {
+		inks = append(inks, ink)
+	}
+	for level := 1; level <= levelCount; level++ {
+		inks = append(inks, float32(level)*step)
+	}
+	lower := float32(0)
+	for _, ink := range inks {
+		count := len(shapes)
+		if shapes, lower = appendFill(shapes, tones, (lower+ink)/2, ink, options), ink; len(shapes) == count {
+			break
+		}
 	}
 	return shapes
 }

@@ -105,12 +105,12 @@ func removeCheckerboard(ink plane.Plane) plane.Plane {
 // isFaithful reports whether drawing shows the same picture as ink, which is part of a sketch of the given size. A blur in
 // proportion to that size hides the differences in fine textures.
 func isFaithful(drawing curve.Drawing, ink plane.Plane, size int) bool {
-	const sizePerSigma, maxRMSError = 160, 0.105
+	const sizePerSigma, maxRMSError, minCountedInk = 160, 0.105, 0.04
 	sigma := float64(size) / sizePerSigma
 	const darkInk = 0.85 // Darker inks look alike, and shapes turn the darkest into black.
 	difference := rasterizePlane(drawing, ink).CombineValues(ink, func(drawn, expected float32) float32 {
 		return plane.Clamp(drawn, 0, darkInk) - plane.Clamp(expected, 0, darkInk)
 	}).Blur(sigma)
-	inkedShare := ink.Blur(sigma).SelectAbove(minToneInk).ComputeMean()
+	inkedShare := ink.Blur(sigma).SelectAbove(minCountedInk).ComputeMean()
 	return multiplyPlanes(difference, difference).ComputeMean() <= maxRMSError*maxRMSError*inkedShare
 }

@@ -84,6 +84,14 @@ func TestOutlineWithAGapOrCutOffByThePhotoIsStillTheOutline(t *testing.T) {
 	}
 }
 
+func TestRareGapInTheOutlineIsClosed(t *testing.T) {
+	t.Parallel()
+	pixels := rasterizeShapes(buildSkirt(0, 50), buildShape(2, 255, 124, 220, 40, 220, 90, 30, 170, 30, 220, 220, 137, 220))
+	outline := vectorizeLayers(t, pixels)[OutlineLayer]
+	require.Len(t, outline, 1)
+	require.True(t, outline[0].Paths[0].IsClosed())
+}
+
 func TestTopstitchingStaysDashedUntilShortLinesAreRemoved(t *testing.T) {
 	t.Parallel()
 	const dashCount = 20

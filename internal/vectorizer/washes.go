@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxWashCount flat tones are washes. More are shading.
+	// maxWashCount flat tones are washes, besides a faint one. More are shading.
 	maxWashCount = 3
 	// maxWashNoise separates the pixels of a wash from those of the lines on it.
 	maxWashNoise = 0.09
@@ -27,12 +27,15 @@ type histogram [256]float32
 
 func (h *histogram) addValue(value float32) { h[quantizeInk(float64(value))]++ }
 
-func (h *histogram) computeMedian() float32 {
-	var total float32
+func (h *histogram) countValues() (total float32) {
 	for _, count := range h {
 		total += count
 	}
-	bin := 0
+	return total
+}
+
+func (h *histogram) computeMedian() float32 {
+	bin, total := 0, h.countValues()
 	for sum := h[0]; 2*sum < total; sum += h[bin] {
 		bin++
 	}
@@ -69,20 +72,35 @@ func (h *histogram) clusterValues(levelCount int) (levels []float32, rmsError fl
 	return levels, math.Sqrt(float64(squaredError / total))
 }
 
-// selectWashes returns the fewest washes that quantize tones closely at the given indexes, or nil if maxWashCount do not.
-func selectWashes(tones, ink plane.Plane, indexes []int) (washes []wash) {
+// prependFaintLevel adds a level for the values that are about as near to paper as to levels[0], if they cover a visible area.
+// Their RMS error is small, but they would become paper.
+func (h *histogram) prependFaintLevel(levels []float32) []float32 {
+	const maxLevelShare, minArea = 0.6, 150
+	var faint histogram
+	copy(faint[:quantizeInk(float64(maxLevelShare*levels[0]))], h[:])
+	if faint.countValues() < minArea {
+		return levels
+	}
+	return slices.Insert(levels, 0, faint.computeMedian())
+}
+
+// selectWashes returns the fewest washes that quantize tones closely at the given indexes, or isShading if maxWashCount do not.
+func selectWashes(tones, ink plane.Plane, indexes []int) (washes []wash, isShading bool) {
 	// The limit falls with the count, because any gradient is near one of many levels.
 	maxErrors := [maxWashCount]float64{0.045, 0.035, 0.025}
 	var values histogram
 	for _, index := range indexes {
-		values.addValue(tones.Values[index])
+		if ink.Values[index] < tones.Values[index]+3*maxToneNoise { // Under a line, the tone is a guess.
+			values.addValue(tones.Values[index])
+		}
 	}
-	for count := 1; count <= maxWashCount && len(indexes) > 0; count++ {
+	for count := 1; count <= maxWashCount && values.countValues() > 0; count++ {
 		levels, rmsError := values.clusterValues(count)
 		if rmsError > maxErrors[count-1] {
 			continue
 		}
-		var inks [maxWashCount]histogram
+		levels = values.prependFaintLevel(levels)
+		inks := make([]histogram, len(levels))
 		for _, index := range indexes {
 			if ink.Values[index] < tones.Values[index]+maxWashNoise {
 				inks[findNearestLevel(levels, tones.Values[index])].addValue(ink.Values[index])
@@ -91,9 +109,9 @@ func selectWashes(tones, ink plane.Plane, indexes []int) (washes []wash) {
 		for i, level := range levels {
 			washes = append(washes, wash{level, inks[i].computeMedian()})
 		}
-		return slices.DeleteFunc(washes, func(candidate wash) bool { return candidate.ink == 0 })
+		return slices.DeleteFunc(washes, func(candidate wash) bool { return candidate.ink == 0 }), false
 	}
-	return nil
+	return nil, values.countValues() > 0
 }
 
 // traceWashes returns one shape per wash. Each includes the darker ones, so no gap opens between them. limits scales the tones.
