@@ -14,11 +14,15 @@ A sketch passes if its SVG, rendered by rsvg-convert, has against the model's ra
 
 | Set of 256-pixel sketches | Count | With `shading` | Others that pass | Paths | Nodes | Error | ms, median and p95 |
 |---|---|---|---|---|---|---|---|
-| Tuning: `-v3` mixes, 10 styles and 2 blends | 180 | 14% | 97.4% | 180 | 519 | 0.148 | 29, 58 |
-| New photos, same generators, through `draw`, measured once | 360 | 17% | 97.7% | 179 | 519 | 0.149 | 27, 55 |
-| Teachers of 55 styles, photos that were not tuned on | 220 | 17% | 92.3% | 122 | 479 | 0.138 | 31, 61 |
+| Tuning: `-v3` mixes, 10 styles and 2 blends | 180 | 10% | 97.5% | 162 | 519 | 0.146 | 30, 54 |
+| New photos, same generators, through `draw` | 360 | 13% | 97.8% | 179 | 515 | 0.147 | 31, 58 |
+| Teachers of 55 styles, other photos | 220 | 14% | 92.1% | 123 | 426 | 0.138 | 30, 55 |
+| 33 photos in 8 blends with 10 to 100% wash | 264 | 12% | 96.6% | 144 | 465 | 0.112 | 29, 52 |
 
-Times are CPU time of one thread on a machine with a load of about 100 on 32 cores. Rasterizing at 1,024 pixels adds 5 ms, and at 4,096
+The second and third sets were held out until the work on light washes, which was tuned on all four. Before it, the first three had 14%,
+17% and 17% with `shading`, and 97.4%, 97.7% and 92.3% passed.
+
+Times are CPU time of one thread on a machine with a load of 50 to 100 on 32 cores. Rasterizing at 1,024 pixels adds 5 ms, and at 4,096
 about 70. Noise takes up to 0.23 s at 256 pixels and 4.2 s at 1,024. The failures that were inspected are mostly a wash or a gray line whose ink
 lies at the F-score's threshold, so that a difference of 0.01 flips a whole region. The third set misses the target through them.
 
@@ -44,6 +48,31 @@ files, and none was opened in Illustrator or Inkscape.
 `freehand score` of 40 photos in 10 styles hardly tells the curves from the earlier interpolation. Margins differ by at most 0.002. The
 style distance fell for fineliner (0.108 to 0.062) and woodcut (0.162 to 0.127), and rose most for marker (0.167 to 0.199), whose
 texture becomes solid black.
+
+## Light washes
+
+No measured set had a small share of a wash. Tones began at 8% ink and lines at 6%, so such a wash became fat pale strokes on paper, or
+vanished. With 25% wash, 34 of 132 photos lost over 10% of it. Now none does at 10%, 25% or 33%. The steps, on the fourth set:
+
+| Step | Lose over 10% of the wash | With `shading` | Others that pass |
+|---|---|---|---|
+| Before | 86 | 96 | 130 of 168 |
+| Tones from 1.5% ink, limited by the opening of the unblurred ink, and clustered where no line covers them | 0 | 92 | 164 of 172 |
+| No grain if 22% of the gray is within 0.01 of that opening, so a hatch on a wash is strokes | 0 | 31 | 224 of 233 |
+
+Synthetic sketches showed two more ways to lose a light tone: rounding to the first of 10 or 12 levels, which is now subdivided, and
+sharing a cluster with a darker wash, which now gives a fourth wash. What failed:
+
+- Keeping any component with 500 even pixels gave `shading` to dense fineliner and ruled styles (53 instead of 46 of the second set),
+  because merged lines are even after the blur. The pixels must be even down to their unblurred minimum.
+- A wash under any 500 pixels of dense lines gave 26 of 60 brush and marker sketches a useless layer. Requiring flat gaps instead lost
+  the wash in 8 knits and stripes. So small areas need flat gaps, and those of 3,000 pixels do not. That leaves a faint wash under 5 of
+  60 fineliner and marker sketches.
+- Taking a wash's ink only from the uncovered pixels made it too light.
+- 12 of 33 equal blends of fineliner, hatch and wash are still grain (29 before), because their lines leave too little flat gray.
+  A peak in the histogram of the ink did not separate them from pencil (0 to 9% of the pixels against 0 to 4%).
+
+A faint stretch of 12 pixels opened an outline. Gaps of up to 17 pixels now close beside a piece that is 20 times as long.
 
 ## Speed
 
