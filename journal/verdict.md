@@ -70,7 +70,7 @@ The goal of no error is missed again. The missed styles had specks, a scalloped 
 
 The limits also proved too tight for other samples of the tuning styles. Two of three hand-drawn shoe styles scored 1.08 and 1.09, and with
 another seed a stipple scored 1.40. Such teachers do lose inner lines or dots, so the results grade evenly from good to wrong, and dozens of
-tests each get a chance to cross a limit. Quartiles by region, which found nothing alone, were removed, and four limits were widened.
+tests each get a chance to cross a limit. Quartiles by region, which found nothing alone, were removed, and five groups of limits were widened.
 The plain area separates nothing near its first limit: lost specks have 1.02 and 1.04 of it, and good styles up to 1.40.
 
 With the final limits, the tuning set has 44 of 49 wrong results marked and none of 115 good ones, and the first blind set 11 of 15 and 1 of 38.

@@ -86,9 +86,9 @@ func ComputeProfile(sketch plane.Plane) (profile Profile) {
 	breaks, fineContrasts := fine.measureBreaks("dotting or grain", 0), fine.listContrasts("fine")
 	profile.patches = listPatches(ink, append(strokes.listContrasts("medium"), fineContrasts...))
 
-	profile.addTables(interior, 1, tolerance{0.02, 0.35, 0.35, 0.35}, ink)
-	profile.addTables(interior, 5, tolerance{0.03, 0.35, 0.42, 0}, ink)
-	profile.addTables(interior, fineSideCount, tolerance{0.06, 0.27, 0.37, 0}, ink)
+	profile.addTables(interior, 1, tolerance{0.02, 0.43, 0.35, 0.43}, ink)
+	profile.addTables(interior, 5, tolerance{0.03, 0.43, 0.42, 0}, ink)
+	profile.addTables(interior, fineSideCount, tolerance{0.06, 0.33, 0.37, 0}, ink)
 	marks := measureMarks(half, halfInterior)
 	profile.addTables(interior, fineSideCount, tolerance{0.15, 0.19, 0.32, 0}, marks)
 	blank := marks.values.SelectAbove(0.08).Dilate(1).Invert()
