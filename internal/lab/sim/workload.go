@@ -57,8 +57,8 @@ func (s *Simulation) estimateDepositCosts(observed *traffic) bound.DepositCosts 
 		}
 	}
 	costs := bound.DepositCosts{
-		AssemblyCPUSeconds: assemblies.computeMeanCPUSeconds(),
-		DepositBytes:       computeMean(observed.depositBytes), VersionBytes: computeMean(observed.updateBytes[0]),
+		AssemblyCPUSeconds: assemblies.computeMeanCPUSeconds(), Requesters: totals,
+		DepositBytes: computeMean(observed.depositBytes), VersionBytes: computeMean(observed.updateBytes[0]),
 	}
 	costs.NewStyleCPUSeconds, costs.ReusedStyleCPUSeconds = bound.FitStyleCosts(totals)
 	return costs

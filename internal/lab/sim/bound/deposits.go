@@ -18,6 +18,8 @@ type DepositCosts struct {
 	AssemblyCPUSeconds    float64 `json:"assembly_cpu_s"`
 	DepositBytes          float64 `json:"deposit_bytes"`
 	VersionBytes          float64 `json:"version_bytes"`
+	// Requesters holds, by studio index, the totals to which the costs were fitted. It may be nil.
+	Requesters []StyleTotals `json:"-"`
 }
 
 // StyleTotals is what the partners' styles cost one requester in a run.
@@ -32,6 +34,19 @@ func FitStyleCosts(requesters []StyleTotals) (newCPUSeconds, reusedCPUSeconds fl
 	}
 	trainingSeconds, useSeconds := fitTaskCosts(totals, math.Inf(1))
 	return trainingSeconds + useSeconds, useSeconds
+}
+
+// computeSpeedFactor lowers the costs of a requester whose tasks took less than the mean. CPU time grows while the host's
+// hardware threads are all busy, and the slowest requesters still work when the host is idle again.
+func (c DepositCosts) computeSpeedFactor(studioIndex int) float64 {
+	if studioIndex >= len(c.Requesters) {
+		return 1
+	}
+	totals := c.Requesters[studioIndex]
+	if meanSeconds := totals.NewCount*c.NewStyleCPUSeconds + totals.ReusedCount*c.ReusedStyleCPUSeconds; totals.CPUSeconds < meanSeconds {
+		return totals.CPUSeconds / meanSeconds
+	}
+	return 1
 }
 
 // styleKey is a partner's style at one requester.
@@ -68,9 +83,9 @@ func ComputeDepositBound(load *scenario.Scenario, costs DepositCosts, hostCoreCo
 	}
 	host := newComputeServer(1 / float64(hostCoreCount))
 	var computeServers, downlinks []*server
-	for _, studio := range load.Studios {
+	for i, studio := range load.Studios {
 		secondsPerByte := computeSecondsPerByte(studio.DownlinkKbps)
-		computeServers = append(computeServers, newComputeServer(studio.ComputeSlowdown/float64(studio.ComputeSlots)))
+		computeServers = append(computeServers, newComputeServer(costs.computeSpeedFactor(i)*studio.ComputeSlowdown/float64(studio.ComputeSlots)))
 		downlinks = append(downlinks, &server{mixSeconds: costs.VersionBytes * secondsPerByte, firstUseSeconds: costs.DepositBytes * secondsPerByte})
 	}
 	byTime := func(first, second scenario.Mix) int { return cmp.Compare(first.AtSeconds, second.AtSeconds) }

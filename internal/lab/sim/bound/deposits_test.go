@@ -74,3 +74,14 @@ func TestOmissionsGoToTheLongestQueues(t *testing.T) {
 		require.InDelta(t, expected, computeLongestQueueSeconds([]*server{newServer(7), newServer(10)}, omittedCount), 1e-9)
 	}
 }
+
+func TestRequesterThatWasFasterThanTheMeanHasItsOwnCosts(t *testing.T) {
+	load := &scenario.Scenario{
+		Studios: []scenario.Studio{{ID: "a", ComputeSlots: 1, ComputeSlowdown: 1}, {ID: "b", ComputeSlots: 1, ComputeSlowdown: 1}},
+		Mixes:   []scenario.Mix{{Requester: "a", Weights: map[string]float64{"a": 1, "b": 1}}},
+	}
+	for measuredSeconds, expected := range map[float64]float64{3: 3, 9: 4} {
+		costs := DepositCosts{NewStyleCPUSeconds: 4, Requesters: []StyleTotals{{NewCount: 1, CPUSeconds: measuredSeconds}, {}}}
+		require.InDelta(t, expected, ComputeDepositBound(load, costs, 32).P99Seconds, 1e-9)
+	}
+}
