@@ -42,7 +42,8 @@ a corner or cuff. Each needs another stroke. No photo of a real wearer was avail
 - **Marks, not the mask.** Marks can be edited later, take 0.4 to 2 KB, and serve every model size. The cost is that a change of the weights above
   changes corrected sketches. A full mask is stored as marks without a gap, and is not segmented.
 - **By the digest of the pixels.** A file's name, metadata and lossless format do not matter, so the page and the command share a correction.
-- **The flags replace the whole correction.** Merging `--crop` with stored marks would make a command's result depend on earlier commands.
+- **Each flag replaces its own part.** At first the flags replaced the whole correction, so that a result did not depend on earlier commands.
+  A tester (a model) then lost a colleague's strokes on a whole directory with one `--crop`.
 - **A full store refuses.** Evicting the oldest correction would silently change a sketch.
 
 ## Doubtful outlines

@@ -1385,7 +1385,7 @@ type DrawRequest struct {
 	// Photos of the caller's workspace, which are drawn after those of photos.
 	PhotoIds []string      `protobuf:"bytes,7,rep,name=photo_ids,json=photoIds,proto3" json:"photo_ids,omitempty"`
 	Format   *SketchFormat `protobuf:"bytes,8,opt,name=format,proto3" json:"format,omitempty"`
-	// Durably replaces the Correction of each photo that it fits. An empty one removes it. Absent selects the stored ones.
+	// Durably replaces its parts in the Correction of each photo that it fits. An empty one removes all. Absent selects the stored ones.
 	Correction    *CorrectionFiles `protobuf:"bytes,20,opt,name=correction,proto3" json:"correction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

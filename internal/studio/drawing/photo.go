@@ -1,6 +1,7 @@
 package drawing
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"image"
@@ -96,17 +97,15 @@ func (f photoFile) decodeArea(crop image.Rectangle, size, channelCount int) (*Ph
 	})
 }
 
-// loadPhoto returns the photo under its stored correction. If requested is not nil, it replaces that once it has proved usable.
+// loadPhoto returns the photo under its stored correction. If requested is not nil, it updates that once it has proved usable.
 func (f photoFile) loadPhoto(requested *apiv1.CorrectionFiles, drawer Drawer) (*Photo, error) {
 	whole, err := f.decodeArea(image.Rectangle{}, drawer.GetImageSize(), drawer.GetChannelCount())
 	if err != nil {
 		return nil, err
 	}
-	var selected *apiv1.Correction
-	if requested == nil {
-		selected, err = f.Corrections.GetCorrection(whole.Digest)
-	} else {
-		selected, err = f.readCorrection(requested, whole.getSize())
+	selected, err := f.Corrections.GetCorrection(whole.Digest)
+	if err == nil && requested != nil {
+		selected, err = f.mergeCorrection(selected, requested, whole.getSize())
 	}
 	if err != nil {
 		return nil, err
@@ -120,8 +119,12 @@ func (f photoFile) loadPhoto(requested *apiv1.CorrectionFiles, drawer Drawer) (*
 	return photo, err
 }
 
-func (f photoFile) readCorrection(requested *apiv1.CorrectionFiles, photoSize image.Point) (*apiv1.Correction, error) {
-	converted := &apiv1.Correction{Crop: requested.GetCrop()}
+// mergeCorrection replaces the parts of stored that requested has. A request with neither part removes both.
+func (f photoFile) mergeCorrection(stored *apiv1.Correction, requested *apiv1.CorrectionFiles, photoSize image.Point) (*apiv1.Correction, error) {
+	if requested.GetCrop() == nil && len(requested.GetMask()) == 0 {
+		stored = nil
+	}
+	converted := &apiv1.Correction{Crop: cmp.Or(requested.GetCrop(), stored.GetCrop()), Marks: stored.GetMarks()}
 	if len(requested.GetMask()) > 0 {
 		if err := f.visitContent(func(content []byte) (err error) {
 			converted.Marks, err = correction.ReadMaskFile(f.ctx, requested.GetMask(), content)

@@ -67,6 +67,9 @@ func TestStoredMarksApplyToEveryKindOfModel(t *testing.T) {
 	require.Equal(t, corrected.GetPng(), drawSketch(builtIn, nil).GetPng())
 	require.Less(t, measureTrousersInk(drawSketch(external, nil)), measureTrousersInk(copied)/2)
 
+	wholeCrop := &apiv1.CorrectionFiles{Crop: &apiv1.Crop{Width: 256, Height: 256}}
+	require.Zero(t, measureTrousersInk(drawSketch(builtIn, wholeCrop)), "a crop keeps the stored marks")
+
 	require.Equal(t, copied.GetPng(), drawSketch(external, &apiv1.CorrectionFiles{}).GetPng())
 	require.Equal(t, automatic.GetPng(), drawSketch(builtIn, nil).GetPng())
 }
