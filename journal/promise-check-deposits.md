@@ -22,6 +22,9 @@ Another 61 scripted cases each apply one event to a small consortium.
 |---|---|---|---|---|---|---|
 | e95a7118 to ecb25b65 | 7 | 94 / 307 | 3,984 | 8,224 | 4,800 | 4 stuck mixes and 11 reuses, by the first two bugs below |
 | 7368ab7a to 6e291c77 | 10 | 163 / 661 | 6,934 | 14,039 | 7,865 | 0 |
+| 3aa33a7e | 4 | 56 / 174 | 2,144 | 4,326 | 2,321 | 1 drop without a cause, by the last bug |
+
+All 61 cases passed on 3aa33a7e.
 
 ## Bugs
 
@@ -29,15 +32,16 @@ Another 61 scripted cases each apply one event to a small consortium.
 |---|---|---|
 | A mix did not end if its last partner's deposit ended between the version and the download. | Load | ce8387ea |
 | A generator was reused although the requester had deleted a pair of its own deposit in the origin. | Load | 0d0c6ab5 |
-| In an older home, `studio share` confirmed a wider list that was not in force. | A further run, abandoned for that reason | 370e6a7f |
+| In an older home, `studio share` confirmed a wider list that was not in force. | Load, in an aborted run that is not counted | 370e6a7f |
 | Outside the active hours, an edited pair did not end the deposit, so partners still received it. | Case | 9de1fa7d |
 | After a change of the sharing or `studio resume`, the status said `ready` before the deposit existed. | Case | 8f787008 |
+| If a requester is revoked and joins again between a mix's version and its end, and a partner adds a pair meanwhile, that partner is dropped as if it had withdrawn. Nobody wraps a key again for the superseded deposit. | Load | Open at 3aa33a7e |
 
-The load could not find the last two, because it waits for the agent's own confirmation and reads the list of deposits. The cases follow the manual's words instead.
+The load could not find the two that cases found, because it waits for the agent's own confirmation and reads the list of deposits. The cases follow the manual's words instead.
 
 ## Exemptions
 
-- A restore of the cluster loses the record of deliveries after its backup. Owners listed 800 of 855 such deliveries. For the rest, the checker
+- A restore of the cluster loses the record of deliveries after its backup. Owners listed 828 of 889 such deliveries. For the rest, the checker
   required only that the holder is named, and only in runs whose restores all had the nodes' rosters.
 - Generators, mix records, reuses and ledger entries are not required of a home that was later rolled back or replaced.
 - A pause does not survive the rollback of a home. The manual promises it only across restarts.
