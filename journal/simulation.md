@@ -55,6 +55,10 @@ mixes as poor, through 3 of the 10 styles. A speed figure therefore needs the co
 
 ## What failed
 
+The bound first used the mean costs of all requesters. On an idle machine it gave 21.2 to 24.2 s, above the measured p99 of 20.3 to
+23.4 s. The probable cause is that CPU time is inflated during the first seconds, when all hardware threads are busy, while the laptops
+work on after that. With each requester's own lower costs, the bound is 14.6 to 17.2 s for a p99 of 20.7 to 21.3 s.
+
 The setup polled every agent through a new HTTP client, each of which kept its idle connection. With 120 studios and minutes of
 training that exhausted 20,000 file descriptors. Runs with 40 studios had stayed below the limit.
 
