@@ -7,7 +7,7 @@ on 8 cores, and the binary should hold no photos and no trained styles.
 
 ## Options
 
-All times are single runs on 8 vCPUs of a Zen 5 that other jobs shared, at load averages of 70 to 170.
+All times are single runs on 8 vCPUs of a Xeon that other jobs shared, at load averages of 70 to 170.
 
 | Option | Ready after | Result |
 |---|---|---|
