@@ -3,6 +3,7 @@ package studio
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,8 +16,9 @@ import (
 
 func TestEditedPairEndsTheDepositOutsideActiveHours(t *testing.T) {
 	t.Parallel()
-	for name, isAgentStopped := range map[string]bool{"running": false, "stopped": true} {
+	for _, name := range []string{"sketches,running", "sketches,stopped", "photos,running", "photos,stopped"} {
 		t.Run(name, func(t *testing.T) {
+			side, isAgentStopped := strings.Split(name, ",")[0], strings.HasSuffix(name, "stopped")
 			s := newDepositScenario(t)
 			requester := s.addRequester("b")
 			startAgents(s.owner)
@@ -31,11 +33,11 @@ func TestEditedPairEndsTheDepositOutsideActiveHours(t *testing.T) {
 
 			otherDirectory := t.TempDir()
 			writeStyle(t, otherDirectory, 9, dataset.MinPairCount)
-			sketchPaths, err := filepath.Glob(filepath.Join(s.directory, "sketches", "*"))
+			paths, err := filepath.Glob(filepath.Join(s.directory, side, "*"))
 			require.NoError(t, err)
-			edited, err := os.ReadFile(filepath.Join(otherDirectory, "sketches", filepath.Base(sketchPaths[0])))
+			edited, err := os.ReadFile(filepath.Join(otherDirectory, side, filepath.Base(paths[0])))
 			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(sketchPaths[0], edited, 0o600))
+			require.NoError(t, os.WriteFile(paths[0], edited, 0o600))
 			if isAgentStopped {
 				s.owner.startAgent()
 			}
@@ -45,4 +47,18 @@ func TestEditedPairEndsTheDepositOutsideActiveHours(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRewrittenEqualFilesKeepTheDeposit(t *testing.T) {
+	s := newDepositScenario(t)
+	requester := s.addRequester("b")
+	startAgents(s.owner)
+	mix := requester.createMix("")
+	requester.requireHead(mix)
+	s.owner.stopAgent()
+	writeStyle(t, s.directory, 1, ownerPairCount)
+	startAgents(s.owner)
+	s.waitForDeposit("", 1)
+	requester.requireHead(mix)
+	require.Len(t, s.listUploads(), 1)
 }

@@ -121,3 +121,18 @@ func (a *admission) decidePhoto(index int) (isAdmitted bool) {
 	}
 	return verdict.Outcome == Assigned
 }
+
+// ListDecodedContent returns the set of the content IDs of the assigned pairs whose files were both decoded.
+func (s *State) ListDecodedContent() map[uint64]bool {
+	isDecoded := map[uint64]bool{}
+	for key, assignments := range s.assignments {
+		for _, assignment := range assignments {
+			for _, location := range assignment.GetLocations() {
+				if key.isDigest() && len(location.GetPhotoDigest()) > 0 {
+					isDecoded[location.GetContentId()] = true
+				}
+			}
+		}
+	}
+	return isDecoded
+}

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -31,7 +32,7 @@ type assignment struct {
 	// pendingPairCount is the number of pairs that wait or cannot be read.
 	pendingPairCount                                   int
 	hasUndecodedFile, hasUndecodedSketch, hasReadError bool
-	// undecodedPaths is the set of the photo paths of the pairs with a new or changed file.
+	// undecodedPaths is the set of the photo paths of the pairs with a new or changed file. Another time alone is no change.
 	undecodedPaths map[string]bool
 	// awaitsOtherStyle is set while new pairs wait for the decoding of a less widely shared style.
 	awaitsOtherStyle bool
@@ -165,6 +166,7 @@ func applyVerdicts(style dataset.IdentifiedStyle, report styleReport) assignment
 		result.admissionErr = report.admissionErr
 	}
 	isUsed := make(map[string]bool, len(style.Pairs))
+	listDecodedContent := sync.OnceValue(report.state.ListDecodedContent)
 	for index, pair := range style.Pairs {
 		verdict := report.verdicts[index]
 		isUsed[pair.Path] = !pair.HasFailed &&
@@ -173,8 +175,9 @@ func applyVerdicts(style dataset.IdentifiedStyle, report styleReport) assignment
 			result.pendingPairCount++
 		}
 		result.hasReadError = result.hasReadError || pair.HasReadError || verdict.Reason == membershippb.Reason_REASON_UNREADABLE_STYLE
-		if pair.IsUndecoded {
-			result.hasUndecodedFile, result.undecodedPaths[pair.Path] = true, true
+		result.hasUndecodedFile = result.hasUndecodedFile || pair.IsUndecoded
+		if pair.IsUndecoded && !listDecodedContent()[pair.ContentID] {
+			result.undecodedPaths[pair.Path] = true
 		}
 		result.hasUndecodedSketch = result.hasUndecodedSketch || (pair.IsUndecoded && pair.SketchDigest == "")
 	}
