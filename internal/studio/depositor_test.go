@@ -16,6 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
@@ -379,4 +380,30 @@ func TestAgentIsReadyOnlyOnceItsDepositFollowsADecision(t *testing.T) {
 			requireNeed(t, requester.createMix(""), apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED)
 		})
 	}
+}
+
+func TestRequesterThatJoinsAgainKeepsASupersededDeposit(t *testing.T) {
+	s := newDepositScenario(t)
+	requester := s.addRequester("b")
+	startAgents(s.owner)
+	mix := requester.createMix("")
+	firstRevision := requester.requireHead(mix).GetDeposit().GetStyleRevision()
+	s.owner.stopAgent()
+	writeStyle(t, s.directory, 1, ownerPairCount+1)
+	startAgents(s.owner)
+	coordinatortest.WaitUntil(t, "the added pair is deposited", func() bool { return s.waitForDeposit("", 1).GetRevision() != firstRevision })
+	requester.requireHead(mix)
+
+	require.NoError(t, s.cluster.Admin.RevokeStudio(s.owner.ctx, "b"))
+	enrolled := s.cluster.EnrollStudio("b")
+	requester.Client = enrolled.NewClient(t)
+	require.NoError(t, requester.SetProfile(s.owner.ctx, &apiv1.StudioProfile{HeadKey: requester.keyring.GetPublicKey()}))
+	s.owner.stopAgent()
+	startAgents(s.owner)
+	s.waitForDeposit("", 1)
+	_, err := requester.downloadDeposit(mix)
+	if err != nil {
+		require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_DEPOSIT_ENDED, apiv1.FindRefusal(err).GetCode())
+	}
+	knownbug.ExpectFailure(t, "rejoined-requester", err)
 }
