@@ -30,6 +30,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Training kernels](training-kernels.md)
 - [Kernels with channels in the vector lanes](channel-kernels.md)
 - [Fewer products per training step](winograd-kernels.md)
+- [bfloat16 only where it is faster](bfloat16-by-vendor.md)
 
 ## Coordinator
 

@@ -9,8 +9,11 @@ type convolutionGeometry struct {
 	allowsApproximation       bool
 }
 
+// isBFloat16Enabled is changed only by tests.
+var isBFloat16Enabled = kernel.IsBFloat16Faster()
+
 func (g convolutionGeometry) usesBFloat16() bool {
-	return g.allowsApproximation && kernel.HasBFloat16()
+	return g.allowsApproximation && isBFloat16Enabled
 }
 
 // With bfloat16, each product sums over pairs: of adjacent channels in the forward pass and the input gradient, and of a pixel

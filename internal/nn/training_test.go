@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/nn/kernel"
 )
 
 // requireEqualNetworks compares the outputs of two networks, and the gradients of inputs under a squared error.
@@ -24,14 +26,16 @@ func requireEqualNetworks(t *testing.T, tolerance float64, expected, actual func
 		return results
 	}
 	results := computeResults(new(Tape), expected)
-	for _, allowsApproximation := range []bool{false, true} {
-		tape := &Tape{AllowsApproximation: allowsApproximation}
+	defer func(original bool) { isBFloat16Enabled = original }(isBFloat16Enabled)
+	for _, mode := range []string{"exact", "float32", "bfloat16"} {
+		isBFloat16Enabled = mode == "bfloat16" && kernel.HasBFloat16()
+		tape := &Tape{AllowsApproximation: mode != "exact"}
 		copy(tape.allocateValues(arenaChunkSize), slices.Repeat([]float32{float32(math.NaN())}, arenaChunkSize))
 		tape.Reset()
 		for i, difference := range computeResults(tape, actual) {
 			AddScaledValues(difference, results[i], -1)
 			relativeError := math.Sqrt(float64(ComputeDotProduct(difference, difference) / ComputeDotProduct(results[i], results[i])))
-			require.Less(t, relativeError, tolerance, "result %d for the input %v", i, inputs[0].Shape)
+			require.Less(t, relativeError, tolerance, "%s: result %d for the input %v", mode, i, inputs[0].Shape)
 		}
 	}
 }
