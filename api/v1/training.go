@@ -8,8 +8,10 @@ func (m *MemberStyle) GetLabel() string {
 	return m.GetStudio() + "/" + m.GetStyle()
 }
 
-// Further values of TaskStatistics.kind: the import of a style's files, and the reading of pairs for an external trainer.
+// Further values of TaskStatistics.kind: the import of the pairs that training reads, the fingerprints of the other pairs, and the
+// reading of pairs for an external trainer.
 const (
-	TaskImport    = "import"
-	TaskReadPairs = "read_pairs"
+	TaskImport      = "import"
+	TaskFingerprint = "fingerprint"
+	TaskReadPairs   = "read_pairs"
 )

@@ -185,7 +185,7 @@ func hashPair(directory string, files filePair) (pair loadedPair, err error) {
 	for side, file := range files {
 		pair.images[side] = &loadedImage{}
 		err := file.readContent(directory, func(content *io.SectionReader) (err error) {
-			pair.images[side].digest, err = file.hashContent(content)
+			pair.images[side].digest, err = hashContent(content, file.part)
 			return err
 		})
 		if err != nil {

@@ -112,39 +112,26 @@ func (r *errorRecordingReader) ReadAt(buffer []byte, offset int64) (int, error) 
 }
 
 // hashContent returns loadedImage.digest.
-func (f imageFile) hashContent(content *io.SectionReader) (uint64, error) {
+func hashContent(content *io.SectionReader, part imagePart) (uint64, error) {
 	digest := sha256.New()
-	_, err := io.Copy(digest, io.LimitReader(content, content.Size()))
-	return binary.LittleEndian.Uint64(digest.Sum(nil)) + uint64(f.part), err
+	_, err := io.Copy(digest, io.NewSectionReader(content, 0, content.Size()))
+	return binary.LittleEndian.Uint64(digest.Sum(nil)) + uint64(part), err
 }
 
 // loadImage returns the file as one side of a pair, from the cache if possible.
-func (f imageFile) loadImage(ctx context.Context, directory string, side int, options LoadOptions) (*loadedImage, bool, error) {
-	target := reduction{size: options.Size, part: f.part, isSketch: side == sketchSide, computesDigest: true}
-	format, key := cacheFormat{side, options.Size, options.Size * options.Size}, f.computeVersionKey()
-	if side == photoSide && options.ChannelCount == ColorChannelCount {
-		target.isColor, format.pixelBytes = true, format.pixelBytes*ColorChannelCount
+func (f imageFile) loadImage(ctx context.Context, directory string, side int, options LoadOptions) (loaded *loadedImage, isDecoded bool, err error) {
+	request := imageRequest{
+		Version: importVersion, Size: options.Size, Part: f.part, IsSketch: side == sketchSide,
+		IsColor: side == photoSide && options.ChannelCount == ColorChannelCount,
 	}
+	format, key := cacheFormat{side, options.Size, request.countPixelBytes()}, f.computeVersionKey()
 	if cached := options.Cache.readImage(format, key); cached != nil {
 		return cached, false, nil
 	}
-	loaded := &loadedImage{}
-	err := f.readContent(directory, func(content *io.SectionReader) error {
-		if target.isSketch && hasGeneratedHeader(content) {
-			return errGeneratedSketch
-		}
-		reduced, err := decodeImage(ctx, content, target)
-		if err != nil {
-			return decodeError{err}
-		}
-		if loaded.digest, err = f.hashContent(content); err != nil {
-			return err
-		}
-		loaded.width, loaded.height, loaded.pixelDigest = reduced.width, reduced.height, reduced.pixelDigest
-		if target.isSketch {
-			loaded.pixels, err = convertToSketch(reduced, options.Size)
-		} else {
-			loaded.pixels, err = convertToPhoto(reduced)
+	err = f.readContent(directory, func(content *io.SectionReader) error {
+		result, err := request.importContent(ctx, content)
+		if err == nil {
+			loaded, err = result.getImage()
 		}
 		return err
 	})

@@ -1,9 +1,7 @@
 package dataset
 
 import (
-	"bytes"
 	"context"
-	"encoding/gob"
 	"maps"
 	"slices"
 	"sync"
@@ -48,7 +46,7 @@ type fingerprint struct {
 // DecodeFingerprints returns an empty cache unless encoded is a result of Encode.
 func DecodeFingerprints(encoded []byte) *Fingerprints {
 	fingerprints := &Fingerprints{}
-	if gob.NewDecoder(bytes.NewReader(encoded)).Decode(&fingerprints.files) != nil || fingerprints.files == nil {
+	if decodeGob(encoded, &fingerprints.files) != nil || fingerprints.files == nil {
 		fingerprints.files = map[fingerprintKey]fingerprint{}
 	}
 	return fingerprints
@@ -58,9 +56,7 @@ func DecodeFingerprints(encoded []byte) *Fingerprints {
 func (f *Fingerprints) Encode() []byte {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
-	var encoded bytes.Buffer
-	_ = gob.NewEncoder(&encoded).Encode(f.files) // It cannot fail for this type.
-	return encoded.Bytes()
+	return encodeGob(f.files)
 }
 
 func (f *Fingerprints) getFingerprint(key fingerprintKey) fingerprint {

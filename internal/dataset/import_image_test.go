@@ -1,0 +1,50 @@
+package dataset
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestImporterGivesTheLocalResults(t *testing.T) {
+	t.Parallel()
+	directory := writeMarkedPairs(t, map[string]uint8{"%s/a.png": 1, "%s/damaged.png": 2, "%s/dark.png": 3})
+	writeFile(t, directory, "photos/damaged.png", []byte("\x89PNG"))
+	writeFile(t, directory, "sketches/dark.png", encodePNG(t, drawGray(4, 4, func(int, int) uint8 { return 0 })))
+	style, options := scanListing(t, directory).Styles[0], LoadOptions{Size: 4, ChannelCount: 1}
+	expected, err := style.Import(t.Context(), options)
+	require.NoError(t, err)
+	var callCount atomic.Int64
+	actual, err := style.Import(WithImporter(t.Context(), func(ctx context.Context, request []byte, content *io.SectionReader) ([]byte, error) {
+		callCount.Add(1)
+		return ImportImage(ctx, request, content)
+	}), options)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	require.Len(t, actual.Problems, 2)
+	require.EqualValues(t, 6, callCount.Load())
+}
+
+func TestFailureOfAnImporterIsAReadError(t *testing.T) {
+	t.Parallel()
+	style := scanListing(t, writeMarkedPairs(t, map[string]uint8{"%s/a.png": 1})).Styles[0]
+	for name, importer := range map[string]Importer{
+		"error": func(context.Context, []byte, *io.SectionReader) ([]byte, error) {
+			return nil, errors.New("worker died")
+		},
+		"short result": func(context.Context, []byte, *io.SectionReader) ([]byte, error) {
+			return encodeGob(imageResult{Pixels: []byte{1}, Width: 4, Height: 4}), nil
+		},
+		"other version": func(ctx context.Context, _ []byte, content *io.SectionReader) ([]byte, error) {
+			return ImportImage(ctx, encodeGob(imageRequest{Version: importVersion + 1, Size: 4}), content)
+		},
+	} {
+		index, err := style.Import(WithImporter(t.Context(), importer), LoadOptions{Size: 4, ChannelCount: 1})
+		require.NoError(t, err, name)
+		require.Equal(t, 2, index.ReadErrorCount, name)
+	}
+}
