@@ -35,7 +35,7 @@ All 61 cases passed on 3aa33a7e.
 | In an older home, `studio share` confirmed a wider list that was not in force. | Load, in an aborted run that is not counted | 370e6a7f |
 | Outside the active hours, an edited pair did not end the deposit, so partners still received it. | Case | 9de1fa7d |
 | After a change of the sharing or `studio resume`, the status said `ready` before the deposit existed. | Case | 8f787008 |
-| If a requester is revoked and joins again between a mix's version and its end, and a partner adds a pair meanwhile, that partner is dropped as if it had withdrawn. Nobody wraps a key again for the superseded deposit. | Load | Open at 3aa33a7e |
+| If a requester is revoked and joins again between a mix's version and its end, and a partner adds a pair meanwhile, that partner is dropped as if it had withdrawn. Nobody wraps a key again for the superseded deposit. | Load | [Later](reuse.md#a-deposit-that-ends-after-the-version) |
 
 The load could not find the two that cases found, because it waits for the agent's own confirmation and reads the list of deposits. The cases follow the manual's words instead.
 

@@ -41,6 +41,21 @@ the first mix 0.89 s. Three round trips and the version's 20 KB at 4 Mbit/s are 
 `LearnPartner` at 256 pixels takes 0.285 s for a new style (training 78%, fit 15%) and 0.053 s for a kept one (fit 66%, verdict 30%), the best
 of 30 calls each. 85% of both is in the SIMD kernels, so what remains to gain is steps, which quality sets.
 
+## A deposit that ends after the version
+
+A pause, a shorter list, a deleted pair, a recovery or the requester's new join between the commit and the download dropped a partner that
+still consented. A checker met one such case in 2,144 mixes. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Keep the keys of superseded deposits at the partner | It covers only the new join. |
+| A second version, or a new mix | Versions add up, and a mix of deposits promises one. A new mix has another number. |
+| Replace each ended deposit at once | Most were delivered already, so mixes would wait for sleeping partners without need. |
+| **A refused download makes the mix wait for the member's next deposit** | The head is fitted to any mean, as in reuse. The mean had left before the withdrawal, and served the other members anyway. |
+
+The first guess was that this needs a second version. The status keeps each replaced revision, so `studio uses` lists the mix for a deleted
+pair. Such a mix is no origin. A newly required approval applies to the replacement. A mix that has ended replaces nothing.
+
 ## Wrong guesses
 
 - The preemption was meant to shorten the longest mix by one training. It only lowers the mean.
@@ -57,5 +72,4 @@ The trunk then moves by half of the partner's delta in each round. What that cos
 ## Open
 
 - A reuse is recorded when it is allowed, also if the verification then rejects the generator.
-- A requester that restarts between a delivery and its assembly asks again, so a partner whose deposit has ended in between is dropped, even if it has deposited again. So is one whose requester went to sleep just before the commit. Keeping it would need a second version.
 - Previews and warm starts stay, because `-v2` mixes and external trainers still use them.

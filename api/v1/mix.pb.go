@@ -484,8 +484,12 @@ type MemberStatus struct {
 	// The member uploads nothing more, and counts for no quorum. This is permanent. See MixRequest.allows_private_requester.
 	IsPrivate   bool        `protobuf:"varint,13,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
 	DepositNeed DepositNeed `protobuf:"varint,14,opt,name=deposit_need,json=depositNeed,proto3,enum=sketchmix.v1.DepositNeed" json:"deposit_need,omitempty"`
-	// When the deposit in the mix's version was stored.
+	// When the member's deposit was stored.
 	DepositUnixMs int64 `protobuf:"varint,15,opt,name=deposit_unix_ms,json=depositUnixMs,proto3" json:"deposit_unix_ms,omitempty"`
+	// The deposit in the version, and any replacements of it, that ended while the requester needed them. style_revision, ancestry_digest
+	// and deposit_unix_ms then describe the deposit with replacement_digest, which the requester receives instead.
+	ReplacedDeposits  []*ReplacedDeposit `protobuf:"bytes,16,rep,name=replaced_deposits,json=replacedDeposits,proto3" json:"replaced_deposits,omitempty"`
+	ReplacementDigest []byte             `protobuf:"bytes,17,opt,name=replacement_digest,json=replacementDigest,proto3" json:"replacement_digest,omitempty"`
 	// While is_awaited is set, about when the member is dropped. An outage of the cluster postpones that. From feature level 4.
 	DropUnixMs    int64 `protobuf:"varint,30,opt,name=drop_unix_ms,json=dropUnixMs,proto3" json:"drop_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -627,9 +631,76 @@ func (x *MemberStatus) GetDepositUnixMs() int64 {
 	return 0
 }
 
+func (x *MemberStatus) GetReplacedDeposits() []*ReplacedDeposit {
+	if x != nil {
+		return x.ReplacedDeposits
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetReplacementDigest() []byte {
+	if x != nil {
+		return x.ReplacementDigest
+	}
+	return nil
+}
+
 func (x *MemberStatus) GetDropUnixMs() int64 {
 	if x != nil {
 		return x.DropUnixMs
+	}
+	return 0
+}
+
+// ReplacedDeposit has the fields of MemberStatus as they were before a replacement.
+type ReplacedDeposit struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	StyleRevision  uint64                 `protobuf:"varint,1,opt,name=style_revision,json=styleRevision,proto3" json:"style_revision,omitempty"`
+	AncestryDigest uint32                 `protobuf:"fixed32,2,opt,name=ancestry_digest,json=ancestryDigest,proto3" json:"ancestry_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReplacedDeposit) Reset() {
+	*x = ReplacedDeposit{}
+	mi := &file_api_v1_mix_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacedDeposit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacedDeposit) ProtoMessage() {}
+
+func (x *ReplacedDeposit) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_mix_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacedDeposit.ProtoReflect.Descriptor instead.
+func (*ReplacedDeposit) Descriptor() ([]byte, []int) {
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplacedDeposit) GetStyleRevision() uint64 {
+	if x != nil {
+		return x.StyleRevision
+	}
+	return 0
+}
+
+func (x *ReplacedDeposit) GetAncestryDigest() uint32 {
+	if x != nil {
+		return x.AncestryDigest
 	}
 	return 0
 }
@@ -663,7 +734,7 @@ type MixStatus struct {
 
 func (x *MixStatus) Reset() {
 	*x = MixStatus{}
-	mi := &file_api_v1_mix_proto_msgTypes[4]
+	mi := &file_api_v1_mix_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +746,7 @@ func (x *MixStatus) String() string {
 func (*MixStatus) ProtoMessage() {}
 
 func (x *MixStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_mix_proto_msgTypes[4]
+	mi := &file_api_v1_mix_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +759,7 @@ func (x *MixStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixStatus.ProtoReflect.Descriptor instead.
 func (*MixStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_mix_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MixStatus) GetState() MixState {
@@ -788,7 +859,7 @@ type Mix struct {
 
 func (x *Mix) Reset() {
 	*x = Mix{}
-	mi := &file_api_v1_mix_proto_msgTypes[5]
+	mi := &file_api_v1_mix_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +871,7 @@ func (x *Mix) String() string {
 func (*Mix) ProtoMessage() {}
 
 func (x *Mix) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_mix_proto_msgTypes[5]
+	mi := &file_api_v1_mix_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +884,7 @@ func (x *Mix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mix.ProtoReflect.Descriptor instead.
 func (*Mix) Descriptor() ([]byte, []int) {
-	return file_api_v1_mix_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mix) GetSpec() *MixSpec {
@@ -861,7 +932,7 @@ type MixUsage struct {
 
 func (x *MixUsage) Reset() {
 	*x = MixUsage{}
-	mi := &file_api_v1_mix_proto_msgTypes[6]
+	mi := &file_api_v1_mix_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +944,7 @@ func (x *MixUsage) String() string {
 func (*MixUsage) ProtoMessage() {}
 
 func (x *MixUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_mix_proto_msgTypes[6]
+	mi := &file_api_v1_mix_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +957,7 @@ func (x *MixUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixUsage.ProtoReflect.Descriptor instead.
 func (*MixUsage) Descriptor() ([]byte, []int) {
-	return file_api_v1_mix_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MixUsage) GetStartedUnixMs() int64 {
@@ -964,7 +1035,7 @@ type Contribution struct {
 
 func (x *Contribution) Reset() {
 	*x = Contribution{}
-	mi := &file_api_v1_mix_proto_msgTypes[7]
+	mi := &file_api_v1_mix_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1047,7 @@ func (x *Contribution) String() string {
 func (*Contribution) ProtoMessage() {}
 
 func (x *Contribution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_mix_proto_msgTypes[7]
+	mi := &file_api_v1_mix_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1060,7 @@ func (x *Contribution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contribution.ProtoReflect.Descriptor instead.
 func (*Contribution) Descriptor() ([]byte, []int) {
-	return file_api_v1_mix_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Contribution) GetMemberIndex() uint32 {
@@ -1035,7 +1106,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_api_v1_mix_proto_msgTypes[8]
+	mi := &file_api_v1_mix_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1118,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_mix_proto_msgTypes[8]
+	mi := &file_api_v1_mix_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1131,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_api_v1_mix_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipt) GetRound() uint32 {
@@ -1158,7 +1229,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_v1_mix_proto_msgTypes[9]
+	mi := &file_api_v1_mix_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1241,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_mix_proto_msgTypes[9]
+	mi := &file_api_v1_mix_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1254,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_v1_mix_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Row) GetMemberIndex() uint32 {
@@ -1220,7 +1291,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_api_v1_mix_proto_msgTypes[10]
+	mi := &file_api_v1_mix_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1303,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_mix_proto_msgTypes[10]
+	mi := &file_api_v1_mix_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1316,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_api_v1_mix_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Version) GetReceipt() *Receipt {
@@ -1304,7 +1375,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_api_v1_mix_proto_msgTypes[11]
+	mi := &file_api_v1_mix_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1387,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_mix_proto_msgTypes[11]
+	mi := &file_api_v1_mix_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1400,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_api_v1_mix_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetReceipt() *Receipt {
@@ -1415,7 +1486,7 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\x12!\n" +
 	"\fgenesis_hash\x18\x03 \x01(\fR\vgenesisHash\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12#\n" +
-	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\xec\x04\n" +
+	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\xe7\x05\n" +
 	"\fMemberStatus\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.sketchmix.v1.MemberRoleR\x04role\x12\x1f\n" +
 	"\vdrop_reason\x18\x02 \x01(\tR\n" +
@@ -1437,9 +1508,14 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\n" +
 	"is_private\x18\r \x01(\bR\tisPrivate\x12<\n" +
 	"\fdeposit_need\x18\x0e \x01(\x0e2\x19.sketchmix.v1.DepositNeedR\vdepositNeed\x12&\n" +
-	"\x0fdeposit_unix_ms\x18\x0f \x01(\x03R\rdepositUnixMs\x12 \n" +
+	"\x0fdeposit_unix_ms\x18\x0f \x01(\x03R\rdepositUnixMs\x12J\n" +
+	"\x11replaced_deposits\x18\x10 \x03(\v2\x1d.sketchmix.v1.ReplacedDepositR\x10replacedDeposits\x12-\n" +
+	"\x12replacement_digest\x18\x11 \x01(\fR\x11replacementDigest\x12 \n" +
 	"\fdrop_unix_ms\x18\x1e \x01(\x03R\n" +
-	"dropUnixMs\"\xa8\x03\n" +
+	"dropUnixMs\"a\n" +
+	"\x0fReplacedDeposit\x12%\n" +
+	"\x0estyle_revision\x18\x01 \x01(\x04R\rstyleRevision\x12'\n" +
+	"\x0fancestry_digest\x18\x02 \x01(\aR\x0eancestryDigest\"\xa8\x03\n" +
 	"\tMixStatus\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.sketchmix.v1.MixStateR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -1538,46 +1614,48 @@ func file_api_v1_mix_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_mix_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_v1_mix_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_v1_mix_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_v1_mix_proto_goTypes = []any{
-	(MixState)(0),        // 0: sketchmix.v1.MixState
-	(MemberRole)(0),      // 1: sketchmix.v1.MemberRole
-	(*MixRequest)(nil),   // 2: sketchmix.v1.MixRequest
-	(*Share)(nil),        // 3: sketchmix.v1.Share
-	(*MixSpec)(nil),      // 4: sketchmix.v1.MixSpec
-	(*MemberStatus)(nil), // 5: sketchmix.v1.MemberStatus
-	(*MixStatus)(nil),    // 6: sketchmix.v1.MixStatus
-	(*Mix)(nil),          // 7: sketchmix.v1.Mix
-	(*MixUsage)(nil),     // 8: sketchmix.v1.MixUsage
-	(*Contribution)(nil), // 9: sketchmix.v1.Contribution
-	(*Receipt)(nil),      // 10: sketchmix.v1.Receipt
-	(*Row)(nil),          // 11: sketchmix.v1.Row
-	(*Version)(nil),      // 12: sketchmix.v1.Version
-	(*Checkpoint)(nil),   // 13: sketchmix.v1.Checkpoint
-	(DepositNeed)(0),     // 14: sketchmix.v1.DepositNeed
+	(MixState)(0),           // 0: sketchmix.v1.MixState
+	(MemberRole)(0),         // 1: sketchmix.v1.MemberRole
+	(*MixRequest)(nil),      // 2: sketchmix.v1.MixRequest
+	(*Share)(nil),           // 3: sketchmix.v1.Share
+	(*MixSpec)(nil),         // 4: sketchmix.v1.MixSpec
+	(*MemberStatus)(nil),    // 5: sketchmix.v1.MemberStatus
+	(*ReplacedDeposit)(nil), // 6: sketchmix.v1.ReplacedDeposit
+	(*MixStatus)(nil),       // 7: sketchmix.v1.MixStatus
+	(*Mix)(nil),             // 8: sketchmix.v1.Mix
+	(*MixUsage)(nil),        // 9: sketchmix.v1.MixUsage
+	(*Contribution)(nil),    // 10: sketchmix.v1.Contribution
+	(*Receipt)(nil),         // 11: sketchmix.v1.Receipt
+	(*Row)(nil),             // 12: sketchmix.v1.Row
+	(*Version)(nil),         // 13: sketchmix.v1.Version
+	(*Checkpoint)(nil),      // 14: sketchmix.v1.Checkpoint
+	(DepositNeed)(0),        // 15: sketchmix.v1.DepositNeed
 }
 var file_api_v1_mix_proto_depIdxs = []int32{
 	3,  // 0: sketchmix.v1.MixRequest.cohort:type_name -> sketchmix.v1.Share
 	2,  // 1: sketchmix.v1.MixSpec.request:type_name -> sketchmix.v1.MixRequest
 	1,  // 2: sketchmix.v1.MemberStatus.role:type_name -> sketchmix.v1.MemberRole
-	14, // 3: sketchmix.v1.MemberStatus.deposit_need:type_name -> sketchmix.v1.DepositNeed
-	0,  // 4: sketchmix.v1.MixStatus.state:type_name -> sketchmix.v1.MixState
-	5,  // 5: sketchmix.v1.MixStatus.members:type_name -> sketchmix.v1.MemberStatus
-	4,  // 6: sketchmix.v1.Mix.spec:type_name -> sketchmix.v1.MixSpec
-	6,  // 7: sketchmix.v1.Mix.status:type_name -> sketchmix.v1.MixStatus
-	8,  // 8: sketchmix.v1.Mix.usage:type_name -> sketchmix.v1.MixUsage
-	9,  // 9: sketchmix.v1.Receipt.contributions:type_name -> sketchmix.v1.Contribution
-	9,  // 10: sketchmix.v1.Receipt.previews:type_name -> sketchmix.v1.Contribution
-	10, // 11: sketchmix.v1.Version.receipt:type_name -> sketchmix.v1.Receipt
-	11, // 12: sketchmix.v1.Version.rows:type_name -> sketchmix.v1.Row
-	10, // 13: sketchmix.v1.Checkpoint.receipt:type_name -> sketchmix.v1.Receipt
-	11, // 14: sketchmix.v1.Checkpoint.rows:type_name -> sketchmix.v1.Row
-	10, // 15: sketchmix.v1.Checkpoint.skipped_receipts:type_name -> sketchmix.v1.Receipt
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 3: sketchmix.v1.MemberStatus.deposit_need:type_name -> sketchmix.v1.DepositNeed
+	6,  // 4: sketchmix.v1.MemberStatus.replaced_deposits:type_name -> sketchmix.v1.ReplacedDeposit
+	0,  // 5: sketchmix.v1.MixStatus.state:type_name -> sketchmix.v1.MixState
+	5,  // 6: sketchmix.v1.MixStatus.members:type_name -> sketchmix.v1.MemberStatus
+	4,  // 7: sketchmix.v1.Mix.spec:type_name -> sketchmix.v1.MixSpec
+	7,  // 8: sketchmix.v1.Mix.status:type_name -> sketchmix.v1.MixStatus
+	9,  // 9: sketchmix.v1.Mix.usage:type_name -> sketchmix.v1.MixUsage
+	10, // 10: sketchmix.v1.Receipt.contributions:type_name -> sketchmix.v1.Contribution
+	10, // 11: sketchmix.v1.Receipt.previews:type_name -> sketchmix.v1.Contribution
+	11, // 12: sketchmix.v1.Version.receipt:type_name -> sketchmix.v1.Receipt
+	12, // 13: sketchmix.v1.Version.rows:type_name -> sketchmix.v1.Row
+	11, // 14: sketchmix.v1.Checkpoint.receipt:type_name -> sketchmix.v1.Receipt
+	12, // 15: sketchmix.v1.Checkpoint.rows:type_name -> sketchmix.v1.Row
+	11, // 16: sketchmix.v1.Checkpoint.skipped_receipts:type_name -> sketchmix.v1.Receipt
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_mix_proto_init() }
@@ -1592,7 +1670,7 @@ func file_api_v1_mix_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_mix_proto_rawDesc), len(file_api_v1_mix_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

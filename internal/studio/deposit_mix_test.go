@@ -3,6 +3,7 @@ package studio
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -143,7 +144,8 @@ func TestConcurrentMixesTrainAStyleOnce(t *testing.T) {
 	require.EqualValues(t, 2, requester.learner.reusedCount.Load())
 }
 
-func TestDepositThatEndsAfterTheCommitDropsItsMember(t *testing.T) {
+// interruptAfterCommit returns studios whose requester is stopped, and has the mixes "m" with b and c, and "alone" with c. Both have their version.
+func interruptAfterCommit(t *testing.T) []learningStudio {
 	_, studios := enrollLearningStudios(t, 3)
 	requester, blocker := studios[0], newBarrier()
 	requester.learner.assemblyHook = blocker.waitUntilOpen
@@ -152,13 +154,68 @@ func TestDepositThatEndsAfterTheCommitDropsItsMember(t *testing.T) {
 	blocker.waitUntilReached(t)
 	require.EqualValues(t, 1, requester.createMix("alone", "c").GetMix().GetStatus().GetVersion())
 	requester.stopAgent()
-	studios[2].withdrawDeposits()
 	close(blocker.opened)
+	return studios
+}
+
+func TestWithdrawalAfterTheCommitDropsItsMember(t *testing.T) {
+	studios := interruptAfterCommit(t)
+	requester := studios[0]
+	studios[2].setSharing(&apiv1.Sharing{})
+	studios[2].setSharing(&apiv1.Sharing{IsSharedWithAll: true})
+	studios[2].waitForStandingDeposit("a")
 	startAgents(requester.testStudio)
 	mix := requester.requirePartners("m", "head 2 average 2.0")
 	require.Equal(t, statePartial, mix.GetMix().GetStatus().GetState())
-	require.Contains(t, mix.GetExplanation(), "c (its deposit was withdrawn")
-	require.Contains(t, requester.requireFinalState("alone", stateFailed).GetExplanation(), "last partner c (its deposit was withdrawn")
+	require.Contains(t, mix.GetExplanation(), "without c (")
+	require.Contains(t, requester.requireFinalState("alone", stateFailed).GetExplanation(), "Failed: c: ")
+}
+
+func TestMixWaitsForTheReplacementOfAnEndedDeposit(t *testing.T) {
+	studios := interruptAfterCommit(t)
+	requester, partner := studios[0], studios[2]
+	partner.withdrawDeposits()
+	startAgents(requester.testStudio)
+	for _, id := range []string{"m", "alone"} {
+		requester.waitForMix(id, "waits for c", func(mix *apiv1.LocalMix) bool {
+			return strings.Contains(mix.GetExplanation(), "its deposit has ended") && mix.GetGenerator() == nil
+		})
+	}
+	callAgent(requester.testStudio, requester.api.FinishMix, &apiv1.FinishMixRequest{Mix: "m", WithoutStudios: []string{"c"}})
+	require.Equal(t, statePartial, requester.requirePartners("m", "head 2 average 2.0").GetMix().GetStatus().GetState())
+	callAgent(partner.testStudio, partner.api.UpdateLimits, &apiv1.ComputeLimits{IsPaused: new(false)})
+	require.Equal(t, stateComplete, requester.requirePartners("alone", "head 3 average 1.5").GetMix().GetStatus().GetState())
+}
+
+func TestShorterListAfterTheCommitKeepsItsMember(t *testing.T) {
+	studios := interruptAfterCommit(t)
+	requester, partner := studios[0], studios[2]
+	partner.setSharing(&apiv1.Sharing{Studios: []string{"a", "b"}})
+	partner.waitForStandingDeposit("a")
+	partner.stopAgent()
+	startAgents(requester.testStudio)
+	mix := requester.requirePartners("m", "head 2 average 2.0", "head 3 average 2.0")
+	require.Equal(t, stateComplete, mix.GetMix().GetStatus().GetState())
+	requester.createMix("later", "b")
+	require.Zero(t, requester.requirePartners("later", "head 2 average 1.5").GetGenerator().GetStyles()[1].GetOriginMix(),
+		"the version of m holds an ended deposit")
+}
+
+func TestReplacementOfADepositNeedsANewlyRequiredApproval(t *testing.T) {
+	studios := interruptAfterCommit(t)
+	requester, partner := studios[0], studios[2]
+	partner.setSharing(newApprovalSharing())
+	startAgents(requester.testStudio)
+	mix := requester.waitForMix("alone", "waits for the approval", func(mix *apiv1.LocalMix) bool {
+		return strings.Contains(mix.GetExplanation(), "c (its owner has not approved")
+	})
+	spec := mix.GetMix().GetSpec()
+	require.True(t, partner.agent.decisions.GetPolicy().DecideMix(spec).IsApprovalPending)
+	partner.waitForMix(fmt.Sprint(spec.GetNumber()), "asks for the approval", (*apiv1.LocalMix).GetNeedsApproval)
+	_, err := partner.agent.mixes.ApproveMix(partner.ctx, "owner", spec, false)
+	require.NoError(t, err)
+	requester.requirePartners("alone", "head 3 average 1.5")
+	requester.waitForMix("m", "still waits", func(mix *apiv1.LocalMix) bool { return mix.GetMix().GetStatus().GetMembers()[2].GetNeedsApproval() })
 }
 
 func TestMixOfDepositsSurvivesEachInterruption(t *testing.T) {

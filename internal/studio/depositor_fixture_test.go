@@ -161,3 +161,8 @@ func requireNeed(t *testing.T, mix *apiv1.Mix, expected apiv1.DepositNeed) {
 	t.Helper()
 	require.Equal(t, expected, mix.GetStatus().GetMembers()[1].GetDepositNeed())
 }
+
+func (r *bareRequester) completeMix(mix *apiv1.Mix) {
+	_, err := r.CompleteMix(r.scenario.owner.ctx, &apiv1.CompleteMixRequest{Mix: mix.GetSpec().GetNumber(), Version: 1, MemberCount: 2})
+	require.NoError(r.scenario.t, err)
+}

@@ -16,7 +16,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
@@ -60,6 +59,7 @@ func (s *depositScenario) restrictStoppedHome(sharing *apiv1.Sharing) {
 	require.True(s.t, isConfirmed)
 }
 
+// requireEndedDeposit needs a mix that has ended, or an owner that cannot deposit again. Otherwise the requester receives a replacement.
 func requireEndedDeposit(t *testing.T, requester *bareRequester, mix *apiv1.Mix) {
 	t.Helper()
 	_, err := requester.downloadDeposit(mix)
@@ -99,15 +99,26 @@ func TestEachWithdrawalEndsTheDeposits(t *testing.T) {
 			requester := s.addRequester("b")
 			startAgents(s.owner)
 			s.addChildStyle()
-			var mixes []*apiv1.Mix
+			var mixes, completedMixes []*apiv1.Mix
+			var digests [][]byte
 			for _, style := range []string{"", "anna"} {
 				s.waitForDeposit(style, 1)
 				mixes = append(mixes, requester.createMix(style))
-				require.Empty(t, requester.requireHead(mixes[len(mixes)-1]).GetDeposit().GetHeader().GetParentStyles())
+				deposit := requester.requireHead(mixes[len(mixes)-1]).GetDeposit()
+				require.Empty(t, deposit.GetHeader().GetParentStyles())
+				digests = append(digests, deposit.GetDigest())
+				completed := requester.createMix(style)
+				requester.requireHead(completed)
+				requester.completeMix(completed)
+				completedMixes = append(completedMixes, completed)
 			}
 			withdraw(s)
-			for _, mix := range mixes {
-				requireEndedDeposit(t, requester, mix)
+			for index, mix := range mixes {
+				requireEndedDeposit(t, requester, completedMixes[index])
+				if download, err := requester.downloadDeposit(mix); apiv1.FindRefusal(err) == nil {
+					require.NoError(t, err)
+					require.NotContains(t, digests, download.GetDeposit().GetDigest())
+				}
 			}
 		})
 	}
@@ -382,7 +393,7 @@ func TestAgentIsReadyOnlyOnceItsDepositFollowsADecision(t *testing.T) {
 	}
 }
 
-func TestRequesterThatJoinsAgainKeepsASupersededDeposit(t *testing.T) {
+func TestRequesterThatJoinsAgainGetsTheLatestDeposit(t *testing.T) {
 	s := newDepositScenario(t)
 	requester := s.addRequester("b")
 	startAgents(s.owner)
@@ -401,9 +412,28 @@ func TestRequesterThatJoinsAgainKeepsASupersededDeposit(t *testing.T) {
 	s.owner.stopAgent()
 	startAgents(s.owner)
 	s.waitForDeposit("", 1)
-	_, err := requester.downloadDeposit(mix)
-	if err != nil {
-		require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_DEPOSIT_ENDED, apiv1.FindRefusal(err).GetCode())
+	require.NotEqual(t, firstRevision, requester.requireHead(mix).GetDeposit().GetStyleRevision())
+}
+
+func TestUsesListsTheVersionsDepositAndItsReplacement(t *testing.T) {
+	s := newDepositScenario(t)
+	requester := s.addRequester("b")
+	startAgents(s.owner)
+	mix := requester.createMix("")
+	first := requester.requireHead(mix).GetDeposit().GetStyleRevision()
+	s.deleteOnePair()
+	coordinatortest.WaitUntil(t, "the remaining pairs are deposited", func() bool { return s.waitForDeposit("", 1).GetRevision() != first })
+	s.owner.stopAgent()
+	second := requester.requireHead(mix).GetDeposit().GetStyleRevision()
+	requester.completeMix(mix)
+	startAgents(s.owner)
+	s.owner.requireFinalState(fmt.Sprint(mix.GetSpec().GetNumber()), stateComplete)
+	record, err := s.owner.agent.store.GetMix(mix.GetSpec().GetNumber())
+	require.NoError(t, err)
+	var used []uint64
+	for _, revision := range record.GetUsedRevisions()[:record.GetUploadedRevisionCount()] {
+		used = append(used, revision.GetRevision())
 	}
-	knownbug.ExpectFailure(t, "rejoined-requester", err)
+	require.Equal(t, []uint64{first, second}, used)
+	require.False(t, record.GetHasUnrecordedUploads())
 }

@@ -77,6 +77,9 @@ func (m *Machine) readOrigin(store kv.Reader, requester string, number uint64) (
 		}
 		shaper, stored := origin.describeReuseMember(index), findDeposit(deposits, digest)
 		shaper.isDepositStored, shaper.isStanding = stored != nil && wrapped != nil, stored.GetDeposit().GetHeader().GetMix() == 0
+		if len(origin.Status.Members[index].ReplacedDeposits) > 0 { // The version holds the ended one.
+			shaper.isDepositStored = false
+		}
 		shapers = append(shapers, shaper)
 	}
 	return origin, shapers, nil

@@ -12,13 +12,13 @@ import (
 )
 
 func (mix *mixEntry) awaitsDeposits() bool {
-	return mix.Spec.UsesDeposits() && mix.Status.Version == 0 && !mix.Status.State.IsFinal()
+	return mix.Spec.UsesDeposits() && (mix.Status.Version == 0 || mix.awaitsReplacement()) && !mix.Status.State.IsFinal()
 }
 
 func (mix *mixEntry) acceptsDeposit(index int, header *apiv1.DepositHeader) bool {
 	request := mix.Spec.Request
 	return mix.awaitsDeposits() && mix.isEligible(index) && header.Model == request.Model && header.Style == request.Cohort[index].Style &&
-		(header.Mix == 0 || header.Mix == mix.Spec.Number)
+		(header.Mix == 0 || header.Mix == mix.Spec.Number) && (mix.Status.Version == 0 || hasDepositNeed(mix.Status.Members[index]))
 }
 
 // hasOlderAgent reports whether the studio's agent makes no deposits. Until one has connected, the join decides: only a release
@@ -117,6 +117,8 @@ func (t *transaction) advanceDepositRound(mix *mixEntry) bool {
 	}
 	for index, stored := range selected {
 		if stored != nil {
+			mix.Slots[index].Digest, mix.Slots[index].Norm = stored.Deposit.Digest, stored.Norm
+			mix.Status.Members[index].RowCount, mix.Usage.AcceptedBytes[index] = 1, uint64(stored.Deposit.SizeBytes)
 			t.assignDeposit(mix, index, stored)
 		}
 	}
@@ -128,9 +130,8 @@ func (t *transaction) advanceDepositRound(mix *mixEntry) bool {
 // assignDeposit counts the requester as a holder at once, because it may have downloaded the deposit for an earlier mix.
 func (t *transaction) assignDeposit(mix *mixEntry, index int, selected *depositRecord) {
 	member, deposit := mix.Status.Members[index], selected.Deposit
-	mix.Slots[index].Digest, mix.Slots[index].Norm, mix.MemberRecords[index].DepositDigest = deposit.Digest, selected.Norm, deposit.Digest
+	mix.MemberRecords[index].DepositDigest = deposit.Digest
 	member.StyleRevision, member.AncestryDigest, member.DepositUnixMs = deposit.StyleRevision, deposit.AncestryDigest, deposit.UnixMs
-	member.RowCount, mix.Usage.AcceptedBytes[index] = 1, uint64(deposit.SizeBytes)
 	t.resetAbsence(mix, index)
 	t.recordStyleHolder(mix.Spec, index)
 	deposits := t.listDeposits(mix.studios[index])
@@ -140,7 +141,8 @@ func (t *transaction) assignDeposit(mix *mixEntry, index int, selected *depositR
 	t.writeDeposits(mix.studios[index], deposits)
 }
 
-// findDeliverableDeposit returns a deposit of the mix's version with its key, if the viewer may download it.
+// findDeliverableDeposit returns a member's deposit with its key, if the viewer may download it. If the mix can wait for a replacement,
+// it returns the mix together with the refusal.
 func (m *Machine) findDeliverableDeposit(
 	store kv.Reader, viewer string, request *apiv1.GetDepositRequest,
 ) (*mixEntry, *apiv1.GetDepositResponse, error) {
@@ -163,6 +165,9 @@ func (m *Machine) findDeliverableDeposit(
 	}
 	stored := findDeposit(deposits, digest)
 	switch lacksKey := index > 0 && wrapped == nil; {
+	case mix.canReplaceDeposit(index) && (stored == nil || lacksKey):
+		return mix, nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
+			"the deposit of studio %q or its key has ended, and mix %d waits for the next", owner.Studio.Id, request.Mix)
 	case stored == nil || !mix.Status.Members[index].IsActive() || lacksKey && stored.IsSuperseded:
 		return nil, nil, newEndedDepositRefusal(owner)
 	case lacksKey: // A new invitation has deleted it, and the owner's agent wraps it again.
@@ -173,9 +178,15 @@ func (m *Machine) findDeliverableDeposit(
 	return mix, &apiv1.GetDepositResponse{Deposit: stored.Deposit, WrappedKey: wrapped.GetWrappedKey()}, nil
 }
 
-// recordDelivery precedes each GetDeposit.
+// recordDelivery precedes each GetDeposit. It succeeds without a delivery if the mix starts to wait for a replacement.
 func (t *transaction) recordDelivery(caller *studio, request *apiv1.GetDepositRequest) error {
 	mix, _, err := t.findDeliverableDeposit(t.batch, caller.Studio.Id, request)
+	if err != nil && mix != nil {
+		t.requestReplacement(mix, int(request.MemberIndex))
+		if _, _, err = t.findDeliverableDeposit(t.batch, caller.Studio.Id, request); apiv1.FindRefusal(err) != nil {
+			return nil
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -161,13 +161,15 @@ func (t *transaction) dropIfAbsent(mix *mixEntry, index int) bool {
 	return true
 }
 
-// awaitGenerator reports whether the requester's absence has failed the mix.
+// awaitGenerator reports whether it has dropped the requester, or a partner whose deposit has ended, for its absence.
 func (t *transaction) awaitGenerator(mix *mixEntry) bool {
-	isWaiting := !mix.isAvailable(0)
-	for index := range mix.studios {
-		t.setMemberStatus(mix, index, roleNone, isWaiting && index == 0)
+	t.replaceDeposits(mix)
+	for index, member := range mix.Status.Members {
+		t.setMemberStatus(mix, index, roleNone, hasDepositNeed(member) || index == 0 && !mix.isAvailable(0))
 	}
-	t.setWaiting(mix, isWaiting)
+	if t.setWaiting(mix, !mix.isAvailable(0) || mix.awaitsReplacement()); mix.awaitsReplacement() {
+		return t.dropAbsentMembers(mix)
+	}
 	return !mix.isQueued() && t.dropIfAbsent(mix, 0)
 }
 

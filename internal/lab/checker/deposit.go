@@ -52,13 +52,12 @@ func (m *mixChecker) findDeposit(memberIndex int, digest []byte) *upload {
 
 // checkContributedDeposit returns a copy of the deposit that the version of current names, or nil.
 func (m *mixChecker) checkContributedDeposit(current *event, memberIndex int, digest []byte) *upload {
-	deposit, share := m.findDeposit(memberIndex, digest), m.getCohort()[memberIndex]
+	deposit := m.findDeposit(memberIndex, digest)
 	if deposit == nil {
 		return nil
 	}
-	header, events := deposit.start.Header.GetDeposit(), []*event{deposit.start, current}
-	if header.GetModel() != m.spec.GetRequest().GetModel() || header.GetStyle() != share.GetStyle() ||
-		header.GetMix() != 0 && header.GetMix() != m.number {
+	events := []*event{deposit.start, current}
+	if !m.isForMix(deposit.start.Header.GetDeposit(), memberIndex) {
 		m.reportViolation(RuleForeignDelta, events, "the deposit of studio %s is for another model, style or mix", deposit.studio)
 	}
 	if sizeBytes := deposit.start.Payload.SizeBytes; sizeBytes >= m.getBudgetBytes() {
@@ -85,7 +84,7 @@ func (m *mixChecker) mayPrecedeDepositRecording(memberIndex int) bool {
 	})
 }
 
-// checkDepositDeliveries checks that only the requester downloads deposits, and only those of the mix's version.
+// checkDepositDeliveries checks that only the requester downloads deposits, and only those of the mix's version or their replacements.
 func (m *mixChecker) checkDepositDeliveries() {
 	for _, delivery := range m.events {
 		index, events := int(delivery.MemberIndex), []*event{delivery}
@@ -97,12 +96,33 @@ func (m *mixChecker) checkDepositDeliveries() {
 		}
 		version := m.findReceipt(1)
 		if !m.spec.UsesDeposits() || delivery.Studio != m.spec.GetRequester() || delivery.MemberIndex >= uint32(len(m.getCohort())) ||
-			version != nil && !bytes.Equal(findContribution(version.Receipt, index).GetDigest(), delivery.Digest) {
+			version != nil && !bytes.Equal(findContribution(version.Receipt, index).GetDigest(), delivery.Digest) && !m.mayBeReplacement(delivery) {
 			m.reportViolation(RuleDisclosure, events, "studio %s received a deposit that is in no version of its own mix", delivery.Studio)
 		} else if deposit := m.findDeposit(index, delivery.Digest); deposit != nil {
 			m.checkWithdrawals(deposit, delivery, delivery.RequestTimeNs)
 		}
 	}
+}
+
+// mayBeReplacement reports whether a status shows that the member's deposit was replaced, or none was requested after delivery. A recorded
+// replacement must be of the member's style and the mix's model.
+func (m *mixChecker) mayBeReplacement(delivery *event) bool {
+	index := int(delivery.MemberIndex)
+	if deposit := m.findDeposit(index, delivery.Digest); deposit != nil && !m.isForMix(deposit.start.Header.GetDeposit(), index) {
+		return false
+	}
+	isReplaced := func(read *event) bool {
+		return index < len(read.Status.GetMembers()) && len(read.Status.GetMembers()[index].GetReplacedDeposits()) > 0
+	}
+	isLater := func(read *event) bool {
+		return read.Status.GetState().IsFinal() || m.isBefore(delivery, read.Source, read.RequestTimeNs)
+	}
+	return slices.ContainsFunc(m.statuses, isReplaced) || !slices.ContainsFunc(m.statuses, isLater)
+}
+
+func (m *mixChecker) isForMix(header *apiv1.DepositHeader, memberIndex int) bool {
+	return header.GetModel() == m.spec.GetRequest().GetModel() && header.GetStyle() == m.getCohort()[memberIndex].GetStyle() &&
+		(header.GetMix() == 0 || header.GetMix() == m.number)
 }
 
 // checkWithdrawals reports a use after afterNs of a deposit whose style or a parent style was withdrawn between its last upload and that time.

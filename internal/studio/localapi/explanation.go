@@ -198,10 +198,10 @@ func describeMembers(mix *apiv1.Mix, isSelected func(*apiv1.MemberStatus) bool) 
 		switch {
 		case !member.IsActive():
 			description += " (" + member.GetDropReason() + ")"
-		case member.GetDepositNeed() != apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED:
-			description += " (" + explainDepositNeed(member, mix.GetSpec().GetRequester()) + ")"
 		case member.GetNeedsApproval():
 			description += " (its owner has not approved this mix yet)"
+		case member.GetDepositNeed() != apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED:
+			description += " (" + explainDepositNeed(member, mix.GetSpec().GetRequester()) + ")"
 		case member.GetIsOffline():
 			description += " (offline)"
 		case member.GetPauseReason() != "":
@@ -221,6 +221,9 @@ func explainDepositNeed(member *apiv1.MemberStatus, requester string) string {
 		apiv1.DepositNeed_DEPOSIT_NEED_REVISION: "it has not deposited its latest drawings yet",
 		apiv1.DepositNeed_DEPOSIT_NEED_KEY:      "it has not sent " + requester + " the key of its deposit yet",
 	}[member.GetDepositNeed()]
+	if member.GetContributionCount() > 0 && member.GetDepositNeed() == apiv1.DepositNeed_DEPOSIT_NEED_DEPOSIT {
+		need = "its deposit has ended, and it has not deposited its style again yet"
+	}
 	switch {
 	case member.GetIsOffline():
 		return "offline; " + need

@@ -58,6 +58,9 @@ type workKey struct {
 	phase, base uint32
 	// activeCount identifies the styles of a generator, because members are only ever dropped.
 	activeCount int
+	// replacementCount and awaitsReplacement identify the partners' deposits of a generator.
+	replacementCount  int
+	awaitsReplacement bool
 }
 
 // mixInputs is everything on which the studio's part in a live mix depends.
@@ -95,9 +98,14 @@ type mixInputs struct {
 // hasFinishedUploads reports whether the studio is a partner of which the mix needs nothing more.
 func (i mixInputs) hasFinishedUploads() bool {
 	member := i.status.GetMembers()[i.memberIndex]
-	hasDeposit := i.spec.UsesDeposits() && i.status.GetRound() > 0 && !member.GetNeedsApproval() &&
-		member.GetDepositNeed() == apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED
-	return i.memberIndex != 0 && (i.status.GetHasFinishedRounds() || hasDeposit || (i.spec.IsSealed() && member.GetRowCount() > 0))
+	if i.spec.UsesDeposits() {
+		return i.memberIndex != 0 && i.status.GetRound() > 0 && !member.GetNeedsApproval() && !needsDeposit(member)
+	}
+	return i.memberIndex != 0 && (i.status.GetHasFinishedRounds() || (i.spec.IsSealed() && member.GetRowCount() > 0))
+}
+
+func needsDeposit(member *apiv1.MemberStatus) bool {
+	return member.GetDepositNeed() != apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED
 }
 
 // decision is what the studio does for a mix. The zero value is nothing.
@@ -145,8 +153,12 @@ func selectWork(inputs mixInputs) workKey {
 	role := member.GetRole()
 	key := workKey{kind: workDelta, phase: status.GetPhase(), base: status.GetVersion()}
 	switch {
-	case status.GetHasFinishedRounds():
-		return workKey{kind: workGenerator, base: status.GetVersion(), activeCount: status.CountActiveMembers()}
+	case status.GetHasFinishedRounds() && inputs.memberIndex == 0:
+		key = workKey{kind: workGenerator, base: status.GetVersion(), activeCount: status.CountActiveMembers()}
+		for _, partner := range status.GetMembers() {
+			key.replacementCount += len(partner.GetReplacedDeposits())
+			key.awaitsReplacement = key.awaitsReplacement || needsDeposit(partner)
+		}
 	case inputs.spec.UsesDeposits(): // Package deposits uploads what the mix lacks.
 		return workKey{}
 	case role != apiv1.MemberRole_MEMBER_ROLE_EXPECTED && role != apiv1.MemberRole_MEMBER_ROLE_OPTIONAL:

@@ -5,6 +5,7 @@ package mixes
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -29,20 +30,29 @@ func PutDepositSources(batch *records.Batch, header *apiv1.DeltaHeader, sources 
 // unknown if another home has made the deposit.
 func (k *recordKeeper) recordDepositUse(record *storepb.MixRecord) error {
 	mix := record.GetMix()
-	if !mix.GetSpec().UsesDeposits() || record.GetDisclosureUnixMs() != 0 {
+	if !mix.GetSpec().UsesDeposits() {
 		return nil
 	}
 	memberIndex := mix.GetSpec().FindMember(k.config.Studio)
 	member, style := mix.GetStatus().GetMembers()[memberIndex], mix.GetSpec().GetRequest().GetCohort()[memberIndex].GetStyle()
-	if member.GetContributionCount() == 0 {
+	if member.GetContributionCount() == 0 || record.GetDisclosureUnixMs() != 0 && len(member.GetReplacedDeposits()) == 0 {
 		return nil
 	}
-	sources, exists, err := depositSourceTable.Get(k.config.Records, formatDepositSourceKey(style, member.GetStyleRevision(), member.GetAncestryDigest()))
-	record.UsedRevisions, record.HasUnrecordedUploads = mergeRevisions(record.GetUsedRevisions(), k.config.Studio, sources), !exists
+	latest := &apiv1.ReplacedDeposit{StyleRevision: member.GetStyleRevision(), AncestryDigest: member.GetAncestryDigest()}
+	record.HasUnrecordedUploads = false
+	for _, used := range append(slices.Clip(member.GetReplacedDeposits()), latest) {
+		sources, exists, err := depositSourceTable.Get(k.config.Records, formatDepositSourceKey(style, used.GetStyleRevision(), used.GetAncestryDigest()))
+		if err != nil {
+			return err
+		}
+		record.UsedRevisions = mergeRevisions(record.GetUsedRevisions(), k.config.Studio, sources)
+		record.HasUnrecordedUploads = record.GetHasUnrecordedUploads() || !exists
+	}
 	record.UploadedRevisionCount = uint32(len(record.GetUsedRevisions()))
-	record.DisclosureUnixMs = cmp.Or(mix.GetUsage().GetRoundsFinishedUnixMs(), mix.GetStatus().GetEndedUnixMs(), time.Now().UnixMilli())
+	record.DisclosureUnixMs = cmp.Or(record.GetDisclosureUnixMs(), mix.GetUsage().GetRoundsFinishedUnixMs(), mix.GetStatus().GetEndedUnixMs(),
+		time.Now().UnixMilli())
 	if record.Disclosure = apiv1.Disclosure_DISCLOSURE_STYLE; memberIndex == 0 {
 		record.Disclosure = apiv1.Disclosure_DISCLOSURE_DELTAS
 	}
-	return err
+	return nil
 }

@@ -17,7 +17,7 @@ import (
 func (r *Runner) ListDepositNeeds() []*apiv1.MixSpec {
 	specs := r.listLiveSpecs(func(mix *liveMix) bool {
 		member := mix.getMember()
-		return member.GetDepositNeed() != apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED && mix.isCurrent && member.IsActive() &&
+		return needsDeposit(member) && mix.isCurrent && member.IsActive() &&
 			!member.GetNeedsApproval() && !mix.record.GetIsVetoed() && mix.plan != nil
 	})
 	slices.SortFunc(specs, func(first, second *apiv1.MixSpec) int { return cmp.Compare(first.GetNumber(), second.GetNumber()) })

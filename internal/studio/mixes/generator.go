@@ -42,6 +42,9 @@ func (m *liveMix) deliverGenerator(ctx context.Context) error {
 		return m.dropMember(ctx, m.runner.studio, ReasonOwnStylesUnsupported)
 	}
 	isStored, err := m.runner.adoptStoredGenerator(inputs.record.GetMix())
+	if !isStored && err == nil && slices.ContainsFunc(inputs.record.GetMix().GetStatus().GetMembers(), needsDeposit) {
+		return nil // The replacement of the deposit changes the work's key.
+	}
 	if !isStored && err == nil {
 		err = m.waitForUpdates(ctx, inputs.record)
 	}

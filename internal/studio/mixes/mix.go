@@ -178,7 +178,8 @@ func (m *liveMix) collectInputs() mixInputs {
 		inputs.blockingReason = ReasonKeyChanged
 	case m.memberIndex == 0 && m.spec.IsSealed() && (!runner.config.Keyring.CanOpenHeads(m.spec) || IsBlendLost(m.record)):
 		inputs.blockingReason = reasonKeyMissing
-	case !IsLocal(m.spec) && !decided.IsPrivate && !inputs.status.GetHasFinishedRounds() && current.CheckPairs(m.getStyle()) != nil:
+	case !IsLocal(m.spec) && !decided.IsPrivate && (!inputs.status.GetHasFinishedRounds() || needsDeposit(m.getMember())) &&
+		current.CheckPairs(m.getStyle()) != nil:
 		inputs.blockingReason = reasonUnconfirmed
 	case m.hasWorkFailed:
 		inputs.delayReason = reasonWorkFailed

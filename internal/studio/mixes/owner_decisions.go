@@ -36,7 +36,8 @@ func (r *Runner) ListActiveMixes() (active []policy.LiveMix) {
 	defer r.mutex.Unlock()
 	for _, mix := range r.liveMixes {
 		if !IsLocal(mix.spec) && mix.getMember().IsActive() {
-			active = append(active, policy.LiveMix{Spec: mix.spec, HasDeliveredDelta: mix.hasDeliveredDelta()})
+			// The replacement of an ended deposit needs the approval, so a mix of deposits is never exempt.
+			active = append(active, policy.LiveMix{Spec: mix.spec, HasDeliveredDelta: mix.hasDeliveredDelta() && !mix.spec.UsesDeposits()})
 		}
 	}
 	return active

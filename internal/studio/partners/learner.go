@@ -124,7 +124,7 @@ type partnerRun struct {
 	*Learner
 	task        Task
 	memberIndex int
-	// digest is that of the member's deposit in the receipt.
+	// digest is that of the member's deposit in the receipt, or of its replacement.
 	digest []byte
 	// isDelivered is set once the coordinator has recorded a delivery for this run. download is nil until the run has the deposit.
 	isDelivered bool
@@ -143,6 +143,9 @@ func (r *partnerRun) learnStyle(ctx context.Context) (*Style, error) {
 		if int(contribution.GetMemberIndex()) == r.memberIndex {
 			r.digest = contribution.GetDigest()
 		}
+	}
+	if replacement := r.task.Mix.GetStatus().GetMembers()[r.memberIndex].GetReplacementDigest(); len(replacement) > 0 {
+		r.digest = replacement
 	}
 	if len(r.digest) == 0 {
 		return nil, r.newUnusableError(errors.New("the version's receipt lacks it"))
@@ -217,7 +220,7 @@ func (r *partnerRun) requestDelivery(ctx context.Context, source *flight) (isAll
 	case err != nil:
 		return false, err
 	case !bytes.Equal(response.GetDeposit().GetDigest(), r.digest):
-		return false, fmt.Errorf("the deposit of member %d has digest %x, and the version's receipt has %x",
+		return false, fmt.Errorf("the deposit of member %d has digest %x, expected %x",
 			r.memberIndex, response.GetDeposit().GetDigest(), r.digest)
 	case len(request.GetHeldDigest()) == 0:
 		r.download = response

@@ -246,7 +246,7 @@ func TestDepositMustMatchTheReceiptAndDecode(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.servedDigest = []byte("other")
 		_, err := f.LearnPartners(t.Context(), f.addMix("b", 1))
-		require.ErrorContains(t, err, "the version's receipt has")
+		require.ErrorContains(t, err, "has digest 6f74686572, expected 6231")
 		f.servedDigest, f.head = nil, []byte("malformed")
 		_, err = f.LearnPartners(t.Context(), f.addMix("b", 1))
 		require.ErrorAs(t, err, &UnusableError{})
