@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// AuditAction is a studio's for JOIN and LEAVE, a node's for a built-in model, and otherwise the administrator's.
+// AuditAction is a studio's for JOIN, LEAVE and a standby, a node's for a built-in model, and otherwise the administrator's.
 type AuditAction int32
 
 const (
@@ -36,7 +36,9 @@ const (
 	AuditAction_AUDIT_ACTION_RESTORE            AuditAction = 8
 	AuditAction_AUDIT_ACTION_REVOKE_CERTIFICATE AuditAction = 20
 	// A restore or a recovery has lost the event of this number. Only the number is known.
-	AuditAction_AUDIT_ACTION_LOST AuditAction = 21
+	AuditAction_AUDIT_ACTION_LOST           AuditAction = 21
+	AuditAction_AUDIT_ACTION_ADD_STANDBY    AuditAction = 30
+	AuditAction_AUDIT_ACTION_REMOVE_STANDBY AuditAction = 31
 )
 
 // Enum value maps for AuditAction.
@@ -53,6 +55,8 @@ var (
 		8:  "AUDIT_ACTION_RESTORE",
 		20: "AUDIT_ACTION_REVOKE_CERTIFICATE",
 		21: "AUDIT_ACTION_LOST",
+		30: "AUDIT_ACTION_ADD_STANDBY",
+		31: "AUDIT_ACTION_REMOVE_STANDBY",
 	}
 	AuditAction_value = map[string]int32{
 		"AUDIT_ACTION_UNSPECIFIED":        0,
@@ -66,6 +70,8 @@ var (
 		"AUDIT_ACTION_RESTORE":            8,
 		"AUDIT_ACTION_REVOKE_CERTIFICATE": 20,
 		"AUDIT_ACTION_LOST":               21,
+		"AUDIT_ACTION_ADD_STANDBY":        30,
+		"AUDIT_ACTION_REMOVE_STANDBY":     31,
 	}
 )
 
@@ -145,7 +151,7 @@ func (x *GetRosterRequest) GetBaseDigest() []byte {
 // directories keep the newest one.
 type Roster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only id, sharing, sharing_revision, key_fingerprint and is_removed are set.
+	// Only id, sharing, sharing_revision, the two key fingerprints and is_removed are set.
 	Studios         []*Studio `protobuf:"bytes,1,rep,name=studios,proto3" json:"studios,omitempty"`
 	LastMixNumber   uint64    `protobuf:"varint,2,opt,name=last_mix_number,json=lastMixNumber,proto3" json:"last_mix_number,omitempty"`
 	AuditEventCount uint64    `protobuf:"varint,3,opt,name=audit_event_count,json=auditEventCount,proto3" json:"audit_event_count,omitempty"`
@@ -2829,7 +2835,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x1aInstallCertificateResponse\"\x12\n" +
 	"\x10GetBackupRequest\"'\n" +
 	"\x11GetBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data*\xbe\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data*\xfd\x02\n" +
 	"\vAuditAction\x12\x1c\n" +
 	"\x18AUDIT_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13AUDIT_ACTION_INVITE\x10\x01\x12\x15\n" +
@@ -2841,7 +2847,9 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x1bAUDIT_ACTION_REGISTER_MODEL\x10\a\x12\x18\n" +
 	"\x14AUDIT_ACTION_RESTORE\x10\b\x12#\n" +
 	"\x1fAUDIT_ACTION_REVOKE_CERTIFICATE\x10\x14\x12\x15\n" +
-	"\x11AUDIT_ACTION_LOST\x10\x152\xa5\f\n" +
+	"\x11AUDIT_ACTION_LOST\x10\x15\x12\x1c\n" +
+	"\x18AUDIT_ACTION_ADD_STANDBY\x10\x1e\x12\x1f\n" +
+	"\x1bAUDIT_ACTION_REMOVE_STANDBY\x10\x1f2\xa5\f\n" +
 	"\fAdminService\x12R\n" +
 	"\vGetRevision\x12 .sketchmix.v1.GetRevisionRequest\x1a!.sketchmix.v1.GetRevisionResponse\x12C\n" +
 	"\x06Invite\x12\x1b.sketchmix.v1.InviteRequest\x1a\x1c.sketchmix.v1.InviteResponse\x12Q\n" +

@@ -2432,7 +2432,7 @@ var File_api_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x14api/v1/deposit.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
+	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
 	"\x0eSessionRequest\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.sketchmix.v1.HelloR\x05hello\x12.\n" +
 	"\auploads\x18\x02 \x03(\v2\x14.sketchmix.v1.UploadR\auploads\x12(\n" +
@@ -2607,7 +2607,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x19instance_conflict_unix_ms\x18\x04 \x01(\x03R\x16instanceConflictUnixMs\"\x0e\n" +
 	"\fLeaveRequest\"4\n" +
 	"\rLeaveResponse\x12#\n" +
-	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\xf8\x0e\n" +
+	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\x88\x10\n" +
 	"\x12CoordinatorService\x12N\n" +
 	"\vOpenSession\x12\x1c.sketchmix.v1.SessionRequest\x1a\x1d.sketchmix.v1.SessionResponse(\x010\x01\x12V\n" +
 	"\vUploadDelta\x12 .sketchmix.v1.UploadDeltaRequest\x1a!.sketchmix.v1.UploadDeltaResponse(\x010\x01\x12T\n" +
@@ -2627,7 +2627,9 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"SetSharing\x12\x1f.sketchmix.v1.SetSharingRequest\x1a .sketchmix.v1.SetSharingResponse\x12P\n" +
 	"\x0eGetCommitPoint\x12#.sketchmix.v1.GetCommitPointRequest\x1a\x19.sketchmix.v1.CommitPoint\x12R\n" +
-	"\x0fCommitDecisions\x12$.sketchmix.v1.CommitDecisionsRequest\x1a\x19.sketchmix.v1.CommitPoint\x12[\n" +
+	"\x0fCommitDecisions\x12$.sketchmix.v1.CommitDecisionsRequest\x1a\x19.sketchmix.v1.CommitPoint\x12C\n" +
+	"\bGetLease\x12\x1d.sketchmix.v1.GetLeaseRequest\x1a\x18.sketchmix.v1.AgentLease\x12I\n" +
+	"\vUpdateLease\x12 .sketchmix.v1.UpdateLeaseRequest\x1a\x18.sketchmix.v1.AgentLease\x12[\n" +
 	"\x0eAddDepositKeys\x12#.sketchmix.v1.AddDepositKeysRequest\x1a$.sketchmix.v1.AddDepositKeysResponse\x12U\n" +
 	"\fListDeposits\x12!.sketchmix.v1.ListDepositsRequest\x1a\".sketchmix.v1.ListDepositsResponse\x12O\n" +
 	"\n" +
@@ -2707,15 +2709,18 @@ var file_api_v1_coordinator_proto_goTypes = []any{
 	(*StudioProfile)(nil),          // 50: sketchmix.v1.StudioProfile
 	(*GetCommitPointRequest)(nil),  // 51: sketchmix.v1.GetCommitPointRequest
 	(*CommitDecisionsRequest)(nil), // 52: sketchmix.v1.CommitDecisionsRequest
-	(*AddDepositKeysRequest)(nil),  // 53: sketchmix.v1.AddDepositKeysRequest
-	(*ListDepositsRequest)(nil),    // 54: sketchmix.v1.ListDepositsRequest
-	(*GetDepositRequest)(nil),      // 55: sketchmix.v1.GetDepositRequest
-	(*CheckOriginsRequest)(nil),    // 56: sketchmix.v1.CheckOriginsRequest
-	(*CommitPoint)(nil),            // 57: sketchmix.v1.CommitPoint
-	(*AddDepositKeysResponse)(nil), // 58: sketchmix.v1.AddDepositKeysResponse
-	(*ListDepositsResponse)(nil),   // 59: sketchmix.v1.ListDepositsResponse
-	(*GetDepositResponse)(nil),     // 60: sketchmix.v1.GetDepositResponse
-	(*CheckOriginsResponse)(nil),   // 61: sketchmix.v1.CheckOriginsResponse
+	(*GetLeaseRequest)(nil),        // 53: sketchmix.v1.GetLeaseRequest
+	(*UpdateLeaseRequest)(nil),     // 54: sketchmix.v1.UpdateLeaseRequest
+	(*AddDepositKeysRequest)(nil),  // 55: sketchmix.v1.AddDepositKeysRequest
+	(*ListDepositsRequest)(nil),    // 56: sketchmix.v1.ListDepositsRequest
+	(*GetDepositRequest)(nil),      // 57: sketchmix.v1.GetDepositRequest
+	(*CheckOriginsRequest)(nil),    // 58: sketchmix.v1.CheckOriginsRequest
+	(*CommitPoint)(nil),            // 59: sketchmix.v1.CommitPoint
+	(*AgentLease)(nil),             // 60: sketchmix.v1.AgentLease
+	(*AddDepositKeysResponse)(nil), // 61: sketchmix.v1.AddDepositKeysResponse
+	(*ListDepositsResponse)(nil),   // 62: sketchmix.v1.ListDepositsResponse
+	(*GetDepositResponse)(nil),     // 63: sketchmix.v1.GetDepositResponse
+	(*CheckOriginsResponse)(nil),   // 64: sketchmix.v1.CheckOriginsResponse
 }
 var file_api_v1_coordinator_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.SessionRequest.hello:type_name -> sketchmix.v1.Hello
@@ -2770,40 +2775,44 @@ var file_api_v1_coordinator_proto_depIdxs = []int32{
 	28, // 49: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
 	51, // 50: sketchmix.v1.CoordinatorService.GetCommitPoint:input_type -> sketchmix.v1.GetCommitPointRequest
 	52, // 51: sketchmix.v1.CoordinatorService.CommitDecisions:input_type -> sketchmix.v1.CommitDecisionsRequest
-	53, // 52: sketchmix.v1.CoordinatorService.AddDepositKeys:input_type -> sketchmix.v1.AddDepositKeysRequest
-	54, // 53: sketchmix.v1.CoordinatorService.ListDeposits:input_type -> sketchmix.v1.ListDepositsRequest
-	55, // 54: sketchmix.v1.CoordinatorService.GetDeposit:input_type -> sketchmix.v1.GetDepositRequest
-	56, // 55: sketchmix.v1.CoordinatorService.CheckOrigins:input_type -> sketchmix.v1.CheckOriginsRequest
-	30, // 56: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
-	32, // 57: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
-	34, // 58: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	37, // 59: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	7,  // 60: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
-	12, // 61: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
-	16, // 62: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
-	18, // 63: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
-	21, // 64: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
-	21, // 65: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
-	23, // 66: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	21, // 67: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
-	21, // 68: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
-	21, // 69: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
-	21, // 70: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
-	21, // 71: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
-	27, // 72: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
-	29, // 73: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
-	57, // 74: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
-	57, // 75: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
-	58, // 76: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
-	59, // 77: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
-	60, // 78: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
-	61, // 79: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
-	31, // 80: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
-	33, // 81: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
-	36, // 82: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	38, // 83: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	60, // [60:84] is the sub-list for method output_type
-	36, // [36:60] is the sub-list for method input_type
+	53, // 52: sketchmix.v1.CoordinatorService.GetLease:input_type -> sketchmix.v1.GetLeaseRequest
+	54, // 53: sketchmix.v1.CoordinatorService.UpdateLease:input_type -> sketchmix.v1.UpdateLeaseRequest
+	55, // 54: sketchmix.v1.CoordinatorService.AddDepositKeys:input_type -> sketchmix.v1.AddDepositKeysRequest
+	56, // 55: sketchmix.v1.CoordinatorService.ListDeposits:input_type -> sketchmix.v1.ListDepositsRequest
+	57, // 56: sketchmix.v1.CoordinatorService.GetDeposit:input_type -> sketchmix.v1.GetDepositRequest
+	58, // 57: sketchmix.v1.CoordinatorService.CheckOrigins:input_type -> sketchmix.v1.CheckOriginsRequest
+	30, // 58: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
+	32, // 59: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
+	34, // 60: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	37, // 61: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	7,  // 62: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
+	12, // 63: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
+	16, // 64: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
+	18, // 65: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
+	21, // 66: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
+	21, // 67: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
+	23, // 68: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	21, // 69: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
+	21, // 70: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
+	21, // 71: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
+	21, // 72: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
+	21, // 73: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
+	27, // 74: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
+	29, // 75: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
+	59, // 76: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
+	59, // 77: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
+	60, // 78: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
+	60, // 79: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
+	61, // 80: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
+	62, // 81: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
+	63, // 82: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
+	64, // 83: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
+	31, // 84: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
+	33, // 85: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
+	36, // 86: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	38, // 87: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	62, // [62:88] is the sub-list for method output_type
+	36, // [36:62] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
 	36, // [36:36] is the sub-list for extension extendee
 	0,  // [0:36] is the sub-list for field type_name
@@ -2816,6 +2825,7 @@ func file_api_v1_coordinator_proto_init() {
 	}
 	file_api_v1_commit_point_proto_init()
 	file_api_v1_deposit_proto_init()
+	file_api_v1_lease_proto_init()
 	file_api_v1_mix_proto_init()
 	file_api_v1_model_proto_init()
 	file_api_v1_refusal_proto_init()

@@ -495,8 +495,10 @@ type Studio struct {
 	InstanceConflictUnixMs int64 `protobuf:"varint,10,opt,name=instance_conflict_unix_ms,json=instanceConflictUnixMs,proto3" json:"instance_conflict_unix_ms,omitempty"`
 	// The protocol version of the studio's last subscribed session, or 0 if it is unknown.
 	ProtocolVersion uint32 `protobuf:"varint,11,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set only in a roster: the key of the studio's second home. See AgentLease.
+	SecondKeyFingerprint []byte `protobuf:"bytes,30,opt,name=second_key_fingerprint,json=secondKeyFingerprint,proto3" json:"second_key_fingerprint,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Studio) Reset() {
@@ -604,6 +606,13 @@ func (x *Studio) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *Studio) GetSecondKeyFingerprint() []byte {
+	if x != nil {
+		return x.SecondKeyFingerprint
+	}
+	return nil
 }
 
 // Settings are the consortium's replicated limits. In an update, a zero field keeps its value.
@@ -738,7 +747,7 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\tHeldStyle\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x10\n" +
-	"\x03mix\x18\x03 \x01(\x04R\x03mix\"\xaf\x03\n" +
+	"\x03mix\x18\x03 \x01(\x04R\x03mix\"\xe5\x03\n" +
 	"\x06Studio\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12'\n" +
@@ -754,7 +763,8 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x10sharing_revision\x18\t \x01(\x04R\x0fsharingRevision\x129\n" +
 	"\x19instance_conflict_unix_ms\x18\n" +
 	" \x01(\x03R\x16instanceConflictUnixMs\x12)\n" +
-	"\x10protocol_version\x18\v \x01(\rR\x0fprotocolVersion\"\xe5\x02\n" +
+	"\x10protocol_version\x18\v \x01(\rR\x0fprotocolVersion\x124\n" +
+	"\x16second_key_fingerprint\x18\x1e \x01(\fR\x14secondKeyFingerprint\"\xe5\x02\n" +
 	"\bSettings\x12,\n" +
 	"\x12offline_timeout_ms\x18\x01 \x01(\x04R\x10offlineTimeoutMs\x12,\n" +
 	"\x12absence_timeout_ms\x18\x02 \x01(\x04R\x10absenceTimeoutMs\x121\n" +

@@ -240,7 +240,7 @@ func restrictStudio(latest, other *apiv1.Studio, isConsentLater bool) (isConflic
 	isConflict = latest.IsRemoved != other.IsRemoved
 	latest.IsRemoved = latest.IsRemoved || other.IsRemoved
 	latest.SharingRevision = max(latest.SharingRevision, other.SharingRevision)
-	if !bytes.Equal(latest.KeyFingerprint, other.KeyFingerprint) {
+	if !bytes.Equal(latest.KeyFingerprint, other.KeyFingerprint) || !bytes.Equal(latest.SecondKeyFingerprint, other.SecondKeyFingerprint) {
 		latest.KeyFingerprint, isConflict = nil, true
 	}
 	if latest.IsRemoved {

@@ -73,7 +73,7 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 	if profile.Sharing == nil || !bytes.Equal(previousKey, credentials.GetIdentity().PublicKey) {
 		profile.Sharing = response.GetSharing()
 	}
-	profile.Addresses, profile.ProxyURL = response.GetNodeAddresses(), request.ProxyURL
+	profile.Addresses, profile.ProxyURL, profile.EnrollmentFingerprint = response.GetNodeAddresses(), request.ProxyURL, nil
 	if err := credentials.Save(request.Home, profile); err != nil {
 		return nil, err
 	}

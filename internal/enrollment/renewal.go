@@ -28,17 +28,23 @@ const (
 // RenewStudioCertificate replaces a studio's certificate, also one that has expired. It fails with a refusal if the
 // studio's key is no longer the registered one.
 func RenewStudioCertificate(ctx context.Context, credentials *pki.Credentials, dial client.DialFunc) error {
-	config, err := credentials.GetRenewalTLS()
-	if err != nil {
-		return err
-	}
-	pool := nodepool.New(config, dial, credentials.GetAddresses)
-	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.RenewCertificate,
-		&apiv1.RenewCertificateRequest{})
+	response, err := RequestCertificate(ctx, credentials, dial, credentials.GetAddresses)
 	if err != nil {
 		return err
 	}
 	return credentials.InstallCertificate(response.GetChain())
+}
+
+// RequestCertificate returns a new certificate for the key of credentials, which must be registered.
+func RequestCertificate(
+	ctx context.Context, credentials *pki.Credentials, dial client.DialFunc, getAddresses func() []string,
+) (*apiv1.CertificateResponse, error) {
+	config, err := credentials.GetRenewalTLS()
+	if err != nil {
+		return nil, err
+	}
+	return requestCertificate(ctx, nodepool.New(config, dial, getAddresses), apiv1connect.IdentityServiceClient.RenewCertificate,
+		&apiv1.RenewCertificateRequest{})
 }
 
 // RunRenewalLoop renews a studio's certificate whenever two thirds of its lifetime have passed, and keeps its revocation

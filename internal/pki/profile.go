@@ -59,6 +59,8 @@ type Profile struct {
 	ProxyURL string `json:"proxy_url,omitempty"`
 	// ConsortiumID is empty unless the consortium has replaced its authority. See GetConsortiumID.
 	ConsortiumID string `json:"consortium_id,omitempty"`
+	// EnrollmentFingerprint is set in a home that has joined as a standby. See GetEnrollmentFingerprint.
+	EnrollmentFingerprint []byte `json:"enrollment_fingerprint,omitempty"`
 	// Sharing is the owner's consent.
 	Sharing *apiv1.Sharing `json:"sharing,omitempty"`
 }

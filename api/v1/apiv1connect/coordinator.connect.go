@@ -81,6 +81,12 @@ const (
 	// CoordinatorServiceCommitDecisionsProcedure is the fully-qualified name of the
 	// CoordinatorService's CommitDecisions RPC.
 	CoordinatorServiceCommitDecisionsProcedure = "/sketchmix.v1.CoordinatorService/CommitDecisions"
+	// CoordinatorServiceGetLeaseProcedure is the fully-qualified name of the CoordinatorService's
+	// GetLease RPC.
+	CoordinatorServiceGetLeaseProcedure = "/sketchmix.v1.CoordinatorService/GetLease"
+	// CoordinatorServiceUpdateLeaseProcedure is the fully-qualified name of the CoordinatorService's
+	// UpdateLease RPC.
+	CoordinatorServiceUpdateLeaseProcedure = "/sketchmix.v1.CoordinatorService/UpdateLease"
 	// CoordinatorServiceAddDepositKeysProcedure is the fully-qualified name of the CoordinatorService's
 	// AddDepositKeys RPC.
 	CoordinatorServiceAddDepositKeysProcedure = "/sketchmix.v1.CoordinatorService/AddDepositKeys"
@@ -137,6 +143,9 @@ type CoordinatorServiceClient interface {
 	GetCommitPoint(context.Context, *connect.Request[v1.GetCommitPointRequest]) (*connect.Response[v1.CommitPoint], error)
 	// CommitDecisions changes the caller's commit point by compare-and-swap, with the effects of SetSharing. Feature level 4.
 	CommitDecisions(context.Context, *connect.Request[v1.CommitDecisionsRequest]) (*connect.Response[v1.CommitPoint], error)
+	// GetLease and UpdateLease are for a studio with a standby. Neither renews the lease. Feature level 4.
+	GetLease(context.Context, *connect.Request[v1.GetLeaseRequest]) (*connect.Response[v1.AgentLease], error)
+	UpdateLease(context.Context, *connect.Request[v1.UpdateLeaseRequest]) (*connect.Response[v1.AgentLease], error)
 	// AddDepositKeys stores keys of a deposit, which is uploaded like a delta. The three calls need feature level 4.
 	AddDepositKeys(context.Context, *connect.Request[v1.AddDepositKeysRequest]) (*connect.Response[v1.AddDepositKeysResponse], error)
 	ListDeposits(context.Context, *connect.Request[v1.ListDepositsRequest]) (*connect.Response[v1.ListDepositsResponse], error)
@@ -261,6 +270,18 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("CommitDecisions")),
 			connect.WithClientOptions(opts...),
 		),
+		getLease: connect.NewClient[v1.GetLeaseRequest, v1.AgentLease](
+			httpClient,
+			baseURL+CoordinatorServiceGetLeaseProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("GetLease")),
+			connect.WithClientOptions(opts...),
+		),
+		updateLease: connect.NewClient[v1.UpdateLeaseRequest, v1.AgentLease](
+			httpClient,
+			baseURL+CoordinatorServiceUpdateLeaseProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("UpdateLease")),
+			connect.WithClientOptions(opts...),
+		),
 		addDepositKeys: connect.NewClient[v1.AddDepositKeysRequest, v1.AddDepositKeysResponse](
 			httpClient,
 			baseURL+CoordinatorServiceAddDepositKeysProcedure,
@@ -330,6 +351,8 @@ type coordinatorServiceClient struct {
 	setSharing      *connect.Client[v1.SetSharingRequest, v1.SetSharingResponse]
 	getCommitPoint  *connect.Client[v1.GetCommitPointRequest, v1.CommitPoint]
 	commitDecisions *connect.Client[v1.CommitDecisionsRequest, v1.CommitPoint]
+	getLease        *connect.Client[v1.GetLeaseRequest, v1.AgentLease]
+	updateLease     *connect.Client[v1.UpdateLeaseRequest, v1.AgentLease]
 	addDepositKeys  *connect.Client[v1.AddDepositKeysRequest, v1.AddDepositKeysResponse]
 	listDeposits    *connect.Client[v1.ListDepositsRequest, v1.ListDepositsResponse]
 	getDeposit      *connect.Client[v1.GetDepositRequest, v1.GetDepositResponse]
@@ -420,6 +443,16 @@ func (c *coordinatorServiceClient) CommitDecisions(ctx context.Context, req *con
 	return c.commitDecisions.CallUnary(ctx, req)
 }
 
+// GetLease calls sketchmix.v1.CoordinatorService.GetLease.
+func (c *coordinatorServiceClient) GetLease(ctx context.Context, req *connect.Request[v1.GetLeaseRequest]) (*connect.Response[v1.AgentLease], error) {
+	return c.getLease.CallUnary(ctx, req)
+}
+
+// UpdateLease calls sketchmix.v1.CoordinatorService.UpdateLease.
+func (c *coordinatorServiceClient) UpdateLease(ctx context.Context, req *connect.Request[v1.UpdateLeaseRequest]) (*connect.Response[v1.AgentLease], error) {
+	return c.updateLease.CallUnary(ctx, req)
+}
+
 // AddDepositKeys calls sketchmix.v1.CoordinatorService.AddDepositKeys.
 func (c *coordinatorServiceClient) AddDepositKeys(ctx context.Context, req *connect.Request[v1.AddDepositKeysRequest]) (*connect.Response[v1.AddDepositKeysResponse], error) {
 	return c.addDepositKeys.CallUnary(ctx, req)
@@ -490,6 +523,9 @@ type CoordinatorServiceHandler interface {
 	GetCommitPoint(context.Context, *connect.Request[v1.GetCommitPointRequest]) (*connect.Response[v1.CommitPoint], error)
 	// CommitDecisions changes the caller's commit point by compare-and-swap, with the effects of SetSharing. Feature level 4.
 	CommitDecisions(context.Context, *connect.Request[v1.CommitDecisionsRequest]) (*connect.Response[v1.CommitPoint], error)
+	// GetLease and UpdateLease are for a studio with a standby. Neither renews the lease. Feature level 4.
+	GetLease(context.Context, *connect.Request[v1.GetLeaseRequest]) (*connect.Response[v1.AgentLease], error)
+	UpdateLease(context.Context, *connect.Request[v1.UpdateLeaseRequest]) (*connect.Response[v1.AgentLease], error)
 	// AddDepositKeys stores keys of a deposit, which is uploaded like a delta. The three calls need feature level 4.
 	AddDepositKeys(context.Context, *connect.Request[v1.AddDepositKeysRequest]) (*connect.Response[v1.AddDepositKeysResponse], error)
 	ListDeposits(context.Context, *connect.Request[v1.ListDepositsRequest]) (*connect.Response[v1.ListDepositsResponse], error)
@@ -610,6 +646,18 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("CommitDecisions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceGetLeaseHandler := connect.NewUnaryHandler(
+		CoordinatorServiceGetLeaseProcedure,
+		svc.GetLease,
+		connect.WithSchema(coordinatorServiceMethods.ByName("GetLease")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceUpdateLeaseHandler := connect.NewUnaryHandler(
+		CoordinatorServiceUpdateLeaseProcedure,
+		svc.UpdateLease,
+		connect.WithSchema(coordinatorServiceMethods.ByName("UpdateLease")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceAddDepositKeysHandler := connect.NewUnaryHandler(
 		CoordinatorServiceAddDepositKeysProcedure,
 		svc.AddDepositKeys,
@@ -692,6 +740,10 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceGetCommitPointHandler.ServeHTTP(w, r)
 		case CoordinatorServiceCommitDecisionsProcedure:
 			coordinatorServiceCommitDecisionsHandler.ServeHTTP(w, r)
+		case CoordinatorServiceGetLeaseProcedure:
+			coordinatorServiceGetLeaseHandler.ServeHTTP(w, r)
+		case CoordinatorServiceUpdateLeaseProcedure:
+			coordinatorServiceUpdateLeaseHandler.ServeHTTP(w, r)
 		case CoordinatorServiceAddDepositKeysProcedure:
 			coordinatorServiceAddDepositKeysHandler.ServeHTTP(w, r)
 		case CoordinatorServiceListDepositsProcedure:
@@ -779,6 +831,14 @@ func (UnimplementedCoordinatorServiceHandler) GetCommitPoint(context.Context, *c
 
 func (UnimplementedCoordinatorServiceHandler) CommitDecisions(context.Context, *connect.Request[v1.CommitDecisionsRequest]) (*connect.Response[v1.CommitPoint], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.CommitDecisions is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) GetLease(context.Context, *connect.Request[v1.GetLeaseRequest]) (*connect.Response[v1.AgentLease], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.GetLease is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) UpdateLease(context.Context, *connect.Request[v1.UpdateLeaseRequest]) (*connect.Response[v1.AgentLease], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.UpdateLease is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) AddDepositKeys(context.Context, *connect.Request[v1.AddDepositKeysRequest]) (*connect.Response[v1.AddDepositKeysResponse], error) {

@@ -77,13 +77,17 @@ func (s *Server) RenewCertificate(
 	return buildResponse(s.certifyStudio(ctx, caller.Name, caller.PublicKey))
 }
 
-// certifyStudio issues a certificate if publicKey is the studio's registered key.
+// certifyStudio issues a certificate if publicKey is the key of one of the studio's homes.
 func (s *Server) certifyStudio(ctx context.Context, studioID string, publicKey []byte) (*apiv1.CertificateResponse, error) {
 	var studio *apiv1.Studio
 	var unknownStudios []string
 	var originUnixMs int64
+	var isRegistered bool
 	err := s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
 		studio = machine.GetStudio(studioID)
+		isRegistered = slices.ContainsFunc(machine.ListKeys(studioID), func(fingerprint []byte) bool {
+			return bytes.Equal(fingerprint, pki.HashPublicKey(publicKey))
+		})
 		for _, partnerID := range studio.GetSharing().GetStudios() {
 			if partner := machine.GetStudio(partnerID); partner == nil || partner.GetIsRemoved() {
 				unknownStudios = append(unknownStudios, partnerID)
@@ -95,7 +99,7 @@ func (s *Server) certifyStudio(ctx context.Context, studioID string, publicKey [
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(studio.GetKeyFingerprint(), pki.HashPublicKey(publicKey)) {
+	if !isRegistered {
 		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED,
 			"this key is not the registered key of studio %.63q: it was revoked or replaced; "+
 				"ask the administrator for a new invitation", studioID)

@@ -83,13 +83,14 @@ func (d *directory) findLiveMix(studioID string, number uint64) *mixDefinition {
 // empty if the node has discarded a corrupt disk, so a missing key does not mean a revocation.
 func (d *directory) loadState(machine *state.Machine) error {
 	d.loadCount.Add(1)
+	explainReload := func([]byte) error { return newReloadError() }
 	d.featureLevel.Store(machine.GetFeatureLevel())
 	for _, studio := range d.listStudios() {
-		studio.setKey(machine.GetStudio(studio.id).GetKeyFingerprint(), newReloadError())
+		studio.setKeys(machine.ListKeys(studio.id), explainReload)
 		studio.cancelCalls(newReloadError())
 	}
 	for _, studio := range machine.ListStudios() {
-		d.addStudio(studio.GetId()).setKey(studio.GetKeyFingerprint(), newReloadError())
+		d.addStudio(studio.GetId()).setKeys(machine.ListKeys(studio.GetId()), explainReload)
 		d.getStudio(studio.GetId()).hasCommitted.Store(machine.HasCommitted(studio.GetId()))
 		d.getStudio(studio.GetId()).setInstance(machine.GetInstance(studio.GetId()))
 	}
@@ -119,7 +120,7 @@ func (d *directory) addStudio(id string) *studio {
 func (d *directory) publishChanges(machine *state.Machine, store kv.Reader, changes state.Changes) error {
 	for _, id := range changes.RekeyedStudios {
 		studio := d.addStudio(id)
-		studio.setKey(machine.GetStudio(id).GetKeyFingerprint(), newKeyError(machine, id, studio.getKey()))
+		studio.setKeys(machine.ListKeys(id), func(ended []byte) error { return newKeyError(machine, id, ended) })
 		studio.hasCommitted.Store(machine.HasCommitted(id))
 		studio.setInstance(machine.GetInstance(id))
 		if summary, err := machine.SummarizeRequester(store, id); err != nil {

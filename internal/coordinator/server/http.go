@@ -101,8 +101,7 @@ func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel co
 	if err := s.checkTentativeClaim(ctx, studio, request.Header.Get(apiv1.TentativeInstanceHeader)); err != nil {
 		return nil, err
 	}
-	keyPrefix := state.GetKeyPrefix(identity.KeyFingerprint)
-	instance, err := s.claimInstance(ctx, studio, keyPrefix, request.Header.Get(apiv1.InstanceHeader))
+	instance, err := s.claimInstance(ctx, studio, state.GetKeyPrefix(identity.KeyFingerprint), request.Header.Get(apiv1.InstanceHeader))
 	if err != nil {
 		return nil, err
 	}
@@ -111,10 +110,10 @@ func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel co
 		return nil, err
 	}
 	admitted := &call{
-		studio: studio, instance: instance, keyPrefix: keyPrefix, epoch: epoch, connection: secured.connection, cancel: cancel,
-		hasProtocol3: hasProtocol3,
+		studio: studio, instance: instance, keyFingerprint: identity.KeyFingerprint, epoch: epoch, connection: secured.connection,
+		cancel: cancel, hasProtocol3: hasProtocol3,
 	}
-	if err := studio.addCall(admitted, identity.KeyFingerprint); err != nil {
+	if err := studio.addCall(admitted); err != nil {
 		return nil, err
 	}
 	// This check follows addCall, so that setCanServe cannot miss the call.

@@ -34,8 +34,8 @@ type call struct {
 	writer     http.ResponseWriter
 	// instance is the calling agent process, or 0.
 	instance uint64
-	// keyPrefix is that of the key with which the caller has authenticated.
-	keyPrefix uint64
+	// keyFingerprint is that of the key with which the caller has authenticated.
+	keyFingerprint []byte
 	// epoch is nil for a client that sends no apiv1.EpochHeader.
 	epoch *statepb.ClientEpoch
 	// hasProtocol3 is false for an agent that keeps no decision log.
@@ -50,7 +50,7 @@ type call struct {
 
 // identifyCommand names the caller in command.
 func (c *call) identifyCommand(command *statepb.Command) {
-	command.Studio, command.Instance, command.KeyPrefix, command.Epoch = c.studio.id, c.instance, c.keyPrefix, c.epoch
+	command.Studio, command.Instance, command.KeyPrefix, command.Epoch = c.studio.id, c.instance, state.GetKeyPrefix(c.keyFingerprint), c.epoch
 }
 
 type callKey struct{}
@@ -79,13 +79,13 @@ type studio struct {
 	validationSlots chan struct{}
 	rates           *callRates
 
-	mutex          sync.Mutex // guards the fields below
-	keyFingerprint []byte     // empty once revoked
-	instance       uint64
-	connections    map[*connection]struct{}
-	calls          map[*call]struct{}
-	subscribers    []*outbox // copied on write
-	offerWatches   []*offerWatch
+	mutex           sync.Mutex // guards the fields below
+	keyFingerprints [][]byte   // empty once revoked
+	instance        uint64
+	connections     map[*connection]struct{}
+	calls           map[*call]struct{}
+	subscribers     []*outbox // copied on write
+	offerWatches    []*offerWatch
 	// receivingUploads maps each resumable upload to a channel that is closed once it has stopped receiving.
 	receivingUploads map[*largeUpload]chan struct{}
 }
@@ -108,37 +108,45 @@ func newKeyError(machine *state.Machine, id string, fingerprint []byte) error {
 		fmt.Errorf("the key of studio %q is not enrolled, or was revoked or replaced", id))
 }
 
-// setKey ends the calls of the previous key with cause, and closes its connections.
-func (s *studio) setKey(fingerprint []byte, cause error) {
+// setKeys ends each call of a previous key with the result of explainEnd. A key's end also closes all connections.
+func (s *studio) setKeys(fingerprints [][]byte, explainEnd func(fingerprint []byte) error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if bytes.Equal(s.keyFingerprint, fingerprint) {
-		return
+	previous := s.keyFingerprints
+	s.keyFingerprints = fingerprints
+	for _, fingerprint := range previous {
+		if s.hasKeyLocked(fingerprint) {
+			continue
+		}
+		for call := range s.calls {
+			if bytes.Equal(call.keyFingerprint, fingerprint) {
+				call.cancel(explainEnd(fingerprint))
+			}
+		}
+		for connection := range s.connections {
+			time.AfterFunc(closeDelay, connection.closeSocket)
+		}
 	}
-	s.keyFingerprint = fingerprint
-	for call := range s.calls {
-		call.cancel(cause)
-	}
-	for connection := range s.connections {
-		time.AfterFunc(closeDelay, connection.closeSocket)
-	}
-}
-
-func (s *studio) getKey() []byte {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.keyFingerprint
 }
 
 func (s *studio) hasKey(fingerprint []byte) bool {
-	return s != nil && bytes.Equal(s.getKey(), fingerprint)
-}
-
-// addCall checks the key again under the mutex, so that setKey cannot miss the call.
-func (s *studio) addCall(added *call, fingerprint []byte) error {
+	if s == nil {
+		return false
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !bytes.Equal(s.keyFingerprint, fingerprint) {
+	return s.hasKeyLocked(fingerprint)
+}
+
+func (s *studio) hasKeyLocked(fingerprint []byte) bool {
+	return slices.ContainsFunc(s.keyFingerprints, func(valid []byte) bool { return bytes.Equal(valid, fingerprint) })
+}
+
+// addCall checks the key again under the mutex, so that setKeys cannot miss the call.
+func (s *studio) addCall(added *call) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.hasKeyLocked(added.keyFingerprint) {
 		return newUnavailableError("the key of the studio has just changed on this node")
 	}
 	if err := s.checkAgentLocked(added); err != nil {

@@ -27,6 +27,8 @@ type Result struct {
 	IsFenced bool
 	// CommitPoint is the result of a commit of decisions.
 	CommitPoint *apiv1.CommitPoint
+	// Lease is the result of its update.
+	Lease *apiv1.AgentLease
 }
 
 // Changes is what a batch changed that connected studios must learn of.
@@ -189,6 +191,8 @@ func (t *transaction) applyStudioCommand(command *statepb.Command, result *Resul
 		return t.replaceSharing(caller, operation.SetSharing)
 	case *statepb.Command_CommitDecisions:
 		return t.commitDecisions(caller, operation.CommitDecisions, result)
+	case *statepb.Command_UpdateLease:
+		return t.updateLease(caller, operation.UpdateLease, result)
 	case *statepb.Command_AddDepositKeys:
 		return t.addDepositKeys(caller, operation.AddDepositKeys)
 	case *statepb.Command_RecordDelivery:

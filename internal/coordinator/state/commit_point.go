@@ -136,6 +136,7 @@ func (t *transaction) beginGeneration() {
 	t.globals.Generation = computeShortDigest(binary.BigEndian.AppendUint64(t.encodeRecord(t.globals.LastTick), t.globals.LastMixNumber))
 	for _, member := range t.studios {
 		member.IsReported = false
+		t.awaitReports(member)
 	}
 	t.endAllDeposits()
 	resetTimers(t.liveMixes)

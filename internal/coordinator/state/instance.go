@@ -9,12 +9,16 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
-// GetInstance returns the agent process that acts as the studio, or 0.
+// GetInstance returns the only agent process that may act as the studio, or 0 if any may.
 func (m *Machine) GetInstance(studioID string) uint64 {
-	if found := m.studios[studioID]; found != nil {
+	switch found := m.studios[studioID]; {
+	case found == nil:
+		return 0
+	case found.Lease.HasStandby():
+		return cmp.Or(found.Instance, noInstance)
+	default:
 		return found.Instance
 	}
-	return 0
 }
 
 // GetLastHeardMs returns the logical time at which the studio was last heard, or 0.
@@ -37,7 +41,8 @@ func (m *Machine) checkKey(command *statepb.Command) error {
 	if command.KeyPrefix == 0 || !m.HasLevel3() {
 		return nil
 	}
-	if caller := m.studios[command.Studio]; caller.isEnrolled() && GetKeyPrefix(caller.Studio.KeyFingerprint) != command.KeyPrefix {
+	if caller := m.studios[command.Studio]; caller.isEnrolled() && GetKeyPrefix(caller.Studio.KeyFingerprint) != command.KeyPrefix &&
+		GetKeyPrefix(caller.getSecondKey()) != command.KeyPrefix {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED,
 			"the key of studio %q was revoked or replaced", command.Studio)
 	}
@@ -46,8 +51,11 @@ func (m *Machine) checkKey(command *statepb.Command) error {
 
 // checkInstance refuses a command of an agent or a key that another one has replaced.
 func (m *Machine) checkInstance(command *statepb.Command) error {
-	if err := m.checkKey(command); err != nil || command.Instance == 0 {
+	if err := m.checkKey(command); err != nil {
 		return err
+	}
+	if caller := m.studios[command.Studio]; command.Instance == 0 && (caller == nil || !caller.Lease.HasStandby() || !needsLease(command)) {
+		return nil
 	}
 	if acting := m.GetInstance(command.Studio); acting != 0 && acting != command.Instance {
 		return apiv1.NewFencedRefusal(command.Studio)
@@ -56,11 +64,14 @@ func (m *Machine) checkInstance(command *statepb.Command) error {
 }
 
 // claimInstance lets a restarted agent replace its predecessor at once. Any other agent, such as one that was restored
-// from a backup, must wait until the studio is offline.
+// from a backup, must wait until the studio is offline. With a standby, only updateLease changes the agent.
 func (t *transaction) claimInstance(command *statepb.Command, result *Result) error {
 	claimant, err := t.findEnrolledStudio(command.Studio)
 	if err = cmp.Or(err, t.checkKey(command)); err != nil || claimant.Instance == command.Instance {
 		return err
+	}
+	if result.IsFenced = claimant.Lease.HasStandby(); result.IsFenced {
+		return nil
 	}
 	claim := command.GetClaimInstance()
 	hasRival := claimant.Instance != 0 && !slices.Contains(claim.Predecessors, claimant.Instance)

@@ -38,7 +38,7 @@ func (t *transaction) removeStudio(studioID string, removal *statepb.RemoveStudi
 		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REMOVE, Subject: studioID})
 	}
 	if removed.isEnrolled() {
-		removed.RemovedKeyFingerprint = removed.Studio.KeyFingerprint
+		removed.RemovedKeyFingerprint = removed.getActingKey()
 	}
 	t.invalidateKeys(removed)
 	wasRemoved := removed.Studio.IsRemoved

@@ -29,7 +29,7 @@ func (m *Machine) GetRoster(store kv.Reader) (*apiv1.Roster, error) {
 		member := m.studios[studioID].Studio
 		roster.Studios = append(roster.Studios, &apiv1.Studio{
 			Id: studioID, Sharing: member.Sharing, SharingRevision: member.SharingRevision,
-			KeyFingerprint: member.KeyFingerprint, IsRemoved: member.IsRemoved,
+			KeyFingerprint: member.KeyFingerprint, SecondKeyFingerprint: m.studios[studioID].getSecondKey(), IsRemoved: member.IsRemoved,
 		})
 	}
 	return roster, cmp.Or(err, restoreErr)
@@ -243,5 +243,6 @@ func (t *transaction) updateRestoredStudio(latest *apiv1.Studio) error {
 		t.registerKey(restored, latest.KeyFingerprint)
 	}
 	restored.Invitation = nil
+	t.setSecondKey(restored, latest.SecondKeyFingerprint)
 	return nil
 }

@@ -110,6 +110,7 @@ func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) 
 func (t *transaction) registerKey(invited *studio, fingerprint []byte) {
 	studioID := invited.Studio.Id
 	t.endDepositAccess(invited)
+	t.setSecondKey(invited, nil)
 	invited.Studio.KeyFingerprint, invited.Studio.IsRemoved = fingerprint, false
 	invited.RemovedKeyFingerprint, invited.StyleHolders = nil, nil
 	invited.Instance, invited.Studio.ProtocolVersion, invited.IsReported, invited.IsJoinConfirmed = 0, 0, false, false
@@ -133,6 +134,7 @@ func (t *transaction) revokeStudio(studioID string) error {
 
 func (t *transaction) invalidateKeys(revoked *studio) {
 	t.endDepositAccess(revoked)
+	t.setSecondKey(revoked, nil)
 	revoked.Invitation, revoked.Studio.KeyFingerprint = nil, nil
 	t.setPresenceFlag(revoked, &revoked.Studio.IsOnline, false)
 	t.markStudioDirty(revoked)

@@ -110,7 +110,7 @@ func Open(home string, store *records.Store) (*Registry, error) {
 		return nil, err
 	}
 	registry := &Registry{
-		records: store, keyFingerprint: credentials.GetIdentity().KeyFingerprint, ownerTokenHash: agentclient.HashToken(token),
+		records: store, keyFingerprint: credentials.GetEnrollmentFingerprint(), ownerTokenHash: agentclient.HashToken(token),
 		publishedToken: rand.Text(),
 	}
 	if err := registry.loadLocked(); err != nil {

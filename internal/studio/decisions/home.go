@@ -17,8 +17,7 @@ import (
 func OpenEnrolled(
 	config Config, credentials *pki.Credentials, cluster *client.Client, hasRevision func(style string, revision uint64) bool,
 ) (*Log, error) {
-	identity := credentials.GetIdentity()
-	config.Studio = identity.Name
+	config.Studio = credentials.GetIdentity().Name
 	if config.Coordinator == nil {
 		config.Coordinator = NewCoordinator(cluster)
 	}
@@ -37,5 +36,6 @@ func OpenEnrolled(
 	if err := errors.Join(openErr, err); err != nil {
 		return nil, err
 	}
-	return log, log.ImportEnrollment(identity.KeyFingerprint, credentials.GetProfile().Sharing, certificate.NotBefore.Add(pki.MaxClockError))
+	return log, log.ImportEnrollment(credentials.GetEnrollmentFingerprint(), credentials.GetProfile().Sharing,
+		certificate.NotBefore.Add(pki.MaxClockError))
 }

@@ -448,8 +448,10 @@ type StudioRecord struct {
 	IsJoinConfirmed bool `protobuf:"varint,144,opt,name=is_join_confirmed,json=isJoinConfirmed,proto3" json:"is_join_confirmed,omitempty"`
 	// When its deposits are next checked for expiry. 0 if and only if it has none.
 	NextDepositSweepMs uint64 `protobuf:"varint,32,opt,name=next_deposit_sweep_ms,json=nextDepositSweepMs,proto3" json:"next_deposit_sweep_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Nil until the studio adds a standby. Its instance is the field above. Feature level 4.
+	Lease         *v1.AgentLease `protobuf:"bytes,40,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
@@ -613,6 +615,13 @@ func (x *StudioRecord) GetNextDepositSweepMs() uint64 {
 		return x.NextDepositSweepMs
 	}
 	return 0
+}
+
+func (x *StudioRecord) GetLease() *v1.AgentLease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
 }
 
 type MixRecord struct {
@@ -1299,7 +1308,7 @@ var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescri
 
 const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x14api/v1/deposit.proto\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\xb0\a\n" +
+	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\xb0\a\n" +
 	"\aGlobals\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\bsettings\x18\x02 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12&\n" +
@@ -1339,7 +1348,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xf9\x06\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xa9\a\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1362,7 +1371,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x11older_witness_key\x18\x8e\x01 \x01(\tR\x0folderWitnessKey\x12+\n" +
 	"\x11newer_witness_key\x18\x8f\x01 \x01(\tR\x0fnewerWitnessKey\x12+\n" +
 	"\x11is_join_confirmed\x18\x90\x01 \x01(\bR\x0fisJoinConfirmed\x121\n" +
-	"\x15next_deposit_sweep_ms\x18  \x01(\x04R\x12nextDepositSweepMsJ\x06\b\x8c\x01\x10\x8d\x01\"\x94\x05\n" +
+	"\x15next_deposit_sweep_ms\x18  \x01(\x04R\x12nextDepositSweepMs\x12.\n" +
+	"\x05lease\x18( \x01(\v2\x18.sketchmix.v1.AgentLeaseR\x05leaseJ\x06\b\x8c\x01\x10\x8d\x01\"\x94\x05\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
@@ -1461,10 +1471,11 @@ var file_internal_coordinator_state_statepb_record_proto_goTypes = []any{
 	(*Invite)(nil),           // 16: sketchmix.state.v1.Invite
 	(*ClientEpoch)(nil),      // 17: sketchmix.state.v1.ClientEpoch
 	(*PinnedGeneration)(nil), // 18: sketchmix.state.v1.PinnedGeneration
-	(*v1.MixSpec)(nil),       // 19: sketchmix.v1.MixSpec
-	(*v1.MixStatus)(nil),     // 20: sketchmix.v1.MixStatus
-	(*v1.MixUsage)(nil),      // 21: sketchmix.v1.MixUsage
-	(*v1.Deposit)(nil),       // 22: sketchmix.v1.Deposit
+	(*v1.AgentLease)(nil),    // 19: sketchmix.v1.AgentLease
+	(*v1.MixSpec)(nil),       // 20: sketchmix.v1.MixSpec
+	(*v1.MixStatus)(nil),     // 21: sketchmix.v1.MixStatus
+	(*v1.MixUsage)(nil),      // 22: sketchmix.v1.MixUsage
+	(*v1.Deposit)(nil),       // 23: sketchmix.v1.Deposit
 }
 var file_internal_coordinator_state_statepb_record_proto_depIdxs = []int32{
 	13, // 0: sketchmix.state.v1.Globals.settings:type_name -> sketchmix.v1.Settings
@@ -1477,20 +1488,21 @@ var file_internal_coordinator_state_statepb_record_proto_depIdxs = []int32{
 	16, // 7: sketchmix.state.v1.StudioRecord.invitation:type_name -> sketchmix.state.v1.Invite
 	17, // 8: sketchmix.state.v1.StudioRecord.epochs:type_name -> sketchmix.state.v1.ClientEpoch
 	18, // 9: sketchmix.state.v1.StudioRecord.pin:type_name -> sketchmix.state.v1.PinnedGeneration
-	19, // 10: sketchmix.state.v1.MixRecord.spec:type_name -> sketchmix.v1.MixSpec
-	20, // 11: sketchmix.state.v1.MixRecord.status:type_name -> sketchmix.v1.MixStatus
-	10, // 12: sketchmix.state.v1.MixRecord.slots:type_name -> sketchmix.state.v1.Slot
-	6,  // 13: sketchmix.state.v1.MixRecord.member_records:type_name -> sketchmix.state.v1.MemberRecord
-	21, // 14: sketchmix.state.v1.MixRecord.usage:type_name -> sketchmix.v1.MixUsage
-	9,  // 15: sketchmix.state.v1.MemberRecord.head:type_name -> sketchmix.state.v1.HeadRecord
-	8,  // 16: sketchmix.state.v1.DepositList.deposits:type_name -> sketchmix.state.v1.DepositRecord
-	22, // 17: sketchmix.state.v1.DepositRecord.deposit:type_name -> sketchmix.v1.Deposit
-	11, // 18: sketchmix.state.v1.NodeAnnouncement.state_hash:type_name -> sketchmix.state.v1.StateHash
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 10: sketchmix.state.v1.StudioRecord.lease:type_name -> sketchmix.v1.AgentLease
+	20, // 11: sketchmix.state.v1.MixRecord.spec:type_name -> sketchmix.v1.MixSpec
+	21, // 12: sketchmix.state.v1.MixRecord.status:type_name -> sketchmix.v1.MixStatus
+	10, // 13: sketchmix.state.v1.MixRecord.slots:type_name -> sketchmix.state.v1.Slot
+	6,  // 14: sketchmix.state.v1.MixRecord.member_records:type_name -> sketchmix.state.v1.MemberRecord
+	22, // 15: sketchmix.state.v1.MixRecord.usage:type_name -> sketchmix.v1.MixUsage
+	9,  // 16: sketchmix.state.v1.MemberRecord.head:type_name -> sketchmix.state.v1.HeadRecord
+	8,  // 17: sketchmix.state.v1.DepositList.deposits:type_name -> sketchmix.state.v1.DepositRecord
+	23, // 18: sketchmix.state.v1.DepositRecord.deposit:type_name -> sketchmix.v1.Deposit
+	11, // 19: sketchmix.state.v1.NodeAnnouncement.state_hash:type_name -> sketchmix.state.v1.StateHash
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_record_proto_init() }

@@ -1,0 +1,106 @@
+package apiv1
+
+import (
+	"bytes"
+	"slices"
+)
+
+// HasStandby reports whether the studio has two homes. l may be nil.
+func (l *AgentLease) HasStandby() bool { return len(l.GetHomes()) == 2 }
+
+// FindHome returns the index of the home with a key, or -1.
+func (l *AgentLease) FindHome(keyFingerprint []byte) int {
+	return slices.IndexFunc(l.GetHomes(), func(home *StudioHome) bool { return bytes.Equal(home.GetKeyFingerprint(), keyFingerprint) })
+}
+
+// GetHolder returns nil for a studio without a standby.
+func (l *AgentLease) GetHolder() *StudioHome { return l.getHome(l.GetHolderIndex()) }
+
+// GetStandby returns nil for a studio without one.
+func (l *AgentLease) GetStandby() *StudioHome { return l.getHome(1 - l.GetHolderIndex()) }
+
+func (l *AgentLease) getHome(index uint32) *StudioHome {
+	if !l.HasStandby() || index > 1 {
+		return nil
+	}
+	return l.Homes[index]
+}
+
+// IsSameDirectory reports whether other is the home h, and no copy of it.
+func (h *StudioHome) IsSameDirectory(other *StudioHome) bool {
+	return h != nil && bytes.Equal(h.KeyFingerprint, other.GetKeyFingerprint()) && h.DirectoryId == other.GetDirectoryId()
+}
+
+// ApplyUpdate returns the lease after request, or a refusal. The caller has checked the generation and the counter, and has set
+// request.Caller.KeyFingerprint. The result shares no memory with its arguments, and its IsExpired is undefined.
+func (l *AgentLease) ApplyUpdate(request *UpdateLeaseRequest) (*AgentLease, error) {
+	next, request := l.CloneVT(), request.CloneVT()
+	caller, isActing := request.GetCaller(), request.GetInstance() != 0 && request.GetInstance() == l.GetInstance()
+	if request.GetAction() == LeaseAction_LEASE_ACTION_ADD_STANDBY && isActing && !l.HasStandby() {
+		next.Homes = []*StudioHome{caller, request.GetStandby()}
+	} else if !l.HasStandby() {
+		return nil, NewInvalidRequest("the studio has no standby, or another process acts as its agent")
+	}
+	index := next.FindHome(caller.GetKeyFingerprint())
+	if index < 0 {
+		return nil, NewRefusal(RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "the caller's key is that of neither home")
+	}
+	stored := next.Homes[index]
+	stored.Name, stored.WorkerAddresses, stored.PageAddresses = caller.Name, caller.WorkerAddresses, caller.PageAddresses
+	isPermitted := isActing
+	switch request.GetAction() {
+	case LeaseAction_LEASE_ACTION_UNSPECIFIED:
+		isPermitted = true
+	case LeaseAction_LEASE_ACTION_ACQUIRE:
+		isPermitted = !l.AwaitsReports && l.GetHolder().IsSameDirectory(caller) && request.Instance != 0 &&
+			(l.IsExpired || slices.Contains(request.Predecessors, l.Instance))
+		next.Instance = request.Instance
+	case LeaseAction_LEASE_ACTION_TAKE_OVER, LeaseAction_LEASE_ACTION_PROMOTE:
+		isPermitted = l.IsExpired && (request.Action == LeaseAction_LEASE_ACTION_PROMOTE ||
+			l.IsSynchronized && l.GetStandby().IsSameDirectory(caller))
+		stored.DirectoryId, stored.Report = caller.DirectoryId, caller.Report
+		next.setHolder(index)
+	case LeaseAction_LEASE_ACTION_REPORT:
+		isPermitted = l.AwaitsReports && caller.Report != nil
+		stored.DirectoryId, stored.Report = caller.DirectoryId, caller.Report
+		next.resolveReports()
+	case LeaseAction_LEASE_ACTION_RELEASE:
+		next.Instance = 0
+	case LeaseAction_LEASE_ACTION_SET_SYNCHRONIZED:
+		next.GetStandby().DirectoryId, next.IsSynchronized = request.Standby.GetDirectoryId(), request.Standby.GetDirectoryId() != 0
+	case LeaseAction_LEASE_ACTION_ADD_STANDBY:
+		isPermitted = !l.HasStandby()
+	case LeaseAction_LEASE_ACTION_REMOVE_STANDBY:
+		next = &AgentLease{Generation: l.Generation, Counter: l.Counter, Instance: l.Instance}
+	default:
+		return nil, NewInvalidRequest("action is %d, which is unknown", request.Action)
+	}
+	if !isPermitted {
+		return nil, NewRefusal(RefusalCode_REFUSAL_CODE_NOT_PERMITTED,
+			"home %q may not make the update %v in the present state of the lease", caller.Name, request.Action)
+	}
+	next.Counter++
+	return next, nil
+}
+
+// setHolder leaves the lease without a process, and the other home out of sync.
+func (l *AgentLease) setHolder(index int) {
+	l.HolderIndex, l.Instance, l.IsSynchronized, l.AwaitsReports = uint32(index), 0, false, false
+	for _, home := range l.Homes {
+		l.Counter, home.Report = max(l.Counter, home.Report.GetCounter()), nil
+	}
+}
+
+func (l *AgentLease) resolveReports() {
+	if l.Homes[0].Report == nil || l.Homes[1].Report == nil {
+		return
+	}
+	index := 0
+	if l.Homes[1].Report.Counter > l.Homes[0].Report.Counter {
+		index = 1
+	}
+	if !l.Homes[index].Report.IsHolder {
+		index = 1 - index
+	}
+	l.setHolder(index)
+}

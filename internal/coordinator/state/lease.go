@@ -1,0 +1,145 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+const (
+	// LeaseDuration is the silence, on the logical clock, after which a standby may take over. Heartbeats renew a lease through
+	// Presence, so it adds no log entry.
+	LeaseDuration = 10 * time.Second
+	// noInstance fences every process of a studio whose lease is not held. An agent's instance is odd.
+	noInstance = 2
+
+	maxLeaseUpdateBytes = 4096
+)
+
+// GetLease returns a copy of the lease of an enrolled studio.
+func (m *Machine) GetLease(studioID string) (*apiv1.AgentLease, error) {
+	if !m.HasLevel4() {
+		return nil, apiv1.NewLevelRefusal()
+	}
+	owner, err := m.findEnrolledStudio(studioID)
+	if err != nil {
+		return nil, err
+	}
+	lease := cmp.Or(owner.Lease.CloneVT(), new(apiv1.AgentLease))
+	lease.Generation, lease.Instance = m.globals.Generation, owner.Instance
+	lease.IsExpired = owner.Instance == 0 || m.globals.NowMs-owner.LastHeardMs >= uint64(LeaseDuration.Milliseconds())
+	return lease, nil
+}
+
+// ListKeys returns the fingerprints of the keys that may act as the studio, Studio.KeyFingerprint first.
+func (m *Machine) ListKeys(studioID string) [][]byte { return m.studios[studioID].listKeys() }
+
+func (s *studio) listKeys() [][]byte {
+	switch {
+	case !s.isEnrolled():
+		return nil
+	case s.Lease.HasStandby():
+		return [][]byte{s.Studio.KeyFingerprint, s.getSecondKey()}
+	}
+	return [][]byte{s.Studio.KeyFingerprint}
+}
+
+// getSecondKey returns Studio.second_key_fingerprint.
+func (s *studio) getSecondKey() []byte {
+	if !s.Lease.HasStandby() {
+		return nil
+	}
+	return s.Lease.Homes[1].KeyFingerprint
+}
+
+// getActingKey returns the key of the home that may run the agent.
+func (s *studio) getActingKey() []byte {
+	if s.Lease.HasStandby() {
+		return s.Lease.GetHolder().KeyFingerprint
+	}
+	return s.Studio.KeyFingerprint
+}
+
+// needsLease is false for the commands that either home may send without an agent: a restriction, and an update of the lease.
+func needsLease(command *statepb.Command) bool {
+	commit := command.GetCommitDecisions()
+	return command.GetUpdateLease() == nil && command.GetRemoveStudio() == nil && (commit == nil || commit.IsWidening)
+}
+
+func (t *transaction) updateLease(owner *studio, request *apiv1.UpdateLeaseRequest, result *Result) error {
+	base, err := t.GetLease(owner.Studio.Id)
+	if err = cmp.Or(err, checkLeaseUpdate(request)); err != nil {
+		return err
+	}
+	if request.Generation != base.Generation || request.Counter != base.Counter {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			"the lease's counter is %d, not %d, or its generation has changed; read it again", base.Counter, request.Counter)
+	}
+	next, err := base.ApplyUpdate(request)
+	if err != nil {
+		return err
+	}
+	owner.Instance = next.Instance
+	next.Generation, next.Instance, next.IsExpired = 0, 0, false
+	owner.Lease = next
+	switch request.Action {
+	case apiv1.LeaseAction_LEASE_ACTION_ACQUIRE:
+		t.recordContact(owner)
+	case apiv1.LeaseAction_LEASE_ACTION_ADD_STANDBY:
+		t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_ADD_STANDBY, owner, request.Standby.KeyFingerprint)
+	case apiv1.LeaseAction_LEASE_ACTION_REMOVE_STANDBY:
+		t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_REMOVE_STANDBY, owner, base.GetStandby().KeyFingerprint)
+		if remaining := base.GetHolder().KeyFingerprint; !bytes.Equal(remaining, owner.Studio.KeyFingerprint) {
+			owner.Studio.KeyFingerprint = remaining
+			t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_JOIN, owner, remaining) // Rosters order a studio's keys by its joins.
+		}
+	default:
+	}
+	t.markStudioDirty(owner)
+	t.rekeyedStudios = append(t.rekeyedStudios, owner.Studio.Id)
+	result.Lease, err = t.GetLease(owner.Studio.Id)
+	return err
+}
+
+func (t *transaction) recordKeyEvent(action apiv1.AuditAction, owner *studio, fingerprint []byte) {
+	t.recordAuditEvent(&apiv1.AuditEvent{Action: action, Subject: owner.Studio.Id, KeyFingerprint: fingerprint})
+}
+
+func checkLeaseUpdate(request *apiv1.UpdateLeaseRequest) error {
+	added := request.Standby.GetKeyFingerprint()
+	if request.Caller == nil || request.Action == apiv1.LeaseAction_LEASE_ACTION_ADD_STANDBY &&
+		(len(added) == 0 || bytes.Equal(added, request.Caller.KeyFingerprint)) {
+		return apiv1.NewInvalidRequest("caller is absent, or standby has no key_fingerprint of its own")
+	}
+	return checkLength("the update of the lease", request.SizeVT(), maxLeaseUpdateBytes)
+}
+
+// setSecondKey registers the standby of a roster, or none. Its lease waits for the reports, which name the homes again.
+func (t *transaction) setSecondKey(owner *studio, fingerprint []byte) {
+	if bytes.Equal(owner.getSecondKey(), fingerprint) {
+		return
+	}
+	owner.Lease = &apiv1.AgentLease{Counter: owner.Lease.GetCounter() + 1}
+	if len(fingerprint) > 0 {
+		owner.Lease.Homes = []*apiv1.StudioHome{{KeyFingerprint: owner.Studio.KeyFingerprint}, {KeyFingerprint: fingerprint}}
+	}
+	t.awaitReports(owner)
+	t.markStudioDirty(owner)
+	t.rekeyedStudios = append(t.rekeyedStudios, owner.Studio.Id)
+}
+
+// awaitReports ends the lease of a studio with a standby, because the history in which it changed hands may be lost.
+func (t *transaction) awaitReports(owner *studio) {
+	if !owner.Lease.HasStandby() {
+		return
+	}
+	owner.Instance, owner.Lease.AwaitsReports, owner.Lease.IsSynchronized = 0, true, false
+	for _, home := range owner.Lease.Homes {
+		home.Report = nil
+	}
+	t.markStudioDirty(owner)
+	t.rekeyedStudios = append(t.rekeyedStudios, owner.Studio.Id)
+}
