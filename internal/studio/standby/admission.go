@@ -1,0 +1,185 @@
+package standby
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/rpc"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
+)
+
+const (
+	// InvitationLifetime bounds the use of a token, which gives all of a studio's secrets.
+	InvitationLifetime  = 24 * time.Hour
+	maxJoinRequestBytes = 4096
+)
+
+// invitation is the latest result of AddStandby.
+type invitation struct {
+	Name        string    `json:"name"`
+	Fingerprint []byte    `json:"fingerprint"`
+	ExpiryTime  time.Time `json:"expiry_time"`
+	// KeyFingerprint is set by the first use, and is the only key for which the token can be used again.
+	KeyFingerprint []byte `json:"key_fingerprint,omitempty"`
+}
+
+// AddStandby returns a token for one standby, and ends any earlier token. It requires a running agent. h may be nil.
+func (h *Home) AddStandby(ctx context.Context, name string) (string, error) {
+	if err := pki.ValidateName("standby name", name); err != nil {
+		return "", apiv1.NewInvalidRequest("%v", err)
+	}
+	var addresses []string
+	if h != nil {
+		addresses, _ = h.getTerm().ListAddresses()
+	}
+	if len(addresses) == 0 {
+		return "", apiv1.NewInvalidRequest("the agent has no worker port; restart it with `sketchmix studio run --worker-listen :7461`")
+	}
+	identity, err := pki.OpenLANIdentity(h.config.Home)
+	if err != nil {
+		return "", err
+	}
+	token := pki.StandbyToken{WorkerToken: identity.NewWorkerToken(h.config.Credentials.GetIdentity().Name, addresses)}
+	return token.Encode(), h.runExclusively(ctx, func() error {
+		switch lease, err := h.synchronizeLease(ctx, decideNothing); {
+		case err != nil:
+			return err
+		case lease.HasStandby():
+			return apiv1.NewInvalidRequest("the studio has the standby %q, and can have only one; "+
+				"remove it first with `sketchmix studio standby remove`", h.GetPeer().GetName())
+		case name == h.describeSelf().Name:
+			return apiv1.NewInvalidRequest("standby name %q is that of the agent's own machine; choose another", name)
+		}
+		return h.updateFile(func(file *leaseFile) {
+			file.Invitation = &invitation{Name: name, Fingerprint: token.GetFingerprint(), ExpiryTime: time.Now().Add(InvitationLifetime)}
+		})
+	})
+}
+
+// RemoveStandby ends the key of the other home, or an unused token. It requires a running agent. h may be nil.
+func (h *Home) RemoveStandby(ctx context.Context, name string) error {
+	unknownErr := apiv1.NewInvalidRequest("no standby is named %q; see `sketchmix studio standby list`", name)
+	if h == nil {
+		return unknownErr
+	}
+	return h.runExclusively(ctx, func() error {
+		invited := h.getFile().Invitation
+		isKnown := invited != nil && invited.Name == name
+		if isKnown {
+			if err := h.updateFile(func(file *leaseFile) { file.Invitation = nil }); err != nil || invited.KeyFingerprint == nil {
+				return err
+			}
+		}
+		_, err := h.synchronizeLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
+			if !lease.HasStandby() || h.GetPeer().GetName() != name {
+				return nil
+			}
+			isKnown = true
+			return &apiv1.UpdateLeaseRequest{Action: apiv1.LeaseAction_LEASE_ACTION_REMOVE_STANDBY, Instance: h.getTerm().Instances[0]}
+		})
+		if err == nil && !isKnown {
+			return unknownErr
+		}
+		return err
+	})
+}
+
+// NewPeerRouter returns the function that selects the handler of a request on the worker port by its key: mirror for the other home,
+// the StandbyService for a standby's token, and otherwise nil. h may be nil.
+func (h *Home) NewPeerRouter(mirror http.Handler) func(*tls.ConnectionState) http.Handler {
+	_, joinHandler := apiv1connect.NewStandbyServiceHandler(joinService{h}, connect.WithReadMaxBytes(maxJoinRequestBytes))
+	return func(state *tls.ConnectionState) http.Handler {
+		identity, _ := pki.GetIdentity(state) // The handshake requires a certificate.
+		isPeer := func() bool { return bytes.Equal(h.GetPeer().GetKeyFingerprint(), identity.KeyFingerprint) }
+		if invited := h.getFile().Invitation; invited != nil && bytes.Equal(invited.Fingerprint, identity.KeyFingerprint) {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				joinHandler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), tokenKey{}, identity.KeyFingerprint)))
+			})
+		} else if !isPeer() {
+			return nil
+		}
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			ctx, cancel := context.WithCancel(request.Context())
+			defer cancel()
+			defer context.AfterFunc(h.getPeerContext(), cancel)()
+			if isPeer() { // The removal may have preceded getPeerContext.
+				mirror.ServeHTTP(writer, request.WithContext(ctx))
+			}
+		})
+	}
+}
+
+type tokenKey struct{}
+
+type joinService struct{ *Home }
+
+func (s joinService) JoinStandby(
+	ctx context.Context, request *connect.Request[apiv1.JoinStandbyRequest],
+) (*connect.Response[apiv1.JoinStandbyResponse], error) {
+	var response *apiv1.JoinStandbyResponse
+	err := s.runExclusively(ctx, func() (err error) {
+		response, err = s.registerStandby(ctx, request.Msg.GetPublicKey())
+		return err
+	})
+	if refusal := apiv1.FindRefusal(err); refusal != nil {
+		return nil, rpc.EncodeRefusal(refusal)
+	} else if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("the agent cannot register the standby: %s", err.Error()))
+	}
+	return connect.NewResponse(response), nil
+}
+
+// registerStandby requires exchange.
+func (h *Home) registerStandby(ctx context.Context, publicKey []byte) (*apiv1.JoinStandbyResponse, error) {
+	if err := pki.ValidatePublicKey(publicKey); err != nil {
+		return nil, apiv1.NewInvalidRequest("%v", err)
+	}
+	invited, fingerprint := h.getFile().Invitation, pki.HashPublicKey(publicKey)
+	usedErr := apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID,
+		"the token was used or replaced, or has expired; create a new one with `sketchmix studio standby add`")
+	if invited == nil || !bytes.Equal(invited.Fingerprint, ctx.Value(tokenKey{}).([]byte)) || time.Now().After(invited.ExpiryTime) ||
+		invited.KeyFingerprint != nil && !bytes.Equal(invited.KeyFingerprint, fingerprint) {
+		return nil, usedErr
+	}
+	used, current := *invited, h.getTerm()
+	used.KeyFingerprint = fingerprint
+	if err := h.updateFile(func(file *leaseFile) { file.Invitation = &used }); err != nil {
+		return nil, err
+	}
+	h.setAddresses(current.ListAddresses())
+	lease, err := h.synchronizeLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
+		if lease.HasStandby() {
+			return nil
+		}
+		return &apiv1.UpdateLeaseRequest{
+			Action: apiv1.LeaseAction_LEASE_ACTION_ADD_STANDBY, Instance: current.Instances[0],
+			Standby: &apiv1.StudioHome{Name: used.Name, KeyFingerprint: fingerprint},
+		}
+	})
+	if err != nil {
+		return nil, err
+	} else if !bytes.Equal(h.GetPeer().GetKeyFingerprint(), fingerprint) {
+		return nil, usedErr
+	}
+	lifecycle.SendTrigger(h.trigger)
+	credentials, profile := h.config.Credentials, h.config.Credentials.GetProfile()
+	lanKey, lanErr := os.ReadFile(pki.GetLANKeyPath(h.config.Home))
+	sealingKeys, sealingErr := os.ReadFile(sealing.GetKeyringPath(h.config.Home))
+	return &apiv1.JoinStandbyResponse{
+		Lease: lease, Authority: credentials.GetAuthorityCertificate(), NodeAddresses: credentials.GetAddresses(),
+		ConsortiumId: profile.ConsortiumID, ProxyUrl: profile.ProxyURL, EnrollmentFingerprint: credentials.GetEnrollmentFingerprint(),
+		LanKey: lanKey, SealingKeys: sealingKeys,
+	}, errors.Join(lanErr, sealingErr)
+}

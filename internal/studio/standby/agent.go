@@ -1,0 +1,283 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+)
+
+const (
+	// checkInterval separates an agent's checks of its standby. It bounds the unconfirmed writes that a takeover loses.
+	checkInterval = time.Second
+	// agentPollInterval separates an acting agent's reads of the lease, from which it learns the standby's addresses.
+	agentPollInterval = 10 * time.Second
+	// stopTimeout bounds each of the two steps of a handover.
+	stopTimeout = 2 * time.Second
+)
+
+var (
+	// ErrRoleChanged ends an agent whose home has another role now.
+	ErrRoleChanged = errors.New("this home no longer runs the studio's agent")
+	// ErrUnconfirmed is wrapped by each error of Confirm.
+	ErrUnconfirmed = errors.New("the agent cannot confirm that its standby has not taken over")
+)
+
+// Agent is what the lease needs from a running agent.
+type Agent struct {
+	// Instances is client.Config.Instances.
+	Instances []uint64
+	// WaitForReplica makes one round trip to the follower, and returns its ID once it has every earlier write.
+	WaitForReplica func(ctx context.Context) (followerID string, err error)
+	// IsFenced reports whether the coordinator has refused the agent's session for another process.
+	IsFenced func() bool
+	// ListAddresses returns the present addresses of the worker port and of the page on the LAN.
+	ListAddresses func() (workerAddresses, pageAddresses []string)
+}
+
+// term is the run of one agent.
+type term struct {
+	Agent
+	// isActing is set while the last lease that was read names this process.
+	isActing atomic.Bool
+	// isCutOff is set from a failed confirmation until the next contact with the standby or the coordinator.
+	isCutOff atomic.Bool
+}
+
+func formatFollowerID(directoryID uint64) string { return strconv.FormatUint(directoryID, 16) }
+
+// findFollower returns the directory that has every earlier write, or 0.
+func (t *term) findFollower(ctx context.Context) uint64 {
+	followerID, err := t.WaitForReplica(ctx)
+	if err != nil {
+		return 0
+	}
+	directoryID, _ := strconv.ParseUint(followerID, 16, 64) // It is 0 after an error.
+	return directoryID
+}
+
+func (h *Home) getTerm() *term {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.term
+}
+
+// BeginTerm precedes the agent's first call of the coordinator, and acquires the lease if that answers. h may be nil.
+func (h *Home) BeginTerm(ctx context.Context, agent Agent) {
+	if h == nil {
+		return
+	}
+	h.mutex.Lock()
+	h.term = &term{Agent: agent}
+	h.mutex.Unlock()
+	if h.HasStandby() {
+		ctx, cancel := context.WithTimeout(ctx, stopTimeout)
+		defer cancel()
+		h.pollAsAgent(ctx)
+	}
+}
+
+func (h *Home) pollAsAgent(ctx context.Context) {
+	current := h.getTerm()
+	h.setAddresses(current.ListAddresses())
+	lease, err := h.updateLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
+		return decideAgentUpdate(lease, h.describeSelf(), current.Instances)
+	})
+	if err != nil {
+		h.config.Logger.Debug("cannot read the lease", "error", err)
+		return
+	}
+	if current.isActing.Store(lease.Instance == current.Instances[0]); current.isActing.Load() {
+		current.isCutOff.Store(false)
+	}
+}
+
+func (h *Home) setAddresses(workerAddresses, pageAddresses []string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.workerAddresses, h.pageAddresses = workerAddresses, pageAddresses
+}
+
+// RunAgentLoop follows BeginTerm. It keeps the lease current until ctx ends, or returns ErrRoleChanged. Without a standby, it calls
+// the coordinator only while the agent is fenced. h may be nil.
+func (h *Home) RunAgentLoop(ctx context.Context) error {
+	if h == nil {
+		return nil
+	}
+	current, lastPollTime := h.getTerm(), time.Now()
+	for isTriggered := false; ctx.Err() == nil; isTriggered = h.waitForTrigger(ctx, checkInterval) {
+		isDue := !current.isActing.Load() || current.isCutOff.Load() || time.Since(lastPollTime) >= agentPollInterval
+		if isTriggered || current.IsFenced() || isDue && h.HasStandby() {
+			h.pollAsAgent(ctx)
+			lastPollTime = time.Now()
+		}
+		if h.GetRole() != RoleAgent {
+			return ErrRoleChanged
+		}
+		if h.getFile().CandidateID != 0 {
+			_ = h.Confirm(ctx) // GetStatus shows a failure.
+		}
+		if lease := h.getFile().Lease; lease.HasStandby() && !lease.IsSynchronized && current.isActing.Load() {
+			h.admitFollower(ctx, current)
+		}
+	}
+	return nil
+}
+
+// waitForTrigger reports whether the trigger has ended the wait.
+func (h *Home) waitForTrigger(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return lifecycle.WaitForTrigger(ctx, h.trigger) == nil
+}
+
+// admitFollower marks a follower that has caught up as synchronized. Confirm waits for it from the moment of the candidacy, and the
+// second round trip covers every write before that.
+func (h *Home) admitFollower(ctx context.Context, current *term) {
+	followerID := current.findFollower(ctx)
+	if followerID == 0 {
+		return
+	}
+	err := h.runExclusively(ctx, func() error {
+		if candidateID := h.getFile().CandidateID; candidateID != 0 && candidateID != followerID {
+			return nil // Confirm ends the other candidacy first.
+		}
+		if err := h.updateFile(func(file *leaseFile) { file.CandidateID = followerID }); err != nil || current.findFollower(ctx) != followerID {
+			return err
+		}
+		return h.setSynchronized(ctx, current, followerID)
+	})
+	if err != nil && ctx.Err() == nil {
+		h.config.Logger.Warn("cannot record that the standby is in sync", "error", err)
+	}
+}
+
+// setSynchronized requires exchange. A followerID of 0 means out of sync.
+func (h *Home) setSynchronized(ctx context.Context, current *term, followerID uint64) error {
+	lease, err := h.synchronizeLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
+		if !lease.HasStandby() || lease.Instance != current.Instances[0] {
+			return nil
+		}
+		return &apiv1.UpdateLeaseRequest{
+			Action: apiv1.LeaseAction_LEASE_ACTION_SET_SYNCHRONIZED, Instance: lease.Instance, Standby: &apiv1.StudioHome{DirectoryId: followerID},
+		}
+	})
+	if err = h.checkLease(current, lease, err); err == nil {
+		h.config.Logger.Info("recorded the standby's state", "is_in_sync", lease.IsSynchronized)
+	}
+	return err
+}
+
+// checkLease returns readErr, or an error unless lease names the process of current.
+func (h *Home) checkLease(current *term, lease *apiv1.AgentLease, readErr error) error {
+	if readErr == nil && lease.Instance != current.Instances[0] {
+		lifecycle.SendTrigger(h.trigger)
+		return errors.New("it does not hold the lease")
+	}
+	return readErr
+}
+
+// Confirm returns nil only if no other agent had acted when it was called, and every earlier write survives a takeover by the
+// standby. h may be nil.
+func (h *Home) Confirm(ctx context.Context) error {
+	file := h.getFile()
+	if !file.Lease.HasStandby() {
+		return nil
+	}
+	current := h.getTerm()
+	if current == nil {
+		return ErrUnconfirmed
+	}
+	err := h.confirmWrites(ctx, current, file.CandidateID)
+	if err == nil || ctx.Err() == nil {
+		current.isCutOff.Store(err != nil)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	}
+	return nil
+}
+
+func (h *Home) confirmWrites(ctx context.Context, current *term, candidateID uint64) error {
+	if followerID := current.findFollower(ctx); followerID != 0 && (candidateID == 0 || candidateID == followerID) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if candidateID != 0 {
+		err := h.runExclusively(ctx, func() error {
+			if h.getFile().CandidateID == 0 {
+				return nil
+			}
+			return h.setSynchronized(ctx, current, 0)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	// A later candidate gets the earlier writes before it is admitted.
+	lease, err := h.coordinator.GetLease(ctx)
+	return h.checkLease(current, lease, err)
+}
+
+// Replicate is Confirm, but does nothing while no standby can take over by itself. It suffices for a read, and before a call of the
+// coordinator, which checks the lease too. h may be nil.
+func (h *Home) Replicate(ctx context.Context) error {
+	if h.getFile().CandidateID == 0 {
+		return nil
+	}
+	return h.Confirm(ctx)
+}
+
+// WaitForReplication repeats Replicate until it succeeds or ctx ends. h may be nil.
+func (h *Home) WaitForReplication(ctx context.Context) error {
+	for {
+		err := h.Replicate(ctx)
+		if err == nil {
+			return nil
+		} else if sleepErr := clock.Sleep(ctx, checkInterval); sleepErr != nil {
+			return fmt.Errorf("%w (%s)", sleepErr, err.Error())
+		}
+	}
+}
+
+// IsCutOff reports whether the agent's last confirmation has failed. h may be nil.
+func (h *Home) IsCutOff() bool {
+	if !h.HasStandby() {
+		return false
+	}
+	current := h.getTerm()
+	return current == nil || current.isCutOff.Load()
+}
+
+// PrepareHandover gives the standby the last writes of an agent that is about to stop. h may be nil.
+func (h *Home) PrepareHandover() {
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	_ = h.Replicate(ctx) // The standby has every confirmed write anyway.
+}
+
+// EndTerm follows the agent's end. With releasesLease, a synchronized standby takes over at once.
+func (h *Home) EndTerm(releasesLease bool) {
+	h.mutex.Lock()
+	ended := h.term
+	h.term = nil
+	h.mutex.Unlock()
+	if ended == nil || !releasesLease || !h.HasStandby() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	_, _ = h.updateLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest { // Otherwise the lease expires.
+		if !lease.HasStandby() || lease.Instance != ended.Instances[0] {
+			return nil
+		}
+		return &apiv1.UpdateLeaseRequest{Action: apiv1.LeaseAction_LEASE_ACTION_RELEASE, Instance: lease.Instance}
+	})
+}

@@ -1,0 +1,137 @@
+package standby
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/nodepool"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// callTimeout covers an election.
+const callTimeout = 6 * time.Second
+
+// coordinator is the lease's part of apiv1connect.CoordinatorServiceClient.
+type coordinator interface {
+	GetLease(ctx context.Context) (*apiv1.AgentLease, error)
+	UpdateLease(ctx context.Context, request *apiv1.UpdateLeaseRequest) (*apiv1.AgentLease, error)
+	Close()
+}
+
+// pooledCoordinator opens no session, whose heartbeats would renew the lease.
+type pooledCoordinator struct{ *nodepool.Pool }
+
+func newCoordinator(credentials *pki.Credentials, dial client.DialFunc) coordinator {
+	return pooledCoordinator{nodepool.New(credentials.GetClientTLS(), enrollment.NewSessionDialer(credentials, dial), credentials.GetAddresses)}
+}
+
+// protocolClient adds the header without which the coordinator refuses a studio that keeps a decision log.
+type protocolClient struct{ connect.HTTPClient }
+
+func (c protocolClient) Do(request *http.Request) (*http.Response, error) {
+	request.Header.Set(apiv1.ProtocolHeader, strconv.Itoa(apiv1.MaxProtocolVersion))
+	return c.HTTPClient.Do(request)
+}
+
+func newService(httpClient connect.HTTPClient, url string, options ...connect.ClientOption) apiv1connect.CoordinatorServiceClient {
+	return apiv1connect.NewCoordinatorServiceClient(protocolClient{httpClient}, url, options...)
+}
+
+func (c pooledCoordinator) GetLease(ctx context.Context) (*apiv1.AgentLease, error) {
+	return nodepool.CallUnary(ctx, c.Pool, newService, apiv1connect.CoordinatorServiceClient.GetLease, &apiv1.GetLeaseRequest{})
+}
+
+func (c pooledCoordinator) UpdateLease(ctx context.Context, request *apiv1.UpdateLeaseRequest) (*apiv1.AgentLease, error) {
+	return nodepool.CallUnary(ctx, c.Pool, newService, apiv1connect.CoordinatorServiceClient.UpdateLease, request)
+}
+
+// describeSelf returns this home as the coordinator should list it.
+func (h *Home) describeSelf() *apiv1.StudioHome {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	self := &apiv1.StudioHome{
+		KeyFingerprint: h.keyFingerprint, DirectoryId: h.directoryID, WorkerAddresses: h.workerAddresses, PageAddresses: h.pageAddresses,
+		Report: &apiv1.LeaseReport{Counter: h.file.Report.GetCounter(), IsHolder: h.file.Report.GetIsHolder()},
+	}
+	if index := h.file.Lease.FindHome(h.keyFingerprint); index >= 0 {
+		self.Name = h.file.Lease.Homes[index].Name
+	}
+	if self.Name == "" {
+		hostName, _ := os.Hostname()
+		self.Name, _, _ = strings.Cut(strings.ToLower(hostName), ".")
+	}
+	return self
+}
+
+// synchronizeLease reads and stores the lease, and sends the result of decide unless that is nil. It repeats both after a conflict, and
+// returns the last lease. The caller holds exchange.
+func (h *Home) synchronizeLease(ctx context.Context, decide func(*apiv1.AgentLease) *apiv1.UpdateLeaseRequest) (*apiv1.AgentLease, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for {
+		lease, err := h.coordinator.GetLease(ctx)
+		if err != nil {
+			return nil, err
+		} else if err := h.storeLease(lease, false); err != nil {
+			return nil, err
+		}
+		request := decide(lease)
+		if request == nil {
+			return lease, nil
+		}
+		request.Generation, request.Counter, request.Caller = lease.Generation, lease.Counter, h.describeSelf()
+		if lease, err = h.coordinator.UpdateLease(ctx, request); err == nil {
+			return lease, h.storeLease(lease, true)
+		} else if apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
+			return nil, err
+		}
+	}
+}
+
+// updateLease is synchronizeLease for a caller that does not hold exchange.
+func (h *Home) updateLease(
+	ctx context.Context, decide func(*apiv1.AgentLease) *apiv1.UpdateLeaseRequest,
+) (lease *apiv1.AgentLease, err error) {
+	err = h.runExclusively(ctx, func() error {
+		lease, err = h.synchronizeLease(ctx, decide)
+		return err
+	})
+	return lease, err
+}
+
+// storeLease requires exchange. Only this home's own update proves that none of its earlier ones can still apply.
+func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
+	previous, stored := h.getFile(), lease.CloneVT()
+	stored.Instance, stored.IsExpired = 0, false
+	candidateID := previous.CandidateID
+	if lease.IsSynchronized {
+		candidateID = lease.GetStandby().GetDirectoryId()
+	} else if isOwnUpdate || !lease.HasStandby() {
+		candidateID = 0
+	}
+	if !lease.HasStandby() && previous.Lease == nil || candidateID == previous.CandidateID && proto.Equal(stored, previous.Lease) {
+		return nil
+	}
+	self := h.describeSelf()
+	return h.updateFile(func(file *leaseFile) {
+		file.Lease, file.CandidateID = stored, candidateID
+		if !lease.AwaitsReports {
+			file.Report = &apiv1.LeaseReport{Counter: lease.Counter, IsHolder: lease.FindHome(h.keyFingerprint) == int(lease.HolderIndex)}
+			file.HolderDirectoryID = lease.GetHolder().GetDirectoryId()
+		}
+		if isComplete(lease, self) {
+			file.CompleteTime = time.Now()
+		}
+	})
+}

@@ -1,0 +1,116 @@
+package standby
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+)
+
+const (
+	// followerPollInterval bounds how late a connected standby notices that its agent has lost the coordinator.
+	followerPollInterval = 4 * time.Second
+	// takeoverPollInterval applies while a synchronized standby has no connection to its agent.
+	takeoverPollInterval = 250 * time.Millisecond
+	reconnectInterval    = 250 * time.Millisecond
+	// minConnectionDuration tells a connection from a failed attempt.
+	minConnectionDuration = time.Second
+	// completeTimeResolution bounds the writes of leaseFile.CompleteTime.
+	completeTimeResolution = time.Minute
+)
+
+// GetRole returns the role that the stored lease gives this home.
+func (h *Home) GetRole() Role { return decideRole(h.getFile(), h.directoryID) }
+
+// RefreshRole is GetRole after one short attempt to read the lease, if the studio has a standby.
+func (h *Home) RefreshRole(ctx context.Context) Role {
+	if h.HasStandby() {
+		ctx, cancel := context.WithTimeout(ctx, stopTimeout)
+		defer cancel()
+		_, _ = h.updateLease(ctx, decideNothing) // The role's loop reads it again.
+	}
+	return h.GetRole()
+}
+
+func decideNothing(*apiv1.AgentLease) *apiv1.UpdateLeaseRequest { return nil }
+
+// Standby is what the lease needs from a home in RoleStandby.
+type Standby struct {
+	// Follow copies the home of holder until the connection fails. It acknowledges nothing after it has returned.
+	Follow func(ctx context.Context, holder *apiv1.StudioHome, followerID string) error
+	// ListAddresses returns those at which this home's agent will listen.
+	ListAddresses func() (workerAddresses, pageAddresses []string)
+}
+
+// RunStandbyLoop returns once ctx has ended or the home has another role, and Follow has returned.
+func (h *Home) RunStandbyLoop(ctx context.Context, standby Standby) {
+	ctx, cancel := context.WithCancel(ctx)
+	var follower sync.WaitGroup
+	defer follower.Wait()
+	defer cancel()
+	var disconnectTime atomic.Pointer[time.Time]
+	disconnectTime.Store(new(time.Now()))
+	follower.Go(func() { h.runFollowLoop(ctx, standby, &disconnectTime) })
+	var lastProblem string
+	for ctx.Err() == nil {
+		h.setAddresses(standby.ListAddresses())
+		lease, err := h.updateLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
+			return decideStandbyUpdate(lease, h.describeSelf())
+		})
+		if h.GetRole() != RoleStandby {
+			return
+		}
+		if problem := h.explainStandby(lease, err); problem != lastProblem && ctx.Err() == nil {
+			if lastProblem = problem; problem != "" {
+				h.config.Logger.Warn(problem)
+			}
+		}
+		if isComplete(lease, h.describeSelf()) && time.Since(h.getFile().CompleteTime) > completeTimeResolution {
+			_ = h.runExclusively(ctx, func() error { // An earlier time only overstates what a promotion loses.
+				return h.updateFile(func(file *leaseFile) { file.CompleteTime = time.Now() })
+			})
+		}
+		interval := followerPollInterval
+		if lease.GetIsSynchronized() && time.Since(*disconnectTime.Load()) < callTimeout {
+			interval = takeoverPollInterval
+		}
+		h.waitForTrigger(ctx, interval)
+	}
+}
+
+// runFollowLoop stores the end of each attempt in disconnectTime.
+func (h *Home) runFollowLoop(ctx context.Context, standby Standby, disconnectTime *atomic.Pointer[time.Time]) {
+	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, reconnectInterval) {
+		if h.getFile().Report.GetIsHolder() {
+			continue // This is a copy of the holder's directory.
+		}
+		startTime := time.Now()
+		err := standby.Follow(ctx, h.GetPeer(), formatFollowerID(h.directoryID))
+		disconnectTime.Store(new(time.Now()))
+		if time.Since(startTime) < minConnectionDuration || ctx.Err() != nil {
+			h.config.Logger.Debug("cannot reach the agent", "error", err)
+			continue
+		}
+		h.config.Logger.Warn("lost the connection to the agent", "error", err)
+		lifecycle.SendTrigger(h.trigger)
+	}
+}
+
+// HasCopy reports whether this home has ever had the studio's state.
+func (h *Home) HasCopy() bool { return !h.getFile().CompleteTime.IsZero() }
+
+// Report ends RoleReporter. The caller has committed the home's restrictions.
+func (h *Home) Report(ctx context.Context) error {
+	generation := h.getFile().Lease.GetGeneration()
+	_, err := h.updateLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
+		if h.GetRole() != RoleReporter || lease.Generation != generation {
+			return nil
+		}
+		return &apiv1.UpdateLeaseRequest{Action: apiv1.LeaseAction_LEASE_ACTION_REPORT}
+	})
+	return err
+}

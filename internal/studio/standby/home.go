@@ -1,0 +1,171 @@
+// Package standby decides which of a studio's two homes runs the agent, and when that agent may confirm a write.
+//
+// The coordinator stores the lease (apiv1.AgentLease): its holder, and whether the other home is synchronized. Two rules keep every
+// confirmed write through a takeover, and neither reads a clock:
+//
+//  1. Only a synchronized standby takes over by itself, and it stops acknowledging writes before it starts its agent.
+//  2. The agent confirms a write once the standby has it, or once the coordinator has shown that the agent still holds the lease and
+//     that no standby is synchronized.
+//
+// Package mirror copies the data.
+package standby
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+const leaseFormatVersion = 1
+
+// leaseFile is what a home knows without the coordinator. It is in no backup, and is never mirrored.
+type leaseFile struct {
+	FormatVersion int `json:"format_version"`
+	// KeyFingerprint is the home's key. The other fields end with it.
+	KeyFingerprint []byte `json:"key_fingerprint"`
+	// Lease has no instance, and is not expired.
+	Lease *apiv1.AgentLease `json:"lease,omitempty"`
+	// Report is from the latest lease that had a holder, and HolderDirectoryID is that holder's.
+	Report            *apiv1.LeaseReport `json:"report,omitempty"`
+	HolderDirectoryID uint64             `json:"holder_directory_id,omitempty"`
+	// CandidateID is the standby's directory that the coordinator may list as synchronized, or 0. It is stored before that update is sent.
+	CandidateID uint64 `json:"candidate_id,omitempty"`
+	// CompleteTime is when this home was last known to have every confirmed write. It only informs the owner, and is zero before the
+	// first copy.
+	CompleteTime time.Time `json:"complete_time,omitzero"`
+	// WorkerListenAddress and LANListenAddress are the defaults of `studio run`.
+	WorkerListenAddress string      `json:"worker_listen_address,omitempty"`
+	LANListenAddress    string      `json:"lan_listen_address,omitempty"`
+	Invitation          *invitation `json:"invitation,omitempty"`
+}
+
+func getLeasePath(home string) string { return filepath.Join(home, "lease.json") }
+
+// Config configures a Home.
+type Config struct {
+	Home        string
+	Credentials *pki.Credentials
+	// Dial is nil for direct connections to the coordinator.
+	Dial   client.DialFunc
+	Logger *slog.Logger
+}
+
+// Home is one home's part in the lease. It outlasts the agents and followers of its process, and is safe for concurrent use. The methods
+// that say so accept a nil Home, as that of a studio without a standby.
+type Home struct {
+	config         Config
+	coordinator    coordinator
+	keyFingerprint []byte
+	directoryID    uint64
+	writeFile      func(leaseFile) error
+	// trigger makes the loop of the present role read the lease.
+	trigger chan struct{}
+	// exchange admits one call whose result is stored, so that an older lease never replaces a newer one. It is taken before mutex.
+	exchange *semaphore.Weighted
+
+	mutex sync.Mutex // guards the fields below, whose messages are replaced and never modified
+	file  leaseFile
+	// term is nil unless an agent runs.
+	term *term
+	// workerAddresses and pageAddresses are those of the present role.
+	workerAddresses, pageAddresses []string
+	// peerCtx ends with the key of the other home.
+	peerCtx    context.Context
+	cancelPeer context.CancelFunc
+}
+
+// Open reads the home's part of the lease. It makes no connection.
+func Open(config Config) (*Home, error) {
+	directoryID, err := identifyDirectory(config.Home)
+	if err != nil {
+		return nil, err
+	}
+	var file leaseFile
+	path := getLeasePath(config.Home)
+	if err := jsonfile.ReadFile(path, leaseFormatVersion, &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w\ndelete that file: the coordinator then tells this home its role", err)
+	}
+	home := newHome(config.Credentials.GetIdentity().KeyFingerprint, directoryID, file, newCoordinator(config.Credentials, config.Dial))
+	home.config, home.writeFile = config, func(next leaseFile) error { return jsonfile.WriteFile(path, next) }
+	return home, nil
+}
+
+func newHome(keyFingerprint []byte, directoryID uint64, file leaseFile, cluster coordinator) *Home {
+	if !bytes.Equal(file.KeyFingerprint, keyFingerprint) {
+		file = leaseFile{FormatVersion: leaseFormatVersion, KeyFingerprint: keyFingerprint}
+	}
+	peerCtx, cancelPeer := context.WithCancel(context.Background())
+	return &Home{
+		coordinator: cluster, keyFingerprint: keyFingerprint, directoryID: directoryID, file: file,
+		trigger: make(chan struct{}, 1), exchange: semaphore.NewWeighted(1), peerCtx: peerCtx, cancelPeer: cancelPeer,
+	}
+}
+
+// Close closes the connections to the coordinator.
+func (h *Home) Close() { h.coordinator.Close() }
+
+func (h *Home) getFile() leaseFile {
+	if h == nil {
+		return leaseFile{}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.file
+}
+
+// updateFile requires exchange. The change applies only once it is durable.
+func (h *Home) updateFile(change func(*leaseFile)) error {
+	next := h.getFile()
+	change(&next)
+	if err := h.writeFile(next); err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !bytes.Equal(h.file.getPeer().GetKeyFingerprint(), next.getPeer().GetKeyFingerprint()) {
+		h.cancelPeer()
+		h.peerCtx, h.cancelPeer = context.WithCancel(context.Background())
+	}
+	h.file = next
+	return nil
+}
+
+func (h *Home) getPeerContext() context.Context {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.peerCtx
+}
+
+func (h *Home) runExclusively(ctx context.Context, run func() error) error {
+	if err := h.exchange.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.exchange.Release(1)
+	return run()
+}
+
+// HasStandby reports whether the studio has two homes, as far as this one knows. h may be nil.
+func (h *Home) HasStandby() bool { return h.getFile().Lease.HasStandby() }
+
+// GetPeer returns the studio's other home, or nil if it has none. h may be nil.
+func (h *Home) GetPeer() *apiv1.StudioHome { return h.getFile().getPeer() }
+
+func (f leaseFile) getPeer() *apiv1.StudioHome {
+	if index := f.Lease.FindHome(f.KeyFingerprint); index >= 0 {
+		return f.Lease.GetHomes()[1-index]
+	}
+	return nil
+}

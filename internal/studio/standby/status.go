@@ -1,0 +1,59 @@
+package standby
+
+import (
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+const promotionAdvice = "if that home is lost, run `sketchmix studio standby promote` in this one"
+
+// GetStatus returns nil for a studio without a standby. h may be nil.
+func (h *Home) GetStatus() *apiv1.StandbyStatus {
+	lease := h.getFile().Lease
+	if !lease.HasStandby() {
+		return nil
+	}
+	return &apiv1.StandbyStatus{
+		AgentName: h.describeSelf().Name, StandbyName: h.GetPeer().GetName(), IsSynchronized: lease.IsSynchronized, IsCutOff: h.IsCutOff(),
+	}
+}
+
+// DescribeProblem returns what keeps the agent from acting, or "". h may be nil.
+func (h *Home) DescribeProblem() string {
+	switch {
+	case h.getFile().Lease.GetAwaitsReports():
+		return explainMissingReport(h.GetPeer())
+	case h.IsCutOff():
+		return fmt.Sprintf("the agent reaches neither its standby %q nor the coordinator, so the standby may have taken over; "+
+			"it confirms no change meanwhile", h.GetPeer().GetName())
+	default:
+		return ""
+	}
+}
+
+func explainMissingReport(peer *apiv1.StudioHome) string {
+	return fmt.Sprintf("the coordinator was restored or recovered, and waits until the studio's other home %q has connected too; %s",
+		peer.GetName(), promotionAdvice)
+}
+
+// explainStandby returns what needs the owner of a home in RoleStandby, or "". err is that of reading lease.
+func (h *Home) explainStandby(lease *apiv1.AgentLease, err error) string {
+	switch {
+	case connect.CodeOf(err) == connect.CodeUnauthenticated:
+		return "this home is no longer the studio's standby, and holds its keys and data: delete it"
+	case err != nil:
+		return "the standby cannot reach the coordinator, without which it cannot take over"
+	case lease.AwaitsReports:
+		return explainMissingReport(h.GetPeer())
+	case lease.FindHome(h.keyFingerprint) == int(lease.HolderIndex):
+		return "this home is a copy or a backup of the one that holds the studio's lease, and waits; " + promotionAdvice
+	case lease.IsExpired && !isComplete(lease, h.describeSelf()):
+		return fmt.Sprintf("the agent on %q is off, and this standby does not take over, because it may lack confirmed changes; %s",
+			lease.GetHolder().GetName(), promotionAdvice)
+	default:
+		return ""
+	}
+}
