@@ -110,7 +110,7 @@ func (c *Collection) FindOriginal(signature *Signature, accepted, all []Signatur
 		!hasMoreNeighbors(all, maxNeighborCount, signature.isEditNeighbor):
 		return editIndex, false
 	}
-	return -1, false
+	return c.findLocallyEdited(signature, accepted, all), false
 }
 
 func hasMoreNeighbors(signatures []Signature, maxCount int, isNeighbor func(*Signature) bool) bool {

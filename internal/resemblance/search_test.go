@@ -3,6 +3,7 @@ package resemblance
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,4 +75,67 @@ func TestLargeCollectionMatchesFewUnrelatedSketches(t *testing.T) {
 	edited.Sheet, edited.Drawing[0], edited.Drawing[8], edited.Drawing[15] = simHash{}, ^edited.Drawing[0], ^edited.Drawing[8], ^edited.Drawing[15]
 	index, _ := collection.FindOriginal(&edited, nil, nil)
 	require.Equal(t, 7, index)
+}
+
+// drawOutline draws the closed outline of seed on a sheet of 128 pixels, and applies edit.
+func drawOutline(seed uint64, edit func(ink []uint8, size int)) Signature {
+	const size, cornerCount = 128, 12
+	ink, random := make([]uint8, size*size), rand.New(rand.NewPCG(seed, 0))
+	var radii [cornerCount]float64
+	for index := range radii {
+		radii[index] = 25 + 35*random.Float64()
+	}
+	for position := 0.0; position < cornerCount; position += 0.01 {
+		corner, fraction := math.Modf(position)
+		radius := (1-fraction)*radii[int(corner)] + fraction*radii[int(corner+1)%cornerCount]
+		sine, cosine := math.Sincos(2 * math.Pi * position / cornerCount)
+		ink[int(size/2+radius*sine)*size+int(size/2+radius*cosine)] = 255
+	}
+	edit(ink, size)
+	return *DecodeSignature(EncodeSignature(ComputeSignature(ink, size)))
+}
+
+func addLongStroke(ink []uint8, size int) {
+	for x := range size - 4 {
+		copy(ink[(size/4+x/2)*size+x:], []uint8{255, 255, 255, 255})
+	}
+}
+
+func TestLocalEditMatchesItsOriginal(t *testing.T) {
+	eraseCorner := func(ink []uint8, size int) {
+		for y := range size / 2 {
+			clear(ink[y*size:][:size*3/8])
+		}
+	}
+	for _, originalCount := range []uint64{1, 40} {
+		var originals []Signature
+		for seed := range originalCount {
+			originals = append(originals, drawOutline(seed, func([]uint8, int) {}))
+		}
+		collection := NewCollection(originals)
+		for seed := range originalCount {
+			for _, edit := range []func([]uint8, int){addLongStroke, eraseCorner} {
+				edited, unrelated := drawOutline(seed, edit), drawOutline(seed+100, edit)
+				index, _ := collection.FindOriginal(&edited, nil, append(slices.Clip(originals), edited))
+				require.EqualValues(t, seed, index)
+				index, _ = collection.FindOriginal(&unrelated, nil, originals)
+				require.Equal(t, -1, index)
+			}
+		}
+	}
+}
+
+func TestSketchesOfOneTemplateAreNoEditsOfEachOther(t *testing.T) {
+	var variants []Signature
+	for variant := range 4 {
+		variants = append(variants, drawOutline(1, func(ink []uint8, size int) {
+			for y := 8; y < size-8; y++ {
+				copy(ink[y*size+24+variant*24:], []uint8{255, 255, 255})
+			}
+		}))
+	}
+	index, _ := NewCollection(variants[:2]).FindOriginal(&variants[3], nil, variants[:2])
+	require.Equal(t, -1, index)
+	index, _ = NewCollection(variants[:1]).FindOriginal(&variants[3], variants[2:3], variants[:1])
+	require.Equal(t, -1, index, "the style has a sketch of that template")
 }

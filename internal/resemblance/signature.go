@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"sync"
 )
 
 const (
@@ -29,21 +30,27 @@ type simHash [hashBits / 64]uint64
 type Signature struct {
 	// Sheet covers the whole image. Drawing covers a square around the ink's centroid, so it survives cropping and padding.
 	Sheet, Drawing simHash
+	Tiles          TileHashes
 }
 
 // ComputeSignature takes size×size values of ink, in which 0 is paper. size is a multiple of MinSidePixels.
 func ComputeSignature(ink []uint8, size int) *Signature {
-	sheet := make([]float64, sheetSidePixels*sheetSidePixels)
+	sheet, factor := make([]float64, sheetSidePixels*sheetSidePixels), size/sheetSidePixels
 	for y := range size {
-		row := sheet[y*sheetSidePixels/size*sheetSidePixels:]
-		for x, value := range ink[y*size:][:size] {
-			row[x*sheetSidePixels/size] += float64(value)
+		row := sheet[y/factor*sheetSidePixels:][:sheetSidePixels]
+		for x := range row {
+			sum := 0
+			for _, value := range ink[y*size+x*factor:][:factor] {
+				sum += int(value)
+			}
+			row[x] += float64(sum)
 		}
 	}
 	centerX, centerY, deviation := measureInk(ink, size)
 	return &Signature{
-		Sheet:   hashThumbnail(sheet, sheetSidePixels),
-		Drawing: hashThumbnail(resampleSquare(ink, size, centerX, centerY, drawingSideInDeviations*deviation, drawingSidePixels), drawingSidePixels),
+		Sheet:   hashThumbnail(sheet, getSheetProjection()),
+		Drawing: hashThumbnail(resampleSquare(ink, size, centerX, centerY, drawingSideInDeviations*deviation, drawingSidePixels), getDrawingProjection()),
+		Tiles:   hashTiles(sheet, factor*factor),
 	}
 }
 
@@ -107,9 +114,40 @@ func resampleSquare(ink []uint8, size int, centerX, centerY, sidePixels float64,
 	return output
 }
 
-// hashThumbnail subtracts the mean of each 3×3 window, and projects with a randomized Hadamard transform.
-func hashThumbnail(thumbnail []float64, size int) (hash simHash) {
-	values := make([]float64, len(thumbnail))
+// randomProjection is a randomized Hadamard transform of a thumbnail of sidePixels, of which a hash keeps rows.
+type randomProjection struct {
+	sidePixels int
+	signs      []float64
+	rows       []int
+}
+
+var (
+	getSheetProjection   = sync.OnceValue(func() randomProjection { return newProjection(sheetSidePixels) })
+	getDrawingProjection = sync.OnceValue(func() randomProjection { return newProjection(drawingSidePixels) })
+)
+
+func newProjection(sidePixels int) randomProjection {
+	source, signs := rand.NewPCG(projectionSeed, projectionSeed), make([]float64, sidePixels*sidePixels)
+	for index := range signs {
+		signs[index] = float64(int(source.Uint64()&1)*2 - 1)
+	}
+	return randomProjection{sidePixels, signs, rand.New(source).Perm(len(signs))[:hashBits]}
+}
+
+// applyHadamardTransform works in place. The length of values is a power of 2.
+func applyHadamardTransform(values []float64) {
+	for stride := 1; stride < len(values); stride *= 2 {
+		for start := 0; start < len(values); start += 2 * stride {
+			for index := start; index < start+stride; index++ {
+				values[index], values[index+stride] = values[index]+values[index+stride], values[index]-values[index+stride]
+			}
+		}
+	}
+}
+
+// hashThumbnail subtracts the mean of each 3×3 window, and projects the result.
+func hashThumbnail(thumbnail []float64, projection randomProjection) (hash simHash) {
+	values, size := make([]float64, len(thumbnail)), projection.sidePixels
 	for y := range size {
 		for x := range size {
 			value := highPassWindowPixelCount * thumbnail[y*size+x]
@@ -120,18 +158,11 @@ func hashThumbnail(thumbnail []float64, size int) (hash simHash) {
 			values[y*size+x] = value
 		}
 	}
-	signs := rand.NewPCG(projectionSeed, projectionSeed)
-	for index := range values {
-		values[index] *= float64(int(signs.Uint64()&1)*2 - 1)
+	for index, sign := range projection.signs {
+		values[index] *= sign
 	}
-	for stride := 1; stride < len(values); stride *= 2 {
-		for start := 0; start < len(values); start += 2 * stride {
-			for index := start; index < start+stride; index++ {
-				values[index], values[index+stride] = values[index]+values[index+stride], values[index]-values[index+stride]
-			}
-		}
-	}
-	for bit, index := range rand.New(signs).Perm(len(values))[:hashBits] {
+	applyHadamardTransform(values)
+	for bit, index := range projection.rows {
 		if values[index] > 0 {
 			hash[bit/64] |= 1 << (bit % 64)
 		}
