@@ -51,6 +51,25 @@ Otherwise a copy needs 0.98 on the whole sheet. With half of each style private,
 
 A triangle filter for the sheet found more strokes (24 and 93 to 100), but only 1 to 15 at another model size, so a box filter replaced it.
 
+### Local edits
+
+One long stroke outweighs a thin drawing in both hashes. The signature therefore also has 16 bits for each of 64 tiles, and a sketch that keeps
+enough of an original's inked tiles is an edit. Found before and after, with half of each style private:
+
+| Sketches | One long stroke | Three | An erased ninth | Stroke, half size | Stroke, crop | Unrelated held |
+|---|---|---|---|---|---|---|
+| Drawn by people (QMUL Shoe-V2, three synthetic pens), of 150 | 70, 150 | 13, 129 | 2, 150 | 64, 142 | 67, 67 | 2, 2 of 3,321 |
+| 10 freehand styles, of 500 | 238, 500 | 89, 445 | 3, 492 | 260, 480 | 250, 250 | 0, 0 of 1,080 |
+| Polygons, of 50 | 0, 50 | 0, 47 | 7, 50 | 0, 39 | 1, 1 | 0, 0 of 2,000 |
+| 8 procedural styles, of 400 | 15, 355 | 0, 352 | 1, 347 | 0, 138 | 0, 0 | 1, 2 of 4,000 |
+
+With 10 or 64 private sketches, 6 of 7,584 unrelated procedural ones were held, and none of the others. The shoes come from many hands, so
+no set of one person's drawings was tested. The procedural styles and four freehand ones were not those on which the constants were chosen.
+
+The first version let tiles differ in 2 bits and allowed 8 similar sketches. It found nearly every edit of a drawing, and held up to half of the unrelated
+procedural ones, which share parts of a template. Requiring equal hashes cut those false holds from 795 to 161 of 3,584, a single similar sketch to 33, and 55% of the tiles
+instead of 40% to 4. A signature takes 0.35 ms at 256 pixels, and a search 2 to 3 times as long as before: 0.24 s for 2,000 among 2,000.
+
 ## Cost
 
 A signature takes 0.4 ms. `BenchmarkDecide` has 10,000 shared and 10,000 private pairs in 15 styles. In single runs on a busy machine, the first
@@ -73,6 +92,6 @@ holds 3. Of 100 polygons it finds 92 instead of 94 crops, and 90 instead of 96 r
 
 ## Open
 
-- One long stroke across a bare polygon was found in 0 of 100 cases, with either threshold.
+- A local edit together with a crop or a new scan moves every tile, so only the hash around the ink can find it.
 - Every file is still decoded before a style's first admission. Importing only what training needs must admit the decoded pairs as first pairs.
 - `studio uses` still derives predecessors from the revisions, now also by pixel digest and resemblance.
