@@ -37,7 +37,7 @@ func (c *Client) AddDepositKeys(ctx context.Context, commitPoint uint64, digest 
 	}
 }
 
-// ListDeposits returns the studio's deposits that a mix can still start to use, with the requesters that have a key.
+// ListDeposits returns the studio's deposits that a mix can still start to use, with the requesters that lack a key.
 func (c *Client) ListDeposits(ctx context.Context) (*apiv1.ListDepositsResponse, error) {
 	return callUnary(ctx, c, service.ListDeposits, &apiv1.ListDepositsRequest{})
 }

@@ -11,6 +11,17 @@ func (x *DeltaHeader) IsDeposit() bool { return x.GetDeposit() != nil && x.GetMi
 // UsesDeposits reports whether the mix's only version is the mean of its members' deposits.
 func (x *MixSpec) UsesDeposits() bool { return x.GetRequest().GetUsesDeposits() }
 
+// GetKeySetID returns the DepositKeySet.id of the deposit's keys.
+func (x *Deposit) GetKeySetID() []byte {
+	groupKeyID := x.GetHeader().GetGroupKeyId()
+	if groupKeyID == 0 {
+		return x.GetDigest()
+	}
+	id := make([]byte, sha256.Size)
+	binary.BigEndian.PutUint64(id, groupKeyID)
+	return id
+}
+
 // ComputeHeadKeyID returns the DepositKey.head_key_id of a public key.
 func ComputeHeadKeyID(headKey []byte) uint64 {
 	digest := sha256.Sum256(headKey)

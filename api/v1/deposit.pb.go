@@ -89,7 +89,9 @@ type DepositHeader struct {
 	// The only mix that may use the deposit, or 0 for a standing deposit, which needs a style that is shared without approval.
 	Mix uint64 `protobuf:"varint,4,opt,name=mix,proto3" json:"mix,omitempty"`
 	// The styles from which its training has started, at most 64. Whatever ends their deposits ends this one. GetDeposit omits them.
-	ParentStyles  []string `protobuf:"bytes,5,rep,name=parent_styles,json=parentStyles,proto3" json:"parent_styles,omitempty"`
+	ParentStyles []string `protobuf:"bytes,5,rep,name=parent_styles,json=parentStyles,proto3" json:"parent_styles,omitempty"`
+	// Standing deposits of styles that are shared with all may name one group key, and then have one key set. With 0, the deposit has its own.
+	GroupKeyId    uint64 `protobuf:"fixed64,6,opt,name=group_key_id,json=groupKeyId,proto3" json:"group_key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *DepositHeader) GetParentStyles() []string {
 	return nil
 }
 
+func (x *DepositHeader) GetGroupKeyId() uint64 {
+	if x != nil {
+		return x.GroupKeyId
+	}
+	return 0
+}
+
 // Deposit is the metadata of a stored deposit.
 type Deposit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -170,10 +179,10 @@ type Deposit struct {
 	StyleRevision  uint64 `protobuf:"varint,4,opt,name=style_revision,json=styleRevision,proto3" json:"style_revision,omitempty"`
 	AncestryDigest uint32 `protobuf:"fixed32,5,opt,name=ancestry_digest,json=ancestryDigest,proto3" json:"ancestry_digest,omitempty"`
 	UnixMs         int64  `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// Only ListDeposits sets them, without their wrapped_key.
-	Keys          []*DepositKey `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A requester's key in its key set has ended or changed, so no further deposit may name its group_key_id.
+	IsGroupKeyRetired bool `protobuf:"varint,8,opt,name=is_group_key_retired,json=isGroupKeyRetired,proto3" json:"is_group_key_retired,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Deposit) Reset() {
@@ -248,14 +257,77 @@ func (x *Deposit) GetUnixMs() int64 {
 	return 0
 }
 
-func (x *Deposit) GetKeys() []*DepositKey {
+func (x *Deposit) GetIsGroupKeyRetired() bool {
+	if x != nil {
+		return x.IsGroupKeyRetired
+	}
+	return false
+}
+
+// DepositKeySet describes the DepositKeys of one deposit, or of all deposits with one group_key_id.
+type DepositKeySet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The deposit's digest, or the group_key_id, big-endian, followed by 24 zero bytes.
+	Id       []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	KeyCount uint32 `protobuf:"varint,2,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	// Only those of the studios in head_keys and of the requesters of mixes that await deposits, without their wrapped_key.
+	Keys          []*DepositKey `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepositKeySet) Reset() {
+	*x = DepositKeySet{}
+	mi := &file_api_v1_deposit_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepositKeySet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepositKeySet) ProtoMessage() {}
+
+func (x *DepositKeySet) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_deposit_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepositKeySet.ProtoReflect.Descriptor instead.
+func (*DepositKeySet) Descriptor() ([]byte, []int) {
+	return file_api_v1_deposit_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DepositKeySet) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *DepositKeySet) GetKeyCount() uint32 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *DepositKeySet) GetKeys() []*DepositKey {
 	if x != nil {
 		return x.Keys
 	}
 	return nil
 }
 
-// DepositKey lets one requester open the head of one deposit.
+// DepositKey lets one requester open the heads of the deposits of one key set.
 type DepositKey struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Requester string                 `protobuf:"bytes,1,opt,name=requester,proto3" json:"requester,omitempty"`
@@ -269,7 +341,7 @@ type DepositKey struct {
 
 func (x *DepositKey) Reset() {
 	*x = DepositKey{}
-	mi := &file_api_v1_deposit_proto_msgTypes[2]
+	mi := &file_api_v1_deposit_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +353,7 @@ func (x *DepositKey) String() string {
 func (*DepositKey) ProtoMessage() {}
 
 func (x *DepositKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_deposit_proto_msgTypes[2]
+	mi := &file_api_v1_deposit_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +366,7 @@ func (x *DepositKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositKey.ProtoReflect.Descriptor instead.
 func (*DepositKey) Descriptor() ([]byte, []int) {
-	return file_api_v1_deposit_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_deposit_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DepositKey) GetRequester() string {
@@ -333,7 +405,7 @@ type AddDepositKeysRequest struct {
 
 func (x *AddDepositKeysRequest) Reset() {
 	*x = AddDepositKeysRequest{}
-	mi := &file_api_v1_deposit_proto_msgTypes[3]
+	mi := &file_api_v1_deposit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +417,7 @@ func (x *AddDepositKeysRequest) String() string {
 func (*AddDepositKeysRequest) ProtoMessage() {}
 
 func (x *AddDepositKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_deposit_proto_msgTypes[3]
+	mi := &file_api_v1_deposit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +430,7 @@ func (x *AddDepositKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDepositKeysRequest.ProtoReflect.Descriptor instead.
 func (*AddDepositKeysRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_deposit_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_deposit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AddDepositKeysRequest) GetCommitPoint() uint64 {
@@ -397,7 +469,7 @@ type AddDepositKeysResponse struct {
 
 func (x *AddDepositKeysResponse) Reset() {
 	*x = AddDepositKeysResponse{}
-	mi := &file_api_v1_deposit_proto_msgTypes[4]
+	mi := &file_api_v1_deposit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +481,7 @@ func (x *AddDepositKeysResponse) String() string {
 func (*AddDepositKeysResponse) ProtoMessage() {}
 
 func (x *AddDepositKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_deposit_proto_msgTypes[4]
+	mi := &file_api_v1_deposit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +494,7 @@ func (x *AddDepositKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDepositKeysResponse.ProtoReflect.Descriptor instead.
 func (*AddDepositKeysResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_deposit_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_deposit_proto_rawDescGZIP(), []int{5}
 }
 
 type ListDepositsRequest struct {
@@ -433,7 +505,7 @@ type ListDepositsRequest struct {
 
 func (x *ListDepositsRequest) Reset() {
 	*x = ListDepositsRequest{}
-	mi := &file_api_v1_deposit_proto_msgTypes[5]
+	mi := &file_api_v1_deposit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +517,7 @@ func (x *ListDepositsRequest) String() string {
 func (*ListDepositsRequest) ProtoMessage() {}
 
 func (x *ListDepositsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_deposit_proto_msgTypes[5]
+	mi := &file_api_v1_deposit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,24 +530,25 @@ func (x *ListDepositsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDepositsRequest.ProtoReflect.Descriptor instead.
 func (*ListDepositsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_deposit_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_deposit_proto_rawDescGZIP(), []int{6}
 }
 
 type ListDepositsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's deposits that a mix can still start to use, oldest first.
 	Deposits []*Deposit `protobuf:"bytes,1,rep,name=deposits,proto3" json:"deposits,omitempty"`
-	// By studio, the published head_key of each one with which the caller shares a style.
+	// By studio, the published head_key of each permitted requester that a standing deposit lacks a key for.
 	HeadKeys map[string][]byte `protobuf:"bytes,2,rep,name=head_keys,json=headKeys,proto3" json:"head_keys,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The distinct image sizes of those studios' published styles, ascending. A mix has the smallest of its members' by default.
-	ImageSizes    []uint32 `protobuf:"varint,3,rep,packed,name=image_sizes,json=imageSizes,proto3" json:"image_sizes,omitempty"`
+	// The distinct image sizes of the permitted requesters' styles, ascending. A mix has the smallest of its members' by default.
+	ImageSizes    []uint32         `protobuf:"varint,3,rep,packed,name=image_sizes,json=imageSizes,proto3" json:"image_sizes,omitempty"`
+	KeySets       []*DepositKeySet `protobuf:"bytes,4,rep,name=key_sets,json=keySets,proto3" json:"key_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDepositsResponse) Reset() {
 	*x = ListDepositsResponse{}
-	mi := &file_api_v1_deposit_proto_msgTypes[6]
+	mi := &file_api_v1_deposit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +560,7 @@ func (x *ListDepositsResponse) String() string {
 func (*ListDepositsResponse) ProtoMessage() {}
 
 func (x *ListDepositsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_deposit_proto_msgTypes[6]
+	mi := &file_api_v1_deposit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +573,7 @@ func (x *ListDepositsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDepositsResponse.ProtoReflect.Descriptor instead.
 func (*ListDepositsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_deposit_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_deposit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListDepositsResponse) GetDeposits() []*Deposit {
@@ -524,6 +597,13 @@ func (x *ListDepositsResponse) GetImageSizes() []uint32 {
 	return nil
 }
 
+func (x *ListDepositsResponse) GetKeySets() []*DepositKeySet {
+	if x != nil {
+		return x.KeySets
+	}
+	return nil
+}
+
 type GetDepositRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Mix         uint64                 `protobuf:"varint,1,opt,name=mix,proto3" json:"mix,omitempty"`
@@ -538,7 +618,7 @@ type GetDepositRequest struct {
 
 func (x *GetDepositRequest) Reset() {
 	*x = GetDepositRequest{}
-	mi := &file_api_v1_deposit_proto_msgTypes[7]
+	mi := &file_api_v1_deposit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +630,7 @@ func (x *GetDepositRequest) String() string {
 func (*GetDepositRequest) ProtoMessage() {}
 
 func (x *GetDepositRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_deposit_proto_msgTypes[7]
+	mi := &file_api_v1_deposit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +643,7 @@ func (x *GetDepositRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepositRequest.ProtoReflect.Descriptor instead.
 func (*GetDepositRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_deposit_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_deposit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetDepositRequest) GetMix() uint64 {
@@ -609,7 +689,7 @@ type GetDepositResponse struct {
 
 func (x *GetDepositResponse) Reset() {
 	*x = GetDepositResponse{}
-	mi := &file_api_v1_deposit_proto_msgTypes[8]
+	mi := &file_api_v1_deposit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +701,7 @@ func (x *GetDepositResponse) String() string {
 func (*GetDepositResponse) ProtoMessage() {}
 
 func (x *GetDepositResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_deposit_proto_msgTypes[8]
+	mi := &file_api_v1_deposit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +714,7 @@ func (x *GetDepositResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepositResponse.ProtoReflect.Descriptor instead.
 func (*GetDepositResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_deposit_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_deposit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetDepositResponse) GetDeposit() *Deposit {
@@ -682,7 +762,7 @@ type CheckOriginsRequest struct {
 
 func (x *CheckOriginsRequest) Reset() {
 	*x = CheckOriginsRequest{}
-	mi := &file_api_v1_deposit_proto_msgTypes[9]
+	mi := &file_api_v1_deposit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +774,7 @@ func (x *CheckOriginsRequest) String() string {
 func (*CheckOriginsRequest) ProtoMessage() {}
 
 func (x *CheckOriginsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_deposit_proto_msgTypes[9]
+	mi := &file_api_v1_deposit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +787,7 @@ func (x *CheckOriginsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckOriginsRequest.ProtoReflect.Descriptor instead.
 func (*CheckOriginsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_deposit_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_deposit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckOriginsRequest) GetMixes() []uint64 {
@@ -727,7 +807,7 @@ type CheckOriginsResponse struct {
 
 func (x *CheckOriginsResponse) Reset() {
 	*x = CheckOriginsResponse{}
-	mi := &file_api_v1_deposit_proto_msgTypes[10]
+	mi := &file_api_v1_deposit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +819,7 @@ func (x *CheckOriginsResponse) String() string {
 func (*CheckOriginsResponse) ProtoMessage() {}
 
 func (x *CheckOriginsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_deposit_proto_msgTypes[10]
+	mi := &file_api_v1_deposit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +832,7 @@ func (x *CheckOriginsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckOriginsResponse.ProtoReflect.Descriptor instead.
 func (*CheckOriginsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_deposit_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_deposit_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckOriginsResponse) GetEndedMixes() []uint64 {
@@ -766,14 +846,16 @@ var File_api_v1_deposit_proto protoreflect.FileDescriptor
 
 const file_api_v1_deposit_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/deposit.proto\x12\fsketchmix.v1\"\x93\x01\n" +
+	"\x14api/v1/deposit.proto\x12\fsketchmix.v1\"\xb5\x01\n" +
 	"\rDepositHeader\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x1f\n" +
 	"\vdelta_bytes\x18\x03 \x01(\rR\n" +
 	"deltaBytes\x12\x10\n" +
 	"\x03mix\x18\x04 \x01(\x04R\x03mix\x12#\n" +
-	"\rparent_styles\x18\x05 \x03(\tR\fparentStyles\"\x8c\x02\n" +
+	"\rparent_styles\x18\x05 \x03(\tR\fparentStyles\x12 \n" +
+	"\fgroup_key_id\x18\x06 \x01(\x06R\n" +
+	"groupKeyId\"\x95\x02\n" +
 	"\aDeposit\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.sketchmix.v1.DepositHeaderR\x06header\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
@@ -781,8 +863,12 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"size_bytes\x18\x03 \x01(\rR\tsizeBytes\x12%\n" +
 	"\x0estyle_revision\x18\x04 \x01(\x04R\rstyleRevision\x12'\n" +
 	"\x0fancestry_digest\x18\x05 \x01(\aR\x0eancestryDigest\x12\x17\n" +
-	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12,\n" +
-	"\x04keys\x18\a \x03(\v2\x18.sketchmix.v1.DepositKeyR\x04keys\"k\n" +
+	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12/\n" +
+	"\x14is_group_key_retired\x18\b \x01(\bR\x11isGroupKeyRetiredJ\x04\b\a\x10\b\"j\n" +
+	"\rDepositKeySet\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
+	"\tkey_count\x18\x02 \x01(\rR\bkeyCount\x12,\n" +
+	"\x04keys\x18\x03 \x03(\v2\x18.sketchmix.v1.DepositKeyR\x04keys\"k\n" +
 	"\n" +
 	"DepositKey\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\tR\trequester\x12\x1e\n" +
@@ -795,12 +881,13 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x03(\v2\x18.sketchmix.v1.DepositKeyR\x04keys\x12\x17\n" +
 	"\ais_last\x18\x04 \x01(\bR\x06isLast\"\x18\n" +
 	"\x16AddDepositKeysResponse\"\x15\n" +
-	"\x13ListDepositsRequest\"\xf6\x01\n" +
+	"\x13ListDepositsRequest\"\xae\x02\n" +
 	"\x14ListDepositsResponse\x121\n" +
 	"\bdeposits\x18\x01 \x03(\v2\x15.sketchmix.v1.DepositR\bdeposits\x12M\n" +
 	"\thead_keys\x18\x02 \x03(\v20.sketchmix.v1.ListDepositsResponse.HeadKeysEntryR\bheadKeys\x12\x1f\n" +
 	"\vimage_sizes\x18\x03 \x03(\rR\n" +
-	"imageSizes\x1a;\n" +
+	"imageSizes\x126\n" +
+	"\bkey_sets\x18\x04 \x03(\v2\x1b.sketchmix.v1.DepositKeySetR\akeySets\x1a;\n" +
 	"\rHeadKeysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x88\x01\n" +
@@ -843,34 +930,36 @@ func file_api_v1_deposit_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_deposit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_deposit_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_v1_deposit_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_v1_deposit_proto_goTypes = []any{
 	(DepositNeed)(0),               // 0: sketchmix.v1.DepositNeed
 	(*DepositHeader)(nil),          // 1: sketchmix.v1.DepositHeader
 	(*Deposit)(nil),                // 2: sketchmix.v1.Deposit
-	(*DepositKey)(nil),             // 3: sketchmix.v1.DepositKey
-	(*AddDepositKeysRequest)(nil),  // 4: sketchmix.v1.AddDepositKeysRequest
-	(*AddDepositKeysResponse)(nil), // 5: sketchmix.v1.AddDepositKeysResponse
-	(*ListDepositsRequest)(nil),    // 6: sketchmix.v1.ListDepositsRequest
-	(*ListDepositsResponse)(nil),   // 7: sketchmix.v1.ListDepositsResponse
-	(*GetDepositRequest)(nil),      // 8: sketchmix.v1.GetDepositRequest
-	(*GetDepositResponse)(nil),     // 9: sketchmix.v1.GetDepositResponse
-	(*CheckOriginsRequest)(nil),    // 10: sketchmix.v1.CheckOriginsRequest
-	(*CheckOriginsResponse)(nil),   // 11: sketchmix.v1.CheckOriginsResponse
-	nil,                            // 12: sketchmix.v1.ListDepositsResponse.HeadKeysEntry
+	(*DepositKeySet)(nil),          // 3: sketchmix.v1.DepositKeySet
+	(*DepositKey)(nil),             // 4: sketchmix.v1.DepositKey
+	(*AddDepositKeysRequest)(nil),  // 5: sketchmix.v1.AddDepositKeysRequest
+	(*AddDepositKeysResponse)(nil), // 6: sketchmix.v1.AddDepositKeysResponse
+	(*ListDepositsRequest)(nil),    // 7: sketchmix.v1.ListDepositsRequest
+	(*ListDepositsResponse)(nil),   // 8: sketchmix.v1.ListDepositsResponse
+	(*GetDepositRequest)(nil),      // 9: sketchmix.v1.GetDepositRequest
+	(*GetDepositResponse)(nil),     // 10: sketchmix.v1.GetDepositResponse
+	(*CheckOriginsRequest)(nil),    // 11: sketchmix.v1.CheckOriginsRequest
+	(*CheckOriginsResponse)(nil),   // 12: sketchmix.v1.CheckOriginsResponse
+	nil,                            // 13: sketchmix.v1.ListDepositsResponse.HeadKeysEntry
 }
 var file_api_v1_deposit_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.Deposit.header:type_name -> sketchmix.v1.DepositHeader
-	3,  // 1: sketchmix.v1.Deposit.keys:type_name -> sketchmix.v1.DepositKey
-	3,  // 2: sketchmix.v1.AddDepositKeysRequest.keys:type_name -> sketchmix.v1.DepositKey
+	4,  // 1: sketchmix.v1.DepositKeySet.keys:type_name -> sketchmix.v1.DepositKey
+	4,  // 2: sketchmix.v1.AddDepositKeysRequest.keys:type_name -> sketchmix.v1.DepositKey
 	2,  // 3: sketchmix.v1.ListDepositsResponse.deposits:type_name -> sketchmix.v1.Deposit
-	12, // 4: sketchmix.v1.ListDepositsResponse.head_keys:type_name -> sketchmix.v1.ListDepositsResponse.HeadKeysEntry
-	2,  // 5: sketchmix.v1.GetDepositResponse.deposit:type_name -> sketchmix.v1.Deposit
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 4: sketchmix.v1.ListDepositsResponse.head_keys:type_name -> sketchmix.v1.ListDepositsResponse.HeadKeysEntry
+	3,  // 5: sketchmix.v1.ListDepositsResponse.key_sets:type_name -> sketchmix.v1.DepositKeySet
+	2,  // 6: sketchmix.v1.GetDepositResponse.deposit:type_name -> sketchmix.v1.Deposit
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_deposit_proto_init() }
@@ -884,7 +973,7 @@ func file_api_v1_deposit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_deposit_proto_rawDesc), len(file_api_v1_deposit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

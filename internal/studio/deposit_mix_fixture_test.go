@@ -104,7 +104,7 @@ func (s learningStudio) waitForStandingDeposit(requester string) {
 	coordinatortest.WaitUntil(s.t, s.agent.studio+" has a deposit for "+requester, func() bool {
 		listed, err := s.agent.client.ListDeposits(s.ctx)
 		return err == nil && len(listed.GetDeposits()) > 0 && (requester == s.agent.studio ||
-			slices.ContainsFunc(listed.GetDeposits()[0].GetKeys(), func(key *apiv1.DepositKey) bool { return key.GetRequester() == requester }))
+			len(s.agent.decisions.GetPolicy().GetPinnedKey(requester)) > 0 && listed.GetHeadKeys()[requester] == nil)
 	})
 }
 

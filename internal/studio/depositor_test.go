@@ -396,6 +396,8 @@ func TestAgentIsReadyOnlyOnceItsDepositFollowsADecision(t *testing.T) {
 func TestRequesterThatJoinsAgainGetsTheLatestDeposit(t *testing.T) {
 	s := newDepositScenario(t)
 	requester := s.addRequester("b")
+	s.owner.stopAgent = func() {}
+	s.restrictStoppedHome(&apiv1.Sharing{Studios: []string{"b"}}) // A group key would open the superseded deposit too.
 	startAgents(s.owner)
 	mix := requester.createMix("")
 	firstRevision := requester.requireHead(mix).GetDeposit().GetStyleRevision()

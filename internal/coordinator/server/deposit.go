@@ -22,11 +22,8 @@ func (s *service) AddDepositKeys(
 func (s *service) ListDeposits(
 	ctx context.Context, _ *connect.Request[apiv1.ListDepositsRequest],
 ) (*connect.Response[apiv1.ListDepositsResponse], error) {
-	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListDepositsResponse) (err error) {
-		if response.Deposits, err = machine.ListDeposits(store, caller); err == nil {
-			err = machine.DescribeRequesters(store, caller, response)
-		}
-		return err
+	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListDepositsResponse) error {
+		return machine.ListDeposits(store, caller, response)
 	})
 }
 

@@ -40,7 +40,7 @@ func TestDepositsSurviveTheLeaderAndAreVerified(t *testing.T) {
 			}))
 			listed, err := studio.ListDeposits(ctx)
 			require.NoError(t, err)
-			require.Equal(t, studios[0].id, listed.GetDeposits()[0].GetKeys()[0].GetRequester())
+			require.EqualValues(t, 1, listed.GetKeySets()[0].GetKeyCount())
 			request.Cohort = append(request.Cohort, &apiv1.Share{Studio: studio.id, WeightPpm: 1})
 		}
 		studios[1].Close()

@@ -72,7 +72,7 @@ func copyHeader(header *apiv1.DeltaHeader) *apiv1.DeltaHeader {
 	if deposit := header.GetDeposit(); header.IsDeposit() {
 		copied.Deposit = &apiv1.DepositHeader{
 			Model: strings.Clone(deposit.GetModel()), Style: strings.Clone(deposit.GetStyle()),
-			DeltaBytes: deposit.GetDeltaBytes(), Mix: deposit.GetMix(),
+			DeltaBytes: deposit.GetDeltaBytes(), Mix: deposit.GetMix(), GroupKeyId: deposit.GetGroupKeyId(),
 		}
 		for _, style := range deposit.GetParentStyles() {
 			copied.Deposit.ParentStyles = append(copied.Deposit.ParentStyles, strings.Clone(style))

@@ -5,8 +5,6 @@ package state
 import (
 	"bytes"
 	"cmp"
-	"fmt"
-	"maps"
 	"math"
 	"slices"
 
@@ -23,7 +21,6 @@ const (
 	depositSilenceMs = 30 * dayMs
 	// maxDepositCount bounds a studio's deposits. Beyond it, the oldest superseded one is deleted early.
 	maxDepositCount     = 512
-	maxWrappedKeyBytes  = 2048
 	maxParentStyleCount = 64
 )
 
@@ -77,20 +74,25 @@ func (t *transaction) writeDeposits(owner *studio, deposits []*depositRecord) {
 	t.markStudioDirty(owner)
 }
 
-// deleteDeposits also deletes their keys. The next tick updates the mixes that wait.
+// deleteDeposits also deletes the keys that no other deposit has. The next tick updates the mixes that wait.
 func (t *transaction) deleteDeposits(owner *studio, isSelected func(*depositRecord) bool) {
 	deposits := t.listDeposits(owner)
-	var kept []*depositRecord
+	var kept, deleted []*depositRecord
 	for _, stored := range deposits {
-		if !isSelected(stored) {
+		if isSelected(stored) {
+			deleted = append(deleted, stored)
+		} else {
 			kept = append(kept, stored)
-			continue
 		}
+	}
+	for index, stored := range deleted {
 		t.batch.Delete(owner.getDepositKey(stored.Deposit.Digest, depositDeltaPart))
 		t.batch.Delete(owner.getDepositKey(stored.Deposit.Digest, depositHeadPart))
-		t.deletePrefix(owner.getDepositKey(stored.Deposit.Digest, depositKeyPart))
+		if keySetID := stored.Deposit.GetKeySetID(); !hasKeySet(kept, keySetID) && !hasKeySet(deleted[:index], keySetID) {
+			t.deletePrefix(owner.getKeySetPrefix(stored.Deposit))
+		}
 	}
-	if len(kept) < len(deposits) {
+	if len(deleted) > 0 {
 		t.writeDeposits(owner, kept)
 		resetTimers(owner.liveMixes)
 	}
@@ -104,24 +106,6 @@ func (t *transaction) deletePrefix(prefix key) {
 
 func (t *transaction) deleteAllDeposits(owner *studio) {
 	t.deleteDeposits(owner, func(*depositRecord) bool { return true })
-}
-
-// endDepositAccess follows the end of a studio's key. It deletes the studio's deposits, the keys that are wrapped for it, and its
-// published head_key, for which partners would otherwise wrap them again after its next join.
-func (t *transaction) endDepositAccess(ended *studio) {
-	t.deleteAllDeposits(ended)
-	if !ended.isEnrolled() { // Only an enrolled studio has keys.
-		return
-	}
-	for _, owner := range t.studios {
-		for _, stored := range t.listDeposits(owner) {
-			t.batch.Delete(owner.getDepositKey(stored.Deposit.Digest, depositKeyPart).addName(ended.Studio.Id))
-		}
-	}
-	if t.HasLevel4() {
-		t.deleteHeadKey(ended)
-		resetTimers(ended.liveMixes)
-	}
 }
 
 // deleteRestrictedDeposits ends the deposits of each style whose consent is narrower in any respect than in previous, and
@@ -193,6 +177,9 @@ func (t *transaction) checkDeposit(owner *studio, upload *apiv1.DeltaHeader, siz
 	}
 	sharing, mix := owner.Studio.Sharing.FindStyle(header.Style), owner.liveMixes[header.Mix]
 	isUnshared := func(style string) bool { return !owner.Studio.Sharing.FindStyle(style).IsShared() }
+	hasRetiredKey := func(stored *depositRecord) bool {
+		return stored.Deposit.IsGroupKeyRetired && stored.Deposit.Header.GroupKeyId == header.GroupKeyId
+	}
 	switch err := t.checkReportedToken(owner, upload.CommitPoint); {
 	case sizeBytes >= apiv1.MaxBudgetBytes:
 		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET,
@@ -213,6 +200,10 @@ func (t *transaction) checkDeposit(owner *studio, upload *apiv1.DeltaHeader, siz
 	case header.Mix == 0 && (sharing.GetRequiresApproval() || !sharing.GetIsSharedWithAll() && len(sharing.GetStudios()) == 0):
 		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
 			"style %.80q is private or requires approval, so it can have no standing deposit", header.Style)
+	case header.GroupKeyId != 0 && (header.Mix != 0 || !sharing.GetIsSharedWithAll()):
+		return false, apiv1.NewInvalidRequest("group_key_id must be 0 unless the deposit is standing and style %.80q is shared with all", header.Style)
+	case slices.ContainsFunc(deposits, hasRetiredKey):
+		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_DEPOSIT_ENDED, "group key %x is retired", header.GroupKeyId)
 	case header.Mix != 0 && (mix == nil || !mix.acceptsDeposit(slices.Index(mix.studios, owner), header)):
 		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
 			"mix %d awaits no deposit of style %.80q and model %q of studio %q", header.Mix, header.Style, header.Model, owner.Studio.Id)
@@ -225,8 +216,12 @@ func (t *transaction) storeDeposit(owner *studio, upload *statepb.Upload, norm u
 		return err
 	}
 	header, payload, deposits := upload.Header.Deposit, bytes.Clone(upload.Payload), t.listDeposits(owner)
-	if t.readSweepCursor() != nil { // An ended deposit with the same digest may still have its keys.
-		t.deletePrefix(owner.getDepositKey(upload.Digest, depositKeyPart))
+	deposit := &apiv1.Deposit{
+		Header: header, Digest: upload.Digest, SizeBytes: uint32(len(payload)), UnixMs: t.globals.LastTick.GetUnixMs(),
+		StyleRevision: upload.Header.StyleRevision, AncestryDigest: upload.Header.AncestryDigest,
+	}
+	if t.readSweepCursor() != nil && !hasKeySet(deposits, deposit.GetKeySetID()) { // An ended deposit may have left keys under that ID.
+		t.deletePrefix(owner.getKeySetPrefix(deposit))
 	}
 	t.batch.Set(owner.getDepositKey(upload.Digest, depositDeltaPart), payload[:header.DeltaBytes])
 	t.batch.Set(owner.getDepositKey(upload.Digest, depositHeadPart), payload[header.DeltaBytes:])
@@ -238,10 +233,7 @@ func (t *transaction) storeDeposit(owner *studio, upload *statepb.Upload, norm u
 	if len(deposits) >= maxDepositCount {
 		evicted = deposits[slices.IndexFunc(deposits, (*depositRecord).GetIsSuperseded)].Deposit.Digest
 	}
-	t.writeDeposits(owner, append(deposits, &depositRecord{Norm: norm, Deposit: &apiv1.Deposit{
-		Header: header, Digest: upload.Digest, SizeBytes: uint32(len(payload)), UnixMs: t.globals.LastTick.GetUnixMs(),
-		StyleRevision: upload.Header.StyleRevision, AncestryDigest: upload.Header.AncestryDigest,
-	}}))
+	t.writeDeposits(owner, append(deposits, &depositRecord{Norm: norm, Deposit: deposit}))
 	t.deleteDeposits(owner, func(stored *depositRecord) bool {
 		return t.isDepositExpired(stored) || bytes.Equal(stored.Deposit.Digest, evicted)
 	})
@@ -262,103 +254,4 @@ func listUsableDeposits(deposits []*depositRecord, header *apiv1.DepositHeader) 
 func newEndedDepositRefusal(owner *studio) error {
 	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_DEPOSIT_ENDED, "the deposit of studio %q was withdrawn or has expired",
 		owner.Studio.Id)
-}
-
-func (t *transaction) addDepositKeys(owner *studio, request *apiv1.AddDepositKeysRequest) error {
-	if err := t.checkReportedToken(owner, request.CommitPoint); err != nil {
-		return err
-	}
-	deposits := t.listDeposits(owner)
-	stored := findDeposit(deposits, request.Digest)
-	if stored == nil {
-		return newEndedDepositRefusal(owner)
-	}
-	header := stored.Deposit.Header
-	for _, added := range request.Keys {
-		if !owner.Studio.Sharing.FindStyle(header.Style).IsSharedWith(added.Requester) {
-			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED, "style %q is not shared with %.80q", header.Style, added.Requester)
-		}
-		if length := len(added.WrappedKey); length == 0 || length > maxWrappedKeyBytes {
-			return apiv1.NewInvalidRequest("a wrapped_key has %d bytes and must have 1 to %d", length, maxWrappedKeyBytes)
-		}
-	}
-	for _, added := range request.Keys {
-		if t.studios[added.Requester].isEnrolled() {
-			t.writeRecord(owner.getDepositKey(request.Digest, depositKeyPart).addName(added.Requester), added)
-		}
-	}
-	if request.IsLast {
-		for _, earlier := range listUsableDeposits(deposits[:slices.Index(deposits, stored)], header) {
-			earlier.IsSuperseded = true
-		}
-		t.writeDeposits(owner, deposits)
-		t.deleteDeposits(owner, t.isDepositExpired)
-	}
-	t.advanceDepositMixes(owner)
-	return nil
-}
-
-// ListDeposits returns the value of ListDepositsResponse.deposits.
-func (m *Machine) ListDeposits(store kv.Reader, studioID string) (listed []*apiv1.Deposit, err error) {
-	owner, err := m.findEnrolledStudio(studioID)
-	if err != nil {
-		return nil, err
-	}
-	deposits, err := owner.readDeposits(store)
-	for _, stored := range slices.DeleteFunc(deposits, (*depositRecord).GetIsSuperseded) {
-		keys, err := readRecords[apiv1.DepositKey](store, owner.getDepositKey(stored.Deposit.Digest, depositKeyPart))
-		if err != nil {
-			return nil, err
-		}
-		for _, listedKey := range keys {
-			listedKey.WrappedKey = nil
-		}
-		stored.Deposit.Keys, listed = keys, append(listed, stored.Deposit)
-	}
-	return listed, err
-}
-
-// SummarizeRequester returns a text that changes with what DescribeRequesters says of a studio, and with each join, which deletes the
-// keys that were wrapped for it.
-func (m *Machine) SummarizeRequester(store kv.Reader, studioID string) (string, error) {
-	profile, err := readRecord[apiv1.StudioProfile](store, newKey(profilePrefix).addName(studioID))
-	summary := fmt.Appendf(nil, "%x %x", m.GetStudio(studioID).GetKeyFingerprint(), profile.GetHeadKey())
-	for _, style := range profile.GetStyles() {
-		summary = fmt.Append(summary, " ", style.ImageSize)
-	}
-	return string(summary), err
-}
-
-// DescribeRequesters sets the head_keys and the image_sizes of response.
-func (m *Machine) DescribeRequesters(store kv.Reader, studioID string, response *apiv1.ListDepositsResponse) error {
-	owner, err := m.findEnrolledStudio(studioID)
-	if err != nil {
-		return err
-	}
-	var requesters []string
-	isSharedWithAll := false
-	for _, named := range append([]*apiv1.StyleSharing{{Sharing: owner.Studio.Sharing}}, owner.Studio.Sharing.GetStyles()...) {
-		isSharedWithAll, requesters = isSharedWithAll || named.Sharing.GetIsSharedWithAll(), append(requesters, named.Sharing.GetStudios()...)
-	}
-	if isSharedWithAll {
-		requesters = slices.Collect(maps.Keys(m.studios))
-	}
-	response.HeadKeys = map[string][]byte{}
-	for _, requester := range requesters {
-		if requester == studioID || !m.studios[requester].isEnrolled() || response.HeadKeys[requester] != nil {
-			continue
-		}
-		profile, err := readRecord[apiv1.StudioProfile](store, newKey(profilePrefix).addName(requester))
-		if err != nil {
-			return err
-		} else if len(profile.GetHeadKey()) > 0 {
-			response.HeadKeys[requester] = profile.HeadKey
-		}
-		for _, style := range profile.GetStyles() {
-			response.ImageSizes = append(response.ImageSizes, style.ImageSize)
-		}
-	}
-	slices.Sort(response.ImageSizes)
-	response.ImageSizes = slices.Compact(response.ImageSizes)
-	return nil
 }

@@ -19,7 +19,7 @@ func (s *studio) markDepositedStyles(store kv.Reader, styles []*apiv1.StyleProfi
 		if index < 0 || stored.IsSuperseded || header.Mix != 0 {
 			continue
 		}
-		wrapped, err := readRecord[apiv1.DepositKey](store, s.getDepositKey(stored.Deposit.Digest, depositKeyPart).addName(viewer))
+		wrapped, err := s.readWrappedKey(store, stored.Deposit, viewer)
 		if err != nil {
 			return err
 		}

@@ -71,11 +71,12 @@ func (m *Machine) readOrigin(store kv.Reader, requester string, number uint64) (
 		if err != nil {
 			return nil, nil, err
 		}
-		wrapped, err := origin.readDepositKey(store, index, digest)
+		stored := findDeposit(deposits, digest)
+		wrapped, err := origin.readDepositKey(store, index, stored.GetDeposit())
 		if err != nil {
 			return nil, nil, err
 		}
-		shaper, stored := origin.describeReuseMember(index), findDeposit(deposits, digest)
+		shaper := origin.describeReuseMember(index)
 		shaper.isDepositStored, shaper.isStanding = stored != nil && wrapped != nil, stored.GetDeposit().GetHeader().GetMix() == 0
 		if len(origin.Status.Members[index].ReplacedDeposits) > 0 { // The version holds the ended one.
 			shaper.isDepositStored = false

@@ -68,7 +68,7 @@ func (t *transaction) selectDeposit(mix *mixEntry, index int) (*depositRecord, a
 		case deposit.Header.Mix == 0 && requiredRevision != 0 && deposit.StyleRevision != requiredRevision:
 			need = max(need, apiv1.DepositNeed_DEPOSIT_NEED_REVISION)
 		default:
-			wrapped, err := mix.readDepositKey(t.batch, index, deposit.Digest)
+			wrapped, err := mix.readDepositKey(t.batch, index, deposit)
 			if t.recordError(err); index == 0 || wrapped != nil {
 				return stored, apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED
 			}
@@ -79,9 +79,8 @@ func (t *transaction) selectDeposit(mix *mixEntry, index int) (*depositRecord, a
 }
 
 // readDepositKey returns nil unless the member has wrapped the key of its deposit for the mix's head_key.
-func (mix *mixEntry) readDepositKey(store kv.Reader, index int, digest []byte) (*apiv1.DepositKey, error) {
-	wrapped, err := readRecord[apiv1.DepositKey](store,
-		mix.studios[index].getDepositKey(digest, depositKeyPart).addName(mix.Spec.GetRequester()))
+func (mix *mixEntry) readDepositKey(store kv.Reader, index int, deposit *apiv1.Deposit) (*apiv1.DepositKey, error) {
+	wrapped, err := mix.studios[index].readWrappedKey(store, deposit, mix.Spec.GetRequester())
 	if wrapped.GetHeadKeyId() != apiv1.ComputeHeadKeyID(mix.Spec.Request.HeadKey) {
 		return nil, err
 	}
@@ -159,11 +158,11 @@ func (m *Machine) findDeliverableDeposit(
 	}
 	owner, digest := mix.studios[index], mix.MemberRecords[index].DepositDigest
 	deposits, err := owner.readDeposits(store)
-	wrapped, keyErr := mix.readDepositKey(store, index, digest)
+	stored := findDeposit(deposits, digest)
+	wrapped, keyErr := mix.readDepositKey(store, index, stored.GetDeposit())
 	if err = cmp.Or(err, keyErr); err != nil {
 		return nil, nil, err
 	}
-	stored := findDeposit(deposits, digest)
 	switch lacksKey := index > 0 && wrapped == nil; {
 	case mix.canReplaceDeposit(index) && (stored == nil || lacksKey):
 		return mix, nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,

@@ -45,7 +45,7 @@ func (t *transaction) sweepEndedDeposits() {
 			deposits = t.listDeposits(owner)
 			depositsByStudio[string(studioID)] = deposits
 		}
-		if findDeposit(deposits, rest[:min(len(rest), sha256.Size)]) == nil {
+		if id := rest[:min(len(rest), sha256.Size)]; findDeposit(deposits, id) == nil && !hasKeySet(deposits, id) {
 			t.batch.Delete(scanned)
 		}
 	}

@@ -303,17 +303,3 @@ func TestMixOfDepositsRefusesAStyleWithoutPairs(t *testing.T) {
 		require.Equal(t, isRefused, f.applyCommand(f.newDepositMix("a", "b")).Refusal != nil, styleState)
 	}
 }
-
-func TestJoinEndsThePublishedHeadKey(t *testing.T) {
-	f := newDepositFixture(t)
-	listKeys := func() map[string][]byte {
-		response := new(apiv1.ListDepositsResponse)
-		require.NoError(t, f.machine.DescribeRequesters(f.store, "b", response))
-		return response.HeadKeys
-	}
-	f.requireApplied(&statepb.Command{Studio: "a", Operation: &statepb.Command_SetProfile{SetProfile: &apiv1.StudioProfile{HeadKey: []byte("key")}}})
-	require.Len(t, listKeys(), 1)
-	f.requireApplied(newInvite("a", "second"))
-	f.requireApplied(newEnroll("a", "second", "new key"))
-	require.Empty(t, listKeys(), "partners would wrap their keys for the replaced home again")
-}

@@ -50,7 +50,7 @@ const (
 	heldStylePrefix    = 'Y' // studio, holder, style → mix
 	depositListPrefix  = 'L' // studio → DepositList
 	depositSweepPrefix = 'G' // → the key from which the parts of ended deposits are still to be deleted
-	depositPrefix      = 'T' // studio, digest, part → delta or sealed head; or studio, digest, part, requester → DepositKey
+	depositPrefix      = 'T' // studio, digest, part → delta or sealed head; or studio, key set, part, requester → DepositKey
 )
 
 // marker is the value of an index key.

@@ -2,7 +2,8 @@
 //
 // It is level-triggered: buildPlan, a pure function, compares the coordinator's list with the policy, the bases and the needs of the
 // live mixes. A crash, a restore and an expiry therefore take the normal path. No payload is stored: a deposit that the coordinator
-// lacks is sealed again under a new key, so a key that was wrapped before a withdrawal opens nothing later.
+// lacks is sealed again. Only styles that are shared with all have a common access key, the group key, and only until a requester's key ends.
+// So a studio that has lost its permission has no key of a later deposit.
 package deposits
 
 import (
@@ -59,12 +60,16 @@ type inputs struct {
 	bases map[slot]baseState
 	// expectedSlots holds the standing slots of the smaller models that mixes with the permitted studios have by default.
 	expectedSlots []slot
-	// listed holds the coordinator's deposits, oldest first, and headKeys the published keys by studio.
+	// listed holds the coordinator's deposits, oldest first, and keySets their keys by ID. headKeys holds the published keys
+	// that a deposit lacks, by studio.
 	listed   []*apiv1.Deposit
+	keySets  map[string]*apiv1.DepositKeySet
 	headKeys map[string][]byte
 	records  map[slot]record
 	// needs holds the mixes that lack a deposit or a key of the studio.
 	needs []*apiv1.MixSpec
+	// keyValidity caches sealing.IsValidHeadKey, which costs as much as wrapping a key.
+	keyValidity map[string]bool
 	// isDeferred marks the slots whose last attempt has failed.
 	isDeferred map[slot]bool
 }
@@ -76,6 +81,9 @@ type task struct {
 	deposit *apiv1.Deposit
 	// headKeys holds the pinned key of each of content.Recipients.
 	headKeys map[string][]byte
+	// usesGroupKey is set for an upload that every studio may open. groupKey is nil if it needs a new one.
+	usesGroupKey bool
+	groupKey     []byte
 	// isAwaited is set if a mix waits for the task.
 	isAwaited bool
 }
@@ -203,9 +211,24 @@ func (p *plan) addSlot(in inputs, target slot, needs []*apiv1.MixSpec) {
 		return
 	}
 	next.deposit, next.content.Sources = nil, base.sources
+	if target.Mix == 0 && in.policy.Sharing.FindStyle(target.Style).GetIsSharedWithAll() {
+		next.usesGroupKey, next.groupKey = true, in.findGroupKey()
+	}
 	if in.allowsUpload(next.content) && (target.Mix == 0 || !awaitsUpdate) {
 		p.tasks = append(p.tasks, next)
 	}
+}
+
+// findGroupKey returns the group key of a listed deposit that this home has sealed, or nil. It must have no holder whose key the
+// coordinator has ended or the owner has replaced.
+func (in inputs) findGroupKey() []byte {
+	for _, deposit := range in.listed {
+		if stored := in.records[getSlot(deposit)]; deposit.GetHeader().GetGroupKeyId() != 0 && in.findSources(deposit) != nil &&
+			!deposit.GetIsGroupKeyRetired() && stored.ReplacedPinCount == in.policy.ReplacedPinCount {
+			return stored.Key
+		}
+	}
+	return nil
 }
 
 func isEqualSource(first, second *apiv1.PairSource) bool { return proto.Equal(first, second) }
@@ -216,13 +239,20 @@ func (in inputs) allowsUpload(content policy.Upload) bool {
 	return isValid && err == nil
 }
 
+func (in inputs) isValidHeadKey(key []byte) bool {
+	if _, isKnown := in.keyValidity[string(key)]; !isKnown {
+		in.keyValidity[string(key)] = sealing.IsValidHeadKey(key)
+	}
+	return in.keyValidity[string(key)]
+}
+
 // addKeyTask reports whether next.deposit, if this home has sealed it, lacks a key or has yet to supersede a predecessor.
 func (p *plan) addKeyTask(in inputs, next task, needs []*apiv1.MixSpec, hasPredecessor bool) (isIncomplete bool) {
 	if next.content.Sources == nil {
 		return false
 	}
-	keyIDs := make(map[string]uint64, len(next.deposit.GetKeys()))
-	for _, listed := range next.deposit.GetKeys() {
+	keyIDs := map[string]uint64{}
+	for _, listed := range in.keySets[string(next.deposit.GetKeySetID())].GetKeys() {
 		keyIDs[listed.GetRequester()] = listed.GetHeadKeyId()
 	}
 	offered := map[string][]byte{}
@@ -236,7 +266,7 @@ func (p *plan) addKeyTask(in inputs, next task, needs []*apiv1.MixSpec, hasPrede
 	next.headKeys = map[string][]byte{}
 	for requester, key := range offered {
 		if requester == in.policy.Studio || !sharing.IsSharedWith(requester) || in.policy.HasKeyChanged(requester, key) ||
-			keyIDs[requester] == apiv1.ComputeHeadKeyID(key) || !sealing.IsValidHeadKey(key) {
+			keyIDs[requester] == apiv1.ComputeHeadKeyID(key) || !in.isValidHeadKey(key) {
 			continue
 		}
 		if next.headKeys[requester] = key; len(in.policy.GetPinnedKey(requester)) == 0 {

@@ -55,8 +55,11 @@ func newPlanFixture() *planFixture {
 		records:  map[slot]record{standing: {Digest: []byte("digest"), Sources: sources}},
 		listed: []*apiv1.Deposit{{
 			Header: &apiv1.DepositHeader{Model: standing.Model}, Digest: []byte("digest"), StyleRevision: 1, SizeBytes: 1000,
-			Keys: []*apiv1.DepositKey{{Requester: "a", HeadKeyId: apiv1.ComputeHeadKeyID(newHeadKey("a"))}},
 		}},
+		keySets: map[string]*apiv1.DepositKeySet{
+			"digest": {Keys: []*apiv1.DepositKey{{Requester: "a", HeadKeyId: apiv1.ComputeHeadKeyID(newHeadKey("a"))}}},
+		},
+		keyValidity: map[string]bool{},
 	}}
 	f.setSharing(&apiv1.Sharing{Studios: []string{"a", "b"}})
 	f.decisions = append(f.decisions, &policypb.Record{Pins: []*policypb.KeyPin{{Studio: "a", Key: newHeadKey("a")}}})
@@ -78,6 +81,14 @@ func (f *planFixture) addNeed(requester string) *apiv1.MixRequest {
 func (f *planFixture) requireApproval() {
 	f.listed = nil
 	f.setSharing(&apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true})
+}
+
+// addPairsToGroupDeposit shares the style with all, and gives its deposit the group key "old".
+func (f *planFixture) addPairsToGroupDeposit() {
+	f.setSharing(&apiv1.Sharing{IsSharedWithAll: true})
+	f.headKeys, f.listed[0].Header.GroupKeyId = nil, 1
+	f.records[standing] = record{Digest: []byte("digest"), Key: []byte("old"), Sources: f.records[standing].Sources}
+	f.addPairs(true)
 }
 
 func (f *planFixture) addPairs(isTrained bool) {
@@ -108,6 +119,9 @@ func (f *planFixture) describePlan() (steps []string) {
 		steps = append(steps, "pin "+studio)
 	}
 	for _, next := range result.tasks {
+		if next.usesGroupKey {
+			steps = append(steps, fmt.Sprintf("group key %q", next.groupKey))
+		}
 		if next.deposit == nil {
 			steps = append(steps, fmt.Sprintf("upload revision %d for mix %d", next.content.Sources[0].GetRevision(), next.slot.Mix))
 		} else {
@@ -121,6 +135,34 @@ func (f *planFixture) describePlan() (steps []string) {
 		steps = append(steps, "current")
 	}
 	return steps
+}
+
+func TestGroupKeyServesOnlyTrustedHolders(t *testing.T) {
+	t.Parallel()
+	newGroupKey := []string{`group key ""`}
+	for name, test := range map[string]struct {
+		change   func(*planFixture)
+		expected []string
+	}{
+		"unchanged":   {func(*planFixture) {}, []string{`group key "old"`}},
+		"retired":     {func(f *planFixture) { f.listed[0].IsGroupKeyRetired = true }, newGroupKey},
+		"withdrawn":   {func(f *planFixture) { f.listed = nil }, newGroupKey},
+		"another key": {func(f *planFixture) { f.listed[0].Digest = []byte("of another home") }, newGroupKey},
+		"own key set": {func(f *planFixture) { f.listed[0].Header.GroupKeyId = 0 }, newGroupKey},
+		"list":        {func(f *planFixture) { f.setSharing(&apiv1.Sharing{Studios: []string{"a"}}) }, nil},
+		"replaced pin": {func(f *planFixture) {
+			pin := &policypb.KeyPin{Studio: "a", Key: newHeadKey("other"), PreviousKey: newHeadKey("a")}
+			f.decisions = append(f.decisions, &policypb.Record{Pins: []*policypb.KeyPin{pin}})
+		}, newGroupKey},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newPlanFixture()
+			f.addPairsToGroupDeposit()
+			test.change(f)
+			require.Equal(t, append(test.expected, "upload revision 2 for mix 0"), f.describePlan())
+		})
+	}
 }
 
 func TestPlan(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// listingIntervalPerStudio spaces the listings that other studios' joins cause, whose size grows with the consortium.
+	// listingIntervalPerStudio spaces the listings that other studios' joins cause, whose cost at a node grows with the consortium.
 	listingIntervalPerStudio = 10 * time.Millisecond
 	// deferralDuration follows a refusal that a new listing does not explain, and a failure to encode or to store a deposit.
 	deferralDuration = 30 * time.Second
@@ -45,7 +45,9 @@ type listing struct {
 	session, commitToken uint64
 	readTime             time.Time
 	deposits             []*apiv1.Deposit
+	keySets              map[string]*apiv1.DepositKeySet
 	headKeys             map[string][]byte
+	keyValidity          map[string]bool
 	imageSizes           []uint32
 }
 
@@ -66,7 +68,7 @@ type Publisher struct {
 	status            atomic.Pointer[[]*apiv1.StyleDeposit]
 	settled           atomic.Pointer[settlement]
 
-	// The remaining fields belong to Run. listing is nil after an error.
+	// The remaining fields belong to Run. listing is nil after an error, and after the upload of a new key set.
 	listing *listing
 	records map[slot]record
 	// retryTimes holds the end of each slot's deferral.
@@ -186,7 +188,10 @@ func (p *Publisher) runStep(ctx context.Context, current *policy.Policy, bases [
 // updateListing reads the list under each commit point. While a mix waits it does so every second, because the list may be what is wrong.
 func (p *Publisher) updateListing(ctx context.Context, current *policy.Policy, isAwaited bool) error {
 	if held := p.listing; held != nil && held.session == current.Session && held.commitToken == current.Point.GetToken() {
-		interval := time.Duration(len(held.headKeys)) * listingIntervalPerStudio
+		var interval time.Duration
+		for _, keySet := range held.keySets {
+			interval = max(interval, time.Duration(keySet.GetKeyCount())*listingIntervalPerStudio)
+		}
 		if !p.isListingOutdated.Load() {
 			if interval = max(interval, lifecycle.RetryInterval); !isAwaited {
 				return nil
@@ -207,6 +212,10 @@ func (p *Publisher) updateListing(ctx context.Context, current *policy.Policy, i
 	p.listing = &listing{
 		session: current.Session, commitToken: current.Point.GetToken(), readTime: time.Now(),
 		deposits: response.GetDeposits(), headKeys: response.GetHeadKeys(), imageSizes: response.GetImageSizes(),
+		keySets: map[string]*apiv1.DepositKeySet{}, keyValidity: map[string]bool{},
+	}
+	for _, keySet := range response.GetKeySets() {
+		p.listing.keySets[string(keySet.GetId())] = keySet
 	}
 	if isAwaited {
 		p.scheduleStep(time.Now().Add(lifecycle.RetryInterval))
@@ -220,6 +229,7 @@ func (p *Publisher) collectInputs(current *policy.Policy, bases []*styles.Base, 
 	in := inputs{
 		policy: current, isPaused: p.config.Compute.GetLimits().GetIsPaused(), styles: library, bases: map[slot]baseState{},
 		listed: p.listing.deposits, headKeys: p.listing.headKeys, records: p.records, isDeferred: map[slot]bool{},
+		keySets: p.listing.keySets, keyValidity: p.listing.keyValidity,
 		needs: slices.DeleteFunc(slices.Clone(needs), func(spec *apiv1.MixSpec) bool {
 			return !p.config.Compute.UsesDeposits(spec.GetRequest().GetModel())
 		}),
@@ -255,7 +265,7 @@ func (p *Publisher) publishStatus(next plan) {
 		if target.Mix == 0 && !slices.ContainsFunc(listed, isSameSlot) {
 			listed = append(listed, &apiv1.StyleDeposit{
 				Style: target.Style, Model: target.Model, Revision: deposit.GetStyleRevision(), IsCurrent: next.currentSlots[target],
-				KeyCount: uint32(len(deposit.GetKeys())), SizeBytes: deposit.GetSizeBytes(), UnixMs: deposit.GetUnixMs(),
+				KeyCount: p.listing.keySets[string(deposit.GetKeySetID())].GetKeyCount(), SizeBytes: deposit.GetSizeBytes(), UnixMs: deposit.GetUnixMs(),
 			})
 		}
 	}

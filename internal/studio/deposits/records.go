@@ -10,11 +10,13 @@ import (
 // record is the latest deposit that the home has sealed for a slot. It is durable before the upload.
 type record struct {
 	Slot slot `json:"slot"`
-	// Digest is that of the payload, and DeltaDigest that of its delta.
-	Digest      []byte              `json:"digest"`
-	DeltaDigest []byte              `json:"delta_digest"`
-	Key         []byte              `json:"key"`
-	Sources     []*apiv1.PairSource `json:"sources"`
+	// Digest is that of the payload.
+	Digest []byte `json:"digest"`
+	// Key is the access key.
+	Key     []byte              `json:"key"`
+	Sources []*apiv1.PairSource `json:"sources"`
+	// ReplacedPinCount is that of the policy under which it was sealed.
+	ReplacedPinCount int `json:"replaced_pin_count,omitempty"`
 }
 
 var recordTable = records.NewTable[record]("deposits")

@@ -37,12 +37,6 @@ func (p *Publisher) runTask(ctx context.Context, current *policy.Policy, next ta
 	return err
 }
 
-func (r record) getBinding(studio string) sealing.DepositBinding {
-	return sealing.DepositBinding{
-		Studio: studio, Style: r.Slot.Style, Model: r.Slot.Model, Revision: r.Sources[0].GetRevision(), DeltaDigest: r.DeltaDigest,
-	}
-}
-
 func (p *Publisher) uploadDeposit(ctx context.Context, current *policy.Policy, next task) error {
 	base := p.config.Compute.Styles.FindBase(next.slot.Model, next.slot.Style)
 	if base == nil || !slices.EqualFunc(base.Sources, next.content.Sources, isEqualSource) {
@@ -59,6 +53,9 @@ func (p *Publisher) uploadDeposit(ctx context.Context, current *policy.Policy, n
 		Header: header.GetDeposit(), Digest: p.records[next.slot].Digest, SizeBytes: uint32(len(payload)),
 		StyleRevision: header.GetStyleRevision(), UnixMs: time.Now().UnixMilli(),
 	})
+	if next.groupKey == nil && next.slot.Mix == 0 { // Only the coordinator knows the requesters of a new key set.
+		p.listing = nil
+	}
 	p.config.Logger.Info("deposit stored", "style", next.slot.Style, "model", next.slot.Model, "mix", next.slot.Mix,
 		"revision", header.GetStyleRevision(), "size_bytes", len(payload))
 	return nil
@@ -74,8 +71,15 @@ func (p *Publisher) sealDeposit(current *policy.Policy, next task, deposit train
 	if err != nil {
 		return nil, nil, err
 	}
-	sealed := record{Slot: next.slot, DeltaDigest: model.Digest(delta), Sources: next.content.Sources}
-	if head, sealed.Key, err = sealing.SealDepositHead(sealed.getBinding(current.Studio), head); err != nil {
+	sealed := record{Slot: next.slot, Key: next.groupKey, Sources: next.content.Sources, ReplacedPinCount: current.ReplacedPinCount}
+	if sealed.Key == nil {
+		sealed.Key = sealing.GenerateAccessKey()
+	}
+	binding := sealing.DepositBinding{
+		Studio: current.Studio, Style: next.slot.Style, Model: next.slot.Model,
+		Revision: sealed.Sources[0].GetRevision(), DeltaDigest: model.Digest(delta),
+	}
+	if head, err = sealing.SealDepositHead(binding, sealed.Key, head); err != nil {
 		return nil, nil, err
 	}
 	payload := slices.Concat(delta, head)
@@ -84,6 +88,9 @@ func (p *Publisher) sealDeposit(current *policy.Policy, next task, deposit train
 		StyleRevision: sealed.Sources[0].GetRevision(), AncestryDigest: p.config.Keyring.DeriveAncestryDigest(next.slot.Style, sealed.Sources),
 		CommitPoint: current.Point.GetToken(),
 		Deposit:     &apiv1.DepositHeader{Model: next.slot.Model, Style: next.slot.Style, Mix: next.slot.Mix, DeltaBytes: uint32(len(delta))},
+	}
+	if next.usesGroupKey {
+		header.Deposit.GroupKeyId = sealing.DeriveGroupKeyID(sealed.Key)
 	}
 	for _, source := range sealed.Sources[1:] {
 		header.Deposit.ParentStyles = append(header.Deposit.ParentStyles, source.GetStyle())
@@ -102,7 +109,7 @@ func (p *Publisher) sealDeposit(current *policy.Policy, next task, deposit train
 func (p *Publisher) uploadKeys(ctx context.Context, current *policy.Policy, next task) error {
 	sealed, keys := p.records[next.slot], make([]*apiv1.DepositKey, 0, len(next.headKeys))
 	for _, requester := range next.content.Recipients {
-		wrapped, err := sealing.WrapDepositKey(sealed.getBinding(current.Studio), sealed.Key, requester, current.GetPinnedKey(requester))
+		wrapped, err := sealing.WrapDepositKey(current.Studio, sealed.Key, requester, current.GetPinnedKey(requester))
 		if err != nil {
 			return fmt.Errorf("%w: %w", errDeferred, err)
 		}
@@ -111,8 +118,11 @@ func (p *Publisher) uploadKeys(ctx context.Context, current *policy.Policy, next
 	if err := p.config.Mixes.UploadDepositKeys(ctx, next.content, current.Point.GetToken(), sealed.Digest, keys); err != nil {
 		return err
 	}
-	isReplaced := func(listed *apiv1.DepositKey) bool { return next.headKeys[listed.GetRequester()] != nil }
-	next.deposit.Keys = append(slices.DeleteFunc(next.deposit.Keys, isReplaced), keys...)
+	keySetID := string(next.deposit.GetKeySetID())
+	keySet := cmp.Or(p.listing.keySets[keySetID], new(apiv1.DepositKeySet))
+	kept := slices.DeleteFunc(keySet.GetKeys(), func(listed *apiv1.DepositKey) bool { return next.headKeys[listed.GetRequester()] != nil })
+	keySet.KeyCount += uint32(len(kept) + len(keys) - len(keySet.GetKeys()))
+	keySet.Keys, p.listing.keySets[keySetID] = slices.Concat(kept, keys), keySet
 	p.listing.deposits = slices.DeleteFunc(p.listing.deposits, func(other *apiv1.Deposit) bool {
 		return other != next.deposit && getSlot(other) == next.slot
 	})

@@ -31,6 +31,9 @@ func (p *Policy) applyMixDecision(decision *policypb.MixDecision) {
 
 // applyPin trusts neither of two keys that different homes have pinned, because either may be the replaced one.
 func (p *Policy) applyPin(pin *policypb.KeyPin) {
+	if p.HasKeyChanged(pin.GetStudio(), pin.GetKey()) {
+		p.ReplacedPinCount++
+	}
 	switch p.pins[pin.GetStudio()] {
 	case "", string(pin.GetKey()), string(pin.GetPreviousKey()):
 		p.pins[pin.GetStudio()] = string(pin.GetKey())

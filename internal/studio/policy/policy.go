@@ -54,6 +54,8 @@ type Policy struct {
 	// Sharing is the consent, in the canonical form of apiv1.IntersectSharing.
 	Sharing    *apiv1.Sharing
 	Membership *membership.State
+	// ReplacedPinCount increases whenever a pinned key stops being trusted.
+	ReplacedPinCount int
 
 	// applied holds the records that apply, in order. uncommitted holds those of them that a report must commit.
 	applied, uncommitted []*policypb.Record

@@ -1,19 +1,23 @@
 package sealing
 
-// A deposit's head is encrypted once, with AES-256-GCM under a random key, and HPKE wraps that key for each requester.
+// A deposit's head is encrypted once, with AES-256-GCM under a fresh key, which HKDF derives from a random salt and an access key. HPKE
+// wraps the access key for each requester, so deposits with the same requesters can have one access key and one set of wrapped keys.
 
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hkdf"
 	"crypto/hpke"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
-// DepositBinding is the context to which a deposit's head and its wrapped keys are bound. With any other value, neither opens.
+// DepositBinding is the context to which a deposit's head is bound. With any other value, it does not open.
 type DepositBinding struct {
 	Studio, Style, Model string
 	Revision             uint64
@@ -21,36 +25,60 @@ type DepositBinding struct {
 	DeltaDigest []byte
 }
 
-func (b DepositBinding) buildInfo(purpose string) []byte {
-	return fmt.Appendf(nil, "sketchmix deposit 1 %s %q %q %q %d %x", purpose, b.Studio, b.Style, b.Model, b.Revision, b.DeltaDigest)
+const saltBytes = 32
+
+func (b DepositBinding) buildInfo() string {
+	return fmt.Sprintf("sketchmix deposit 1 head %q %q %q %d %x", b.Studio, b.Style, b.Model, b.Revision, b.DeltaDigest)
 }
 
-func newDepositCipher(key []byte) (cipher.AEAD, error) {
+func buildWrappingInfo(studio string) []byte {
+	return fmt.Appendf(nil, "sketchmix deposit 1 key %q", studio)
+}
+
+// newDepositCipher returns the cipher of one head. Its key encrypts nothing else, so the nonce is zero.
+func newDepositCipher(binding DepositBinding, accessKey, salt []byte) (cipher.AEAD, error) {
+	key, err := hkdf.Key(sha256.New, accessKey, salt, binding.buildInfo(), secretBytes)
+	if err != nil {
+		return nil, err
+	}
 	block, err := aes.NewCipher(key)
 	if err != nil {
 		return nil, err
 	}
-	return cipher.NewGCMWithRandomNonce(block)
+	return cipher.NewGCM(block)
 }
 
-// SealDepositHead encrypts an encoded head under a new key. sealedHead is at most OverheadBytes longer than plaintext.
-func SealDepositHead(binding DepositBinding, plaintext []byte) (sealedHead, key []byte, err error) {
-	key = make([]byte, secretBytes)
-	_, _ = rand.Read(key) // It never fails.
-	aead, err := newDepositCipher(key)
+func generateRandomBytes(length int) []byte {
+	random := make([]byte, length)
+	_, _ = rand.Read(random) // It never fails.
+	return random
+}
+
+// GenerateAccessKey returns a key for SealDepositHead.
+func GenerateAccessKey() []byte { return generateRandomBytes(secretBytes) }
+
+// DeriveGroupKeyID returns the DepositHeader.group_key_id of accessKey, which is never 0.
+func DeriveGroupKeyID(accessKey []byte) uint64 {
+	return max(1, binary.BigEndian.Uint64(deriveBytes(accessKey, []byte("group key ID"))))
+}
+
+// SealDepositHead encrypts an encoded head for the holders of accessKey. The result is at most OverheadBytes longer than plaintext.
+func SealDepositHead(binding DepositBinding, accessKey, plaintext []byte) ([]byte, error) {
+	salt := generateRandomBytes(saltBytes)
+	aead, err := newDepositCipher(binding, accessKey, salt)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return model.FrameHead(aead.Seal(nil, nil, plaintext, binding.buildInfo("head")), true), key, nil
+	return model.FrameHead(aead.Seal(salt, make([]byte, aead.NonceSize()), plaintext, nil), true), nil
 }
 
-// WrapDepositKey encrypts the key of a deposit to a requester's public headKey, which the caller must have pinned.
-func WrapDepositKey(binding DepositBinding, key []byte, requester string, headKey []byte) (*apiv1.DepositKey, error) {
+// WrapDepositKey encrypts an accessKey of studio to a requester's public headKey, which the caller must have pinned.
+func WrapDepositKey(studio string, accessKey []byte, requester string, headKey []byte) (*apiv1.DepositKey, error) {
 	recipient, err := getKEM().NewPublicKey(headKey)
 	if err != nil {
 		return nil, fmt.Errorf("head_key of studio %q: %w", requester, err)
 	}
-	wrapped, err := hpke.Seal(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), binding.buildInfo("key"), key)
+	wrapped, err := hpke.Seal(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildWrappingInfo(studio), accessKey)
 	if err != nil {
 		return nil, fmt.Errorf("head_key of studio %q: %w", requester, err)
 	}
@@ -76,23 +104,25 @@ func (k *Keyring) OpenDepositHead(spec *apiv1.MixSpec, memberIndex int, response
 }
 
 func openDepositHead(privateKey hpke.PrivateKey, binding DepositBinding, response *apiv1.GetDepositResponse) ([]byte, error) {
-	key, err := hpke.Open(privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), binding.buildInfo("key"), response.GetWrappedKey())
+	accessKey, err := hpke.Open(privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildWrappingInfo(binding.Studio), response.GetWrappedKey())
 	if err != nil {
 		return nil, err
 	}
 	ciphertext, _, err := model.ParseHead(response.GetSealedHead())
 	if err != nil {
 		return nil, err
+	} else if len(ciphertext) < saltBytes {
+		return nil, fmt.Errorf("the sealed head has %d bytes, expected a salt of %d", len(ciphertext), saltBytes)
 	}
-	aead, err := newDepositCipher(key)
+	aead, err := newDepositCipher(binding, accessKey, ciphertext[:saltBytes])
 	if err != nil {
 		return nil, err
 	}
-	return aead.Open(nil, nil, ciphertext, binding.buildInfo("head"))
+	return aead.Open(nil, make([]byte, aead.NonceSize()), ciphertext[saltBytes:], nil)
 }
 
 // IsValidHeadKey reports whether WrapDepositKey accepts a public key. It refuses a point of low order too.
 func IsValidHeadKey(headKey []byte) bool {
-	_, err := WrapDepositKey(DepositBinding{}, nil, "", headKey)
+	_, err := WrapDepositKey("", nil, "", headKey)
 	return err == nil
 }

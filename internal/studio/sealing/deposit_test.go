@@ -15,16 +15,19 @@ func TestDepositOpensOnlyWithItsKeyAndBinding(t *testing.T) {
 	requester, other := openKeyring(t, t.TempDir()), openKeyring(t, t.TempDir())
 	binding := DepositBinding{Studio: "b", Style: "ink", Model: "m", Revision: 7, DeltaDigest: model.Digest([]byte("delta"))}
 	plaintext := []byte("the weights of the head")
-	sealedHead, key, err := SealDepositHead(binding, plaintext)
+	key := GenerateAccessKey()
+	sealedHead, err := SealDepositHead(binding, key, plaintext)
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(sealedHead), len(plaintext)+OverheadBytes)
 	require.NotContains(t, string(sealedHead), "weights")
-	otherHead, otherKey, err := SealDepositHead(binding, plaintext)
+	repeatedHead, err := SealDepositHead(binding, key, plaintext)
 	require.NoError(t, err)
-	require.NotEqual(t, key, otherKey)
-	wrapped, err := WrapDepositKey(binding, key, "a", requester.GetPublicKey())
+	require.NotEqual(t, sealedHead[1+saltBytes:], repeatedHead[1+saltBytes:], "each deposit has a fresh key")
+	otherHead, err := SealDepositHead(binding, GenerateAccessKey(), plaintext)
 	require.NoError(t, err)
-	_, err = WrapDepositKey(binding, key, "a", []byte("short"))
+	wrapped, err := WrapDepositKey("b", key, "a", requester.GetPublicKey())
+	require.NoError(t, err)
+	_, err = WrapDepositKey("b", key, "a", []byte("short"))
 	require.ErrorContains(t, err, `head_key of studio "a"`)
 
 	spec := &apiv1.MixSpec{Request: &apiv1.MixRequest{
@@ -47,7 +50,10 @@ func TestDepositOpensOnlyWithItsKeyAndBinding(t *testing.T) {
 		"revision": func(_ *apiv1.MixRequest, response *apiv1.GetDepositResponse) { response.Deposit.StyleRevision++ },
 		"delta":    func(_ *apiv1.MixRequest, response *apiv1.GetDepositResponse) { response.Delta[0]++ },
 		"head":     func(_ *apiv1.MixRequest, response *apiv1.GetDepositResponse) { response.SealedHead = otherHead },
-		"no key":   func(_ *apiv1.MixRequest, response *apiv1.GetDepositResponse) { response.WrappedKey = nil },
+		"no salt": func(_ *apiv1.MixRequest, response *apiv1.GetDepositResponse) {
+			response.SealedHead = sealedHead[:saltBytes]
+		},
+		"no key": func(_ *apiv1.MixRequest, response *apiv1.GetDepositResponse) { response.WrappedKey = nil },
 	} {
 		changedSpec, changedResponse := proto.CloneOf(spec), proto.CloneOf(response)
 		modify(changedSpec.GetRequest(), changedResponse)

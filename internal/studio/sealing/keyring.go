@@ -11,7 +11,6 @@ import (
 	"crypto/ecdh"
 	"crypto/hmac"
 	"crypto/hpke"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -84,8 +83,7 @@ func getKEM() hpke.KEM { return hpke.DHKEM(ecdh.X25519()) }
 func OpenKeyring(home string) (*Keyring, error) {
 	file, err := readKeyringFile(home)
 	if err == nil && len(file.Secrets) == 0 {
-		file.Secrets, file.IsUnused = [][]byte{make([]byte, secretBytes)}, true
-		_, _ = rand.Read(file.Secrets[0]) // It never fails.
+		file.Secrets, file.IsUnused = [][]byte{generateRandomBytes(secretBytes)}, true
 		err = writeKeyringFile(home, file)
 	} else if err == nil {
 		err = jsonfile.ReadAndMigrateFile(GetKeyringPath(home), keyringFormatVersion, &keyringFile{})

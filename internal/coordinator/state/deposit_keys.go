@@ -1,0 +1,205 @@
+package state
+
+// This file stores and lists the wrapped keys of deposits. journal/deposit-keys.md compares the designs.
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+)
+
+const maxWrappedKeyBytes = 2048
+
+func (s *studio) getKeySetPrefix(deposit *apiv1.Deposit) key {
+	return s.getDepositKey(deposit.GetKeySetID(), depositKeyPart)
+}
+
+// readWrappedKey returns nil if the deposit has no key for requester.
+func (s *studio) readWrappedKey(store kv.Reader, deposit *apiv1.Deposit, requester string) (*apiv1.DepositKey, error) {
+	return readRecord[apiv1.DepositKey](store, s.getKeySetPrefix(deposit).addName(requester))
+}
+
+func hasKeySet(deposits []*depositRecord, keySetID []byte) bool {
+	return slices.ContainsFunc(deposits, func(stored *depositRecord) bool { return bytes.Equal(stored.Deposit.GetKeySetID(), keySetID) })
+}
+
+// retireGroupKey marks the deposits with the group key of deposit, unless requester has no key for it or one for headKeyID. It reports
+// whether it has changed deposits.
+func (t *transaction) retireGroupKey(owner *studio, deposits []*depositRecord, deposit *apiv1.Deposit, requester string, headKeyID uint64) bool {
+	if deposit.Header.GroupKeyId == 0 || deposit.IsGroupKeyRetired {
+		return false
+	}
+	wrapped, err := owner.readWrappedKey(t.batch, deposit, requester)
+	if t.recordError(err); wrapped == nil || wrapped.HeadKeyId == headKeyID {
+		return false
+	}
+	for _, stored := range deposits {
+		if stored.Deposit.Header.GroupKeyId == deposit.Header.GroupKeyId {
+			stored.Deposit.IsGroupKeyRetired = true
+		}
+	}
+	return true
+}
+
+// endDepositAccess follows the end of a studio's key. It deletes the studio's deposits, the keys that are wrapped for it, and its
+// published head_key, for which partners would otherwise wrap them again after its next join.
+func (t *transaction) endDepositAccess(ended *studio) {
+	t.deleteAllDeposits(ended)
+	if !ended.isEnrolled() { // Only an enrolled studio has keys.
+		return
+	}
+	for _, studioID := range slices.Sorted(maps.Keys(t.studios)) {
+		owner, isChanged := t.studios[studioID], false
+		deposits := t.listDeposits(owner)
+		for index, stored := range deposits {
+			if !hasKeySet(deposits[:index], stored.Deposit.GetKeySetID()) {
+				isChanged = t.retireGroupKey(owner, deposits, stored.Deposit, ended.Studio.Id, 0) || isChanged
+				t.batch.Delete(owner.getKeySetPrefix(stored.Deposit).addName(ended.Studio.Id))
+			}
+		}
+		if isChanged {
+			t.writeDeposits(owner, deposits)
+		}
+	}
+	if t.HasLevel4() {
+		t.deleteHeadKey(ended)
+		resetTimers(ended.liveMixes)
+	}
+}
+
+func (t *transaction) addDepositKeys(owner *studio, request *apiv1.AddDepositKeysRequest) error {
+	if err := t.checkReportedToken(owner, request.CommitPoint); err != nil {
+		return err
+	}
+	deposits := t.listDeposits(owner)
+	stored := findDeposit(deposits, request.Digest)
+	if stored == nil {
+		return newEndedDepositRefusal(owner)
+	}
+	header := stored.Deposit.Header
+	for _, added := range request.Keys {
+		if !owner.Studio.Sharing.FindStyle(header.Style).IsSharedWith(added.Requester) {
+			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED, "style %q is not shared with %.80q", header.Style, added.Requester)
+		}
+		if length := len(added.WrappedKey); length == 0 || length > maxWrappedKeyBytes {
+			return apiv1.NewInvalidRequest("a wrapped_key has %d bytes and must have 1 to %d", length, maxWrappedKeyBytes)
+		}
+	}
+	for _, added := range request.Keys {
+		if t.studios[added.Requester].isEnrolled() {
+			t.retireGroupKey(owner, deposits, stored.Deposit, added.Requester, added.HeadKeyId)
+			t.writeRecord(owner.getKeySetPrefix(stored.Deposit).addName(added.Requester), added)
+		}
+	}
+	if request.IsLast {
+		for _, earlier := range listUsableDeposits(deposits[:slices.Index(deposits, stored)], header) {
+			earlier.IsSuperseded = true
+		}
+	}
+	t.writeDeposits(owner, deposits)
+	t.deleteDeposits(owner, t.isDepositExpired)
+	t.advanceDepositMixes(owner)
+	return nil
+}
+
+// SummarizeRequester returns a text that changes with what ListDeposits says of a studio, and with each join, which deletes the
+// keys that were wrapped for it.
+func (m *Machine) SummarizeRequester(store kv.Reader, studioID string) (string, error) {
+	profile, err := readRecord[apiv1.StudioProfile](store, newKey(profilePrefix).addName(studioID))
+	return fmt.Sprintf("%x %x %d", m.GetStudio(studioID).GetKeyFingerprint(), profile.GetHeadKey(), addImageSizes(nil, profile)), err
+}
+
+// addImageSizes adds those of profile to the ascending and distinct sizes.
+func addImageSizes(sizes []uint32, profile *apiv1.StudioProfile) []uint32 {
+	for _, style := range profile.GetStyles() {
+		if index, isPresent := slices.BinarySearch(sizes, style.ImageSize); !isPresent {
+			sizes = slices.Insert(sizes, index, style.ImageSize)
+		}
+	}
+	return sizes
+}
+
+// ListDeposits fills response for a studio. Its size grows with the missing keys, and not with the stored ones.
+func (m *Machine) ListDeposits(store kv.Reader, studioID string, response *apiv1.ListDepositsResponse) error {
+	owner, err := m.findEnrolledStudio(studioID)
+	if err != nil {
+		return err
+	}
+	deposits, err := owner.readDeposits(store)
+	publishedKeys, imageSizes, profileErr := m.readRequesters(store, owner)
+	if err = cmp.Or(err, profileErr); err != nil {
+		return err
+	}
+	response.HeadKeys, response.ImageSizes = map[string][]byte{}, imageSizes
+	deposits = slices.DeleteFunc(deposits, (*depositRecord).GetIsSuperseded)
+	for index, stored := range deposits {
+		deposit := stored.Deposit
+		if response.Deposits = append(response.Deposits, deposit); hasKeySet(deposits[:index], deposit.GetKeySetID()) {
+			continue
+		}
+		keys, err := readRecords[apiv1.DepositKey](store, owner.getKeySetPrefix(deposit))
+		if err != nil {
+			return err
+		}
+		response.KeySets = append(response.KeySets, &apiv1.DepositKeySet{Id: deposit.GetKeySetID(), KeyCount: uint32(len(keys)), Keys: keys})
+		keyIDs, sharing := make(map[string]uint64, len(keys)), owner.Studio.Sharing.FindStyle(deposit.Header.Style)
+		for _, wrapped := range keys {
+			keyIDs[wrapped.Requester], wrapped.WrappedKey = wrapped.HeadKeyId, nil
+		}
+		for requester, headKey := range publishedKeys {
+			if deposit.Header.Mix == 0 && sharing.IsSharedWith(requester) && keyIDs[requester] != apiv1.ComputeHeadKeyID(headKey) {
+				response.HeadKeys[requester] = headKey
+			}
+		}
+	}
+	isWaiting := map[string]bool{}
+	for _, mix := range owner.liveMixes {
+		if mix.awaitsDeposits() {
+			isWaiting[mix.Spec.GetRequester()] = true
+		}
+	}
+	for _, keySet := range response.KeySets {
+		keySet.Keys = slices.DeleteFunc(keySet.Keys, func(listed *apiv1.DepositKey) bool {
+			return response.HeadKeys[listed.Requester] == nil && !isWaiting[listed.Requester]
+		})
+	}
+	return nil
+}
+
+// readRequesters returns the published head keys and image sizes of the studios with which owner shares a style.
+func (m *Machine) readRequesters(store kv.Reader, owner *studio) (headKeys map[string][]byte, imageSizes []uint32, err error) {
+	var prefixes []key
+	for _, named := range append([]*apiv1.StyleSharing{{Sharing: owner.Studio.Sharing}}, owner.Studio.Sharing.GetStyles()...) {
+		if named.Sharing.GetIsSharedWithAll() {
+			prefixes = []key{newKey(profilePrefix)}
+			break
+		}
+		for _, requester := range named.Sharing.GetStudios() {
+			prefixes = append(prefixes, newKey(profilePrefix).addName(requester))
+		}
+	}
+	slices.SortFunc(prefixes, slices.Compare)
+	headKeys = map[string][]byte{}
+	for _, prefix := range slices.CompactFunc(prefixes, slices.Equal) {
+		scanErr := store.Scan(prefix, prefix.getUpperBound(), func(profileKey, value []byte) bool {
+			requester, profile := m.studios[string(profileKey[1:len(profileKey)-1])], new(apiv1.StudioProfile)
+			if requester == owner || !requester.isEnrolled() {
+				return true
+			}
+			if err = profile.UnmarshalVT(value); len(profile.HeadKey) > 0 {
+				headKeys[requester.Studio.Id] = profile.HeadKey
+			}
+			imageSizes = addImageSizes(imageSizes, profile)
+			return err == nil
+		})
+		if err = cmp.Or(err, scanErr); err != nil {
+			return nil, nil, err
+		}
+	}
+	return headKeys, imageSizes, nil
+}
