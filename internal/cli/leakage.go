@@ -17,8 +17,8 @@ func newLeakageCommand() *cobra.Command {
 		Short: "Measure whether a logo in one sketch or photo can be recovered from a studio's uploads",
 		Long: "Plants logos in a copy of the pairs in memory, trains in this process, and estimates the logos from\n" +
 			"what would be uploaded. It contacts nothing and changes no file. docs/leakage.md explains the columns.",
-		Example: "  sketchmix leakage --model sketch32-v2 --trials 8\n" +
-			"  sketchmix leakage --model sketch128-v2 --data ~/pairs --pairs 200",
+		Example: "  sketchmix leakage --model sketch32-v3 --trials 8\n" +
+			"  sketchmix leakage --model sketch128-v3 --data ~/pairs --pairs 200",
 		Args: cobra.NoArgs,
 	}
 	options := leakage.Options{LogoCount: 4, MixCount: 2, SimulationCount: 64}

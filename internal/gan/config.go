@@ -20,8 +20,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/retired"
 )
 
-// DefaultModelName is the model of the smallest images.
-const DefaultModelName = "sketch16-v2"
+// DefaultModelName is the model that a studio chooses for the smallest images.
+const DefaultModelName = "sketch16-v3"
 
 // Config defines a model and its training. Name pins the image size and the architectures, because studios exchange and
 // store weights by that name. journal/gan-method.md has the measurements behind the values.
@@ -71,7 +71,7 @@ func listConfigs() []*Config {
 		return network.Architecture{ChannelCount: channelCount, Levels: levels, GateWidth: gateWidth}
 	}
 	small := Config{
-		Name: DefaultModelName, ImageSize: 16, PlaneSize: 24, ToneWindow: 3, CandidateCount: 24,
+		Name: "sketch16-v2", ImageSize: 16, PlaneSize: 24, ToneWindow: 3, CandidateCount: 24,
 		Teacher:        newArchitecture(outline.ChannelCount, 16, 2, 16, 1, 16),
 		Generator:      newArchitecture(outline.ChannelCount, 16, 2, 16, 1, 16),
 		Discriminator:  newArchitecture(outline.ChannelCount, 16, 1, 16, 1, 16),

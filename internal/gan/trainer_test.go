@@ -20,7 +20,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // getModerateConfig returns the shortest training that still learns a plain style.
 func getModerateConfig() *Config {
-	config := getShortConfig(DefaultModelName)
+	config := getShortConfig("sketch16-v2")
 	config.MaxPairCount, config.SampleCount, config.TeacherStepCount = 128, 128, 240
 	config.RoundStepCount, config.HeadStepCount, config.GeneratorStepCount = 160, 120, 120
 	return config
@@ -52,7 +52,7 @@ func TestVerdictSeparatesATrainedHeadFromBrokenOnes(t *testing.T) {
 }
 
 func TestOwnStyleIsPoorIfItsSketchesAreBlank(t *testing.T) {
-	config := getShortConfig(DefaultModelName)
+	config := getShortConfig("sketch16-v2")
 	pairs := renderPairs(config, 0, 32)
 	clear(pairs.Sketches)
 	require.Contains(t, pretrainBase(t, config, pairs, nil).GetWarnings()[0], "blank")
@@ -67,7 +67,7 @@ func countSteps(ctx context.Context, count *int) context.Context {
 }
 
 func TestHeadTakesTheStepsThatItMissed(t *testing.T) {
-	config := getShortConfig(DefaultModelName)
+	config := getShortConfig("sketch16-v2")
 	config.RoundStepCount, config.HeadStepCount = 7*config.RoundCount, 50
 	trainer := createTrainer(t, config, renderPairs(config, 0, 32))
 	trunk := config.newInitialDiscriminator().ListTrunk().AppendValues(nil)
@@ -94,7 +94,7 @@ func TestHeadTakesTheStepsThatItMissed(t *testing.T) {
 }
 
 func TestLocalStateSurvivesARestart(t *testing.T) {
-	config := getShortConfig(DefaultModelName)
+	config := getShortConfig("sketch16-v2")
 	member := createTrainer(t, config, renderPairs(config, 0, 32)).(*trainer)
 	round := &apiv1.RoundResult{Weights: config.newInitialDiscriminator().ListTrunk().AppendValues(nil)}
 	w := config.acquireWorkspace(0, 0)
@@ -116,7 +116,7 @@ func TestLocalStateSurvivesARestart(t *testing.T) {
 }
 
 func TestResultsDoNotDependOnTheThreadCount(t *testing.T) {
-	config, threads := getShortConfig(DefaultModelName), training.WithThreadCount(t.Context(), 3)
+	config, threads := getShortConfig("sketch16-v2"), training.WithThreadCount(t.Context(), 3)
 	pairs := renderPairs(config, 0, 32)
 	parallel, err := config.Pretrain(threads, pairs, nil, func(*apiv1.PretrainProgress) {})
 	require.NoError(t, err)
@@ -151,7 +151,7 @@ func TestOneTimeTrainingContinuesFromAnotherBase(t *testing.T) {
 }
 
 func TestInvalidInputIsRefused(t *testing.T) {
-	config := getShortConfig(DefaultModelName)
+	config := getShortConfig("sketch16-v2")
 	pairs := renderPairs(config, 0, 32)
 	_, err := config.Pretrain(t.Context(), pairs.SelectPairs([]int{0}), nil, nil)
 	require.ErrorContains(t, err, "has 1 pairs")

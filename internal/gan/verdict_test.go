@@ -55,7 +55,7 @@ func TestHeadRevealsTheContrastDirectionAndPeriodOfWideStripes(t *testing.T) {
 }
 
 func TestPoorTeacherSetsTheHeadsStatusAndChangesNoWeight(t *testing.T) {
-	config := getShortConfig(DefaultModelName)
+	config := getShortConfig("sketch16-v2")
 	partner := createTrainer(t, config, renderPairs(config, 0, 32)).(*trainer)
 	task := &apiv1.HeadTask{Model: config.Name, Shared: config.newInitialDiscriminator().ListTrunk().AppendValues(nil)}
 	trainHead := func(teacherError float64) *apiv1.HeadResult {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestMixLearnsThePartnerAndNeedsItsDeltas(t *testing.T) {
-	config, _ := gan.GetConfig(gan.DefaultModelName)
+	config, _ := gan.GetConfig("sketch16-v2")
 	config.MaxPairCount, config.SampleCount, config.TeacherStepCount, config.CriticRunCount = 256, 256, 400, 1
 	config.RoundStepCount, config.HeadStepCount, config.GeneratorStepCount, config.CandidateCount = 240, 200, 200, 1
 	cohort := synthetic.Mix{
@@ -31,7 +31,7 @@ func TestMixLearnsThePartnerAndNeedsItsDeltas(t *testing.T) {
 }
 
 func TestCohortOfTwoHasNoOutlierAndFitsTheByteBudget(t *testing.T) {
-	config, _ := gan.GetConfig(gan.DefaultModelName)
+	config, _ := gan.GetConfig("sketch16-v2")
 	short := new(*config)
 	short.ShortenTraining()
 	studio, err := NewStudio(t.Context(), short, synthetic.NewStudio(1, 0).RenderPairs(32, config.ImageSize), nil)

@@ -30,7 +30,7 @@ func TestALogoIsReadBackAndGuessesAreNot(t *testing.T) {
 
 // This run is too short to give the documented figures. It shows that the estimator works, and that the teacher stops it.
 func TestDeltasRevealALogoOnlyWithoutTheTeacher(t *testing.T) {
-	config, _ := gan.GetConfig(gan.DefaultModelName)
+	config, _ := gan.GetConfig("sketch16-v2")
 	config.RoundCount = 2
 	config.ShortenTraining()
 	pairs, results := synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount, config.ImageSize), Results{}
