@@ -1513,7 +1513,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +
-	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xdc \n" +
+	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xb0!\n" +
 	"\fAgentService\x12K\n" +
 	"\tGetStatus\x12#.sketchmix.v1.GetAgentStatusRequest\x1a\x19.sketchmix.v1.AgentStatus\x12H\n" +
 	"\tCreateMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12E\n" +
@@ -1574,7 +1574,8 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\vEnableModel\x12\x1b.sketchmix.v1.ModelSelector\x1a\x18.sketchmix.v1.LocalModel\x12H\n" +
 	"\fDisableModel\x12\x1b.sketchmix.v1.ModelSelector\x1a\x1b.sketchmix.v1.EmptyResponse\x12J\n" +
 	"\tAddWorker\x12\x1c.sketchmix.v1.WorkerSelector\x1a\x1f.sketchmix.v1.AddWorkerResponse\x12R\n" +
-	"\vListWorkers\x12 .sketchmix.v1.ListWorkersRequest\x1a!.sketchmix.v1.ListWorkersResponse\x12I\n" +
+	"\vListWorkers\x12 .sketchmix.v1.ListWorkersRequest\x1a!.sketchmix.v1.ListWorkersResponse\x12R\n" +
+	"\x13SetWorkerPermission\x12\x1e.sketchmix.v1.WorkerPermission\x1a\x1b.sketchmix.v1.EmptyResponse\x12I\n" +
 	"\fRevokeWorker\x12\x1c.sketchmix.v1.WorkerSelector\x1a\x1b.sketchmix.v1.EmptyResponse\x12Q\n" +
 	"\n" +
 	"ReadLedger\x12\x1f.sketchmix.v1.ReadLedgerRequest\x1a .sketchmix.v1.ReadLedgerResponse0\x01\x12N\n" +
@@ -1656,25 +1657,26 @@ var file_api_v1_agent_proto_goTypes = []any{
 	(*ModelSelector)(nil),             // 57: sketchmix.v1.ModelSelector
 	(*WorkerSelector)(nil),            // 58: sketchmix.v1.WorkerSelector
 	(*ListWorkersRequest)(nil),        // 59: sketchmix.v1.ListWorkersRequest
-	(*SetBackupScheduleRequest)(nil),  // 60: sketchmix.v1.SetBackupScheduleRequest
-	(*MixPlan)(nil),                   // 61: sketchmix.v1.MixPlan
-	(*ListLocalMixesResponse)(nil),    // 62: sketchmix.v1.ListLocalMixesResponse
-	(*ExportGeneratorResponse)(nil),   // 63: sketchmix.v1.ExportGeneratorResponse
-	(*DrawResponse)(nil),              // 64: sketchmix.v1.DrawResponse
-	(*Outline)(nil),                   // 65: sketchmix.v1.Outline
-	(*ListPartnersResponse)(nil),      // 66: sketchmix.v1.ListPartnersResponse
-	(*ListSamplePhotosResponse)(nil),  // 67: sketchmix.v1.ListSamplePhotosResponse
-	(*ListLocalModelsResponse)(nil),   // 68: sketchmix.v1.ListLocalModelsResponse
-	(*ListStylesResponse)(nil),        // 69: sketchmix.v1.ListStylesResponse
-	(*ListEventsResponse)(nil),        // 70: sketchmix.v1.ListEventsResponse
-	(*Workspace)(nil),                 // 71: sketchmix.v1.Workspace
-	(*DeclaredSides)(nil),             // 72: sketchmix.v1.DeclaredSides
-	(*ListDecisionsResponse)(nil),     // 73: sketchmix.v1.ListDecisionsResponse
-	(*ForgetCorrectionsResponse)(nil), // 74: sketchmix.v1.ForgetCorrectionsResponse
-	(*LeaveResponse)(nil),             // 75: sketchmix.v1.LeaveResponse
-	(*LocalModel)(nil),                // 76: sketchmix.v1.LocalModel
-	(*AddWorkerResponse)(nil),         // 77: sketchmix.v1.AddWorkerResponse
-	(*ListWorkersResponse)(nil),       // 78: sketchmix.v1.ListWorkersResponse
+	(*WorkerPermission)(nil),          // 60: sketchmix.v1.WorkerPermission
+	(*SetBackupScheduleRequest)(nil),  // 61: sketchmix.v1.SetBackupScheduleRequest
+	(*MixPlan)(nil),                   // 62: sketchmix.v1.MixPlan
+	(*ListLocalMixesResponse)(nil),    // 63: sketchmix.v1.ListLocalMixesResponse
+	(*ExportGeneratorResponse)(nil),   // 64: sketchmix.v1.ExportGeneratorResponse
+	(*DrawResponse)(nil),              // 65: sketchmix.v1.DrawResponse
+	(*Outline)(nil),                   // 66: sketchmix.v1.Outline
+	(*ListPartnersResponse)(nil),      // 67: sketchmix.v1.ListPartnersResponse
+	(*ListSamplePhotosResponse)(nil),  // 68: sketchmix.v1.ListSamplePhotosResponse
+	(*ListLocalModelsResponse)(nil),   // 69: sketchmix.v1.ListLocalModelsResponse
+	(*ListStylesResponse)(nil),        // 70: sketchmix.v1.ListStylesResponse
+	(*ListEventsResponse)(nil),        // 71: sketchmix.v1.ListEventsResponse
+	(*Workspace)(nil),                 // 72: sketchmix.v1.Workspace
+	(*DeclaredSides)(nil),             // 73: sketchmix.v1.DeclaredSides
+	(*ListDecisionsResponse)(nil),     // 74: sketchmix.v1.ListDecisionsResponse
+	(*ForgetCorrectionsResponse)(nil), // 75: sketchmix.v1.ForgetCorrectionsResponse
+	(*LeaveResponse)(nil),             // 76: sketchmix.v1.LeaveResponse
+	(*LocalModel)(nil),                // 77: sketchmix.v1.LocalModel
+	(*AddWorkerResponse)(nil),         // 78: sketchmix.v1.AddWorkerResponse
+	(*ListWorkersResponse)(nil),       // 79: sketchmix.v1.ListWorkersResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
 	4,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
@@ -1744,66 +1746,68 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	57, // 64: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
 	58, // 65: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
 	59, // 66: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	58, // 67: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
-	17, // 68: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	20, // 69: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	60, // 70: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
-	3,  // 71: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	28, // 72: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	61, // 73: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
-	28, // 74: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
-	61, // 75: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
-	28, // 76: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	62, // 77: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	28, // 78: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	28, // 79: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	28, // 80: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	28, // 81: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 82: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	63, // 83: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	63, // 84: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	64, // 85: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	65, // 86: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
-	65, // 87: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
-	66, // 88: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	67, // 89: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	68, // 90: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	69, // 91: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
-	70, // 92: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
-	71, // 93: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
-	71, // 94: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
-	71, // 95: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
-	10, // 96: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
-	13, // 97: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	1,  // 98: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
-	6,  // 99: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	24, // 100: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
-	25, // 101: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
-	69, // 102: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
-	69, // 103: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
-	69, // 104: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
-	72, // 105: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
-	69, // 106: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
-	8,  // 107: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
-	28, // 108: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	28, // 109: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	73, // 110: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
-	74, // 111: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
-	75, // 112: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	11, // 113: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	16, // 114: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	11, // 115: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
-	1,  // 116: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	76, // 117: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	1,  // 118: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	77, // 119: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	78, // 120: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	1,  // 121: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	18, // 122: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	21, // 123: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	26, // 124: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
-	71, // [71:125] is the sub-list for method output_type
-	17, // [17:71] is the sub-list for method input_type
+	60, // 67: sketchmix.v1.AgentService.SetWorkerPermission:input_type -> sketchmix.v1.WorkerPermission
+	58, // 68: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	17, // 69: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	20, // 70: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	61, // 71: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
+	3,  // 72: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	28, // 73: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	62, // 74: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
+	28, // 75: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
+	62, // 76: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
+	28, // 77: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	63, // 78: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	28, // 79: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	28, // 80: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	28, // 81: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	28, // 82: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 83: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	64, // 84: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	64, // 85: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	65, // 86: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	66, // 87: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
+	66, // 88: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
+	67, // 89: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	68, // 90: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	69, // 91: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	70, // 92: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
+	71, // 93: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
+	72, // 94: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
+	72, // 95: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
+	72, // 96: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
+	10, // 97: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
+	13, // 98: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	1,  // 99: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
+	6,  // 100: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	24, // 101: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
+	25, // 102: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
+	70, // 103: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
+	70, // 104: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
+	70, // 105: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
+	73, // 106: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
+	70, // 107: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
+	8,  // 108: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
+	28, // 109: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	28, // 110: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	74, // 111: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
+	75, // 112: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
+	76, // 113: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 114: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 115: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	11, // 116: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
+	1,  // 117: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	77, // 118: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 119: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	78, // 120: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	79, // 121: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 122: sketchmix.v1.AgentService.SetWorkerPermission:output_type -> sketchmix.v1.EmptyResponse
+	1,  // 123: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 124: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 125: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	26, // 126: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
+	72, // [72:127] is the sub-list for method output_type
+	17, // [17:72] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name

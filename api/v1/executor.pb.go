@@ -116,9 +116,11 @@ type AcquireTaskResponse struct {
 	// For an external trainer, the version of the pairs of the task's style. For a worker, the version of bases.
 	DataVersion string `protobuf:"bytes,2,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
 	// For a worker: the bases that it may hold.
-	Bases         []*BaseSelector `protobuf:"bytes,4,rep,name=bases,proto3" json:"bases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bases []*BaseSelector `protobuf:"bytes,4,rep,name=bases,proto3" json:"bases,omitempty"`
+	// For a worker: HOST:PORT of the worker port of the studio's other home, which may take over.
+	StandbyAddresses []string `protobuf:"bytes,5,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AcquireTaskResponse) Reset() {
@@ -168,6 +170,13 @@ func (x *AcquireTaskResponse) GetDataVersion() string {
 func (x *AcquireTaskResponse) GetBases() []*BaseSelector {
 	if x != nil {
 		return x.Bases
+	}
+	return nil
+}
+
+func (x *AcquireTaskResponse) GetStandbyAddresses() []string {
+	if x != nil {
+		return x.StandbyAddresses
 	}
 	return nil
 }
@@ -233,7 +242,7 @@ func (x *BaseSelector) GetVersion() string {
 	return ""
 }
 
-// Lease holds one of task and draw.
+// Lease holds one of task, draw and preparation.
 type Lease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -246,7 +255,8 @@ type Lease struct {
 	// The tensors that a round trains.
 	TrainableTensors []string `protobuf:"bytes,5,rep,name=trainable_tensors,json=trainableTensors,proto3" json:"trainable_tensors,omitempty"`
 	// For a worker: BaseSelector.version of the task's model and style.
-	BaseVersion   string `protobuf:"bytes,6,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	BaseVersion   string           `protobuf:"bytes,6,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Preparation   *PreparationTask `protobuf:"bytes,7,opt,name=preparation,proto3" json:"preparation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +333,171 @@ func (x *Lease) GetBaseVersion() string {
 	return ""
 }
 
+func (x *Lease) GetPreparation() *PreparationTask {
+	if x != nil {
+		return x.Preparation
+	}
+	return nil
+}
+
+// PreparationTask is work on real sketches. It holds import_request, or model and pretrain.
+type PreparationTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size of what ReadInput returns: an image file, or all photos of the pairs and then all their sketches.
+	InputBytes    uint64        `protobuf:"varint,1,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
+	ImportRequest []byte        `protobuf:"bytes,2,opt,name=import_request,json=importRequest,proto3" json:"import_request,omitempty"`
+	Model         string        `protobuf:"bytes,3,opt,name=model,proto3" json:"model,omitempty"`
+	Pretrain      *PretrainTask `protobuf:"bytes,4,opt,name=pretrain,proto3" json:"pretrain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparationTask) Reset() {
+	*x = PreparationTask{}
+	mi := &file_api_v1_executor_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparationTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparationTask) ProtoMessage() {}
+
+func (x *PreparationTask) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_executor_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparationTask.ProtoReflect.Descriptor instead.
+func (*PreparationTask) Descriptor() ([]byte, []int) {
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PreparationTask) GetInputBytes() uint64 {
+	if x != nil {
+		return x.InputBytes
+	}
+	return 0
+}
+
+func (x *PreparationTask) GetImportRequest() []byte {
+	if x != nil {
+		return x.ImportRequest
+	}
+	return nil
+}
+
+func (x *PreparationTask) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
+}
+
+func (x *PreparationTask) GetPretrain() *PretrainTask {
+	if x != nil {
+		return x.Pretrain
+	}
+	return nil
+}
+
+type ReadInputRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LeaseId       string                 `protobuf:"bytes,1,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadInputRequest) Reset() {
+	*x = ReadInputRequest{}
+	mi := &file_api_v1_executor_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadInputRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadInputRequest) ProtoMessage() {}
+
+func (x *ReadInputRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_executor_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadInputRequest.ProtoReflect.Descriptor instead.
+func (*ReadInputRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadInputRequest) GetLeaseId() string {
+	if x != nil {
+		return x.LeaseId
+	}
+	return ""
+}
+
+type ReadInputResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunk         []byte                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadInputResponse) Reset() {
+	*x = ReadInputResponse{}
+	mi := &file_api_v1_executor_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadInputResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadInputResponse) ProtoMessage() {}
+
+func (x *ReadInputResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_executor_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadInputResponse.ProtoReflect.Descriptor instead.
+func (*ReadInputResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadInputResponse) GetChunk() []byte {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
 // DrawTask asks an external trainer to draw with a generator that it has trained.
 type DrawTask struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -340,7 +515,7 @@ type DrawTask struct {
 
 func (x *DrawTask) Reset() {
 	*x = DrawTask{}
-	mi := &file_api_v1_executor_proto_msgTypes[4]
+	mi := &file_api_v1_executor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +527,7 @@ func (x *DrawTask) String() string {
 func (*DrawTask) ProtoMessage() {}
 
 func (x *DrawTask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[4]
+	mi := &file_api_v1_executor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +540,7 @@ func (x *DrawTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawTask.ProtoReflect.Descriptor instead.
 func (*DrawTask) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DrawTask) GetGenerator() []byte {
@@ -422,7 +597,7 @@ type RenewLeaseRequest struct {
 
 func (x *RenewLeaseRequest) Reset() {
 	*x = RenewLeaseRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[5]
+	mi := &file_api_v1_executor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +609,7 @@ func (x *RenewLeaseRequest) String() string {
 func (*RenewLeaseRequest) ProtoMessage() {}
 
 func (x *RenewLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[5]
+	mi := &file_api_v1_executor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +622,7 @@ func (x *RenewLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeaseRequest.ProtoReflect.Descriptor instead.
 func (*RenewLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RenewLeaseRequest) GetLeaseId() string {
@@ -476,7 +651,7 @@ type RenewLeaseResponse struct {
 
 func (x *RenewLeaseResponse) Reset() {
 	*x = RenewLeaseResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[6]
+	mi := &file_api_v1_executor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +663,7 @@ func (x *RenewLeaseResponse) String() string {
 func (*RenewLeaseResponse) ProtoMessage() {}
 
 func (x *RenewLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[6]
+	mi := &file_api_v1_executor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +676,7 @@ func (x *RenewLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeaseResponse.ProtoReflect.Descriptor instead.
 func (*RenewLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RenewLeaseResponse) GetIsCancelled() bool {
@@ -530,14 +705,17 @@ type CompleteTaskRequest struct {
 	// The result of a DrawTask, one value for each pixel of its photos. 0 is paper and 255 is full ink.
 	Sketches []byte `protobuf:"bytes,6,opt,name=sketches,proto3" json:"sketches,omitempty"`
 	// From an external trainer: the style whose pairs it used. A result is refused unless this is TrainingTask.style.
-	Style         string `protobuf:"bytes,7,opt,name=style,proto3" json:"style,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Style string `protobuf:"bytes,7,opt,name=style,proto3" json:"style,omitempty"`
+	// The results of a PreparationTask.
+	ImportResult   []byte          `protobuf:"bytes,8,opt,name=import_result,json=importResult,proto3" json:"import_result,omitempty"`
+	PretrainResult *PretrainResult `protobuf:"bytes,9,opt,name=pretrain_result,json=pretrainResult,proto3" json:"pretrain_result,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CompleteTaskRequest) Reset() {
 	*x = CompleteTaskRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[7]
+	mi := &file_api_v1_executor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +727,7 @@ func (x *CompleteTaskRequest) String() string {
 func (*CompleteTaskRequest) ProtoMessage() {}
 
 func (x *CompleteTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[7]
+	mi := &file_api_v1_executor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +740,7 @@ func (x *CompleteTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteTaskRequest.ProtoReflect.Descriptor instead.
 func (*CompleteTaskRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CompleteTaskRequest) GetLeaseId() string {
@@ -614,6 +792,20 @@ func (x *CompleteTaskRequest) GetStyle() string {
 	return ""
 }
 
+func (x *CompleteTaskRequest) GetImportResult() []byte {
+	if x != nil {
+		return x.ImportResult
+	}
+	return nil
+}
+
+func (x *CompleteTaskRequest) GetPretrainResult() *PretrainResult {
+	if x != nil {
+		return x.PretrainResult
+	}
+	return nil
+}
+
 type CompleteTaskResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -622,7 +814,7 @@ type CompleteTaskResponse struct {
 
 func (x *CompleteTaskResponse) Reset() {
 	*x = CompleteTaskResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[8]
+	mi := &file_api_v1_executor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +826,7 @@ func (x *CompleteTaskResponse) String() string {
 func (*CompleteTaskResponse) ProtoMessage() {}
 
 func (x *CompleteTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[8]
+	mi := &file_api_v1_executor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +839,7 @@ func (x *CompleteTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteTaskResponse.ProtoReflect.Descriptor instead.
 func (*CompleteTaskResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{11}
 }
 
 type ReadPairsRequest struct {
@@ -667,7 +859,7 @@ type ReadPairsRequest struct {
 
 func (x *ReadPairsRequest) Reset() {
 	*x = ReadPairsRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[9]
+	mi := &file_api_v1_executor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +871,7 @@ func (x *ReadPairsRequest) String() string {
 func (*ReadPairsRequest) ProtoMessage() {}
 
 func (x *ReadPairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[9]
+	mi := &file_api_v1_executor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +884,7 @@ func (x *ReadPairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPairsRequest.ProtoReflect.Descriptor instead.
 func (*ReadPairsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadPairsRequest) GetImageSize() uint32 {
@@ -746,7 +938,7 @@ type ReadPairsResponse struct {
 
 func (x *ReadPairsResponse) Reset() {
 	*x = ReadPairsResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[10]
+	mi := &file_api_v1_executor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +950,7 @@ func (x *ReadPairsResponse) String() string {
 func (*ReadPairsResponse) ProtoMessage() {}
 
 func (x *ReadPairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[10]
+	mi := &file_api_v1_executor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +963,7 @@ func (x *ReadPairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPairsResponse.ProtoReflect.Descriptor instead.
 func (*ReadPairsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadPairsResponse) GetDataVersion() string {
@@ -811,7 +1003,7 @@ type ModelSelector struct {
 
 func (x *ModelSelector) Reset() {
 	*x = ModelSelector{}
-	mi := &file_api_v1_executor_proto_msgTypes[11]
+	mi := &file_api_v1_executor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1015,7 @@ func (x *ModelSelector) String() string {
 func (*ModelSelector) ProtoMessage() {}
 
 func (x *ModelSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[11]
+	mi := &file_api_v1_executor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1028,7 @@ func (x *ModelSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelSelector.ProtoReflect.Descriptor instead.
 func (*ModelSelector) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ModelSelector) GetName() string {
@@ -860,7 +1052,7 @@ type LocalModel struct {
 
 func (x *LocalModel) Reset() {
 	*x = LocalModel{}
-	mi := &file_api_v1_executor_proto_msgTypes[12]
+	mi := &file_api_v1_executor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1064,7 @@ func (x *LocalModel) String() string {
 func (*LocalModel) ProtoMessage() {}
 
 func (x *LocalModel) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[12]
+	mi := &file_api_v1_executor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1077,7 @@ func (x *LocalModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalModel.ProtoReflect.Descriptor instead.
 func (*LocalModel) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LocalModel) GetManifest() *Manifest {
@@ -924,7 +1116,7 @@ type ListLocalModelsRequest struct {
 
 func (x *ListLocalModelsRequest) Reset() {
 	*x = ListLocalModelsRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[13]
+	mi := &file_api_v1_executor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1128,7 @@ func (x *ListLocalModelsRequest) String() string {
 func (*ListLocalModelsRequest) ProtoMessage() {}
 
 func (x *ListLocalModelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[13]
+	mi := &file_api_v1_executor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1141,7 @@ func (x *ListLocalModelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocalModelsRequest.ProtoReflect.Descriptor instead.
 func (*ListLocalModelsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{16}
 }
 
 type ListLocalModelsResponse struct {
@@ -961,7 +1153,7 @@ type ListLocalModelsResponse struct {
 
 func (x *ListLocalModelsResponse) Reset() {
 	*x = ListLocalModelsResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[14]
+	mi := &file_api_v1_executor_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1165,7 @@ func (x *ListLocalModelsResponse) String() string {
 func (*ListLocalModelsResponse) ProtoMessage() {}
 
 func (x *ListLocalModelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[14]
+	mi := &file_api_v1_executor_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1178,7 @@ func (x *ListLocalModelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocalModelsResponse.ProtoReflect.Descriptor instead.
 func (*ListLocalModelsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListLocalModelsResponse) GetModels() []*LocalModel {
@@ -1001,15 +1193,17 @@ type TaskCounts struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	CompletedCount uint64                 `protobuf:"varint,1,opt,name=completed_count,json=completedCount,proto3" json:"completed_count,omitempty"`
 	// Tasks that the executor reported as failed, or whose result was refused. Cancelled tasks are not counted.
-	FailedCount   uint64 `protobuf:"varint,2,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
-	LostCount     uint64 `protobuf:"varint,3,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
+	FailedCount uint64 `protobuf:"varint,2,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	LostCount   uint64 `protobuf:"varint,3,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
+	// As reported for the completed tasks.
+	CpuSeconds    float64 `protobuf:"fixed64,4,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskCounts) Reset() {
 	*x = TaskCounts{}
-	mi := &file_api_v1_executor_proto_msgTypes[15]
+	mi := &file_api_v1_executor_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1215,7 @@ func (x *TaskCounts) String() string {
 func (*TaskCounts) ProtoMessage() {}
 
 func (x *TaskCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[15]
+	mi := &file_api_v1_executor_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1228,7 @@ func (x *TaskCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskCounts.ProtoReflect.Descriptor instead.
 func (*TaskCounts) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TaskCounts) GetCompletedCount() uint64 {
@@ -1058,6 +1252,13 @@ func (x *TaskCounts) GetLostCount() uint64 {
 	return 0
 }
 
+func (x *TaskCounts) GetCpuSeconds() float64 {
+	if x != nil {
+		return x.CpuSeconds
+	}
+	return 0
+}
+
 type WorkerSelector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1067,7 +1268,7 @@ type WorkerSelector struct {
 
 func (x *WorkerSelector) Reset() {
 	*x = WorkerSelector{}
-	mi := &file_api_v1_executor_proto_msgTypes[16]
+	mi := &file_api_v1_executor_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1280,7 @@ func (x *WorkerSelector) String() string {
 func (*WorkerSelector) ProtoMessage() {}
 
 func (x *WorkerSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[16]
+	mi := &file_api_v1_executor_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1293,7 @@ func (x *WorkerSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerSelector.ProtoReflect.Descriptor instead.
 func (*WorkerSelector) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WorkerSelector) GetName() string {
@@ -1112,7 +1313,7 @@ type AddWorkerResponse struct {
 
 func (x *AddWorkerResponse) Reset() {
 	*x = AddWorkerResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[17]
+	mi := &file_api_v1_executor_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1325,7 @@ func (x *AddWorkerResponse) String() string {
 func (*AddWorkerResponse) ProtoMessage() {}
 
 func (x *AddWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[17]
+	mi := &file_api_v1_executor_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1338,7 @@ func (x *AddWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorkerResponse.ProtoReflect.Descriptor instead.
 func (*AddWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddWorkerResponse) GetToken() string {
@@ -1152,15 +1353,17 @@ type Worker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Slots that hold a task or wait for one. 0 while the worker is offline or loads the data set.
-	SlotCount     uint32      `protobuf:"varint,2,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
-	Tasks         *TaskCounts `protobuf:"bytes,3,opt,name=tasks,proto3" json:"tasks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlotCount uint32      `protobuf:"varint,2,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	Tasks     *TaskCounts `protobuf:"bytes,3,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	// The owner lets the worker receive real sketches, so it takes imports and one-time training.
+	AllowsSketches bool `protobuf:"varint,4,opt,name=allows_sketches,json=allowsSketches,proto3" json:"allows_sketches,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_api_v1_executor_proto_msgTypes[18]
+	mi := &file_api_v1_executor_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1375,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[18]
+	mi := &file_api_v1_executor_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1388,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Worker) GetName() string {
@@ -1209,6 +1412,65 @@ func (x *Worker) GetTasks() *TaskCounts {
 	return nil
 }
 
+func (x *Worker) GetAllowsSketches() bool {
+	if x != nil {
+		return x.AllowsSketches
+	}
+	return false
+}
+
+type WorkerPermission struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	AllowsSketches bool                   `protobuf:"varint,2,opt,name=allows_sketches,json=allowsSketches,proto3" json:"allows_sketches,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WorkerPermission) Reset() {
+	*x = WorkerPermission{}
+	mi := &file_api_v1_executor_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerPermission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerPermission) ProtoMessage() {}
+
+func (x *WorkerPermission) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_executor_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerPermission.ProtoReflect.Descriptor instead.
+func (*WorkerPermission) Descriptor() ([]byte, []int) {
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *WorkerPermission) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WorkerPermission) GetAllowsSketches() bool {
+	if x != nil {
+		return x.AllowsSketches
+	}
+	return false
+}
+
 type ListWorkersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1217,7 +1479,7 @@ type ListWorkersRequest struct {
 
 func (x *ListWorkersRequest) Reset() {
 	*x = ListWorkersRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[19]
+	mi := &file_api_v1_executor_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1491,7 @@ func (x *ListWorkersRequest) String() string {
 func (*ListWorkersRequest) ProtoMessage() {}
 
 func (x *ListWorkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[19]
+	mi := &file_api_v1_executor_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1504,7 @@ func (x *ListWorkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkersRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkersRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{23}
 }
 
 type ListWorkersResponse struct {
@@ -1254,7 +1516,7 @@ type ListWorkersResponse struct {
 
 func (x *ListWorkersResponse) Reset() {
 	*x = ListWorkersResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[20]
+	mi := &file_api_v1_executor_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1528,7 @@ func (x *ListWorkersResponse) String() string {
 func (*ListWorkersResponse) ProtoMessage() {}
 
 func (x *ListWorkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[20]
+	mi := &file_api_v1_executor_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1541,7 @@ func (x *ListWorkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkersResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkersResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListWorkersResponse) GetWorkers() []*Worker {
@@ -1305,22 +1567,34 @@ const file_api_v1_executor_proto_rawDesc = "" +
 	"isDrawOnly\x1a?\n" +
 	"\x11ModelDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9b\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc8\x01\n" +
 	"\x13AcquireTaskResponse\x12)\n" +
 	"\x05lease\x18\x01 \x01(\v2\x13.sketchmix.v1.LeaseR\x05lease\x12!\n" +
 	"\fdata_version\x18\x02 \x01(\tR\vdataVersion\x120\n" +
-	"\x05bases\x18\x04 \x03(\v2\x1a.sketchmix.v1.BaseSelectorR\x05basesJ\x04\b\x03\x10\x04\"T\n" +
+	"\x05bases\x18\x04 \x03(\v2\x1a.sketchmix.v1.BaseSelectorR\x05bases\x12+\n" +
+	"\x11standby_addresses\x18\x05 \x03(\tR\x10standbyAddressesJ\x04\b\x03\x10\x04\"T\n" +
 	"\fBaseSelector\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\tR\aversion\"\xdd\x01\n" +
+	"\aversion\x18\x03 \x01(\tR\aversion\"\x9e\x02\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04task\x18\x02 \x01(\v2\x1a.sketchmix.v1.TrainingTaskR\x04task\x12*\n" +
 	"\x04draw\x18\x03 \x01(\v2\x16.sketchmix.v1.DrawTaskR\x04draw\x12\x18\n" +
 	"\atensors\x18\x04 \x01(\fR\atensors\x12+\n" +
 	"\x11trainable_tensors\x18\x05 \x03(\tR\x10trainableTensors\x12!\n" +
-	"\fbase_version\x18\x06 \x01(\tR\vbaseVersion\"\xcd\x01\n" +
+	"\fbase_version\x18\x06 \x01(\tR\vbaseVersion\x12?\n" +
+	"\vpreparation\x18\a \x01(\v2\x1d.sketchmix.v1.PreparationTaskR\vpreparation\"\xa7\x01\n" +
+	"\x0fPreparationTask\x12\x1f\n" +
+	"\vinput_bytes\x18\x01 \x01(\x04R\n" +
+	"inputBytes\x12%\n" +
+	"\x0eimport_request\x18\x02 \x01(\fR\rimportRequest\x12\x14\n" +
+	"\x05model\x18\x03 \x01(\tR\x05model\x126\n" +
+	"\bpretrain\x18\x04 \x01(\v2\x1a.sketchmix.v1.PretrainTaskR\bpretrain\"-\n" +
+	"\x10ReadInputRequest\x12\x19\n" +
+	"\blease_id\x18\x01 \x01(\tR\aleaseId\")\n" +
+	"\x11ReadInputResponse\x12\x14\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\xcd\x01\n" +
 	"\bDrawTask\x12\x1c\n" +
 	"\tgenerator\x18\x01 \x01(\fR\tgenerator\x12\x16\n" +
 	"\x06photos\x18\x02 \x01(\fR\x06photos\x12\x1d\n" +
@@ -1334,7 +1608,7 @@ const file_api_v1_executor_proto_rawDesc = "" +
 	"\bprogress\x18\x02 \x01(\v2\x1d.sketchmix.v1.GeneratorResultR\bprogress\"T\n" +
 	"\x12RenewLeaseResponse\x12!\n" +
 	"\fis_cancelled\x18\x01 \x01(\bR\visCancelled\x12\x1b\n" +
-	"\thas_ended\x18\x02 \x01(\bR\bhasEnded\"\xe9\x01\n" +
+	"\thas_ended\x18\x02 \x01(\bR\bhasEnded\"\xd5\x02\n" +
 	"\x13CompleteTaskRequest\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\tR\aleaseId\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1f\n" +
@@ -1343,7 +1617,9 @@ const file_api_v1_executor_proto_rawDesc = "" +
 	"\x06result\x18\x04 \x01(\v2\x1c.sketchmix.v1.TrainingResultR\x06result\x12\x18\n" +
 	"\atensors\x18\x05 \x01(\fR\atensors\x12\x1a\n" +
 	"\bsketches\x18\x06 \x01(\fR\bsketches\x12\x14\n" +
-	"\x05style\x18\a \x01(\tR\x05style\"\x16\n" +
+	"\x05style\x18\a \x01(\tR\x05style\x12#\n" +
+	"\rimport_result\x18\b \x01(\fR\fimportResult\x12E\n" +
+	"\x0fpretrain_result\x18\t \x01(\v2\x1c.sketchmix.v1.PretrainResultR\x0epretrainResult\"\x16\n" +
 	"\x14CompleteTaskResponse\"\xb0\x01\n" +
 	"\x10ReadPairsRequest\x12\x1d\n" +
 	"\n" +
@@ -1369,32 +1645,39 @@ const file_api_v1_executor_proto_rawDesc = "" +
 	"\rtrainer_tasks\x18\x04 \x01(\v2\x18.sketchmix.v1.TaskCountsR\ftrainerTasks\"\x18\n" +
 	"\x16ListLocalModelsRequest\"K\n" +
 	"\x17ListLocalModelsResponse\x120\n" +
-	"\x06models\x18\x01 \x03(\v2\x18.sketchmix.v1.LocalModelR\x06models\"w\n" +
+	"\x06models\x18\x01 \x03(\v2\x18.sketchmix.v1.LocalModelR\x06models\"\x98\x01\n" +
 	"\n" +
 	"TaskCounts\x12'\n" +
 	"\x0fcompleted_count\x18\x01 \x01(\x04R\x0ecompletedCount\x12!\n" +
 	"\ffailed_count\x18\x02 \x01(\x04R\vfailedCount\x12\x1d\n" +
 	"\n" +
-	"lost_count\x18\x03 \x01(\x04R\tlostCount\"$\n" +
+	"lost_count\x18\x03 \x01(\x04R\tlostCount\x12\x1f\n" +
+	"\vcpu_seconds\x18\x04 \x01(\x01R\n" +
+	"cpuSeconds\"$\n" +
 	"\x0eWorkerSelector\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\")\n" +
 	"\x11AddWorkerResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"k\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\x94\x01\n" +
 	"\x06Worker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\x02 \x01(\rR\tslotCount\x12.\n" +
-	"\x05tasks\x18\x03 \x01(\v2\x18.sketchmix.v1.TaskCountsR\x05tasks\"\x14\n" +
+	"\x05tasks\x18\x03 \x01(\v2\x18.sketchmix.v1.TaskCountsR\x05tasks\x12'\n" +
+	"\x0fallows_sketches\x18\x04 \x01(\bR\x0eallowsSketches\"O\n" +
+	"\x10WorkerPermission\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x0fallows_sketches\x18\x02 \x01(\bR\x0eallowsSketches\"\x14\n" +
 	"\x12ListWorkersRequest\"E\n" +
 	"\x13ListWorkersResponse\x12.\n" +
-	"\aworkers\x18\x01 \x03(\v2\x14.sketchmix.v1.WorkerR\aworkers2\xa1\x03\n" +
+	"\aworkers\x18\x01 \x03(\v2\x14.sketchmix.v1.WorkerR\aworkers2\xf1\x03\n" +
 	"\x0fExecutorService\x12R\n" +
 	"\vAcquireTask\x12 .sketchmix.v1.AcquireTaskRequest\x1a!.sketchmix.v1.AcquireTaskResponse\x12O\n" +
 	"\n" +
 	"RenewLease\x12\x1f.sketchmix.v1.RenewLeaseRequest\x1a .sketchmix.v1.RenewLeaseResponse\x12U\n" +
 	"\fCompleteTask\x12!.sketchmix.v1.CompleteTaskRequest\x1a\".sketchmix.v1.CompleteTaskResponse\x12L\n" +
 	"\tReadPairs\x12\x1e.sketchmix.v1.ReadPairsRequest\x1a\x1f.sketchmix.v1.ReadPairsResponse\x12D\n" +
-	"\bReadBase\x12\x1a.sketchmix.v1.BaseSelector\x1a\x1c.sketchmix.v1.PretrainResultB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\bReadBase\x12\x1a.sketchmix.v1.BaseSelector\x1a\x1c.sketchmix.v1.PretrainResult\x12N\n" +
+	"\tReadInput\x12\x1e.sketchmix.v1.ReadInputRequest\x1a\x1f.sketchmix.v1.ReadInputResponse0\x01B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_executor_proto_rawDescOnce sync.Once
@@ -1408,66 +1691,76 @@ func file_api_v1_executor_proto_rawDescGZIP() []byte {
 	return file_api_v1_executor_proto_rawDescData
 }
 
-var file_api_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_v1_executor_proto_goTypes = []any{
 	(*AcquireTaskRequest)(nil),      // 0: sketchmix.v1.AcquireTaskRequest
 	(*AcquireTaskResponse)(nil),     // 1: sketchmix.v1.AcquireTaskResponse
 	(*BaseSelector)(nil),            // 2: sketchmix.v1.BaseSelector
 	(*Lease)(nil),                   // 3: sketchmix.v1.Lease
-	(*DrawTask)(nil),                // 4: sketchmix.v1.DrawTask
-	(*RenewLeaseRequest)(nil),       // 5: sketchmix.v1.RenewLeaseRequest
-	(*RenewLeaseResponse)(nil),      // 6: sketchmix.v1.RenewLeaseResponse
-	(*CompleteTaskRequest)(nil),     // 7: sketchmix.v1.CompleteTaskRequest
-	(*CompleteTaskResponse)(nil),    // 8: sketchmix.v1.CompleteTaskResponse
-	(*ReadPairsRequest)(nil),        // 9: sketchmix.v1.ReadPairsRequest
-	(*ReadPairsResponse)(nil),       // 10: sketchmix.v1.ReadPairsResponse
-	(*ModelSelector)(nil),           // 11: sketchmix.v1.ModelSelector
-	(*LocalModel)(nil),              // 12: sketchmix.v1.LocalModel
-	(*ListLocalModelsRequest)(nil),  // 13: sketchmix.v1.ListLocalModelsRequest
-	(*ListLocalModelsResponse)(nil), // 14: sketchmix.v1.ListLocalModelsResponse
-	(*TaskCounts)(nil),              // 15: sketchmix.v1.TaskCounts
-	(*WorkerSelector)(nil),          // 16: sketchmix.v1.WorkerSelector
-	(*AddWorkerResponse)(nil),       // 17: sketchmix.v1.AddWorkerResponse
-	(*Worker)(nil),                  // 18: sketchmix.v1.Worker
-	(*ListWorkersRequest)(nil),      // 19: sketchmix.v1.ListWorkersRequest
-	(*ListWorkersResponse)(nil),     // 20: sketchmix.v1.ListWorkersResponse
-	nil,                             // 21: sketchmix.v1.AcquireTaskRequest.ModelDigestsEntry
-	(*TrainingTask)(nil),            // 22: sketchmix.v1.TrainingTask
-	(*MemberStyle)(nil),             // 23: sketchmix.v1.MemberStyle
-	(*GeneratorResult)(nil),         // 24: sketchmix.v1.GeneratorResult
-	(*TrainingResult)(nil),          // 25: sketchmix.v1.TrainingResult
-	(*Manifest)(nil),                // 26: sketchmix.v1.Manifest
-	(*PretrainResult)(nil),          // 27: sketchmix.v1.PretrainResult
+	(*PreparationTask)(nil),         // 4: sketchmix.v1.PreparationTask
+	(*ReadInputRequest)(nil),        // 5: sketchmix.v1.ReadInputRequest
+	(*ReadInputResponse)(nil),       // 6: sketchmix.v1.ReadInputResponse
+	(*DrawTask)(nil),                // 7: sketchmix.v1.DrawTask
+	(*RenewLeaseRequest)(nil),       // 8: sketchmix.v1.RenewLeaseRequest
+	(*RenewLeaseResponse)(nil),      // 9: sketchmix.v1.RenewLeaseResponse
+	(*CompleteTaskRequest)(nil),     // 10: sketchmix.v1.CompleteTaskRequest
+	(*CompleteTaskResponse)(nil),    // 11: sketchmix.v1.CompleteTaskResponse
+	(*ReadPairsRequest)(nil),        // 12: sketchmix.v1.ReadPairsRequest
+	(*ReadPairsResponse)(nil),       // 13: sketchmix.v1.ReadPairsResponse
+	(*ModelSelector)(nil),           // 14: sketchmix.v1.ModelSelector
+	(*LocalModel)(nil),              // 15: sketchmix.v1.LocalModel
+	(*ListLocalModelsRequest)(nil),  // 16: sketchmix.v1.ListLocalModelsRequest
+	(*ListLocalModelsResponse)(nil), // 17: sketchmix.v1.ListLocalModelsResponse
+	(*TaskCounts)(nil),              // 18: sketchmix.v1.TaskCounts
+	(*WorkerSelector)(nil),          // 19: sketchmix.v1.WorkerSelector
+	(*AddWorkerResponse)(nil),       // 20: sketchmix.v1.AddWorkerResponse
+	(*Worker)(nil),                  // 21: sketchmix.v1.Worker
+	(*WorkerPermission)(nil),        // 22: sketchmix.v1.WorkerPermission
+	(*ListWorkersRequest)(nil),      // 23: sketchmix.v1.ListWorkersRequest
+	(*ListWorkersResponse)(nil),     // 24: sketchmix.v1.ListWorkersResponse
+	nil,                             // 25: sketchmix.v1.AcquireTaskRequest.ModelDigestsEntry
+	(*TrainingTask)(nil),            // 26: sketchmix.v1.TrainingTask
+	(*PretrainTask)(nil),            // 27: sketchmix.v1.PretrainTask
+	(*MemberStyle)(nil),             // 28: sketchmix.v1.MemberStyle
+	(*GeneratorResult)(nil),         // 29: sketchmix.v1.GeneratorResult
+	(*TrainingResult)(nil),          // 30: sketchmix.v1.TrainingResult
+	(*PretrainResult)(nil),          // 31: sketchmix.v1.PretrainResult
+	(*Manifest)(nil),                // 32: sketchmix.v1.Manifest
 }
 var file_api_v1_executor_proto_depIdxs = []int32{
-	21, // 0: sketchmix.v1.AcquireTaskRequest.model_digests:type_name -> sketchmix.v1.AcquireTaskRequest.ModelDigestsEntry
+	25, // 0: sketchmix.v1.AcquireTaskRequest.model_digests:type_name -> sketchmix.v1.AcquireTaskRequest.ModelDigestsEntry
 	3,  // 1: sketchmix.v1.AcquireTaskResponse.lease:type_name -> sketchmix.v1.Lease
 	2,  // 2: sketchmix.v1.AcquireTaskResponse.bases:type_name -> sketchmix.v1.BaseSelector
-	22, // 3: sketchmix.v1.Lease.task:type_name -> sketchmix.v1.TrainingTask
-	4,  // 4: sketchmix.v1.Lease.draw:type_name -> sketchmix.v1.DrawTask
-	23, // 5: sketchmix.v1.DrawTask.members:type_name -> sketchmix.v1.MemberStyle
-	24, // 6: sketchmix.v1.RenewLeaseRequest.progress:type_name -> sketchmix.v1.GeneratorResult
-	25, // 7: sketchmix.v1.CompleteTaskRequest.result:type_name -> sketchmix.v1.TrainingResult
-	26, // 8: sketchmix.v1.LocalModel.manifest:type_name -> sketchmix.v1.Manifest
-	15, // 9: sketchmix.v1.LocalModel.trainer_tasks:type_name -> sketchmix.v1.TaskCounts
-	12, // 10: sketchmix.v1.ListLocalModelsResponse.models:type_name -> sketchmix.v1.LocalModel
-	15, // 11: sketchmix.v1.Worker.tasks:type_name -> sketchmix.v1.TaskCounts
-	18, // 12: sketchmix.v1.ListWorkersResponse.workers:type_name -> sketchmix.v1.Worker
-	0,  // 13: sketchmix.v1.ExecutorService.AcquireTask:input_type -> sketchmix.v1.AcquireTaskRequest
-	5,  // 14: sketchmix.v1.ExecutorService.RenewLease:input_type -> sketchmix.v1.RenewLeaseRequest
-	7,  // 15: sketchmix.v1.ExecutorService.CompleteTask:input_type -> sketchmix.v1.CompleteTaskRequest
-	9,  // 16: sketchmix.v1.ExecutorService.ReadPairs:input_type -> sketchmix.v1.ReadPairsRequest
-	2,  // 17: sketchmix.v1.ExecutorService.ReadBase:input_type -> sketchmix.v1.BaseSelector
-	1,  // 18: sketchmix.v1.ExecutorService.AcquireTask:output_type -> sketchmix.v1.AcquireTaskResponse
-	6,  // 19: sketchmix.v1.ExecutorService.RenewLease:output_type -> sketchmix.v1.RenewLeaseResponse
-	8,  // 20: sketchmix.v1.ExecutorService.CompleteTask:output_type -> sketchmix.v1.CompleteTaskResponse
-	10, // 21: sketchmix.v1.ExecutorService.ReadPairs:output_type -> sketchmix.v1.ReadPairsResponse
-	27, // 22: sketchmix.v1.ExecutorService.ReadBase:output_type -> sketchmix.v1.PretrainResult
-	18, // [18:23] is the sub-list for method output_type
-	13, // [13:18] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	26, // 3: sketchmix.v1.Lease.task:type_name -> sketchmix.v1.TrainingTask
+	7,  // 4: sketchmix.v1.Lease.draw:type_name -> sketchmix.v1.DrawTask
+	4,  // 5: sketchmix.v1.Lease.preparation:type_name -> sketchmix.v1.PreparationTask
+	27, // 6: sketchmix.v1.PreparationTask.pretrain:type_name -> sketchmix.v1.PretrainTask
+	28, // 7: sketchmix.v1.DrawTask.members:type_name -> sketchmix.v1.MemberStyle
+	29, // 8: sketchmix.v1.RenewLeaseRequest.progress:type_name -> sketchmix.v1.GeneratorResult
+	30, // 9: sketchmix.v1.CompleteTaskRequest.result:type_name -> sketchmix.v1.TrainingResult
+	31, // 10: sketchmix.v1.CompleteTaskRequest.pretrain_result:type_name -> sketchmix.v1.PretrainResult
+	32, // 11: sketchmix.v1.LocalModel.manifest:type_name -> sketchmix.v1.Manifest
+	18, // 12: sketchmix.v1.LocalModel.trainer_tasks:type_name -> sketchmix.v1.TaskCounts
+	15, // 13: sketchmix.v1.ListLocalModelsResponse.models:type_name -> sketchmix.v1.LocalModel
+	18, // 14: sketchmix.v1.Worker.tasks:type_name -> sketchmix.v1.TaskCounts
+	21, // 15: sketchmix.v1.ListWorkersResponse.workers:type_name -> sketchmix.v1.Worker
+	0,  // 16: sketchmix.v1.ExecutorService.AcquireTask:input_type -> sketchmix.v1.AcquireTaskRequest
+	8,  // 17: sketchmix.v1.ExecutorService.RenewLease:input_type -> sketchmix.v1.RenewLeaseRequest
+	10, // 18: sketchmix.v1.ExecutorService.CompleteTask:input_type -> sketchmix.v1.CompleteTaskRequest
+	12, // 19: sketchmix.v1.ExecutorService.ReadPairs:input_type -> sketchmix.v1.ReadPairsRequest
+	2,  // 20: sketchmix.v1.ExecutorService.ReadBase:input_type -> sketchmix.v1.BaseSelector
+	5,  // 21: sketchmix.v1.ExecutorService.ReadInput:input_type -> sketchmix.v1.ReadInputRequest
+	1,  // 22: sketchmix.v1.ExecutorService.AcquireTask:output_type -> sketchmix.v1.AcquireTaskResponse
+	9,  // 23: sketchmix.v1.ExecutorService.RenewLease:output_type -> sketchmix.v1.RenewLeaseResponse
+	11, // 24: sketchmix.v1.ExecutorService.CompleteTask:output_type -> sketchmix.v1.CompleteTaskResponse
+	13, // 25: sketchmix.v1.ExecutorService.ReadPairs:output_type -> sketchmix.v1.ReadPairsResponse
+	31, // 26: sketchmix.v1.ExecutorService.ReadBase:output_type -> sketchmix.v1.PretrainResult
+	6,  // 27: sketchmix.v1.ExecutorService.ReadInput:output_type -> sketchmix.v1.ReadInputResponse
+	22, // [22:28] is the sub-list for method output_type
+	16, // [16:22] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_executor_proto_init() }
@@ -1483,7 +1776,7 @@ func file_api_v1_executor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_executor_proto_rawDesc), len(file_api_v1_executor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -985,8 +985,10 @@ type GeneratorResult struct {
 	IsConverged bool `protobuf:"varint,3,opt,name=is_converged,json=isConverged,proto3" json:"is_converged,omitempty"`
 	// From 0 to 1.
 	CompletedFraction float64 `protobuf:"fixed64,4,opt,name=completed_fraction,json=completedFraction,proto3" json:"completed_fraction,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In a worker's report of a PretrainTask: PretrainProgress.checkpoint.
+	Checkpoint    []byte `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GeneratorResult) Reset() {
@@ -1045,6 +1047,13 @@ func (x *GeneratorResult) GetCompletedFraction() float64 {
 		return x.CompletedFraction
 	}
 	return 0
+}
+
+func (x *GeneratorResult) GetCheckpoint() []byte {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
 }
 
 // StyleResult describes how well the generator draws one member's style.
@@ -1543,12 +1552,15 @@ const file_api_v1_training_proto_rawDesc = "" +
 	"\tgenerator\x18\x01 \x01(\fR\tgenerator\x12\x1b\n" +
 	"\tis_reused\x18\x02 \x01(\bR\bisReused\x12$\n" +
 	"\x0eheld_out_error\x18\x03 \x01(\x01R\fheldOutError\x12'\n" +
-	"\x0fquality_problem\x18\x04 \x01(\tR\x0equalityProblem\"\xb4\x01\n" +
+	"\x0fquality_problem\x18\x04 \x01(\tR\x0equalityProblem\"\xd4\x01\n" +
 	"\x0fGeneratorResult\x12\x1c\n" +
 	"\tgenerator\x18\x01 \x01(\fR\tgenerator\x121\n" +
 	"\x06styles\x18\x02 \x03(\v2\x19.sketchmix.v1.StyleResultR\x06styles\x12!\n" +
 	"\fis_converged\x18\x03 \x01(\bR\visConverged\x12-\n" +
-	"\x12completed_fraction\x18\x04 \x01(\x01R\x11completedFraction\"\xa9\x01\n" +
+	"\x12completed_fraction\x18\x04 \x01(\x01R\x11completedFraction\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x05 \x01(\fR\n" +
+	"checkpoint\"\xa9\x01\n" +
 	"\vStyleResult\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12$\n" +
 	"\x0eheld_out_error\x18\x02 \x01(\x01R\fheldOutError\x12\x1d\n" +

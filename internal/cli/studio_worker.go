@@ -26,7 +26,7 @@ func newStudioWorkerCommand() *cobra.Command {
 	command := newGroupCommand("worker", "Add this workstation's cores to the studio's agent, or manage the workers",
 		"  sketchmix studio worker add desk-3            # on the agent's machine\n"+
 			"  sketchmix studio worker --worker-token TOKEN  # on the workstation",
-		newWorkerAddCommand(), newWorkerListCommand(), newWorkerRevokeCommand())
+		newWorkerAddCommand(), newWorkerListCommand(), newWorkerPermissionCommand(true), newWorkerPermissionCommand(false), newWorkerRevokeCommand())
 	reportUnknownCommand := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		switch {
@@ -95,9 +95,15 @@ func newWorkerListCommand() *cobra.Command {
 		return printResponse(call, response, err, func(output io.Writer, response *apiv1.ListWorkersResponse) error {
 			var rows [][]any
 			for _, entry := range response.GetWorkers() {
-				rows = append(rows, []any{entry.GetName(), entry.GetSlotCount(), formatTaskCounts(entry.GetTasks())})
+				permission := "denied"
+				if entry.GetAllowsSketches() {
+					permission = "allowed"
+				}
+				rows = append(rows, []any{
+					entry.GetName(), entry.GetSlotCount(), formatTaskCounts(entry.GetTasks()), fmt.Sprintf("%.0f", entry.GetTasks().GetCpuSeconds()), permission,
+				})
 			}
-			return writeTable(output, "NAME\tSLOTS ONLINE\tTASKS", rows)
+			return writeTable(output, "NAME\tSLOTS ONLINE\tTASKS\tCPU SECONDS\tREAL SKETCHES", rows)
 		})
 	})
 }
@@ -105,6 +111,19 @@ func newWorkerListCommand() *cobra.Command {
 func formatTaskCounts(tasks *apiv1.TaskCounts) string {
 	return fmt.Sprintf("%d completed, %d failed, %d lost", tasks.GetCompletedCount(),
 		tasks.GetFailedCount(), tasks.GetLostCount())
+}
+
+func newWorkerPermissionCommand(allowsSketches bool) *cobra.Command {
+	name, summary := "deny-sketches", "Stop sending real sketches to a worker, and end its tasks"
+	if allowsSketches {
+		name, summary = "allow-sketches", "Send a worker the real photos and sketches of all styles, so that it takes imports and one-time training"
+	}
+	return attachAgentCall(&cobra.Command{
+		Use: name + " NAME", Short: summary, Example: "  sketchmix studio worker " + name + " desk-3", Args: cobra.ExactArgs(1),
+	}, func(call agentCall) error {
+		_, err := call.agent.SetWorkerPermission(call.ctx, connect.NewRequest(&apiv1.WorkerPermission{Name: call.arguments[0], AllowsSketches: allowsSketches}))
+		return err
+	})
 }
 
 func newWorkerRevokeCommand() *cobra.Command {

@@ -17,9 +17,6 @@ type Model struct {
 	// model should call it about once a second, with a checkpoint about every 20 seconds of work.
 	Pretrain func(ctx context.Context, pairs *dataset.Pairs, task *apiv1.PretrainTask,
 		reportProgress func(*apiv1.PretrainProgress)) (*apiv1.PretrainResult, error)
-	// CountUsedPairs, if not nil, returns the number of pairs beyond which a Pretrain task with a previous or a parent base, or with
-	// neither, uses no more. Further pairs only cost time and memory.
-	CountUsedPairs func(hasPrevious, hasParent bool) int
 	// NewTrainer returns the trainer for a result of Pretrain, which holds all that the mixes need of the style's pairs. The
 	// agent keeps the trainer for all mixes of that revision, so it can cache what it derives from base.
 	NewTrainer func(base []byte) (StyleTrainer, error)

@@ -156,6 +156,9 @@ const (
 	// AgentServiceListWorkersProcedure is the fully-qualified name of the AgentService's ListWorkers
 	// RPC.
 	AgentServiceListWorkersProcedure = "/sketchmix.v1.AgentService/ListWorkers"
+	// AgentServiceSetWorkerPermissionProcedure is the fully-qualified name of the AgentService's
+	// SetWorkerPermission RPC.
+	AgentServiceSetWorkerPermissionProcedure = "/sketchmix.v1.AgentService/SetWorkerPermission"
 	// AgentServiceRevokeWorkerProcedure is the fully-qualified name of the AgentService's RevokeWorker
 	// RPC.
 	AgentServiceRevokeWorkerProcedure = "/sketchmix.v1.AgentService/RevokeWorker"
@@ -252,6 +255,8 @@ type AgentServiceClient interface {
 	DisableModel(context.Context, *connect.Request[v1.ModelSelector]) (*connect.Response[v1.EmptyResponse], error)
 	AddWorker(context.Context, *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.AddWorkerResponse], error)
 	ListWorkers(context.Context, *connect.Request[v1.ListWorkersRequest]) (*connect.Response[v1.ListWorkersResponse], error)
+	// SetWorkerPermission needs the coordinator to allow sketches. To deny them, it ends the worker's tasks before it returns.
+	SetWorkerPermission(context.Context, *connect.Request[v1.WorkerPermission]) (*connect.Response[v1.EmptyResponse], error)
 	// RevokeWorker closes the worker's connections before it returns.
 	RevokeWorker(context.Context, *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.EmptyResponse], error)
 	// ReadLedger streams the record of what has left the studio, oldest first.
@@ -573,6 +578,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("ListWorkers")),
 			connect.WithClientOptions(opts...),
 		),
+		setWorkerPermission: connect.NewClient[v1.WorkerPermission, v1.EmptyResponse](
+			httpClient,
+			baseURL+AgentServiceSetWorkerPermissionProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("SetWorkerPermission")),
+			connect.WithClientOptions(opts...),
+		),
 		revokeWorker: connect.NewClient[v1.WorkerSelector, v1.EmptyResponse](
 			httpClient,
 			baseURL+AgentServiceRevokeWorkerProcedure,
@@ -602,60 +613,61 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // agentServiceClient implements AgentServiceClient.
 type agentServiceClient struct {
-	getStatus         *connect.Client[v1.GetAgentStatusRequest, v1.AgentStatus]
-	createMix         *connect.Client[v1.CreateLocalMixRequest, v1.LocalMix]
-	planMix           *connect.Client[v1.CreateLocalMixRequest, v1.MixPlan]
-	repeatMix         *connect.Client[v1.RepeatMixRequest, v1.LocalMix]
-	planRepeatedMix   *connect.Client[v1.RepeatMixRequest, v1.MixPlan]
-	getMix            *connect.Client[v1.MixSelector, v1.LocalMix]
-	listMixes         *connect.Client[v1.ListLocalMixesRequest, v1.ListLocalMixesResponse]
-	watchMixes        *connect.Client[v1.WatchMixesRequest, v1.LocalMix]
-	cancelMix         *connect.Client[v1.MixSelector, v1.LocalMix]
-	finishMix         *connect.Client[v1.FinishMixRequest, v1.LocalMix]
-	renameMix         *connect.Client[v1.RenameMixRequest, v1.LocalMix]
-	deleteMix         *connect.Client[v1.MixSelector, v1.EmptyResponse]
-	exportGenerator   *connect.Client[v1.ExportGeneratorRequest, v1.ExportGeneratorResponse]
-	downloadGenerator *connect.Client[v1.ExportGeneratorRequest, v1.ExportGeneratorResponse]
-	draw              *connect.Client[v1.DrawRequest, v1.DrawResponse]
-	getOutline        *connect.Client[v1.OutlineRequest, v1.Outline]
-	setCorrection     *connect.Client[v1.OutlineRequest, v1.Outline]
-	listPartners      *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
-	listSamplePhotos  *connect.Client[v1.ListSamplePhotosRequest, v1.ListSamplePhotosResponse]
-	listModels        *connect.Client[v1.ListLocalModelsRequest, v1.ListLocalModelsResponse]
-	listStyles        *connect.Client[v1.ListStylesRequest, v1.ListStylesResponse]
-	listEvents        *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
-	getWorkspace      *connect.Client[v1.GetWorkspaceRequest, v1.Workspace]
-	saveBlend         *connect.Client[v1.SavedBlend, v1.Workspace]
-	removeFiles       *connect.Client[v1.RemoveFilesRequest, v1.Workspace]
-	setDefaultStyle   *connect.Client[v1.Account, v1.Account]
-	getSessionToken   *connect.Client[v1.GetSessionTokenRequest, v1.GetSessionTokenResponse]
-	signOut           *connect.Client[v1.SignOutRequest, v1.EmptyResponse]
-	setSharing        *connect.Client[v1.SetLocalSharingRequest, v1.SetLocalSharingResponse]
-	updatePolicy      *connect.Client[v1.StudioPolicy, v1.StudioPolicy]
-	updateLimits      *connect.Client[v1.ComputeLimits, v1.ComputeLimits]
-	defineStyle       *connect.Client[v1.DefineStyleRequest, v1.ListStylesResponse]
-	splitStyle        *connect.Client[v1.SplitStyleRequest, v1.ListStylesResponse]
-	removeStyle       *connect.Client[v1.RemoveStyleRequest, v1.ListStylesResponse]
-	updateSides       *connect.Client[v1.UpdateSidesRequest, v1.DeclaredSides]
-	releasePairs      *connect.Client[v1.ReleasePairsRequest, v1.ListStylesResponse]
-	listUses          *connect.Client[v1.ListUsesRequest, v1.ListUsesResponse]
-	approveMix        *connect.Client[v1.MixSelector, v1.LocalMix]
-	vetoMix           *connect.Client[v1.MixSelector, v1.LocalMix]
-	listDecisions     *connect.Client[v1.ListDecisionsRequest, v1.ListDecisionsResponse]
-	forgetCorrections *connect.Client[v1.ForgetCorrectionsRequest, v1.ForgetCorrectionsResponse]
-	leave             *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
-	addAccount        *connect.Client[v1.Account, v1.AddAccountResponse]
-	listAccounts      *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
-	resetToken        *connect.Client[v1.Account, v1.AddAccountResponse]
-	removeAccount     *connect.Client[v1.Account, v1.EmptyResponse]
-	enableModel       *connect.Client[v1.ModelSelector, v1.LocalModel]
-	disableModel      *connect.Client[v1.ModelSelector, v1.EmptyResponse]
-	addWorker         *connect.Client[v1.WorkerSelector, v1.AddWorkerResponse]
-	listWorkers       *connect.Client[v1.ListWorkersRequest, v1.ListWorkersResponse]
-	revokeWorker      *connect.Client[v1.WorkerSelector, v1.EmptyResponse]
-	readLedger        *connect.Client[v1.ReadLedgerRequest, v1.ReadLedgerResponse]
-	createBackup      *connect.Client[v1.CreateBackupRequest, v1.BackupChunk]
-	setBackupSchedule *connect.Client[v1.SetBackupScheduleRequest, v1.BackupStatus]
+	getStatus           *connect.Client[v1.GetAgentStatusRequest, v1.AgentStatus]
+	createMix           *connect.Client[v1.CreateLocalMixRequest, v1.LocalMix]
+	planMix             *connect.Client[v1.CreateLocalMixRequest, v1.MixPlan]
+	repeatMix           *connect.Client[v1.RepeatMixRequest, v1.LocalMix]
+	planRepeatedMix     *connect.Client[v1.RepeatMixRequest, v1.MixPlan]
+	getMix              *connect.Client[v1.MixSelector, v1.LocalMix]
+	listMixes           *connect.Client[v1.ListLocalMixesRequest, v1.ListLocalMixesResponse]
+	watchMixes          *connect.Client[v1.WatchMixesRequest, v1.LocalMix]
+	cancelMix           *connect.Client[v1.MixSelector, v1.LocalMix]
+	finishMix           *connect.Client[v1.FinishMixRequest, v1.LocalMix]
+	renameMix           *connect.Client[v1.RenameMixRequest, v1.LocalMix]
+	deleteMix           *connect.Client[v1.MixSelector, v1.EmptyResponse]
+	exportGenerator     *connect.Client[v1.ExportGeneratorRequest, v1.ExportGeneratorResponse]
+	downloadGenerator   *connect.Client[v1.ExportGeneratorRequest, v1.ExportGeneratorResponse]
+	draw                *connect.Client[v1.DrawRequest, v1.DrawResponse]
+	getOutline          *connect.Client[v1.OutlineRequest, v1.Outline]
+	setCorrection       *connect.Client[v1.OutlineRequest, v1.Outline]
+	listPartners        *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
+	listSamplePhotos    *connect.Client[v1.ListSamplePhotosRequest, v1.ListSamplePhotosResponse]
+	listModels          *connect.Client[v1.ListLocalModelsRequest, v1.ListLocalModelsResponse]
+	listStyles          *connect.Client[v1.ListStylesRequest, v1.ListStylesResponse]
+	listEvents          *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
+	getWorkspace        *connect.Client[v1.GetWorkspaceRequest, v1.Workspace]
+	saveBlend           *connect.Client[v1.SavedBlend, v1.Workspace]
+	removeFiles         *connect.Client[v1.RemoveFilesRequest, v1.Workspace]
+	setDefaultStyle     *connect.Client[v1.Account, v1.Account]
+	getSessionToken     *connect.Client[v1.GetSessionTokenRequest, v1.GetSessionTokenResponse]
+	signOut             *connect.Client[v1.SignOutRequest, v1.EmptyResponse]
+	setSharing          *connect.Client[v1.SetLocalSharingRequest, v1.SetLocalSharingResponse]
+	updatePolicy        *connect.Client[v1.StudioPolicy, v1.StudioPolicy]
+	updateLimits        *connect.Client[v1.ComputeLimits, v1.ComputeLimits]
+	defineStyle         *connect.Client[v1.DefineStyleRequest, v1.ListStylesResponse]
+	splitStyle          *connect.Client[v1.SplitStyleRequest, v1.ListStylesResponse]
+	removeStyle         *connect.Client[v1.RemoveStyleRequest, v1.ListStylesResponse]
+	updateSides         *connect.Client[v1.UpdateSidesRequest, v1.DeclaredSides]
+	releasePairs        *connect.Client[v1.ReleasePairsRequest, v1.ListStylesResponse]
+	listUses            *connect.Client[v1.ListUsesRequest, v1.ListUsesResponse]
+	approveMix          *connect.Client[v1.MixSelector, v1.LocalMix]
+	vetoMix             *connect.Client[v1.MixSelector, v1.LocalMix]
+	listDecisions       *connect.Client[v1.ListDecisionsRequest, v1.ListDecisionsResponse]
+	forgetCorrections   *connect.Client[v1.ForgetCorrectionsRequest, v1.ForgetCorrectionsResponse]
+	leave               *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
+	addAccount          *connect.Client[v1.Account, v1.AddAccountResponse]
+	listAccounts        *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
+	resetToken          *connect.Client[v1.Account, v1.AddAccountResponse]
+	removeAccount       *connect.Client[v1.Account, v1.EmptyResponse]
+	enableModel         *connect.Client[v1.ModelSelector, v1.LocalModel]
+	disableModel        *connect.Client[v1.ModelSelector, v1.EmptyResponse]
+	addWorker           *connect.Client[v1.WorkerSelector, v1.AddWorkerResponse]
+	listWorkers         *connect.Client[v1.ListWorkersRequest, v1.ListWorkersResponse]
+	setWorkerPermission *connect.Client[v1.WorkerPermission, v1.EmptyResponse]
+	revokeWorker        *connect.Client[v1.WorkerSelector, v1.EmptyResponse]
+	readLedger          *connect.Client[v1.ReadLedgerRequest, v1.ReadLedgerResponse]
+	createBackup        *connect.Client[v1.CreateBackupRequest, v1.BackupChunk]
+	setBackupSchedule   *connect.Client[v1.SetBackupScheduleRequest, v1.BackupStatus]
 }
 
 // GetStatus calls sketchmix.v1.AgentService.GetStatus.
@@ -908,6 +920,11 @@ func (c *agentServiceClient) ListWorkers(ctx context.Context, req *connect.Reque
 	return c.listWorkers.CallUnary(ctx, req)
 }
 
+// SetWorkerPermission calls sketchmix.v1.AgentService.SetWorkerPermission.
+func (c *agentServiceClient) SetWorkerPermission(ctx context.Context, req *connect.Request[v1.WorkerPermission]) (*connect.Response[v1.EmptyResponse], error) {
+	return c.setWorkerPermission.CallUnary(ctx, req)
+}
+
 // RevokeWorker calls sketchmix.v1.AgentService.RevokeWorker.
 func (c *agentServiceClient) RevokeWorker(ctx context.Context, req *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.EmptyResponse], error) {
 	return c.revokeWorker.CallUnary(ctx, req)
@@ -1011,6 +1028,8 @@ type AgentServiceHandler interface {
 	DisableModel(context.Context, *connect.Request[v1.ModelSelector]) (*connect.Response[v1.EmptyResponse], error)
 	AddWorker(context.Context, *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.AddWorkerResponse], error)
 	ListWorkers(context.Context, *connect.Request[v1.ListWorkersRequest]) (*connect.Response[v1.ListWorkersResponse], error)
+	// SetWorkerPermission needs the coordinator to allow sketches. To deny them, it ends the worker's tasks before it returns.
+	SetWorkerPermission(context.Context, *connect.Request[v1.WorkerPermission]) (*connect.Response[v1.EmptyResponse], error)
 	// RevokeWorker closes the worker's connections before it returns.
 	RevokeWorker(context.Context, *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.EmptyResponse], error)
 	// ReadLedger streams the record of what has left the studio, oldest first.
@@ -1328,6 +1347,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("ListWorkers")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceSetWorkerPermissionHandler := connect.NewUnaryHandler(
+		AgentServiceSetWorkerPermissionProcedure,
+		svc.SetWorkerPermission,
+		connect.WithSchema(agentServiceMethods.ByName("SetWorkerPermission")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceRevokeWorkerHandler := connect.NewUnaryHandler(
 		AgentServiceRevokeWorkerProcedure,
 		svc.RevokeWorker,
@@ -1454,6 +1479,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceAddWorkerHandler.ServeHTTP(w, r)
 		case AgentServiceListWorkersProcedure:
 			agentServiceListWorkersHandler.ServeHTTP(w, r)
+		case AgentServiceSetWorkerPermissionProcedure:
+			agentServiceSetWorkerPermissionHandler.ServeHTTP(w, r)
 		case AgentServiceRevokeWorkerProcedure:
 			agentServiceRevokeWorkerHandler.ServeHTTP(w, r)
 		case AgentServiceReadLedgerProcedure:
@@ -1669,6 +1696,10 @@ func (UnimplementedAgentServiceHandler) AddWorker(context.Context, *connect.Requ
 
 func (UnimplementedAgentServiceHandler) ListWorkers(context.Context, *connect.Request[v1.ListWorkersRequest]) (*connect.Response[v1.ListWorkersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListWorkers is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) SetWorkerPermission(context.Context, *connect.Request[v1.WorkerPermission]) (*connect.Response[v1.EmptyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.SetWorkerPermission is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) RevokeWorker(context.Context, *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.EmptyResponse], error) {

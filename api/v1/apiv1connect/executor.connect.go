@@ -48,6 +48,9 @@ const (
 	// ExecutorServiceReadBaseProcedure is the fully-qualified name of the ExecutorService's ReadBase
 	// RPC.
 	ExecutorServiceReadBaseProcedure = "/sketchmix.v1.ExecutorService/ReadBase"
+	// ExecutorServiceReadInputProcedure is the fully-qualified name of the ExecutorService's ReadInput
+	// RPC.
+	ExecutorServiceReadInputProcedure = "/sketchmix.v1.ExecutorService/ReadInput"
 )
 
 // ExecutorServiceClient is a client for the sketchmix.v1.ExecutorService service.
@@ -64,6 +67,8 @@ type ExecutorServiceClient interface {
 	ReadPairs(context.Context, *connect.Request[v1.ReadPairsRequest]) (*connect.Response[v1.ReadPairsResponse], error)
 	// ReadBase returns a style's one-time training, which is all that a worker needs of it.
 	ReadBase(context.Context, *connect.Request[v1.BaseSelector]) (*connect.Response[v1.PretrainResult], error)
+	// ReadInput streams the input of a lease's PreparationTask, once. It refuses a worker that may not receive sketches.
+	ReadInput(context.Context, *connect.Request[v1.ReadInputRequest]) (*connect.ServerStreamForClient[v1.ReadInputResponse], error)
 }
 
 // NewExecutorServiceClient constructs a client for the sketchmix.v1.ExecutorService service. By
@@ -107,6 +112,12 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("ReadBase")),
 			connect.WithClientOptions(opts...),
 		),
+		readInput: connect.NewClient[v1.ReadInputRequest, v1.ReadInputResponse](
+			httpClient,
+			baseURL+ExecutorServiceReadInputProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("ReadInput")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -117,6 +128,7 @@ type executorServiceClient struct {
 	completeTask *connect.Client[v1.CompleteTaskRequest, v1.CompleteTaskResponse]
 	readPairs    *connect.Client[v1.ReadPairsRequest, v1.ReadPairsResponse]
 	readBase     *connect.Client[v1.BaseSelector, v1.PretrainResult]
+	readInput    *connect.Client[v1.ReadInputRequest, v1.ReadInputResponse]
 }
 
 // AcquireTask calls sketchmix.v1.ExecutorService.AcquireTask.
@@ -144,6 +156,11 @@ func (c *executorServiceClient) ReadBase(ctx context.Context, req *connect.Reque
 	return c.readBase.CallUnary(ctx, req)
 }
 
+// ReadInput calls sketchmix.v1.ExecutorService.ReadInput.
+func (c *executorServiceClient) ReadInput(ctx context.Context, req *connect.Request[v1.ReadInputRequest]) (*connect.ServerStreamForClient[v1.ReadInputResponse], error) {
+	return c.readInput.CallServerStream(ctx, req)
+}
+
 // ExecutorServiceHandler is an implementation of the sketchmix.v1.ExecutorService service.
 type ExecutorServiceHandler interface {
 	// AcquireTask waits up to 10 seconds for a task.
@@ -158,6 +175,8 @@ type ExecutorServiceHandler interface {
 	ReadPairs(context.Context, *connect.Request[v1.ReadPairsRequest]) (*connect.Response[v1.ReadPairsResponse], error)
 	// ReadBase returns a style's one-time training, which is all that a worker needs of it.
 	ReadBase(context.Context, *connect.Request[v1.BaseSelector]) (*connect.Response[v1.PretrainResult], error)
+	// ReadInput streams the input of a lease's PreparationTask, once. It refuses a worker that may not receive sketches.
+	ReadInput(context.Context, *connect.Request[v1.ReadInputRequest], *connect.ServerStream[v1.ReadInputResponse]) error
 }
 
 // NewExecutorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -197,6 +216,12 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("ReadBase")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceReadInputHandler := connect.NewServerStreamHandler(
+		ExecutorServiceReadInputProcedure,
+		svc.ReadInput,
+		connect.WithSchema(executorServiceMethods.ByName("ReadInput")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sketchmix.v1.ExecutorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ExecutorServiceAcquireTaskProcedure:
@@ -209,6 +234,8 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceReadPairsHandler.ServeHTTP(w, r)
 		case ExecutorServiceReadBaseProcedure:
 			executorServiceReadBaseHandler.ServeHTTP(w, r)
+		case ExecutorServiceReadInputProcedure:
+			executorServiceReadInputHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -236,4 +263,8 @@ func (UnimplementedExecutorServiceHandler) ReadPairs(context.Context, *connect.R
 
 func (UnimplementedExecutorServiceHandler) ReadBase(context.Context, *connect.Request[v1.BaseSelector]) (*connect.Response[v1.PretrainResult], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.ExecutorService.ReadBase is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) ReadInput(context.Context, *connect.Request[v1.ReadInputRequest], *connect.ServerStream[v1.ReadInputResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.ExecutorService.ReadInput is not implemented"))
 }

@@ -91,45 +91,36 @@ func (d *dispatcher) waitForGrant(ctx context.Context, job *scheduler.Job, grant
 	return nil
 }
 
-// preemptJob returns nil if job keeps its slot. Otherwise it calls releaseSlot, and returns the channel of job's next grant.
-func (d *dispatcher) preemptJob(job *scheduler.Job, releaseSlot func()) <-chan struct{} {
+// yieldSlot returns at once if job keeps its slot, and otherwise after its next grant.
+func (d *dispatcher) yieldSlot(ctx context.Context, job *scheduler.Job) error {
 	d.mutex.Lock()
-	defer d.mutex.Unlock()
 	now := time.Now()
 	if !d.scheduler.Preempt(job, now) {
-		return nil
+		d.mutex.Unlock()
+		return ctx.Err()
 	}
-	releaseSlot()
 	grant := make(chan struct{})
 	d.grants[job] = grant
 	d.dispatchJobs(now)
-	return grant
+	d.mutex.Unlock()
+	return d.waitForGrant(ctx, job, grant)
 }
 
-// borrowSlot returns nil unless the scheduler has an idle slot and acquireSlot succeeds.
-func (d *dispatcher) borrowSlot(job *scheduler.Job, acquireSlot func() bool) *scheduler.Job {
+// releaseIfNeeded removes a helper that must yield, and reports whether it did. One step keeps several helpers from leaving for one job.
+func (d *dispatcher) releaseIfNeeded(helper *scheduler.Job) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	borrowed := d.scheduler.BorrowSlot(job, time.Now())
-	if borrowed != nil && !acquireSlot() {
-		d.scheduler.Remove(borrowed)
-		return nil
+	now := time.Now()
+	if !d.scheduler.MustYield(helper, now) {
+		return false
 	}
-	return borrowed
+	d.scheduler.Remove(helper)
+	d.dispatchJobs(now)
+	return true
 }
 
-func (d *dispatcher) isSlotNeeded(borrowed *scheduler.Job) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.scheduler.IsSlotNeeded(borrowed)
-}
-
-func (d *dispatcher) addSlots(pool string, count int) {
-	d.updateScheduler(func(time.Time) { d.scheduler.AddSlots(pool, count) })
-}
-
-func (d *dispatcher) addLocalSlots(count int) {
-	d.updateScheduler(func(time.Time) { d.scheduler.AddLocalSlots(count) })
+func (d *dispatcher) addSlots(pool string, class scheduler.SlotClass, count int) {
+	d.updateScheduler(func(time.Time) { d.scheduler.AddSlots(pool, class, count) })
 }
 
 func (d *dispatcher) SetSpeculative(job *scheduler.Job, isSpeculative bool) {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
@@ -23,7 +25,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-// builtInPool is the lease queue and the scheduler pool of all built-in models. An external model's is its name.
+// builtInPool is the scheduler pool of all built-in models. An external model's is its name.
 const builtInPool = ""
 
 // Config holds the settings and dependencies of an Engine.
@@ -48,6 +50,8 @@ type Config struct {
 	Limits *apiv1.ComputeLimits
 	// WorkerListenAddress is the address of the TLS port for workers. Empty opens none.
 	WorkerListenAddress string
+	// ListStandbyAddresses, if set, returns the addresses of the worker port of the studio's other home.
+	ListStandbyAddresses func() []string
 	// WrapRunner, if set, wraps all work in the agent's own slots.
 	WrapRunner func(executor.Runner) executor.Runner
 	// SharesSlots makes workers run the tasks of the agent's slots instead of adding their own.
@@ -83,7 +87,6 @@ type Engine struct {
 	config        Config
 	logger        *slog.Logger
 	changeTrigger chan struct{}
-	ownSlots      *executor.Slots
 	runOnThread   executor.Runner
 	broker        *lease.Broker
 	workers       *workerport.Registry
@@ -91,6 +94,9 @@ type Engine struct {
 	workerListener *workerport.Listener
 	limits         limitsState
 	failures       failureSet
+	// transfers bounds the one-time trainings whose pairs are in the agent's memory on their way to a worker, and fallbacks the files
+	// that the agent decodes without a slot of its own, because their worker has failed.
+	transfers, fallbacks *semaphore.Weighted
 	// modelMutex orders the changes of the enabled models.
 	modelMutex sync.Mutex
 }
@@ -104,7 +110,8 @@ func Open(config Config) (*Engine, error) {
 	shutdown := config.Group.GetContext().Done()
 	engine := &Engine{
 		catalog: models, dispatcher: newDispatcher(config.ReportBacklog), config: config, logger: config.Logger,
-		changeTrigger: make(chan struct{}, 1), ownSlots: executor.NewSlots(), runOnThread: executor.NewThreadRunner(shutdown),
+		changeTrigger: make(chan struct{}, 1), runOnThread: executor.NewThreadRunner(shutdown),
+		transfers: semaphore.NewWeighted(maxTransferCount), fallbacks: semaphore.NewWeighted(1),
 		failures: failureSet{
 			messages: map[*scheduler.Job]string{}, messagesByMix: map[uint64]string{}, hasModelSucceeded: map[string]bool{},
 		},
@@ -112,11 +119,7 @@ func Open(config Config) (*Engine, error) {
 	if config.WrapRunner != nil {
 		engine.runOnThread = config.WrapRunner(engine.runOnThread)
 	}
-	engine.broker = lease.NewBroker(func(queue string, count int) {
-		if queue != builtInPool || !config.SharesSlots {
-			engine.addSlots(queue, count)
-		}
-	}, shutdown)
+	engine.broker = lease.NewBroker(engine.addLeaseSlots, shutdown)
 	for _, open := range []func() error{engine.openStyles, engine.openLimits, engine.openExternalModels, engine.openWorkerPort} {
 		if err := open(); err != nil {
 			return engine, err
@@ -132,7 +135,7 @@ func (e *Engine) openStyles() (err error) {
 	}
 	e.Styles, err = styles.Open(styles.Config{
 		Home: e.config.Home, Records: e.config.Records, Data: data, MaxScanInterval: e.config.MaxScanInterval,
-		Models: e.config.Models, PreparedModels: e.config.PreparedModels, Decisions: e.config.Decisions,
+		Models: wrapModels(e.config.Models), PreparedModels: e.config.PreparedModels, Decisions: e.config.Decisions,
 		GetFeatureLevel: e.config.GetFeatureLevel, OnStyleEnded: e.config.OnStyleEnded, ReportEvent: e.config.ReportEvent,
 		RunInSlot: e.runBackgroundWork, OnChange: e.notifyChange, Group: e.config.Group, Logger: e.logger,
 	})

@@ -212,7 +212,12 @@ func TestTaskCancelledWhilePreemptedReleasesItsSlotOnce(t *testing.T) {
 			return errors.Join(err, training.Yield(ctx))
 		})
 		require.ErrorIs(t, err, context.DeadlineExceeded)
-		require.Len(t, f.ownSlots.GetFreeChannel(), 2)
+		f.setLimits(t, &apiv1.ComputeLimits{IsPaused: new(false)})
+		startTime := time.Now()
+		require.NoError(t, f.runBackgroundWork(t.Context(), apiv1.TaskImport, nil, func(ctx context.Context) error {
+			return training.RunParallel(ctx, 6, func(ctx context.Context, _ int) error { return clock.Sleep(ctx, time.Second) })
+		}))
+		require.Equal(t, 3*time.Second, time.Since(startTime), "6 steps in 2 slots")
 	})
 }
 

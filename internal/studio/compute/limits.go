@@ -12,6 +12,7 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 )
 
 const (
@@ -119,10 +120,11 @@ func (e *Engine) SetLimits(change *apiv1.ComputeLimits) (*apiv1.ComputeLimits, e
 
 // applyLimits takes validated limits. It requires the mutex of e.limits, except during Open.
 func (e *Engine) applyLimits(stored, effective *apiv1.ComputeLimits) {
+	addedSlotCount := int(effective.GetSlotCount()) - int(e.limits.effective.GetSlotCount())
 	e.limits.stored, e.limits.effective = stored, effective
 	e.limits.activeHours, _ = executor.ParseActiveHours(effective.GetActiveHours())
 	e.updatePause(time.Now())
-	e.addLocalSlots(e.ownSlots.SetCount(int(effective.GetSlotCount())))
+	e.addSlots(builtInPool, scheduler.SlotLocal, addedSlotCount)
 	_ = e.config.SetUplinkLimit(int(effective.GetMaxUplinkKbps()) * bytesPerKilobit) // It fails only below minUplinkKbps.
 }
 

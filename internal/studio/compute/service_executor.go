@@ -6,9 +6,11 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -18,6 +20,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
@@ -43,15 +47,20 @@ func (e *Engine) NewExecutorHandler() (path string, handler http.Handler) {
 		connect.WithInterceptors(rpc.RefusalEncoder{}))
 }
 
-func getWorkerHolder(name string) lease.Holder {
-	return lease.Holder{Queue: builtInPool, Name: "worker " + name}
+// getHolder returns the caller. A worker's queue follows its permission.
+func (s executorService) getHolder(ctx context.Context) lease.Holder {
+	switch name := workerport.GetWorkerName(ctx); {
+	case name == "":
+		return lease.Holder{Name: external.HolderName}
+	case s.maySendSketches(ctx):
+		return getWorkerHolder(workerQueues[scheduler.SlotTrusted], name)
+	default:
+		return getWorkerHolder(workerQueues[scheduler.SlotRemote], name)
+	}
 }
 
-func getHolder(ctx context.Context) lease.Holder {
-	if name := workerport.GetWorkerName(ctx); name != "" {
-		return getWorkerHolder(name)
-	}
-	return lease.Holder{Name: external.HolderName}
+func (s executorService) maySendSketches(ctx context.Context) bool {
+	return s.config.Decisions.GetPolicy().MaySendSketches(workerport.GetKeyFingerprint(ctx))
 }
 
 func (s executorService) AcquireTask(
@@ -62,6 +71,7 @@ func (s executorService) AcquireTask(
 		if err != nil {
 			return nil, err
 		}
+		response.StandbyAddresses = s.listStandbyAddresses()
 		return connect.NewResponse(response), nil
 	}
 	trainer, err := s.findExternalTrainer(request.Msg.GetModel())
@@ -95,6 +105,11 @@ func (s executorService) acquireWorkerTask(
 	// Most changes of the styles leave the bases as they are. If those ended the poll, the worker would miss tasks until its next one.
 	pollCtx, endPoll := context.WithCancel(ctx)
 	defer endPoll()
+	holder := s.getHolder(ctx)
+	go func() {
+		defer endPoll()
+		_, _ = s.config.Decisions.WaitUntil(pollCtx, func(*policy.Policy) bool { return s.getHolder(ctx) != holder })
+	}()
 	go func() {
 		defer endPoll()
 		for current := response; current.GetDataVersion() == request.GetDataVersion(); current, changed = s.describeBases() {
@@ -105,7 +120,7 @@ func (s executorService) acquireWorkerTask(
 			}
 		}
 	}()
-	granted := s.broker.AcquireLease(ctx, getHolder(ctx), pollCtx.Done(), workerport.GetDisconnectSignal(ctx))
+	granted := s.broker.AcquireLease(ctx, holder, pollCtx.Done(), workerport.GetDisconnectSignal(ctx))
 	return &apiv1.AcquireTaskResponse{Lease: granted, DataVersion: request.GetDataVersion()}, nil
 }
 
@@ -124,13 +139,13 @@ func (s executorService) describeBases() (*apiv1.AcquireTaskResponse, <-chan str
 func (s executorService) RenewLease(
 	ctx context.Context, request *connect.Request[apiv1.RenewLeaseRequest],
 ) (*connect.Response[apiv1.RenewLeaseResponse], error) {
-	return connect.NewResponse(s.broker.RenewLease(ctx, getHolder(ctx), request.Msg)), nil
+	return connect.NewResponse(s.broker.RenewLease(ctx, s.getHolder(ctx), request.Msg)), nil
 }
 
 func (s executorService) CompleteTask(
 	ctx context.Context, request *connect.Request[apiv1.CompleteTaskRequest],
 ) (*connect.Response[apiv1.CompleteTaskResponse], error) {
-	if err := s.broker.CompleteLease(getHolder(ctx), request.Msg); err != nil {
+	if err := s.broker.CompleteLease(s.getHolder(ctx), request.Msg); err != nil {
 		return nil, apiv1.NewInvalidRequest("%v", err)
 	}
 	return connect.NewResponse(&apiv1.CompleteTaskResponse{}), nil
@@ -169,6 +184,26 @@ func (s executorService) ReadBase(
 	}
 	return connect.NewResponse(base.Result), nil
 }
+
+func (s executorService) ReadInput(
+	ctx context.Context, request *connect.Request[apiv1.ReadInputRequest], stream *connect.ServerStream[apiv1.ReadInputResponse],
+) error {
+	input := s.broker.FindInput(s.getHolder(ctx), request.Msg.GetLeaseId())
+	buffer := inputBuffers.Get().(*[inputChunkBytes]byte)
+	defer inputBuffers.Put(buffer)
+	for input != nil && s.maySendSketches(ctx) {
+		count, err := io.ReadFull(input, buffer[:])
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return connect.NewError(connect.CodeAborted, errors.New("the input cannot be read"))
+		}
+		if sendErr := stream.Send(&apiv1.ReadInputResponse{Chunk: buffer[:count]}); sendErr != nil || err != nil {
+			return sendErr
+		}
+	}
+	return connect.NewError(connect.CodePermissionDenied, errors.New("the caller has no lease with real sketches, or no permission for them"))
+}
+
+var inputBuffers = sync.Pool{New: func() any { return new([inputChunkBytes]byte) }}
 
 func validateImageFormat(size, channelCount uint32) error {
 	if !slices.Contains(remoteImageSizes, size) {

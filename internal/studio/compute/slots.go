@@ -5,83 +5,72 @@ import (
 	"sync/atomic"
 	"time"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-// Work in the agent's process needs two permits. The scheduler's grant decides the order and counts the workers' slots too,
-// and a slot of Engine.ownSlots bounds the agent's own threads.
-
 // preemptionInterval is the longest time for which running work does not consult an unchanged scheduler. A training step can
 // take 100 µs, which is too short to take the scheduler's lock in each.
 const preemptionInterval = 50 * time.Millisecond
 
-// runBackgroundWork implements styles.Config.RunInSlot.
-func (e *Engine) runBackgroundWork(
-	ctx context.Context, kind string, isAwaited func() bool, work func(context.Context) error,
-) error {
-	job := &scheduler.Job{Kind: scheduler.KindPretrain, RequestTime: time.Now(), IsAwaited: isAwaited}
-	if kind != apiv1.TaskPretrain {
-		job.Kind = scheduler.KindImport
-	}
-	defer e.RemoveJob(job)
-	return e.runWithGrant(ctx, job, func() (string, time.Duration, error) {
-		if err := e.ownSlots.Acquire(ctx); err != nil {
-			return kind, 0, err
-		}
-		cpuTime, err := e.runInOwnSlot(ctx, job, work)
-		return kind, cpuTime, err
-	})
+// taskRun is the work of one granted job on the agent's threads, with its helpers.
+type taskRun struct {
+	engine *Engine
+	job    *scheduler.Job
+	// extraCPUTime is that of the helpers and the workers, in nanoseconds.
+	extraCPUTime atomic.Int64
 }
 
-// runInOwnSlot runs the work of a granted job in an acquired slot, and releases that slot. The work can be preempted and can
-// borrow idle slots. The CPU time includes those.
-func (e *Engine) runInOwnSlot(ctx context.Context, job *scheduler.Job, work executor.Work) (time.Duration, error) {
-	isHeld := true
-	defer func() {
-		if isHeld {
-			e.ownSlots.Release()
+// runOnThread runs work, which can be preempted and can borrow slots of at least helperClass. The CPU time includes those.
+func (r *taskRun) runOnThread(ctx context.Context, helperClass scheduler.SlotClass, work executor.Work) (time.Duration, error) {
+	isCheckDue := r.engine.newCheckLimiter()
+	workCtx := training.WithYield(ctx, func() error {
+		if !isCheckDue() {
+			return nil
 		}
-	}()
+		return r.engine.yieldSlot(ctx, r.job)
+	})
+	cpuTime, err := r.engine.runOnThread(r.withHelpers(r.withImporter(workCtx, r.job), helperClass), work)
+	return cpuTime + time.Duration(r.extraCPUTime.Load()), err
+}
+
+// newCheckLimiter returns a function, for one goroutine, that reports whether the scheduler may decide otherwise than at its last true result.
+func (d *dispatcher) newCheckLimiter() (isCheckDue func() bool) {
 	var checkedChangeCount uint64
 	var checkTime time.Time
-	workCtx := training.WithYield(ctx, func() (err error) {
-		if e.changeCount.Load() == checkedChangeCount && time.Since(checkTime) < preemptionInterval {
-			return nil
+	return func() bool {
+		if d.changeCount.Load() == checkedChangeCount && time.Since(checkTime) < preemptionInterval {
+			return false
 		}
-		defer func() { checkedChangeCount, checkTime = e.changeCount.Load(), time.Now() }()
-		grant := e.preemptJob(job, e.ownSlots.Release)
-		if grant == nil {
-			return nil
-		}
-		if err = e.waitForGrant(ctx, job, grant); err == nil {
-			err = e.ownSlots.Acquire(ctx)
-		}
-		isHeld = err == nil
-		return err
-	})
-	var borrowedCPUTime atomic.Int64
-	workCtx = training.WithSlotLender(workCtx,
-		func(ctx context.Context, work func(context.Context, func() bool), finish func()) bool {
-			borrowed := e.borrowSlot(job, e.ownSlots.TryAcquire)
-			if borrowed == nil {
-				return false
-			}
-			go func() {
-				// A borrowed slot is returned between two indexes and never preempted, because the job's own thread waits for it.
-				cpuTime, _ := e.runOnThread(training.WithYield(ctx, ctx.Err), func(ctx context.Context) error {
-					work(ctx, func() bool { return e.isSlotNeeded(borrowed) })
-					return nil
-				})
-				borrowedCPUTime.Add(int64(cpuTime))
-				e.ownSlots.Release()
-				e.RemoveJob(borrowed)
-				finish()
-			}()
-			return true
+		checkedChangeCount, checkTime = d.changeCount.Load(), time.Now()
+		return true
+	}
+}
+
+// withHelpers returns a context in which parallel work borrows slots of at least minClass.
+func (r *taskRun) withHelpers(ctx context.Context, minClass scheduler.SlotClass) context.Context {
+	engine := r.engine
+	return training.WithSlotLender(ctx, func(ctx context.Context, cancelWait <-chan struct{}, work func(context.Context, func() bool)) {
+		helper, grant := r.job.NewHelper(minClass), make(chan struct{})
+		engine.updateScheduler(func(now time.Time) {
+			engine.grants[helper] = grant
+			engine.scheduler.QueueCompute(helper, now)
 		})
-	cpuTime, err := e.runOnThread(workCtx, work)
-	return cpuTime + time.Duration(borrowedCPUTime.Load()), err
+		defer engine.RemoveJob(helper)
+		select {
+		case <-grant:
+		case <-cancelWait:
+			return
+		case <-ctx.Done():
+			return
+		}
+		// A helper returns its slot between two indexes and is never preempted, because the job's own thread waits for it.
+		isCheckDue := engine.newCheckLimiter()
+		cpuTime, _ := engine.runOnThread(r.withImporter(training.WithYield(ctx, ctx.Err), helper), func(ctx context.Context) error {
+			work(ctx, func() bool { return isCheckDue() && engine.releaseIfNeeded(helper) })
+			return nil
+		})
+		r.extraCPUTime.Add(int64(cpuTime))
+	})
 }

@@ -89,7 +89,10 @@ func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
 		if err := e.waitForInputs(ctx, request); err != nil {
 			return nil, err
 		}
-		current := &attempt{engine: e, request: request, allowsWorkers: counter.failureCount.Load() == 0}
+		if entry := e.findEntry(request.Job.Model); entry.external == nil && (!entry.isBuiltIn || counter.failureCount.Load() > 0) {
+			request.Job.MinSlotClass = scheduler.SlotLocal // A worker's result may be what failed.
+		}
+		current := &attempt{engine: e, request: request}
 		isStateSuspect := wasRejected || counter.errorCount.Load() >= maxStatefulFailureCount
 		current.result.IsClean = isStateSuspect || e.Styles.CheckSources(ctx, request.Style, request.StateSources) != nil
 		err := e.runWithGrant(ctx, request.Job, func() (string, time.Duration, error) {
@@ -111,7 +114,10 @@ func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
 		case errors.Is(err, errDataChanged):
 			continue
 		}
-		e.RemoveJob(request.Job)
+		if e.RemoveJob(request.Job); errors.Is(err, errWorkerFailed) {
+			e.excludeWorkers(request.Job, err)
+			continue
+		}
 		failureCount := counter.failureCount.Add(1)
 		if !errors.Is(err, lease.ErrLost) {
 			counter.errorCount.Add(1)
@@ -175,9 +181,7 @@ func (e *Engine) waitForInputs(ctx context.Context, request Request) (err error)
 type attempt struct {
 	engine  *Engine
 	request Request
-	// allowsWorkers is false in a retry, because a worker's result may be what failed.
-	allowsWorkers bool
-	result        Result
+	result  Result
 	// bases is by style. It is empty unless the model is built in.
 	bases      map[string]*styles.Base
 	buildErr   error
@@ -216,9 +220,7 @@ func (a *attempt) runTask(ctx context.Context) (cpuTime time.Duration, err error
 // gone, and waits for its next grant.
 func (e *Engine) yieldExternalJob(ctx context.Context, job *scheduler.Job) error {
 	if e.isSuspended() || e.IsTrainerMissing(job.Model) {
-		if grant := e.preemptJob(job, func() {}); grant != nil {
-			return e.waitForGrant(ctx, job, grant)
-		}
+		return e.yieldSlot(ctx, job)
 	}
 	return ctx.Err()
 }
@@ -260,37 +262,33 @@ func (a *attempt) prepareTask(entry catalogEntry) error {
 	return nil
 }
 
-// runBuiltInTask uses a worker only while no own slot is free, unless Config.SharesSlots prefers the workers. A task that a
-// worker loses or fails runs again in an own slot, so no number of faulty workers can fail it or delay it twice.
-func (a *attempt) runBuiltInTask(ctx context.Context, entry catalogEntry) (workerCPUTime time.Duration, err error) {
-	engine, trainer := a.engine, entry.extraTrainer
+// runBuiltInTask runs the task where its slot is. With Config.SharesSlots, a waiting worker takes that of an own slot.
+func (a *attempt) runBuiltInTask(ctx context.Context, entry catalogEntry) (time.Duration, error) {
+	engine, job, trainer := a.engine, a.request.Job, entry.extraTrainer
 	if entry.isBuiltIn {
 		trainer = a.bases[a.request.Style].Trainer
 	}
-	hasSlot := !engine.config.SharesSlots && engine.ownSlots.TryAcquire()
-	if !hasSlot && a.allowsWorkers && entry.isBuiltIn {
-		report, err := engine.broker.RunTask(ctx, lease.Task{
-			Queue: builtInPool, Alternative: engine.ownSlots.GetFreeChannel(), ReportProgress: a.request.ReportProgress,
-			// The caller may change the task for its next attempt while a lost lease is still being sent.
-			Lease: &apiv1.Lease{Task: proto.CloneOf(a.result.Task), BaseVersion: a.bases[a.request.Style].Version},
-			// Half of the round timeout remains for the task to run again.
-			ProgressTimeout: time.Duration(entry.layout.GetManifest().GetRoundTimeoutMs()) * time.Millisecond / 2,
-		})
-		a.result.Output, workerCPUTime, hasSlot = report.GetResult(), lease.GetCPUTime(report), errors.Is(err, lease.ErrNotLeased)
-		if !hasSlot && (err == nil || ctx.Err() != nil) {
-			return workerCPUTime, err
-		} else if !hasSlot {
-			engine.logger.Warn("a worker's task runs again in the agent", "error", err)
+	if class := job.GetSlotClass(); class != scheduler.SlotLocal {
+		return a.leaseTask(ctx, entry, class, offerTimeout)
+	} else if engine.config.SharesSlots && job.MinSlotClass != scheduler.SlotLocal {
+		if cpuTime, err := a.leaseTask(ctx, entry, scheduler.SlotRemote, 0); !errors.Is(err, lease.ErrNotLeased) {
+			return cpuTime, err
 		}
 	}
-	if !hasSlot {
-		if err := engine.ownSlots.Acquire(ctx); err != nil {
-			return workerCPUTime, err
-		}
-	}
-	cpuTime, err := engine.runInOwnSlot(ctx, a.request.Job, func(ctx context.Context) (err error) {
+	return (&taskRun{engine: engine, job: job}).runOnThread(ctx, scheduler.SlotLocal, func(ctx context.Context) (err error) {
 		a.result.Output, err = executor.RunTask(ctx, trainer, a.result.Task, a.request.ReportProgress)
 		return err
 	})
-	return workerCPUTime + cpuTime, err
+}
+
+func (a *attempt) leaseTask(ctx context.Context, entry catalogEntry, class scheduler.SlotClass, timeout time.Duration) (time.Duration, error) {
+	report, err := a.engine.leaseToWorker(ctx, lease.Task{
+		Queue: workerQueues[class], ReportProgress: a.request.ReportProgress,
+		// The caller may change the task for its next attempt while a lost lease is still being sent.
+		Lease: &apiv1.Lease{Task: proto.CloneOf(a.result.Task), BaseVersion: a.bases[a.request.Style].Version},
+		// Half of the round timeout remains for the task to run again.
+		ProgressTimeout: time.Duration(entry.layout.GetManifest().GetRoundTimeoutMs()) * time.Millisecond / 2,
+	}, timeout)
+	a.result.Output = report.GetResult()
+	return lease.GetCPUTime(report), err
 }

@@ -6,8 +6,30 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/lease"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
+	"github.com/sketchmix/sketchmix/internal/training"
 )
+
+// workerQueues holds the lease queue of each class of worker. An external model's queue is its name, which has no space.
+var workerQueues = [...]string{scheduler.SlotRemote: " workers", scheduler.SlotTrusted: " trusted workers"}
+
+func getWorkerHolder(queue, name string) lease.Holder {
+	return lease.Holder{Queue: queue, Name: "worker " + name}
+}
+
+// addLeaseSlots passes a change of a lease queue's slots to the scheduler.
+func (e *Engine) addLeaseSlots(queue string, count int) {
+	switch class := slices.Index(workerQueues[:], queue); {
+	case class < 0:
+		e.addSlots(queue, scheduler.SlotRemote, count)
+	case !e.config.SharesSlots:
+		e.addSlots(builtInPool, scheduler.SlotClass(class), count)
+	}
+}
 
 func (e *Engine) openWorkerPort() (err error) {
 	e.workers, err = workerport.OpenRegistry(e.config.Records, e.config.KeyFingerprint)
@@ -38,11 +60,47 @@ func (e *Engine) AddWorker(name string) (*apiv1.AddWorkerResponse, error) {
 
 // ListWorkers returns the registered workers by name.
 func (e *Engine) ListWorkers() (workers []*apiv1.Worker) {
-	for _, name := range e.workers.ListNames() {
-		activity := e.broker.GetActivity(getWorkerHolder(name))
-		workers = append(workers, &apiv1.Worker{Name: name, SlotCount: uint32(activity.SlotCount), Tasks: activity.Tasks})
+	for _, registered := range e.workers.ListWorkers() {
+		worker := &apiv1.Worker{
+			Name: registered.Name, Tasks: &apiv1.TaskCounts{}, AllowsSketches: e.config.Decisions.GetPolicy().AllowsSketches(registered.KeyFingerprint),
+		}
+		for _, queue := range workerQueues {
+			activity := e.broker.GetActivity(getWorkerHolder(queue, registered.Name))
+			worker.SlotCount = max(worker.SlotCount, uint32(activity.SlotCount))
+			worker.Tasks.CompletedCount += activity.Tasks.GetCompletedCount()
+			worker.Tasks.FailedCount += activity.Tasks.GetFailedCount()
+			worker.Tasks.LostCount += activity.Tasks.GetLostCount()
+			worker.Tasks.CpuSeconds += activity.Tasks.GetCpuSeconds()
+		}
+		workers = append(workers, worker)
 	}
 	return workers
+}
+
+// SetWorkerPermission records the decision of author. A denial needs no coordinator, and ends the worker's tasks before it returns.
+func (e *Engine) SetWorkerPermission(ctx context.Context, author string, permission *apiv1.WorkerPermission) error {
+	workers, err := e.workers.FindWorkers(permission.GetName())
+	for _, worker := range workers {
+		record := policy.BuildWorkerDecision(worker.Name, worker.KeyFingerprint, permission.GetAllowsSketches())
+		if record.Author = author; permission.GetAllowsSketches() {
+			err = errors.Join(err, e.config.Decisions.Widen(ctx, func(*policy.Policy) (*policypb.Record, error) { return record, nil }))
+		} else {
+			err = errors.Join(err, e.config.Decisions.Restrict(record))
+			e.workers.CloseConnections(worker.Name)
+		}
+	}
+	return err
+}
+
+// selectTrainingClass returns the class of the machine with the most slots. Among equals it spares the agent's memory and its designers.
+func (e *Engine) selectTrainingClass() scheduler.SlotClass {
+	localCount := min(int(e.GetLimits().GetSlotCount()), training.MaxTeamSize)
+	for _, worker := range e.workers.ListWorkers() {
+		if e.broker.GetActivity(getWorkerHolder(workerQueues[scheduler.SlotTrusted], worker.Name)).SlotCount >= localCount {
+			return scheduler.SlotTrusted
+		}
+	}
+	return scheduler.SlotLocal
 }
 
 // RevokeWorker invalidates a worker's token.
@@ -50,8 +108,19 @@ func (e *Engine) RevokeWorker(name string) error { return e.workers.RevokeWorker
 
 // RevokeAllWorkers invalidates the token of every worker.
 func (e *Engine) RevokeAllWorkers() (err error) {
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(e.workers.ListNames()))) {
+	names := map[string]bool{}
+	for _, worker := range e.workers.ListWorkers() {
+		names[worker.Name] = true
+	}
+	for name := range names {
 		err = errors.Join(err, e.RevokeWorker(name))
 	}
 	return err
+}
+
+func (e *Engine) listStandbyAddresses() []string {
+	if e.config.ListStandbyAddresses == nil {
+		return nil
+	}
+	return e.config.ListStandbyAddresses()
 }

@@ -2,13 +2,15 @@ package executor
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
-	"pgregory.net/rapid"
 
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
@@ -45,25 +47,29 @@ func TestTrainerPanicBecomesError(t *testing.T) {
 	require.ErrorContains(t, err, "panicked: index out of range")
 }
 
-func TestSlotIsFreeExactlyWhileFewerThanTheCountAreHeld(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		slots, count, heldCount := NewSlots(), 0, 0
-		t.Repeat(map[string]func(*rapid.T){
-			"resize": func(t *rapid.T) {
-				count = rapid.IntRange(1, 4).Draw(t, "count")
-				slots.SetCount(count)
-			},
-			"acquire": func(t *rapid.T) {
-				require.Equal(t, heldCount < count, slots.TryAcquire())
-				heldCount = max(heldCount, min(heldCount+1, count))
-			},
-			"release": func(*rapid.T) {
-				if heldCount > 0 {
-					heldCount--
-					slots.Release()
-				}
-			},
+func TestTaskBorrowsOnlyTheSlotsThatHaveNoTask(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slots := NewSlots(3, func(ctx context.Context, work Work) (time.Duration, error) { return 0, work(ctx) })
+		var threadCount atomic.Int32
+		requireThreads := func(expected int32) {
+			time.Sleep(time.Minute + time.Millisecond)
+			require.Equal(t, expected, threadCount.Load())
+		}
+		go func() {
+			_, _ = slots.RunTask(t.Context(), true, func(ctx context.Context) error {
+				return training.RunParallel(ctx, 1<<30, func(ctx context.Context, _ int) error {
+					threadCount.Add(1)
+					defer threadCount.Add(-1)
+					return clock.Sleep(ctx, time.Second)
+				})
+			})
+		}()
+		requireThreads(3)
+		_, _ = slots.RunTask(t.Context(), false, func(context.Context) error {
+			requireThreads(2)
+			return nil
 		})
+		requireThreads(3)
 	})
 }
 

@@ -3,75 +3,81 @@ package executor
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // MaxSlotCount bounds the slots of one process.
 const MaxSlotCount = 1024
 
-// Slots is a semaphore whose size can change. It is safe for concurrent use.
+// Slots runs the tasks of a worker, and lends them the slots that have no task. It is safe for concurrent use.
 type Slots struct {
-	// free holds one element for each slot that is not in use.
-	free chan struct{}
+	run Runner
 
 	mutex sync.Mutex // guards the fields below
-	count int
-	// excessCount is the number of slots in use that SetCount has removed.
-	excessCount int
+	// idleCount is negative from the start of a task until a helper has returned its slot.
+	idleCount int
+	// released is closed and replaced when idleCount grows.
+	released chan struct{}
 }
 
-// NewSlots returns no slots. SetCount adds them.
-func NewSlots() *Slots { return &Slots{free: make(chan struct{}, MaxSlotCount)} }
+// NewSlots returns count slots whose work runs in run.
+func NewSlots(count int, run Runner) *Slots {
+	return &Slots{run: run, idleCount: count, released: make(chan struct{})}
+}
 
-// SetCount changes the number of slots and returns the difference. A removed slot that is in use ends with its release.
-func (s *Slots) SetCount(count int) (change int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	change = count - s.count
-	for ; s.count < count; s.count++ {
-		s.addFreeSlot()
+// RunTask runs work at once. The caller bounds the calls by the number of slots. If hasHelpers is set, work may borrow idle slots, and
+// must return them within milliseconds. The CPU time includes those.
+func (s *Slots) RunTask(ctx context.Context, hasHelpers bool, work Work) (time.Duration, error) {
+	s.changeIdleCount(-1, func(int) bool { return true })
+	defer s.changeIdleCount(1, func(int) bool { return true })
+	var helperCPUTime atomic.Int64
+	if hasHelpers {
+		ctx = training.WithSlotLender(ctx, func(ctx context.Context, cancelWait <-chan struct{}, work func(context.Context, func() bool)) {
+			helperCPUTime.Add(int64(s.lendSlot(ctx, cancelWait, work)))
+		})
 	}
-	for ; s.count > count; s.count-- {
-		if !s.TryAcquire() {
-			s.excessCount++
+	cpuTime, err := s.run(ctx, work)
+	return cpuTime + time.Duration(helperCPUTime.Load()), err
+}
+
+func (s *Slots) lendSlot(ctx context.Context, cancelWait <-chan struct{}, work func(context.Context, func() bool)) time.Duration {
+	for {
+		isAcquired, released := s.changeIdleCount(-1, func(idleCount int) bool { return idleCount > 0 })
+		if isAcquired {
+			break
+		}
+		select {
+		case <-released:
+		case <-cancelWait:
+			return 0
+		case <-ctx.Done():
+			return 0
 		}
 	}
-	return change
-}
-
-// GetFreeChannel returns a channel from which one receive acquires a slot.
-func (s *Slots) GetFreeChannel() <-chan struct{} { return s.free }
-
-// TryAcquire acquires a slot if one is free.
-func (s *Slots) TryAcquire() bool {
-	select {
-	case <-s.free:
-		return true
-	default:
-		return false
-	}
-}
-
-// Acquire waits for a slot.
-func (s *Slots) Acquire(ctx context.Context) error {
-	select {
-	case <-s.free:
+	isReturned := false
+	defer s.changeIdleCount(1, func(int) bool { return !isReturned })
+	cpuTime, _ := s.run(training.WithYield(ctx, ctx.Err), func(ctx context.Context) error {
+		work(ctx, func() bool {
+			isReturned, _ = s.changeIdleCount(1, func(idleCount int) bool { return idleCount < 0 })
+			return isReturned
+		})
 		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	})
+	return cpuTime
 }
 
-// Release returns an acquired slot.
-func (s *Slots) Release() {
+// changeIdleCount adds change if isAllowed, and returns a channel that the next release closes.
+func (s *Slots) changeIdleCount(change int, isAllowed func(idleCount int) bool) (isChanged bool, released <-chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.addFreeSlot()
-}
-
-func (s *Slots) addFreeSlot() {
-	if s.excessCount > 0 {
-		s.excessCount--
-	} else {
-		s.free <- struct{}{}
+	if isChanged = isAllowed(s.idleCount); isChanged {
+		if s.idleCount += change; change > 0 {
+			close(s.released)
+			s.released = make(chan struct{})
+		}
 	}
+	return isChanged, s.released
 }

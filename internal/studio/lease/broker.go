@@ -1,6 +1,6 @@
 // Package lease hands tasks to executors in other processes, and notices when one dies or stalls.
 //
-// An executor's slot exists only while it waits in AcquireLease or holds a lease, so there is no session to expire. A
+// An executor's slot exists only while it waits in AcquireLease or holds a lease, and for a moment after, so there is no session to expire. A
 // lease is lost when its executor disconnects, misses heartbeats for HeartbeatTimeout, or reports no progress for the
 // task's timeout. The broker never retries: RunTask returns ErrLost, and its caller decides where the task runs next.
 package lease
@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	HeartbeatInterval = time.Second
 	// HeartbeatTimeout ends a lease that is not renewed.
 	HeartbeatTimeout = 10 * time.Second
+	// returnTimeout keeps a worker's slot between two polls. Otherwise each result would reassign the running tasks.
+	returnTimeout = 500 * time.Millisecond
 	// firstHeartbeatTimeout ends the attachment of a slot whose lease has never been renewed. Its executor has probably died
 	// without an open call, which is the only sign of a trainer's death.
 	firstHeartbeatTimeout = 3 * HeartbeatTimeout
@@ -47,6 +50,8 @@ type Activity struct {
 
 type holderState struct {
 	slotCount int
+	// returnTimers has a timer for each of the slots that is between two calls of AcquireLease.
+	returnTimers []*time.Timer
 	// lastRelease is when the holder last released a slot.
 	lastRelease   time.Time
 	tasks         apiv1.TaskCounts
@@ -87,7 +92,7 @@ func (b *Broker) RecordRequest(holder Holder, request *apiv1.AcquireTaskRequest)
 func (b *Broker) AcquireLease(ctx context.Context, holder Holder, interrupt, disconnected <-chan struct{}) *apiv1.Lease {
 	b.changeWaitingCount(holder.Queue, 1)
 	defer b.changeWaitingCount(holder.Queue, -1)
-	b.changeSlotCount(holder, 1)
+	b.addSlot(holder)
 	select {
 	case granted := <-b.getOffers(holder.Queue):
 		b.mutex.Lock()
@@ -100,7 +105,7 @@ func (b *Broker) AcquireLease(ctx context.Context, holder Holder, interrupt, dis
 	case <-interrupt:
 	case <-ctx.Done():
 	}
-	b.changeSlotCount(holder, -1)
+	b.removeSlot(holder, disconnected != nil && ctx.Err() == nil)
 	return nil
 }
 
@@ -145,6 +150,14 @@ func (b *Broker) CompleteLease(holder Holder, report *apiv1.CompleteTaskRequest)
 	return err
 }
 
+// FindInput returns the Task.Input of one of the holder's leases, or nil.
+func (b *Broker) FindInput(holder Holder, leaseID string) io.Reader {
+	if held := b.findLease(holder, leaseID); held != nil {
+		return held.task.Input
+	}
+	return nil
+}
+
 // GetActivity returns the state of a holder, which may never have connected.
 func (b *Broker) GetActivity(holder Holder) Activity {
 	b.mutex.Lock()
@@ -170,14 +183,34 @@ func (b *Broker) getHolderState(holder Holder) *holderState {
 	return b.holders[holder]
 }
 
-func (b *Broker) changeSlotCount(holder Holder, change int) {
+// addSlot counts the slot of a call of AcquireLease, unless that slot is returning.
+func (b *Broker) addSlot(holder Holder) {
 	b.mutex.Lock()
 	state := b.getHolderState(holder)
-	if state.slotCount += change; change < 0 {
-		state.lastRelease = time.Now()
+	for len(state.returnTimers) > 0 {
+		timer := state.returnTimers[0]
+		if state.returnTimers = state.returnTimers[1:]; timer.Stop() {
+			b.mutex.Unlock()
+			return
+		}
 	}
+	state.slotCount++
 	b.mutex.Unlock()
-	b.addSlots(holder.Queue, change)
+	b.addSlots(holder.Queue, 1)
+}
+
+// removeSlot first waits for returnTimeout if isReturning is set.
+func (b *Broker) removeSlot(holder Holder, isReturning bool) {
+	b.mutex.Lock()
+	state := b.getHolderState(holder)
+	if isReturning {
+		state.returnTimers = append(state.returnTimers, time.AfterFunc(returnTimeout, func() { b.removeSlot(holder, false) }))
+		b.mutex.Unlock()
+		return
+	}
+	state.slotCount, state.lastRelease = state.slotCount-1, time.Now()
+	b.mutex.Unlock()
+	b.addSlots(holder.Queue, -1)
 }
 
 func (b *Broker) changeWaitingCount(queue string, change int) {

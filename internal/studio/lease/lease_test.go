@@ -128,3 +128,15 @@ func TestOnlyTheHolderCompletesALeaseAndReceivesARefusal(t *testing.T) {
 		require.EqualValues(t, 1, f.GetActivity(holder).Tasks.GetFailedCount())
 	})
 }
+
+func TestSlotOfAWorkerStaysBetweenTwoPolls(t *testing.T) {
+	testWithLease(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.CompleteLease(holder, &apiv1.CompleteTaskRequest{LeaseId: f.leaseID, CpuSeconds: 2}))
+		require.NoError(t, <-f.results)
+		require.InDelta(t, 2, f.GetActivity(holder).Tasks.GetCpuSeconds(), 0)
+		require.EqualValues(t, 1, f.slotCount.Load())
+		require.Nil(t, f.AcquireLease(t.Context(), holder, nil, f.disconnected))
+		require.EqualValues(t, 1, f.slotCount.Load())
+		time.Sleep(2 * returnTimeout)
+	})
+}

@@ -6,13 +6,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
-// ErrNotLeased is the result of RunTask when Task.Alternative became available first.
+// ErrNotLeased is the result of RunTask after Task.OfferTimeout.
 var ErrNotLeased = errors.New("the task was not leased")
 
 // ErrRejected marks a report that Task.CheckReport refused.
@@ -23,6 +24,8 @@ type Task struct {
 	Queue string
 	// Lease is what the executor receives. RunTask sets its ID.
 	Lease *apiv1.Lease
+	// Input, if not nil, is what Broker.FindInput returns.
+	Input io.Reader
 	// ProgressTimeout is how long the task may run without a growing completed_fraction.
 	ProgressTimeout time.Duration
 	// ProgressGracePeriod is the time from the lease's start in which every heartbeat counts as progress, unless the task
@@ -31,8 +34,8 @@ type Task struct {
 	// MaxSilence replaces HeartbeatTimeout if it is set. A lease is then lost to silence only while another executor waits,
 	// because a healthy trainer can block its heartbeat thread, and losing its task gains nothing otherwise.
 	MaxSilence time.Duration
-	// Alternative, if not nil, ends the wait for an executor with one receive. An executor that is waiting goes first.
-	Alternative <-chan struct{}
+	// OfferTimeout, if not nil, ends the wait for an executor. An executor that is waiting goes first.
+	OfferTimeout <-chan time.Time
 	// CheckWait, if not nil, is called before the wait for an executor and at each HeartbeatInterval of it. No executor
 	// can take the task during a call. RunTask returns its error.
 	CheckWait func() error
@@ -69,7 +72,7 @@ func (b *Broker) RunTask(ctx context.Context, task Task) (*apiv1.CompleteTaskReq
 	task.Lease = &apiv1.Lease{
 		Id: rand.Text(), Task: task.Lease.GetTask(), Draw: task.Lease.GetDraw(),
 		Tensors: task.Lease.GetTensors(), TrainableTensors: task.Lease.GetTrainableTensors(),
-		BaseVersion: task.Lease.GetBaseVersion(),
+		BaseVersion: task.Lease.GetBaseVersion(), Preparation: task.Lease.GetPreparation(),
 	}
 	offered := &lease{
 		ctx: ctx, task: task, started: make(chan struct{}), ended: make(chan struct{}),
@@ -80,7 +83,7 @@ func (b *Broker) RunTask(ctx context.Context, task Task) (*apiv1.CompleteTaskReq
 	}
 	<-offered.started
 	result := offered.waitForOutcome(b)
-	b.endLease(offered, result.err)
+	b.endLease(offered, result)
 	if ctx.Err() != nil {
 		result.err = ctx.Err()
 	}
@@ -106,7 +109,7 @@ func (b *Broker) offerLease(offered *lease) error {
 		case offers <- offered:
 			return nil
 		case <-nextCheck:
-		case <-offered.task.Alternative:
+		case <-offered.task.OfferTimeout:
 			return ErrNotLeased
 		case <-offered.ctx.Done():
 			return offered.ctx.Err()
@@ -149,20 +152,21 @@ func (l *lease) waitForOutcome(broker *Broker) outcome {
 	}
 }
 
-func (b *Broker) endLease(held *lease, err error) {
+func (b *Broker) endLease(held *lease, result outcome) {
 	b.mutex.Lock()
 	delete(b.leases, held.task.Lease.GetId())
 	switch tasks := &b.getHolderState(held.holder).tasks; {
-	case errors.Is(err, ErrLost):
+	case errors.Is(result.err, ErrLost):
 		tasks.LostCount++
-	case err == nil:
+	case result.err == nil:
 		tasks.CompletedCount++
+		tasks.CpuSeconds += GetCPUTime(result.report).Seconds()
 	case held.ctx.Err() == nil:
 		tasks.FailedCount++
 	}
 	b.mutex.Unlock()
 	close(held.ended)
-	b.changeSlotCount(held.holder, -1)
+	b.removeSlot(held.holder, held.disconnected != nil && result.err == nil)
 }
 
 func sendUnlessEnded[T any](held *lease, channel chan<- T, value T) (isSent bool) {

@@ -72,6 +72,14 @@ func (s *agentService) ListWorkers(
 	return connect.NewResponse(&apiv1.ListWorkersResponse{Workers: s.compute.ListWorkers()}), nil
 }
 
+func (s *agentService) SetWorkerPermission(ctx context.Context, request *connect.Request[apiv1.WorkerPermission]) (*emptyResponse, error) {
+	err := s.compute.SetWorkerPermission(ctx, getCaller(ctx).Name, request.Msg)
+	if s.decisions.GetPolicy().IsSynchronized {
+		s.decisions.WaitForConfirmation(ctx)
+	}
+	return buildResponse(&apiv1.EmptyResponse{}, err)
+}
+
 func (s *agentService) RevokeWorker(ctx context.Context, request *connect.Request[apiv1.WorkerSelector]) (*emptyResponse, error) {
 	err := s.compute.RevokeWorker(request.Msg.GetName())
 	if err == nil {

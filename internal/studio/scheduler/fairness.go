@@ -80,7 +80,7 @@ func (s *Scheduler) chargeSlots(now time.Time) {
 	for _, job := range s.jobs {
 		if job.stage == stageComputing {
 			held := now.Sub(findLater(job.stageStart, s.chargeTime))
-			s.usage.addUsage(job.getResource(), job, max(0, held)/time.Duration(max(1, s.slotCounts[job.Pool])))
+			s.usage.addUsage(job.getResource(), job, max(0, held)/time.Duration(max(1, s.countSlots(job.Pool))))
 		}
 	}
 	s.chargeTime = now
@@ -91,13 +91,15 @@ func (s *Scheduler) chargeSlots(now time.Time) {
 func (s *Scheduler) selectFirst(isEligible func(*Job) bool) (first *Job) {
 	var leastServed *Job
 	s.candidates = s.candidates[:0]
+	isPreparationAwaited := false
 	for _, job := range s.jobs {
-		if !isEligible(job) {
-			continue
+		if isEligible(job) {
+			s.candidates, isPreparationAwaited = append(s.candidates, job), isPreparationAwaited || (job.isPreparation() && job.isAwaited())
 		}
-		s.candidates = append(s.candidates, job)
-		used := job.getResource()
-		if !job.isOptional() && (leastServed == nil || s.usage.getUsage(used, job) < s.usage.getUsage(used, leastServed)) {
+	}
+	for _, job := range s.candidates {
+		used, hasShare := job.getResource(), !job.isOptional() && (!isPreparationAwaited || !job.isPreparation() || job.isAwaited())
+		if hasShare && (leastServed == nil || s.usage.getUsage(used, job) < s.usage.getUsage(used, leastServed)) {
 			leastServed = job
 		}
 	}

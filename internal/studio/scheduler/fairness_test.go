@@ -74,16 +74,3 @@ func TestBacklogOfSmallUploadsLeavesTheLinkShortWhileAnotherRequesterHasARunning
 	_, remaining := scheduler.Dispatch(startTime)
 	require.Len(t, remaining, smallUploadWindowBytes/sizeBytes-4)
 }
-
-func TestOnlyIdleSlotsAreBorrowed(t *testing.T) {
-	scheduler, generator := New(2), &Job{Kind: KindGenerator}
-	queueJobs(scheduler, generator)
-	scheduler.Dispatch(startTime)
-	borrowed := scheduler.BorrowSlot(generator, startTime)
-	require.False(t, scheduler.IsSlotNeeded(borrowed))
-	require.Nil(t, scheduler.BorrowSlot(generator, startTime))
-	queueJobs(scheduler, &Job{Kind: KindRound})
-	require.True(t, scheduler.IsSlotNeeded(borrowed))
-	scheduler.Remove(borrowed)
-	require.Nil(t, scheduler.BorrowSlot(generator, startTime))
-}

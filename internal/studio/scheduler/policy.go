@@ -52,26 +52,53 @@ func (s *Scheduler) compareJobs(first, second *Job) int {
 	)
 }
 
-// getRank puts an import for which a mix waits first. Fair shares take precedence over ranks, so only an optional job, and an import
-// or a one-time training that no mix waits for, can be postponed without a bound.
+// The ranks, from the most urgent. Fair shares take precedence over ranks, so only an optional job, and an import or a one-time
+// training that no mix waits for, can be postponed without a bound.
+const (
+	rankAwaitedImport = iota
+	rankMix
+	rankMixHelper
+	rankAwaitedTraining
+	rankAwaitedTrainingHelper
+	rankAwaitedImportHelper
+	// A training precedes the imports because it cannot be divided among machines. Its helpers follow them because they are not
+	// busy all the time.
+	rankTraining
+	// An import shares its rank with its helpers, so the earliest import ends first, and its training can start.
+	rankImport
+	rankTrainingHelper
+	rankFingerprinting
+	rankRecovery
+	rankSpeculative
+	rankPreview
+)
+
 func getRank(job *Job) int {
+	selectRank := func(own, helper int) int {
+		if job.isHelper {
+			return helper
+		}
+		return own
+	}
 	switch {
-	case job.Kind == KindImport && (job.IsAwaited == nil || job.IsAwaited()):
-		return 0
-	case job.Kind == KindPretrain && job.IsAwaited != nil && job.IsAwaited():
-		return 2
+	case job.Kind == KindImport && job.isAwaited():
+		return selectRank(rankAwaitedImport, rankAwaitedImportHelper)
+	case job.Kind == KindPretrain && job.isAwaited():
+		return selectRank(rankAwaitedTraining, rankAwaitedTrainingHelper)
+	case job.IsFingerprinting:
+		return rankFingerprinting
 	case job.Kind == KindImport:
-		return 3
+		return rankImport
 	case job.Kind == KindPretrain:
-		return 4
+		return selectRank(rankTraining, rankTrainingHelper)
 	case job.Kind == KindRecovery:
-		return 5
+		return rankRecovery
 	case job.isSpeculative:
-		return 6
+		return rankSpeculative
 	case job.Kind == KindPreview:
-		return 7
+		return rankPreview
 	default:
-		return 1
+		return selectRank(rankMix, rankMixHelper)
 	}
 }
 
@@ -79,14 +106,17 @@ func getRank(job *Job) int {
 // end a mix of deposits. Those are queued only after the slot has gone to another mix. See journal/reuse.md.
 func (s *Scheduler) canPreempt(queued, running *Job) bool {
 	endsMix := queued.Kind == KindGenerator && queued.Phase > phaseTraining && running.Kind == KindGenerator && running.Phase <= phaseTraining
-	return (queued.Kind == KindRound && running.Kind != KindRound) || endsMix || getRank(queued) < getRank(running) ||
+	isStateless := running.isHelper || running.Kind == KindImport
+	return (queued.Kind == KindRound && running.Kind != KindRound) || endsMix || isStateless || getRank(queued) < getRank(running) ||
 		s.usage.exceedsShare(running.getResource(), running, queued)
 }
 
 // computeDeadline aims at the same duration for every mix. Only differences between deadlines matter, so that duration
 // is omitted. A deadline is fixed relative to the request, so newer mixes cannot starve a job.
 func (s *Scheduler) computeDeadline(job *Job) time.Time {
-	if job.Kind == KindRound || job.Kind == KindHead {
+	if job.isPreparation() {
+		return job.RequestTime
+	} else if job.Kind == KindRound || job.Kind == KindHead {
 		return job.RequestTime.Add(-time.Duration(job.LaterRoundCount+1) * roundLatency)
 	}
 	return job.RequestTime.Add(generatorDelayFactor * s.EstimateCompute(job))
@@ -114,13 +144,13 @@ func getLargeUploadLimit(job *Job) int {
 // just enough of them in the slots to keep the uplink busy, because a delta that waits may be outdated before it is sent.
 func (s *Scheduler) getLargeDeltaLimit(job *Job) int {
 	computingCount := 1 + int(s.EstimateCompute(job)/max(1, s.estimates.estimateUpload(job.uploadBytes)))
-	return getLargeUploadLimit(job) + min(computingCount, s.slotCounts[job.Pool])
+	return getLargeUploadLimit(job) + min(computingCount, s.countSlots(job.Pool))
 }
 
 // BuildSkip returns a standing request to skip from round, which is that of job. It covers the rounds that can pass before the
 // backlog has ended. With a request per round, each round would wait for that request. See journal/link-bytes.md.
 func (s *Scheduler) BuildSkip(job *Job, round uint32, now time.Time) *apiv1.Skip {
-	computeTime := s.EstimateCompute(job) / time.Duration(max(1, s.slotCounts[job.Pool]))
+	computeTime := s.EstimateCompute(job) / time.Duration(max(1, s.countSlots(job.Pool)))
 	cost := max(computeTime, s.estimates.estimateUpload(job.EstimatedDeltaBytes), time.Microsecond)
 	return &apiv1.Skip{
 		Mix: job.Mix, Round: round, RoundCostUs: uint32(min(cost.Microseconds(), math.MaxUint32)),

@@ -10,8 +10,8 @@ import (
 func TestLargeDeltasOfOnePoolDoNotStarveAnother(t *testing.T) {
 	for _, isComputed := range []bool{false, true} {
 		scheduler := New(0)
-		scheduler.AddSlots("busy", 4)
-		scheduler.AddSlots("idle", 1)
+		scheduler.AddSlots("busy", SlotRemote, 4)
+		scheduler.AddSlots("idle", SlotRemote, 1)
 		queueJobs(scheduler, &Job{Kind: KindRound, Pool: "busy"})
 		runNextJob(t, scheduler, startTime, 20*time.Second)
 		for range 4 {

@@ -55,9 +55,11 @@ type Job struct {
 	Model string
 	// Requester is the studio whose share of the slots and the uplink the job uses.
 	Requester string
-	// Pool names the slots that can run the job. The slots given to New are those of the pool "".
-	Pool  string
-	Phase uint32
+	// Pool names the slots that can run the job. The slots given to New are the local ones of the pool "".
+	Pool string
+	// MinSlotClass is the lowest class of slot that may run the job.
+	MinSlotClass SlotClass
+	Phase        uint32
 	// RequestTime is when the mix was created.
 	RequestTime time.Time
 	// LaterRoundCount of the plan's RoundCount rounds follow a round.
@@ -72,18 +74,22 @@ type Job struct {
 	EstimatedDeltaBytes int
 	// IsAwaited, if set, reports whether a mix waits for an import or a one-time training. Its result may change at any time.
 	IsAwaited func() bool
+	// IsFingerprinting marks an import of files that no training needs.
+	IsFingerprinting bool
 
 	// uploadBytes is EstimatedDeltaBytes until QueueUpload supplies the actual size.
 	uploadBytes int
 	stage       stage
 	stageStart  time.Time
+	// slotClass is that of the slot that the job holds or last held. minSlotClass is MinSlotClass until the job must stay in the agent.
+	slotClass, minSlotClass SlotClass
 	// heldDuration is the time for which the job held a slot before it was last preempted.
 	heldDuration     time.Duration
 	hasBeenPreempted bool
 	isSpeculative    bool
 	isInterleaved    bool
-	// isBorrowed marks a further slot of another job.
-	isBorrowed bool
+	// isHelper marks a further slot of another job.
+	isHelper bool
 }
 
 // countUnits returns the size of the job, relative to the others of its cost class.
@@ -92,19 +98,29 @@ func (j *Job) countUnits() int { return max(1, j.PartnerCount, j.MissedRoundCoun
 // isPreparation reports whether the job belongs to no mix.
 func (j *Job) isPreparation() bool { return j.Kind == KindPretrain || j.Kind == KindImport }
 
+func (j *Job) isOneTimeTraining() bool { return j.Kind == KindPretrain && !j.isHelper }
+
+// isAwaited reports whether a mix waits for the job, which is an import or a one-time training.
+func (j *Job) isAwaited() bool {
+	if j.IsAwaited == nil {
+		return j.Kind == KindImport
+	}
+	return j.IsAwaited()
+}
+
 // isOptional reports whether the job may wait without a bound. It has no fair share.
-func (j *Job) isOptional() bool { return j.isSpeculative || j.Kind == KindPreview }
+func (j *Job) isOptional() bool { return j.isSpeculative || j.isHelper || j.Kind == KindPreview }
 
 // isLarge reports whether the job's upload occupies the uplink for long enough to need ordering.
 func (j *Job) isLarge() bool { return j.uploadBytes > apiv1.MaxInlineBytes }
 
 // Scheduler is not safe for concurrent use.
 type Scheduler struct {
-	// slotCounts is by pool. A pool with fewer slots than running jobs starts no job.
-	slotCounts map[string]int
-	// localSlotCount is the part of the pool "" that is in the agent's process.
-	localSlotCount int
-	isSuspended    bool
+	// A pool's class with fewer slots than running jobs starts no job.
+	slotCounts map[string]slotCounts
+	// trainingClass is the class whose machines have the most cores for one one-time training.
+	trainingClass SlotClass
+	isSuspended   bool
 	// jobs holds every job whose stage is not stageIdle, in order of arrival.
 	jobs      []*Job
 	estimates estimates
@@ -123,19 +139,10 @@ type Scheduler struct {
 // New returns a scheduler with slotCount compute slots.
 func New(slotCount int) *Scheduler {
 	return &Scheduler{
-		slotCounts: map[string]int{"": slotCount}, localSlotCount: slotCount, estimates: newEstimates(),
+		slotCounts: map[string]slotCounts{"": {SlotLocal: slotCount}}, trainingClass: SlotLocal, estimates: newEstimates(),
 		forecasts: map[uint64]Forecast{}, futureTotals: map[futureClass]futureTotals{},
 		usage: usageTable{seconds: map[usageKey]float64{}},
 	}
-}
-
-// AddSlots changes the number of a pool's slots by count, which may be negative.
-func (s *Scheduler) AddSlots(pool string, count int) { s.slotCounts[pool] += count }
-
-// AddLocalSlots is AddSlots for the agent's own slots.
-func (s *Scheduler) AddLocalSlots(count int) {
-	s.AddSlots("", count)
-	s.localSlotCount += count
 }
 
 // SetSuspended stops or resumes the dispatch of compute work. Uploads continue.
@@ -144,6 +151,7 @@ func (s *Scheduler) SetSuspended(isSuspended bool) { s.isSuspended = isSuspended
 // QueueCompute makes job wait for a slot.
 func (s *Scheduler) QueueCompute(job *Job, now time.Time) {
 	job.uploadBytes, job.heldDuration, job.hasBeenPreempted = job.EstimatedDeltaBytes, 0, false
+	job.minSlotClass = job.MinSlotClass
 	s.setStage(job, stageComputeQueued, now)
 }
 
@@ -151,51 +159,38 @@ func (s *Scheduler) QueueCompute(job *Job, now time.Time) {
 // live mix needs.
 func (s *Scheduler) SetSpeculative(job *Job, isSpeculative bool) { job.isSpeculative = isSpeculative }
 
-// Preempt moves a computing job back to the queue if a more urgent job waits for its slot or the slot has been removed, and
-// reports whether it did.
-func (s *Scheduler) Preempt(job *Job, now time.Time) bool {
+// MustYield reports whether a more urgent job waits for the slot of a computing job, or that slot has been removed.
+func (s *Scheduler) MustYield(job *Job, now time.Time) bool {
 	s.chargeSlots(now)
-	if job.stage != stageComputing || (!s.isSuspended && s.countIdleSlots(job.Pool) >= 0 && !s.hasMoreUrgentJob(job)) {
+	return job.stage == stageComputing && (s.isSuspended || s.countIdleSlots(job.Pool, job.slotClass) < 0 || s.hasMoreUrgentJob(job))
+}
+
+// Preempt moves a job back to the queue if it must yield, and reports whether it did.
+func (s *Scheduler) Preempt(job *Job, now time.Time) bool {
+	if !s.MustYield(job, now) {
 		return false
 	}
 	job.heldDuration, job.hasBeenPreempted = job.heldDuration+now.Sub(job.stageStart), true
+	if job.slotClass == SlotLocal && job.Kind != KindImport { // Its state is in the agent's memory. An import has none between two files.
+		job.minSlotClass = SlotLocal
+	}
 	s.setStage(job, stageComputeQueued, now)
 	return true
 }
 
 func (s *Scheduler) hasMoreUrgentJob(running *Job) bool {
-	canStart := s.buildStartPredicate(running.Pool, running)
+	canStart := s.buildStartPredicate(running.Pool, running.slotClass)
 	first := s.selectFirst(func(other *Job) bool { return other == running || (canStart(other) && s.canPreempt(other, running)) })
 	isPreempted := func(other *Job) bool {
 		return other.stage == stageComputeQueued && other.hasBeenPreempted && !other.isPreparation()
 	}
-	return first != running && (running.isPreparation() || s.countJobs(isPreempted) < maxPreemptedCount)
-}
-
-// BorrowSlot returns a computing job that holds an idle slot for the task of job, or nil. Remove returns the slot.
-func (s *Scheduler) BorrowSlot(job *Job, now time.Time) *Job {
-	borrowed := &Job{Kind: job.Kind, Requester: job.Requester, Pool: job.Pool, isBorrowed: true}
-	if s.countIdleSlots(job.Pool) < 1 || s.IsSlotNeeded(borrowed) {
-		return nil
-	}
-	s.setStage(borrowed, stageComputing, now)
-	return borrowed
-}
-
-// IsSlotNeeded reports whether a borrowed slot should be returned.
-func (s *Scheduler) IsSlotNeeded(borrowed *Job) bool {
-	isQueued := func(job *Job) bool { return job.stage == stageComputeQueued && job.Pool == borrowed.Pool }
-	return s.isSuspended || s.countIdleSlots(borrowed.Pool) < 0 || slices.ContainsFunc(s.jobs, isQueued)
-}
-
-func (s *Scheduler) countIdleSlots(pool string) int {
-	return s.slotCounts[pool] - s.countJobs(func(job *Job) bool { return job.stage == stageComputing && job.Pool == pool })
+	return first != running && (running.isPreparation() || running.isHelper || s.countJobs(isPreempted) < maxPreemptedCount)
 }
 
 // FinishCompute releases job's slot. The time for which a completed task held it updates the estimates.
 func (s *Scheduler) FinishCompute(job *Job, isCompleted bool, now time.Time) {
 	s.chargeSlots(now)
-	if isCompleted {
+	if isCompleted && !job.isHelper {
 		s.estimates.recordCompute(job, job.heldDuration+now.Sub(job.stageStart))
 	}
 	s.setStage(job, stageComputed, now)
@@ -214,13 +209,17 @@ func (s *Scheduler) Dispatch(now time.Time) (computeJobs, uploadJobs []*Job) {
 		uploadJobs = append(uploadJobs, job)
 	}
 	for pool := range s.slotCounts {
-		for range s.countIdleSlots(pool) {
-			job := s.selectFirst(s.buildStartPredicate(pool, nil))
-			if job == nil {
-				break
+		// The trusted slots come last, so that they remain for the jobs that need them.
+		// The local ones come again because a one-time training may now have filled the trusted ones.
+		for _, class := range [...]SlotClass{SlotLocal, SlotRemote, SlotTrusted, SlotLocal} {
+			for range s.countIdleSlots(pool, class) {
+				job := s.selectFirst(s.buildStartPredicate(pool, class))
+				if job == nil {
+					break
+				}
+				s.setStage(job, stageComputing, now)
+				job.slotClass, computeJobs = class, append(computeJobs, job)
 			}
-			s.setStage(job, stageComputing, now)
-			computeJobs = append(computeJobs, job)
 		}
 	}
 	return computeJobs, uploadJobs
@@ -241,9 +240,9 @@ func (s *Scheduler) estimatePoolBacklog(pool string, includesSkippable bool, now
 	uploadBytes := 0
 	for _, job := range s.jobs {
 		switch {
-		case job.stage == stageComputeQueued && s.slotCounts[job.Pool] == 0:
+		case job.stage == stageComputeQueued && s.countSlots(job.Pool) == 0:
 			continue
-		case job.Pool != pool || job.isBorrowed || job.isPreparation() || job.Kind == KindPreview:
+		case job.Pool != pool || job.isHelper || job.isPreparation() || job.Kind == KindPreview:
 		case job.stage == stageComputeQueued:
 			computeTime += max(0, s.EstimateCompute(job)-job.heldDuration)
 		case job.stage == stageComputing:
@@ -260,27 +259,29 @@ func (s *Scheduler) estimatePoolBacklog(pool string, includesSkippable bool, now
 		}
 		uploadBytes += totals.uploadBytes
 	}
-	return max(computeTime/time.Duration(max(1, s.slotCounts[pool])), s.estimates.estimateUpload(uploadBytes))
+	return max(computeTime/time.Duration(max(1, s.countSlots(pool))), s.estimates.estimateUpload(uploadBytes))
 }
 
 // EstimateCompute returns the time for which job will hold a slot.
 func (s *Scheduler) EstimateCompute(job *Job) time.Duration { return s.estimates.estimateCompute(job) }
 
-// buildStartPredicate returns whether a job may take a free slot of pool. yielding, if not nil, is the job that frees it.
-func (s *Scheduler) buildStartPredicate(pool string, yielding *Job) func(*Job) bool {
+// buildStartPredicate returns whether a job may take a free slot of a pool's class.
+func (s *Scheduler) buildStartPredicate(pool string, class SlotClass) func(*Job) bool {
 	var largeDeltas []*Job
-	preparationCount := 0
+	trainingCount := 0
 	for _, job := range s.jobs {
 		// The limit of large deltas grows with a pool's slots, so a shared count would let a larger pool starve a smaller one.
 		if job.stage >= stageComputing && job.isLarge() && job.Pool == pool {
 			largeDeltas = append(largeDeltas, job)
-		} else if job.stage == stageComputing && job.isPreparation() && job != yielding {
-			preparationCount++
+		} else if job.stage == stageComputing && job.isOneTimeTraining() && job.slotClass == s.trainingClass {
+			trainingCount++
 		}
 	}
+	// A one-time training cannot move to another machine, so it waits for a shorter job to leave the better class.
+	admitsTraining := class == s.trainingClass || trainingCount >= s.slotCounts[pool][s.trainingClass]
 	return func(job *Job) bool {
-		return job.stage == stageComputeQueued && job.Pool == pool && !s.isSuspended &&
-			(!job.isPreparation() || preparationCount < s.localSlotCount) &&
+		return job.stage == stageComputeQueued && job.Pool == pool && class >= job.minSlotClass && !s.isSuspended &&
+			(admitsTraining || !job.isOneTimeTraining() || job.minSlotClass == SlotLocal) &&
 			(!job.isLarge() || s.admitsLargeDelta(job, largeDeltas))
 	}
 }

@@ -239,7 +239,7 @@ func (d *driver) dispatchAndCheck(t *rapid.T) {
 		require.True(t, removeJob(&d.uploadQueued, job), "dispatched an upload that was not queued")
 	}
 	d.computing, d.uploading = append(d.computing, computeJobs...), append(d.uploading, uploadJobs...)
-	slotCount := d.scheduler.slotCounts[""]
+	slotCount := d.scheduler.countSlots("")
 	require.LessOrEqual(t, len(d.computing), slotCount)
 	require.LessOrEqual(t, countLargeJobs(d.uploading), maxLargeUploadCount)
 	require.LessOrEqual(t, countLargeJobs(slices.Concat(d.computing, d.uploadQueued, d.uploading)), maxLargeUploadCount+slotCount)
@@ -336,7 +336,7 @@ func TestJobWaitsForASlotOfItsOwnPool(t *testing.T) {
 	queueJobs(scheduler, external, builtIn)
 	require.Same(t, builtIn, runNextJob(t, scheduler, startTime, 0))
 	require.Zero(t, scheduler.EstimateBacklog(startTime))
-	scheduler.AddSlots("external", 1)
+	scheduler.AddSlots("external", SlotRemote, 1)
 	require.Positive(t, scheduler.EstimateBacklog(startTime))
 	require.Same(t, external, runNextJob(t, scheduler, startTime, 0))
 }

@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 
@@ -15,7 +14,17 @@ import (
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-// trainerCache holds the trainers of the agent's current bases, for all slots. It downloads a style when a task needs it.
+// maxCachedBytes bounds the bases beside the latest one: those of two more styles at 256 pixels. A download takes 0.3 s at 1 Gbit/s.
+const maxCachedBytes = 64 << 20
+
+type cachedTrainer struct {
+	training.Trainer
+	version   string
+	sizeBytes int
+}
+
+// trainerCache holds the trainers of the most recently used of the agent's current bases, for all slots.
+// It downloads a style when a task needs it.
 type trainerCache struct {
 	agent   apiv1connect.ExecutorServiceClient
 	logger  *slog.Logger
@@ -26,8 +35,8 @@ type trainerCache struct {
 
 	mutex       sync.Mutex // guards the fields below
 	dataVersion string
-	// trainers is by base version.
-	trainers map[string]training.Trainer
+	// trainers starts with the most recently used one.
+	trainers []cachedTrainer
 }
 
 func newTrainerCache(
@@ -35,7 +44,7 @@ func newTrainerCache(
 ) (*trainerCache, error) {
 	cache := &trainerCache{
 		agent: agent, logger: logger,
-		models: map[string]training.Model{}, digests: map[string][]byte{}, trainers: map[string]training.Trainer{},
+		models: map[string]training.Model{}, digests: map[string][]byte{},
 	}
 	for _, known := range models {
 		layout, err := model.NewLayout(known.Definition)
@@ -56,9 +65,9 @@ func (c *trainerCache) buildRequest() *apiv1.AcquireTaskRequest {
 // replaceBases drops the trainers that response does not list, and downloads the first listed one.
 func (c *trainerCache) replaceBases(ctx context.Context, response *apiv1.AcquireTaskResponse) error {
 	c.mutex.Lock()
-	maps.DeleteFunc(c.trainers, func(version string, _ training.Trainer) bool {
+	c.trainers = slices.DeleteFunc(c.trainers, func(cached cachedTrainer) bool {
 		return !slices.ContainsFunc(response.GetBases(), func(base *apiv1.BaseSelector) bool {
-			return base.GetVersion() == version
+			return base.GetVersion() == cached.version
 		})
 	})
 	c.mutex.Unlock()
@@ -76,8 +85,13 @@ func (c *trainerCache) replaceBases(ctx context.Context, response *apiv1.Acquire
 func (c *trainerCache) findTrainer(version string) (trainer training.Trainer, isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	trainer, isFound = c.trainers[version]
-	return trainer, isFound
+	index := slices.IndexFunc(c.trainers, func(cached cachedTrainer) bool { return cached.version == version })
+	if index < 0 {
+		return trainer, false
+	}
+	cached := c.trainers[index]
+	c.trainers = slices.Insert(slices.Delete(c.trainers, index, index+1), 0, cached)
+	return cached.Trainer, true
 }
 
 func (c *trainerCache) loadTrainer(ctx context.Context, selector *apiv1.BaseSelector) (training.Trainer, error) {
@@ -101,6 +115,12 @@ func (c *trainerCache) loadTrainer(ctx context.Context, selector *apiv1.BaseSele
 	c.logger.Info("style loaded into memory", "model", selector.GetModel(), "style", selector.GetStyle())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.trainers[selector.GetVersion()] = trainer
+	keptCount := 0
+	for keptBytes := 0; keptCount < len(c.trainers); keptCount++ {
+		if keptBytes += c.trainers[keptCount].sizeBytes; keptBytes > maxCachedBytes {
+			break
+		}
+	}
+	c.trainers = append([]cachedTrainer{{trainer, selector.GetVersion(), len(response.Msg.GetBase())}}, c.trainers[:keptCount]...)
 	return trainer, nil
 }

@@ -42,7 +42,7 @@ func newTransport(config Config) (*http.Transport, error) {
 	}
 	return &http.Transport{
 		DialTLSContext: dialAgent, ForceAttemptHTTP2: true,
-		HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+		HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, MaxReadFrameSize: 1 << 18},
 	}, nil
 }
 

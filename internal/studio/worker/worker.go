@@ -46,10 +46,10 @@ type Config struct {
 }
 
 type worker struct {
-	config      Config
-	agent       apiv1connect.ExecutorServiceClient
-	data        *trainerCache
-	runOnThread executor.Runner
+	config Config
+	agent  apiv1connect.ExecutorServiceClient
+	data   *trainerCache
+	slots  *executor.Slots
 	// isFailing suppresses repeated warnings while the agent is unreachable.
 	isFailing atomic.Bool
 }
@@ -70,9 +70,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	if w.runOnThread = executor.NewThreadRunner(ctx.Done()); config.WrapRunner != nil {
-		w.runOnThread = config.WrapRunner(w.runOnThread)
+	runOnThread := executor.NewThreadRunner(ctx.Done())
+	if config.WrapRunner != nil {
+		runOnThread = config.WrapRunner(runOnThread)
 	}
+	w.slots = executor.NewSlots(config.SlotCount, runOnThread)
 	for range config.SlotCount {
 		group.Go(func() error { return w.runSlot(ctx) })
 	}
@@ -135,17 +137,20 @@ func (w *worker) runTask(ctx context.Context, granted *apiv1.Lease) error {
 			}
 		}
 	}()
-	var result *apiv1.TrainingResult
-	cpuTime, taskErr := w.runOnThread(taskCtx, func(ctx context.Context) error {
+	report := &apiv1.CompleteTaskRequest{LeaseId: granted.GetId()}
+	cpuTime, taskErr := w.slots.RunTask(taskCtx, granted.GetPreparation().GetPretrain() != nil, func(ctx context.Context) error {
+		if granted.GetPreparation() != nil {
+			return w.runPreparation(ctx, granted, &progress, report)
+		}
 		task := granted.GetTask()
 		trainer, err := w.data.loadTrainer(ctx,
 			&apiv1.BaseSelector{Model: task.GetModel(), Style: task.GetStyle(), Version: granted.GetBaseVersion()})
 		if err == nil {
-			result, err = executor.RunTask(ctx, trainer, task, progress.Store)
+			report.Result, err = executor.RunTask(ctx, trainer, task, progress.Store)
 		}
 		return err
 	})
-	report := &apiv1.CompleteTaskRequest{LeaseId: granted.GetId(), CpuSeconds: cpuTime.Seconds(), Result: result}
+	report.CpuSeconds = cpuTime.Seconds()
 	if taskErr != nil {
 		report.Error = strings.ToValidUTF8(taskErr.Error(), "?")
 	}

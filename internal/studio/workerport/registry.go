@@ -43,8 +43,9 @@ type Registry struct {
 
 type connectionState struct {
 	// workerName is set by the first admitted request, and does not change afterwards.
-	workerName string
-	closed     chan struct{}
+	workerName     string
+	keyFingerprint []byte
+	closed         chan struct{}
 }
 
 // OpenRegistry reads the workers in store that were admitted under the studio's key.
@@ -53,14 +54,20 @@ func OpenRegistry(store *records.Store, studioKeyFingerprint []byte) (*Registry,
 	return registry, registry.updateLocked(func(*records.Batch) {})
 }
 
-// ListNames returns the workers in order of creation.
-func (r *Registry) ListNames() (names []string) {
+// ListWorkers returns the workers in order of creation.
+func (r *Registry) ListWorkers() []Worker {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, worker := range r.workers {
-		names = append(names, worker.Name)
+	return slices.Clone(r.workers)
+}
+
+// FindWorkers returns the workers of a name, of which a merge can leave several, or a refusal.
+func (r *Registry) FindWorkers(name string) ([]Worker, error) {
+	found := slices.DeleteFunc(r.ListWorkers(), func(worker Worker) bool { return worker.Name != name })
+	if len(found) == 0 {
+		return nil, apiv1.NewInvalidRequest("no worker is named %q; see `sketchmix studio worker list`", name)
 	}
-	return names
+	return found, nil
 }
 
 // AddWorker admits the holder of token.
@@ -83,28 +90,30 @@ func (r *Registry) AddWorker(name string, token pki.WorkerToken) error {
 
 // RevokeWorker invalidates a worker's token and closes its connections.
 func (r *Registry) RevokeWorker(name string) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.findIndex(name) < 0 {
-		return apiv1.NewInvalidRequest("no worker is named %q; see `sketchmix studio worker list`", name)
-	}
-	err := r.updateLocked(func(batch *records.Batch) {
-		for _, worker := range r.workers { // After a merge, several can have the name.
-			if worker.Name == name {
-				workerTable.Delete(batch, hex.EncodeToString(worker.KeyFingerprint))
-			}
-		}
-		batch.UseReserve()
-	})
+	revoked, err := r.FindWorkers(name)
 	if err != nil {
 		return err
 	}
+	defer r.CloseConnections(name)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.updateLocked(func(batch *records.Batch) {
+		for _, worker := range revoked {
+			workerTable.Delete(batch, hex.EncodeToString(worker.KeyFingerprint))
+		}
+		batch.UseReserve()
+	})
+}
+
+// CloseConnections ends a worker's calls and leases.
+func (r *Registry) CloseConnections(name string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for connection, state := range r.connections {
 		if state.workerName == name {
 			_ = connection.Close() // It fails only if the connection is closed already.
 		}
 	}
-	return nil
 }
 
 // admitConnection reports whether a worker has the key. If so, it names the connection, and RevokeWorker will close it.
@@ -113,7 +122,7 @@ func (r *Registry) admitConnection(connection *connectionState, keyFingerprint [
 	defer r.mutex.Unlock()
 	index := slices.IndexFunc(r.workers, func(worker Worker) bool { return bytes.Equal(worker.KeyFingerprint, keyFingerprint) })
 	if index >= 0 && connection.workerName == "" {
-		connection.workerName = r.workers[index].Name
+		connection.workerName, connection.keyFingerprint = r.workers[index].Name, keyFingerprint
 	}
 	return index >= 0
 }

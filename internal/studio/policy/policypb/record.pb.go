@@ -164,6 +164,7 @@ type Record struct {
 	// The styles that sharing does not list become private.
 	WithdrawsOtherStyles bool                `protobuf:"varint,18,opt,name=withdraws_other_styles,json=withdrawsOtherStyles,proto3" json:"withdraws_other_styles,omitempty"`
 	OfflineUse           *OfflineUseDecision `protobuf:"bytes,30,opt,name=offline_use,json=offlineUse,proto3" json:"offline_use,omitempty"`
+	Worker               *WorkerDecision     `protobuf:"bytes,40,opt,name=worker,proto3" json:"worker,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -331,6 +332,66 @@ func (x *Record) GetOfflineUse() *OfflineUseDecision {
 	return nil
 }
 
+func (x *Record) GetWorker() *WorkerDecision {
+	if x != nil {
+		return x.Worker
+	}
+	return nil
+}
+
+// WorkerDecision allows or denies real sketches to one worker. Only a widening allows them.
+type WorkerDecision struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	KeyFingerprint []byte                 `protobuf:"bytes,1,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
+	AllowsSketches bool                   `protobuf:"varint,2,opt,name=allows_sketches,json=allowsSketches,proto3" json:"allows_sketches,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WorkerDecision) Reset() {
+	*x = WorkerDecision{}
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerDecision) ProtoMessage() {}
+
+func (x *WorkerDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerDecision.ProtoReflect.Descriptor instead.
+func (*WorkerDecision) Descriptor() ([]byte, []int) {
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WorkerDecision) GetKeyFingerprint() []byte {
+	if x != nil {
+		return x.KeyFingerprint
+	}
+	return nil
+}
+
+func (x *WorkerDecision) GetAllowsSketches() bool {
+	if x != nil {
+		return x.AllowsSketches
+	}
+	return false
+}
+
 // OfflineUseDecision allows or forbids standing deposits. Only a widening allows them.
 type OfflineUseDecision struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -343,7 +404,7 @@ type OfflineUseDecision struct {
 
 func (x *OfflineUseDecision) Reset() {
 	*x = OfflineUseDecision{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[1]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +416,7 @@ func (x *OfflineUseDecision) String() string {
 func (*OfflineUseDecision) ProtoMessage() {}
 
 func (x *OfflineUseDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[1]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +429,7 @@ func (x *OfflineUseDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfflineUseDecision.ProtoReflect.Descriptor instead.
 func (*OfflineUseDecision) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{1}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OfflineUseDecision) GetStyle() string {
@@ -400,7 +461,7 @@ type MixDecision struct {
 
 func (x *MixDecision) Reset() {
 	*x = MixDecision{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[2]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +473,7 @@ func (x *MixDecision) String() string {
 func (*MixDecision) ProtoMessage() {}
 
 func (x *MixDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[2]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +486,7 @@ func (x *MixDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixDecision.ProtoReflect.Descriptor instead.
 func (*MixDecision) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{2}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MixDecision) GetGenesisHash() []byte {
@@ -469,7 +530,7 @@ type KeyPin struct {
 
 func (x *KeyPin) Reset() {
 	*x = KeyPin{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[3]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +542,7 @@ func (x *KeyPin) String() string {
 func (*KeyPin) ProtoMessage() {}
 
 func (x *KeyPin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[3]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +555,7 @@ func (x *KeyPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPin.ProtoReflect.Descriptor instead.
 func (*KeyPin) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeyPin) GetStudio() string {
@@ -530,7 +591,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[4]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +603,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[4]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +616,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Revocation) GetKind() AccessKind {
@@ -585,7 +646,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[5]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +658,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[5]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +671,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{5}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Gap) GetMissingIds() []uint64 {
@@ -639,7 +700,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[6]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +712,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[6]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +725,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{6}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Confirmation) GetStyles() []string {
@@ -685,7 +746,7 @@ var File_internal_studio_policy_policypb_record_proto protoreflect.FileDescripto
 
 const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xad\a\n" +
+	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xee\a\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.sketchmix.studio.policy.KindR\x04kind\x12\x14\n" +
@@ -709,8 +770,12 @@ const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\fimported_ids\x18\x11 \x03(\x06R\vimportedIds\x124\n" +
 	"\x16withdraws_other_styles\x18\x12 \x01(\bR\x14withdrawsOtherStyles\x12L\n" +
 	"\voffline_use\x18\x1e \x01(\v2+.sketchmix.studio.policy.OfflineUseDecisionR\n" +
-	"offlineUseB\x1b\n" +
-	"\x19_forbids_private_requests\"X\n" +
+	"offlineUse\x12?\n" +
+	"\x06worker\x18( \x01(\v2'.sketchmix.studio.policy.WorkerDecisionR\x06workerB\x1b\n" +
+	"\x19_forbids_private_requests\"b\n" +
+	"\x0eWorkerDecision\x12'\n" +
+	"\x0fkey_fingerprint\x18\x01 \x01(\fR\x0ekeyFingerprint\x12'\n" +
+	"\x0fallows_sketches\x18\x02 \x01(\bR\x0eallowsSketches\"X\n" +
 	"\x12OfflineUseDecision\x12\x19\n" +
 	"\x05style\x18\x01 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x1d\n" +
 	"\n" +
@@ -764,38 +829,40 @@ func file_internal_studio_policy_policypb_record_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_studio_policy_policypb_record_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_studio_policy_policypb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_studio_policy_policypb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_studio_policy_policypb_record_proto_goTypes = []any{
 	(Kind)(0),                   // 0: sketchmix.studio.policy.Kind
 	(AccessKind)(0),             // 1: sketchmix.studio.policy.AccessKind
 	(*Record)(nil),              // 2: sketchmix.studio.policy.Record
-	(*OfflineUseDecision)(nil),  // 3: sketchmix.studio.policy.OfflineUseDecision
-	(*MixDecision)(nil),         // 4: sketchmix.studio.policy.MixDecision
-	(*KeyPin)(nil),              // 5: sketchmix.studio.policy.KeyPin
-	(*Revocation)(nil),          // 6: sketchmix.studio.policy.Revocation
-	(*Gap)(nil),                 // 7: sketchmix.studio.policy.Gap
-	(*Confirmation)(nil),        // 8: sketchmix.studio.policy.Confirmation
-	(*v1.StyleSharing)(nil),     // 9: sketchmix.v1.StyleSharing
-	(*membershippb.Change)(nil), // 10: sketchmix.studio.membership.Change
-	(*v1.StyleDigest)(nil),      // 11: sketchmix.v1.StyleDigest
+	(*WorkerDecision)(nil),      // 3: sketchmix.studio.policy.WorkerDecision
+	(*OfflineUseDecision)(nil),  // 4: sketchmix.studio.policy.OfflineUseDecision
+	(*MixDecision)(nil),         // 5: sketchmix.studio.policy.MixDecision
+	(*KeyPin)(nil),              // 6: sketchmix.studio.policy.KeyPin
+	(*Revocation)(nil),          // 7: sketchmix.studio.policy.Revocation
+	(*Gap)(nil),                 // 8: sketchmix.studio.policy.Gap
+	(*Confirmation)(nil),        // 9: sketchmix.studio.policy.Confirmation
+	(*v1.StyleSharing)(nil),     // 10: sketchmix.v1.StyleSharing
+	(*membershippb.Change)(nil), // 11: sketchmix.studio.membership.Change
+	(*v1.StyleDigest)(nil),      // 12: sketchmix.v1.StyleDigest
 }
 var file_internal_studio_policy_policypb_record_proto_depIdxs = []int32{
 	0,  // 0: sketchmix.studio.policy.Record.kind:type_name -> sketchmix.studio.policy.Kind
-	9,  // 1: sketchmix.studio.policy.Record.sharing:type_name -> sketchmix.v1.StyleSharing
-	10, // 2: sketchmix.studio.policy.Record.membership:type_name -> sketchmix.studio.membership.Change
-	4,  // 3: sketchmix.studio.policy.Record.mixes:type_name -> sketchmix.studio.policy.MixDecision
-	5,  // 4: sketchmix.studio.policy.Record.pins:type_name -> sketchmix.studio.policy.KeyPin
-	6,  // 5: sketchmix.studio.policy.Record.revocations:type_name -> sketchmix.studio.policy.Revocation
-	7,  // 6: sketchmix.studio.policy.Record.gap:type_name -> sketchmix.studio.policy.Gap
-	8,  // 7: sketchmix.studio.policy.Record.confirmation:type_name -> sketchmix.studio.policy.Confirmation
-	3,  // 8: sketchmix.studio.policy.Record.offline_use:type_name -> sketchmix.studio.policy.OfflineUseDecision
-	1,  // 9: sketchmix.studio.policy.Revocation.kind:type_name -> sketchmix.studio.policy.AccessKind
-	11, // 10: sketchmix.studio.policy.Gap.styles:type_name -> sketchmix.v1.StyleDigest
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 1: sketchmix.studio.policy.Record.sharing:type_name -> sketchmix.v1.StyleSharing
+	11, // 2: sketchmix.studio.policy.Record.membership:type_name -> sketchmix.studio.membership.Change
+	5,  // 3: sketchmix.studio.policy.Record.mixes:type_name -> sketchmix.studio.policy.MixDecision
+	6,  // 4: sketchmix.studio.policy.Record.pins:type_name -> sketchmix.studio.policy.KeyPin
+	7,  // 5: sketchmix.studio.policy.Record.revocations:type_name -> sketchmix.studio.policy.Revocation
+	8,  // 6: sketchmix.studio.policy.Record.gap:type_name -> sketchmix.studio.policy.Gap
+	9,  // 7: sketchmix.studio.policy.Record.confirmation:type_name -> sketchmix.studio.policy.Confirmation
+	4,  // 8: sketchmix.studio.policy.Record.offline_use:type_name -> sketchmix.studio.policy.OfflineUseDecision
+	3,  // 9: sketchmix.studio.policy.Record.worker:type_name -> sketchmix.studio.policy.WorkerDecision
+	1,  // 10: sketchmix.studio.policy.Revocation.kind:type_name -> sketchmix.studio.policy.AccessKind
+	12, // 11: sketchmix.studio.policy.Gap.styles:type_name -> sketchmix.v1.StyleDigest
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_studio_policy_policypb_record_proto_init() }
@@ -804,14 +871,14 @@ func file_internal_studio_policy_policypb_record_proto_init() {
 		return
 	}
 	file_internal_studio_policy_policypb_record_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_studio_policy_policypb_record_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_studio_policy_policypb_record_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_studio_policy_policypb_record_proto_rawDesc), len(file_internal_studio_policy_policypb_record_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

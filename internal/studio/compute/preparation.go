@@ -1,0 +1,177 @@
+package compute
+
+// An import or a one-time training always runs in the agent, which alone reads and writes the studio's files. If its slot is a
+// trusted worker's, its two heavy and pure functions, dataset.ImportImage and training.Model.Pretrain, are leased to that worker.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/lease"
+	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+const (
+	// maxTransferCount keeps the link busy while the next training's pairs are read.
+	maxTransferCount = 2
+	// maxRemoteFileBytes bounds the image file that a worker's slot holds in memory.
+	maxRemoteFileBytes = 64 << 20
+	// inputChunkBytes is the size of a ReadInputResponse.
+	inputChunkBytes = 256 << 10
+	// The longest times without progress. A one-time training reports none while it receives and registers its pairs.
+	importProgressTimeout, pretrainProgressTimeout = time.Minute, 5 * time.Minute
+	// offerTimeout is how long a granted task waits for its worker, which is between two polls unless it has left.
+	offerTimeout = time.Second
+)
+
+// errWorkerFailed ends the attempt of a job whose worker has left, died or failed.
+var errWorkerFailed = errors.New("the task runs again without its worker")
+
+type preparationKey struct{}
+
+// preparationRun is one attempt of an import or a one-time training.
+type preparationRun struct {
+	taskRun
+	// endTransfer releases the run's part of Engine.transfers, if it has one. It may be called repeatedly.
+	endTransfer func()
+}
+
+// runBackgroundWork implements styles.Config.RunInSlot. After a worker's failure it calls work again, which resumes from its checkpoint.
+func (e *Engine) runBackgroundWork(ctx context.Context, kind string, isAwaited func() bool, work func(context.Context) error) error {
+	job := &scheduler.Job{Kind: scheduler.KindImport, RequestTime: time.Now(), IsAwaited: isAwaited, MinSlotClass: scheduler.SlotTrusted}
+	job.IsFingerprinting = kind == apiv1.TaskFingerprint
+	if kind == apiv1.TaskPretrain {
+		job.Kind = scheduler.KindPretrain
+		class := e.selectTrainingClass()
+		e.updateScheduler(func(time.Time) { e.scheduler.SetTrainingClass(class) })
+	}
+	for {
+		err := e.runWithGrant(ctx, job, func() (string, time.Duration, error) {
+			cpuTime, err := e.runPreparation(ctx, job, work)
+			return kind, cpuTime, err
+		})
+		e.RemoveJob(job)
+		if ctx.Err() != nil || !errors.Is(err, errWorkerFailed) {
+			return err
+		}
+		e.excludeWorkers(job, err)
+	}
+}
+
+// excludeWorkers keeps a job in the agent if a worker has taken it, so no number of faulty workers can fail it or delay it twice.
+func (e *Engine) excludeWorkers(job *scheduler.Job, workerErr error) {
+	if !errors.Is(workerErr, lease.ErrNotLeased) {
+		e.logger.Warn("a worker's task runs again in the agent", "error", workerErr)
+		job.MinSlotClass = scheduler.SlotLocal
+	}
+}
+
+func (e *Engine) runPreparation(ctx context.Context, job *scheduler.Job, work func(context.Context) error) (time.Duration, error) {
+	run := &preparationRun{taskRun: taskRun{engine: e, job: job}, endTransfer: func() {}}
+	if job.Kind == scheduler.KindPretrain && job.GetSlotClass() == scheduler.SlotTrusted {
+		if err := e.transfers.Acquire(ctx, 1); err != nil {
+			return 0, err
+		}
+		run.endTransfer = sync.OnceFunc(func() { e.transfers.Release(1) })
+		defer run.endTransfer()
+	}
+	return run.runOnThread(context.WithValue(ctx, preparationKey{}, run), scheduler.SlotTrusted, work)
+}
+
+// wrapModels returns models whose Pretrain runs where the slot of its runBackgroundWork is.
+func wrapModels(models []training.Model) []training.Model {
+	wrapped := slices.Clone(models)
+	for index, original := range models {
+		wrapped[index].Pretrain = func(
+			ctx context.Context, pairs *dataset.Pairs, task *apiv1.PretrainTask, reportProgress func(*apiv1.PretrainProgress),
+		) (*apiv1.PretrainResult, error) {
+			run := ctx.Value(preparationKey{}).(*preparationRun)
+			if run.job.GetSlotClass() == scheduler.SlotTrusted {
+				return run.pretrainOnWorker(ctx, original, pairs, task, reportProgress)
+			}
+			run.endTransfer()
+			return original.Pretrain(run.withHelpers(ctx, scheduler.SlotLocal), pairs, task, reportProgress)
+		}
+	}
+	return wrapped
+}
+
+// pretrainOnWorker keeps no reference to pairs once the worker has them.
+func (r *preparationRun) pretrainOnWorker(
+	ctx context.Context, model training.Model, pairs *dataset.Pairs, task *apiv1.PretrainTask, reportProgress func(*apiv1.PretrainProgress),
+) (*apiv1.PretrainResult, error) {
+	report, err := r.leasePreparation(ctx, io.MultiReader(bytes.NewReader(pairs.Photos), bytes.NewReader(pairs.Sketches)), r.endTransfer, lease.Task{
+		Lease: &apiv1.Lease{Preparation: &apiv1.PreparationTask{
+			Model: model.GetName(), Pretrain: task, InputBytes: uint64(len(pairs.Photos) + len(pairs.Sketches)),
+		}},
+		ProgressTimeout: pretrainProgressTimeout,
+		ReportProgress: func(progress *apiv1.GeneratorResult) {
+			reportProgress(&apiv1.PretrainProgress{CompletedFraction: progress.GetCompletedFraction(), Checkpoint: progress.GetCheckpoint()})
+		},
+		CheckReport: func(report *apiv1.CompleteTaskRequest) error {
+			_, err := model.LoadTrainer(report.GetPretrainResult().GetBase())
+			return err
+		},
+	})
+	return report.GetPretrainResult(), err
+}
+
+// withImporter returns a context that decodes each file where the slot of holder, the run's job or a helper of it, is at that time.
+func (r *taskRun) withImporter(ctx context.Context, holder *scheduler.Job) context.Context {
+	return dataset.WithImporter(ctx, func(ctx context.Context, request []byte, content *io.SectionReader) ([]byte, error) {
+		if holder.GetSlotClass() == scheduler.SlotLocal {
+			return dataset.ImportImage(ctx, request, content)
+		}
+		if content.Size() <= maxRemoteFileBytes {
+			report, err := r.leasePreparation(ctx, io.NewSectionReader(content, 0, content.Size()), func() {}, lease.Task{
+				Lease:           &apiv1.Lease{Preparation: &apiv1.PreparationTask{ImportRequest: request, InputBytes: uint64(content.Size())}},
+				ProgressTimeout: importProgressTimeout,
+			})
+			if err == nil {
+				return report.GetImportResult(), nil
+			}
+		}
+		// A wait for an own slot could be one for the slot of the job that waits for this helper.
+		if err := r.engine.fallbacks.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer r.engine.fallbacks.Release(1)
+		return dataset.ImportImage(ctx, request, content)
+	})
+}
+
+// leasePreparation runs task on a trusted worker. It reads input only before it returns, and calls onInputEnd when it stops that.
+func (r *taskRun) leasePreparation(ctx context.Context, input io.Reader, onInputEnd func(), task lease.Task) (*apiv1.CompleteTaskRequest, error) {
+	reader, writer := io.Pipe()
+	var copier sync.WaitGroup
+	defer copier.Wait()
+	defer func() { _ = reader.Close() }()
+	copier.Go(func() {
+		_, err := io.Copy(writer, input)
+		writer.CloseWithError(err)
+		onInputEnd()
+	})
+	task.Queue, task.Input = workerQueues[scheduler.SlotTrusted], reader
+	report, err := r.engine.leaseToWorker(ctx, task, offerTimeout)
+	r.extraCPUTime.Add(int64(lease.GetCPUTime(report)))
+	return report, err
+}
+
+// leaseToWorker waits up to timeout for a worker. Any error but the end of ctx is an errWorkerFailed.
+func (e *Engine) leaseToWorker(ctx context.Context, task lease.Task, timeout time.Duration) (*apiv1.CompleteTaskRequest, error) {
+	task.OfferTimeout = time.After(timeout)
+	report, err := e.broker.RunTask(ctx, task)
+	if err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%w: %w", errWorkerFailed, err)
+	}
+	return report, err
+}

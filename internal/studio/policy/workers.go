@@ -1,0 +1,33 @@
+package policy
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+)
+
+// AllowsSketches reports whether the owner's last decision that the home has lets the worker with the key receive real sketches.
+func (p *Policy) AllowsSketches(keyFingerprint []byte) bool {
+	for _, record := range slices.Backward(p.applied) {
+		if decision := record.GetWorker(); decision != nil && bytes.Equal(decision.GetKeyFingerprint(), keyFingerprint) {
+			return decision.GetAllowsSketches() && record.GetKind() == policypb.Kind_KIND_WIDENING
+		}
+	}
+	return false
+}
+
+// MaySendSketches is AllowsSketches in a home that knows that it lacks no denial. A denial counts as a revocation of a worker.
+func (p *Policy) MaySendSketches(keyFingerprint []byte) bool {
+	return p.WasSynchronized && p.AllowsSketches(keyFingerprint) && !slices.Contains(p.ListMissedRevocations(), policypb.AccessKind_ACCESS_KIND_WORKERS)
+}
+
+// BuildWorkerDecision returns the record that allows or denies real sketches to a worker.
+func BuildWorkerDecision(name string, keyFingerprint []byte, allowsSketches bool) *policypb.Record {
+	record := &policypb.Record{Worker: &policypb.WorkerDecision{KeyFingerprint: keyFingerprint, AllowsSketches: allowsSketches}}
+	if record.Summary = "allowed real sketches for worker " + name; !allowsSketches {
+		record.Summary = "denied real sketches to worker " + name
+		record.Revocations = []*policypb.Revocation{{Kind: policypb.AccessKind_ACCESS_KIND_WORKERS}}
+	}
+	return record
+}
