@@ -5,6 +5,7 @@
 //	decisions what the owner shares
 //	deposits  the shared styles' deposits at the coordinator
 //	catalog   the studio's entry in the coordinator's catalogue
+//	mirror    the replication to the standby
 //	localapi  the designers' and owners' API and page
 //
 // Each component owns its state and its lock. A component calls only those that it imports, and reaches the others through
@@ -32,6 +33,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/localapi"
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
+	"github.com/sketchmix/sketchmix/internal/studio/mirror"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
@@ -63,7 +65,10 @@ type Agent struct {
 	deposits    *deposits.Publisher
 	events      *events.Log
 	detector    *events.Detector
+	mirror      *mirror.Source
 	localAPI    *localapi.Server
+	// hasTakenOver is set if the home was the standby before this start.
+	hasTakenOver bool
 }
 
 // New opens the agent's home and listens on the local API's address. The caller must call Run, which releases both.
@@ -107,7 +112,7 @@ func (a *Agent) openComponents() error {
 	if err := backup.RemoveStagingDirectories(a.config.Home); err != nil {
 		return err
 	}
-	for _, open := range []func() error{a.openRecords, a.openEvents, a.openKeyring, a.openClient, a.openDecisions, a.openCompute, a.openMixes, a.openLocalAPI} {
+	for _, open := range []func() error{a.openRecords, a.openEvents, a.openKeyring, a.openClient, a.openDecisions, a.openCompute, a.openMixes, a.openMirror, a.openLocalAPI} {
 		if err := open(); err != nil {
 			return err
 		}
@@ -120,7 +125,10 @@ func (a *Agent) openRecords() (err error) {
 		return err
 	}
 	a.credentials, err = pki.OpenCredentials(a.config.Home) // The migration changes the profile.
-	return errors.Join(err, a.store.AttachTables(a.records))
+	if err = errors.Join(err, a.store.AttachTables(a.records)); err == nil {
+		a.hasTakenOver, err = mirror.RecordTakeover(a.config.Home, a.records, a.store)
+	}
+	return err
 }
 
 func (a *Agent) openKeyring() (err error) {
@@ -210,6 +218,9 @@ func (a *Agent) Run(ctx context.Context) error {
 
 func (a *Agent) closeComponents() error {
 	var err error
+	if a.mirror != nil {
+		a.mirror.Close()
+	}
 	if a.compute != nil {
 		a.compute.Close()
 	}

@@ -57,9 +57,18 @@ func Read(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	value, err := Decode(contents)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
+}
+
+// Decode returns the value in the contents of a file, or ErrDamaged.
+func Decode(contents []byte) ([]byte, error) {
 	size := len(contents) - crc32.Size
 	if size < 0 || crc32.Checksum(contents[:size], castagnoli) != binary.LittleEndian.Uint32(contents[size:]) {
-		return nil, fmt.Errorf("%s: %w", path, ErrDamaged)
+		return nil, ErrDamaged
 	}
 	return contents[:size:size], nil
 }

@@ -47,7 +47,7 @@ type Hook struct {
 	command      string
 	deliverEvent func(context.Context, *apiv1.StudioEvent) error
 	lastSequence uint64
-	// retries are in the order of their events, and at most maxEventCount.
+	// retries are in the order of their events, and at most MaxEventCount.
 	retries []*delivery
 }
 
@@ -132,7 +132,7 @@ func (h *Hook) recordAttempt(attempted *delivery, err error) {
 		attempted.dueTime = time.Now().Add(attempted.delay)
 		h.log.logger.Error("--hook failed", "sequence", sequence, "remaining_attempts", maxAttemptCount-attempted.attemptCount, "error", err)
 	}
-	if len(h.retries) > maxEventCount {
+	if len(h.retries) > MaxEventCount {
 		h.log.logger.Error("--hook has failed for too many events, so the oldest is skipped", "sequence", h.retries[0].event.GetSequence())
 		h.retries = h.retries[1:]
 	}

@@ -82,13 +82,13 @@ func TestFailedEventIsRetriedAndDelaysNoOther(t *testing.T) {
 func TestEventsAreKeptUntilTheHookHasReceivedThem(t *testing.T) {
 	agent := openTestAgent(t, "a", t.TempDir())
 	require.NoError(t, agent.openHook("true").storePosition(2))
-	agent.appendProblems(maxEventCount+10, "")
+	agent.appendProblems(MaxEventCount+10, "")
 	require.Equal(t, uint64(3), agent.listNewEvents()[0].GetSequence())
 
 	agent.openHook("")
 	agent.appendProblems(1, "")
 	agent.lastSequence = 0
-	require.Len(t, agent.listNewEvents(), maxEventCount)
+	require.Len(t, agent.listNewEvents(), MaxEventCount)
 }
 
 func TestEndOfAHookKillsItsPipeline(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-// maxEventCount is the number of events that are kept besides those that the hook has not received. It covers ten peaks of the
+// MaxEventCount is the number of events that are kept besides those that the hook has not received. It covers ten peaks of the
 // busiest studio.
-const maxEventCount = 1000
+const MaxEventCount = 1000
 
 // Log publishes the events in the store. It is safe for concurrent use. An event is visible only once it is durable.
 type Log struct {
@@ -92,7 +92,7 @@ func (l *Log) pruneEvents() error {
 	if err != nil {
 		return err
 	}
-	lastSequence, err := l.store.FindSequenceBeforeNewest(maxEventCount)
+	lastSequence, err := l.store.FindSequenceBeforeNewest(MaxEventCount)
 	if err != nil {
 		return err
 	}

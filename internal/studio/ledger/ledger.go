@@ -25,8 +25,8 @@ import (
 
 const (
 	overheadPeriod = time.Hour
-	// retentionPeriod is that of the coordinator's receipts. minRetainedCount limits what a wrong clock can delete.
-	retentionPeriod  = 730 * 24 * time.Hour
+	// RetentionPeriod is that of the coordinator's receipts. minRetainedCount limits what a wrong clock can delete.
+	RetentionPeriod  = 730 * 24 * time.Hour
 	minRetainedCount = 100_000
 	// reservedBytes exceeds the bytes that were sent beyond the durable entries. PrepareWrite allows half of it. The other half is
 	// for concurrent writes on other connections, each of at most one TLS record.
@@ -202,7 +202,7 @@ func (l *Ledger) EndUpload(upload *Upload) error {
 
 // PruneEntries deletes the entries whose retention period has passed.
 func (l *Ledger) PruneEntries(now time.Time) error {
-	return l.store.PruneLedger(now.Add(-retentionPeriod).UnixMilli(), minRetainedCount)
+	return l.store.PruneLedger(now.Add(-RetentionPeriod).UnixMilli(), minRetainedCount)
 }
 
 // Flush adds the bytes that no entry covers to the current overhead entry, and makes the ledger durable.

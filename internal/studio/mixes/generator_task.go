@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/partners"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
@@ -30,7 +28,7 @@ type generatorTrainer struct {
 
 func newGeneratorTrainer(config *Config) *generatorTrainer {
 	return &generatorTrainer{config: config, partners: partners.NewLearner(partners.Config{
-		Directory: filepath.Join(pki.GetStateDirectory(config.Home), "kept-styles"), Coordinator: config.Client, Trainer: config.Compute,
+		Directory: partners.GetDirectory(config.Home), Coordinator: config.Client, Trainer: config.Compute,
 		OpenHead: config.Keyring.OpenDepositHead, AreSourcesIntact: config.Compute.Styles.AreSourcesIntact, Logger: config.Logger,
 		DeriveAncestryDigest: config.Keyring.DeriveAncestryDigest,
 	})}

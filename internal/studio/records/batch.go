@@ -48,6 +48,27 @@ func (b *Batch) Merge(records ...Record) {
 	}
 }
 
+// MergeConcurrent is Merge for a record of a home that has not seen this store's writes from version firstUnseenVersion on. Such a
+// write wins whatever the clocks showed, unless record is a final deletion. It then gets a version above that of record.
+func (b *Batch) MergeConcurrent(record Record, firstUnseenVersion uint64) {
+	if own := b.getRecord(record.Table, record.Key); own.Version >= firstUnseenVersion && record.supersedes(own) && record.Version < finalVersion-1 {
+		own.Version = record.Version + 1
+		record = own
+	}
+	b.Merge(record)
+}
+
+// AdvanceClock gives all later writes of this process a version above those of the stored records, other than final deletions.
+func (b *Batch) AdvanceClock() {
+	for _, table := range b.committed {
+		for _, record := range table {
+			if record.Version < finalVersion-1 {
+				*b.clock = max(*b.clock, record.Version)
+			}
+		}
+	}
+}
+
 // getNextVersion returns the time, so that the later write of two homes wins, but at least one more than previous.
 func (b *Batch) getNextVersion(previous Record) uint64 {
 	if b.baseVersion > 0 {

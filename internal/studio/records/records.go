@@ -41,6 +41,11 @@ type Record struct {
 	Value json.RawMessage `json:"value,omitempty"`
 }
 
+// ToFinalDeletion returns the tombstone of r that nothing supersedes.
+func (r Record) ToFinalDeletion() Record {
+	return Record{Table: r.Table, Key: r.Key, Version: finalVersion}
+}
+
 func (r Record) isTombstone() bool { return len(r.Value) == 0 }
 
 // supersedes is a total order of the records of one key: by version, then a tombstone, then by value.
@@ -91,9 +96,10 @@ type Store struct {
 	// clock is the Unix time of the latest write, in microseconds. It rises with each write.
 	clock uint64
 
-	// mutex guards records. A writer holds both mutexes, so either one suffices to read.
-	mutex   sync.RWMutex
-	records recordSet
+	// mutex guards the following fields. A writer holds both mutexes, so either one suffices to read.
+	mutex    sync.RWMutex
+	records  recordSet
+	onChange func([]Record)
 }
 
 // NewInMemory returns an empty store without files.
@@ -188,7 +194,9 @@ func (s *Store) Update(fill func(*Batch) error) error {
 	}
 	if len(writes) > 0 {
 		s.mutex.Lock()
-		s.records.merge(writes...)
+		if s.records.merge(writes...); s.onChange != nil {
+			s.onChange(writes)
+		}
 		s.mutex.Unlock()
 	}
 	for _, callback := range batch.commitCallbacks {
@@ -220,6 +228,16 @@ func (s *Store) ListRecords() []Record {
 	defer s.mutex.RUnlock()
 	return s.records.listSorted()
 }
+
+// ObserveChanges passes the writes of each later batch to onChange, before any reader sees them. onChange must not call s.
+func (s *Store) ObserveChanges(onChange func([]Record)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.onChange = onChange
+}
+
+// FindRecord returns the value or the tombstone of a key, or the zero Record.
+func FindRecord(reader Reader, table, key string) Record { return reader.getRecord(table, key) }
 
 func (s *Store) getRecord(table, key string) Record {
 	s.mutex.RLock()

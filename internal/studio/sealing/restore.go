@@ -2,6 +2,8 @@ package sealing
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/json"
 	"slices"
 )
 
@@ -18,4 +20,22 @@ func HasCommonKey(firstHome, secondHome string) bool {
 	return slices.ContainsFunc(first.Secrets, func(secret []byte) bool {
 		return slices.ContainsFunc(second.Secrets, func(other []byte) bool { return bytes.Equal(secret, other) })
 	})
+}
+
+// AddKeys adds the private keys in the content of the studio's other keyring to the one in home, whose current key stays.
+func AddKeys(content []byte, home string) (hasChanged bool, err error) {
+	var other keyringFile
+	merged, err := readKeyringFile(home)
+	if err := cmp.Or(err, json.Unmarshal(content, &other)); err != nil {
+		return false, err
+	}
+	for _, secret := range other.Secrets {
+		if !slices.ContainsFunc(merged.Secrets, func(own []byte) bool { return bytes.Equal(secret, own) }) {
+			merged.Secrets, hasChanged = append(merged.Secrets, secret), true
+		}
+	}
+	if !hasChanged {
+		return false, nil
+	}
+	return true, writeKeyringFile(home, merged)
 }

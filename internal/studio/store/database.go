@@ -145,6 +145,9 @@ func (d *database) commitBatch(options *pebble.WriteOptions, fill func(*pebble.B
 		batch := database.NewBatch()
 		err := fill(batch)
 		if err == nil {
+			if onChange := d.onChange.Load(); onChange != nil {
+				defer (*onChange)(listReplicatedKeys(batch))
+			}
 			err = batch.Commit(options)
 			d.writeCount.Add(1)
 		}

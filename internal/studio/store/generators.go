@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -32,6 +33,17 @@ type Generators struct {
 	// directory is that of the database.
 	directory, owner string
 	logger           *slog.Logger
+	// onChange is the argument of ObserveFiles.
+	onChange atomic.Pointer[func(name string)]
+}
+
+// ObserveFiles passes the name of each generator file to onChange after its replacement or removal.
+func (g *Generators) ObserveFiles(onChange func(name string)) { g.onChange.Store(&onChange) }
+
+func (g *Generators) reportChange(mix uint64) {
+	if onChange := g.onChange.Load(); onChange != nil {
+		(*onChange)(getMixPath("", mix))
+	}
 }
 
 // GetGeneratorDirectory returns the directory of the generators of the store in directory.
@@ -71,8 +83,9 @@ func (g *Generators) PutGenerator(record *storepb.MixRecord, generator *storepb.
 	if err != nil {
 		return err
 	}
-	path := getMixPath(GetGeneratorDirectory(g.directory), record.GetMix().GetSpec().GetNumber())
-	return blobfile.Write(path, protowire.AppendBytes(nil, header), generator.GetGenerator())
+	mix := record.GetMix().GetSpec().GetNumber()
+	defer g.reportChange(mix)
+	return blobfile.Write(getMixPath(GetGeneratorDirectory(g.directory), mix), protowire.AppendBytes(nil, header), generator.GetGenerator())
 }
 
 // GetGenerator returns the generator of a mix, without a second copy of its bytes. It also returns nil if the file is damaged, or
@@ -112,10 +125,19 @@ func (g *Generators) readGeneratorFile(mix uint64) (*storepb.GeneratorHeader, []
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, nil
 	}
-	encoded, sizeBytes := protowire.ConsumeBytes(contents)
-	header := &storepb.GeneratorHeader{}
-	if err = cmp.Or(err, protowire.ParseError(sizeBytes), proto.Unmarshal(encoded, header)); err != nil {
+	header, generator, decodeErr := DecodeGeneratorFile(contents)
+	if err = cmp.Or(err, decodeErr); err != nil {
 		return nil, nil, fmt.Errorf("the generator of mix %d: %w", mix, err)
+	}
+	return header, generator, nil
+}
+
+// DecodeGeneratorFile splits the blobfile value of a generator's file.
+func DecodeGeneratorFile(contents []byte) (header *storepb.GeneratorHeader, generator []byte, err error) {
+	encoded, sizeBytes := protowire.ConsumeBytes(contents)
+	header = &storepb.GeneratorHeader{}
+	if err := cmp.Or(protowire.ParseError(sizeBytes), proto.Unmarshal(encoded, header)); err != nil {
+		return nil, nil, err
 	}
 	return header, contents[sizeBytes:], nil
 }
@@ -230,6 +252,7 @@ func (g *Generators) DeleteWarmStarts(mix uint64) error {
 
 // removeMixFiles durably removes the generator and the warm starts of a mix.
 func (g *Generators) removeMixFiles(mix uint64) error {
+	defer g.reportChange(mix)
 	return errors.Join(atomicfile.RemoveAll(getMixPath(g.getWarmStartDirectory(), mix)),
 		atomicfile.RemoveAll(getMixPath(GetGeneratorDirectory(g.directory), mix)))
 }

@@ -1,6 +1,7 @@
 package store
 
-// This file merges the records of a backup, or the summaries, into a store. The result never shows less disclosure or traffic than either.
+// This file merges the records of a backup, of the studio's other home or of the summaries into a store. The result never shows less
+// disclosure or traffic than either.
 
 import (
 	"bytes"
@@ -38,28 +39,31 @@ func (s *Store) Merge(source *Store) error {
 	return errors.Join(source.VisitMixes(s.mergeMix), source.visitRange(makePrefixRange(prefixLedger), s.mergeLedgerEntry), s.Sync())
 }
 
-// visitMergedGenerators visits the generators of source that s lacks, has damaged, has trained again, or has in a superseded state.
 func (s *Store) visitMergedGenerators(source *Store, visit func(*storepb.MixRecord, *storepb.Generator) error) error {
 	var readErr error
 	err := source.Generators.VisitGenerators(func(record *storepb.MixRecord, generator []byte) error {
-		spec := record.GetMix().GetSpec()
-		header, existingGenerator, err := s.Generators.readIntactGenerator(spec.GetNumber())
-		existing := header.GetRecord()
-		// A generator that was migrated without its mix record has no genesis hash.
-		isMigratedCopy := (len(existing.GetMix().GetSpec().GetGenesisHash()) == 0 || len(spec.GetGenesisHash()) == 0) &&
-			bytes.Equal(existingGenerator, generator)
-		switch {
-		case err != nil:
+		if isNeeded, err := s.NeedsGenerator(record, generator); !isNeeded {
 			return err
-		case existing != nil && !isMigratedCopy && !isSameMix(existing, record):
-			return fmt.Errorf("%s belongs to another mix than the backup's mix %d; restore into another --home, or move that file away",
-				getMixPath(GetGeneratorDirectory(s.directory), spec.GetNumber()), spec.GetNumber())
-		case existing == nil || isGeneratorSuperseded(existing, record) || isRetrainedGenerator(existing, record):
-			return visit(record, &storepb.Generator{Info: record.GetGenerator(), Generator: generator})
 		}
-		return nil
+		return visit(record, &storepb.Generator{Info: record.GetGenerator(), Generator: generator})
 	}, func(cause error) { readErr = cause })
 	return cmp.Or(err, readErr)
+}
+
+// NeedsGenerator reports whether s lacks another home's generator, has it damaged, has trained it again, or has it in a superseded
+// state. record is the one in the generator's file.
+func (s *Store) NeedsGenerator(record *storepb.MixRecord, generator []byte) (bool, error) {
+	spec := record.GetMix().GetSpec()
+	header, existingGenerator, err := s.Generators.readIntactGenerator(spec.GetNumber())
+	existing := header.GetRecord()
+	// A generator that was migrated without its mix record has no genesis hash.
+	isMigratedCopy := (len(existing.GetMix().GetSpec().GetGenesisHash()) == 0 || len(spec.GetGenesisHash()) == 0) &&
+		bytes.Equal(existingGenerator, generator)
+	if existing != nil && !isMigratedCopy && !isSameMix(existing, record) {
+		err = fmt.Errorf("%s belongs to another mix than the backup's mix %d; restore into another --home, or move that file away",
+			getMixPath(GetGeneratorDirectory(s.directory), spec.GetNumber()), spec.GetNumber())
+	}
+	return err == nil && (existing == nil || isGeneratorSuperseded(existing, record) || isRetrainedGenerator(existing, record)), err
 }
 
 func isSameMix(first, second *storepb.MixRecord) bool {
@@ -81,15 +85,25 @@ func (l *Ledger) mergeLedgerEntry(key, value []byte) error {
 }
 
 func (s *Store) mergeMix(archived *storepb.MixRecord) error {
-	number := archived.GetMix().GetSpec().GetNumber()
-	existing, err := s.GetMix(number)
+	existing, err := s.GetMix(archived.GetMix().GetSpec().GetNumber())
 	if err != nil {
 		return err
-	} else if existing == nil {
+	}
+	// PutMix also removes the restored generator of a deleted mix.
+	if merged := s.MergeRecords(existing, archived); !proto.Equal(merged, existing) || merged.GetIsDeleted() {
+		return s.PutMix(merged)
+	}
+	return nil
+}
+
+// MergeRecords returns the union of a mix's record in s, which may be nil, and another home's. The generator's file is merged first.
+func (s *Store) MergeRecords(existing, archived *storepb.MixRecord) *storepb.MixRecord {
+	number := archived.GetMix().GetSpec().GetNumber()
+	if existing == nil {
 		if archived.GetGenerator() != nil && !s.Generators.HasGeneratorFile(number) {
 			archived.Generator, archived.IsGeneratorLost = nil, true
 		}
-		return s.PutMix(archived)
+		return archived
 	}
 	merged := proto.CloneOf(existing)
 	if isStatusSuperseded(existing, archived) {
@@ -123,10 +137,7 @@ func (s *Store) mergeMix(archived *storepb.MixRecord) error {
 			merged.Generator.DurableUnixMs = cmp.Or(merged.GetGenerator().GetDurableUnixMs(), archived.GetGenerator().GetDurableUnixMs())
 		}
 	}
-	if proto.Equal(merged, existing) && !merged.GetIsDeleted() { // PutMix removes the restored generator of a deleted mix.
-		return nil
-	}
-	return s.PutMix(merged)
+	return merged
 }
 
 // isStatusSuperseded reports whether archived has a later status than existing. Two final ones differ if a coordinator was restored,

@@ -47,8 +47,7 @@ func (m *Mixes) PutMix(record *storepb.MixRecord, events ...*storepb.Event) erro
 		if err := m.setMix(m.pebble, batch, record); err != nil || !record.GetMix().GetStatus().GetState().IsFinal() {
 			return err
 		}
-		return errors.Join(batch.Delete(makeKey(prefixLive, mix), nil), batch.Delete(makeKey(prefixDelta, mix), nil),
-			batch.Delete(makeKey(prefixTraining, mix), nil), m.deleteVersions(batch, mix))
+		return m.deleteLiveState(batch, mix)
 	})
 	if err != nil {
 		return err
@@ -57,6 +56,11 @@ func (m *Mixes) PutMix(record *storepb.MixRecord, events ...*storepb.Event) erro
 		return nil
 	}
 	return m.generators.removeMixFiles(mix)
+}
+
+func (d *database) deleteLiveState(batch *pebble.Batch, mix uint64) error {
+	return errors.Join(batch.Delete(makeKey(prefixLive, mix), nil), batch.Delete(makeKey(prefixDelta, mix), nil),
+		batch.Delete(makeKey(prefixTraining, mix), nil), d.deleteVersions(batch, mix))
 }
 
 // setMix writes record and its indexes.

@@ -88,6 +88,8 @@ type database struct {
 	// sequence is that of the latest envelope.
 	sequence atomic.Uint64
 	mixNames nameIndex
+	// onChange is the argument of ObserveChanges.
+	onChange atomic.Pointer[func(keys []string)]
 
 	// mutex guards pebble. Each use of the database holds a read lock, and its replacement the write lock.
 	mutex  sync.RWMutex

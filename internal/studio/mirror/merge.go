@@ -1,0 +1,209 @@
+package mirror
+
+// This file merges what only the follower has into the agent's home, with the functions that also restore a backup.
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
+	"github.com/sketchmix/sketchmix/internal/studio/events"
+	"github.com/sketchmix/sketchmix/internal/studio/external"
+	"github.com/sketchmix/sketchmix/internal/studio/ledger"
+	"github.com/sketchmix/sketchmix/internal/studio/mirror/mirrorpb"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+	"github.com/sketchmix/sketchmix/internal/studio/workspace"
+)
+
+// namedTables have random keys and a unique field "name". A command that is repeated after a takeover adds the name to both homes.
+var namedTables = []string{"accounts", "workers"}
+
+// merger holds the state of one mergeFollower.
+type merger struct {
+	*session
+	// differences is the result of findDifferences.
+	differences map[itemKey]bool
+	// requiresRestart is set once the agent's components hold outdated copies in memory.
+	requiresRestart bool
+}
+
+// mergeFollower takes nothing of the caches, in which the follower may have what was learned from a deleted pair.
+func (s *session) mergeFollower(differences map[itemKey]bool) error {
+	m := &merger{session: s, differences: differences}
+	var err error
+	for _, merge := range []func() error{m.mergeTables, m.mergeIdentityFiles, m.mergeWorkspaceFiles, m.mergeMixes, m.mergeState, s.config.Store.Sync} {
+		if err = merge(); err != nil {
+			break
+		}
+	}
+	if m.requiresRestart {
+		s.config.StopAgent(ErrRestartRequired)
+		return ErrRestartRequired
+	}
+	return err
+}
+
+// listKeys returns the different keys of a collection that the follower has, and that isSelected accepts.
+func (m *merger) listKeys(collection int, isSelected func(key string) bool) (keys []string) {
+	for item, isInFollower := range m.differences {
+		if item.collection == collection && isInFollower && isSelected(item.key) {
+			keys = append(keys, item.key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func selectAll(string) bool { return true }
+
+// visitValues reads keys from the follower, chunkSize at a time, and visits those that it has intact.
+func (m *merger) visitValues(collection int, keys []string, chunkSize int, visit func(*mirrorpb.Item) error) error {
+	for chunk := range slices.Chunk(keys, chunkSize) {
+		request := &mirrorpb.Request{}
+		for _, key := range chunk {
+			request.Reads = append(request.Reads, newItem(itemKey{collection, key}, nil))
+		}
+		response, err := m.callFollower(request)
+		for _, item := range response.GetItems() {
+			if err == nil && item.Value != nil {
+				err = visit(item)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *merger) mergeTables() error {
+	var items []*mirrorpb.Item
+	readErr := m.visitValues(tableCollection, m.listKeys(tableCollection, selectAll), maxRequestItemCount, func(item *mirrorpb.Item) error {
+		items = append(items, item)
+		return nil
+	})
+	others, err := decodeRecords(items)
+	if err := cmp.Or(readErr, err); err != nil {
+		return err
+	}
+	firstUnseenVersion := m.findFirstUnseenVersion()
+	err = m.config.Records.Update(func(batch *records.Batch) error {
+		hasChanged := false
+		for _, other := range others {
+			own := records.FindRecord(batch, other.Table, other.Key)
+			if own.Table == "" && isNameUsed(m.config.Records, other) {
+				batch.Merge(other.ToFinalDeletion())
+				continue
+			}
+			batch.MergeConcurrent(other, firstUnseenVersion)
+			hasChanged = hasChanged || string(records.FindRecord(batch, other.Table, other.Key).Value) != string(own.Value)
+		}
+		batch.UseReserve() // The follower may have a restriction.
+		batch.OnCommit(func() { m.requiresRestart = hasChanged })
+		return nil
+	})
+	return cmp.Or(err, workspace.DeleteRemovedFiles(m.config.Home, m.config.Records, others))
+}
+
+// findFirstUnseenVersion returns the version of the first takeover that the follower has not seen. What it wrote since was not confirmed.
+func (m *merger) findFirstUnseenVersion() uint64 {
+	version := uint64(math.MaxUint64)
+	for item, isInFollower := range m.differences {
+		if key, isTakeover := strings.CutPrefix(item.key, takeoverTable.GetName()+"\x00"); isTakeover && item.collection == tableCollection && !isInFollower {
+			version = min(version, records.FindRecord(m.config.Records, takeoverTable.GetName(), key).Version)
+		}
+	}
+	return version
+}
+
+type namedValue struct {
+	Name string `json:"name"`
+}
+
+func isNameUsed(reader records.Reader, record records.Record) bool {
+	var added namedValue
+	if !slices.Contains(namedTables, record.Table) || json.Unmarshal(record.Value, &added) != nil {
+		return false
+	}
+	existing, _ := records.NewTable[namedValue](record.Table).ListInWriteOrder(reader) // The table's owner reports an invalid record.
+	return slices.ContainsFunc(existing, func(other namedValue) bool { return strings.EqualFold(other.Name, added.Name) })
+}
+
+// mergeIdentityFiles keeps the agent's owner token, and its own file of a model.
+func (m *merger) mergeIdentityFiles() error {
+	files := m.replica.collections[identityCollection]
+	return m.visitValues(identityCollection, m.listKeys(identityCollection, selectAll), 1, func(item *mirrorpb.Item) error {
+		name := string(item.GetKey())
+		if name == keyringName {
+			hasChanged, err := sealing.AddKeys(item.GetValue(), m.config.Home)
+			m.requiresRestart = m.requiresRestart || hasChanged
+			return err
+		}
+		model, isModel := external.ParseModelPath(name)
+		isEnabled, _, tableErr := external.EnabledTable.Get(m.config.Records, model)
+		if version, err := files.readVersion(name); !isModel || !isEnabled || version != nil || err != nil {
+			return cmp.Or(tableErr, err)
+		}
+		m.requiresRestart = true
+		return files.writeValues([]*mirrorpb.Item{item})
+	})
+}
+
+func (m *merger) mergeWorkspaceFiles() error {
+	files := m.replica.collections[workspaceCollection]
+	keys := m.listKeys(workspaceCollection, func(name string) bool {
+		content, _ := files.readValue(name)
+		return content == nil && workspace.IsListed(m.config.Records, name)
+	})
+	return m.visitValues(workspaceCollection, keys, 1, func(item *mirrorpb.Item) error { return files.writeValues([]*mirrorpb.Item{item}) })
+}
+
+// mergeMixes merges each mix whose record or generator differs.
+func (m *merger) mergeMixes() error {
+	generatorNames := map[string]string{}
+	for _, name := range m.listKeys(generatorCollection, selectAll) {
+		number, _ := strconv.ParseUint(name, 10, 64) // 0 is no mix.
+		generatorNames[store.FormatMixKey(number)] = name
+	}
+	keys := slices.AppendSeq(m.listKeys(mixCollection, selectAll), maps.Keys(generatorNames))
+	slices.Sort(keys)
+	return m.visitValues(mixCollection, slices.Compact(keys), maxRequestItemCount, func(item *mirrorpb.Item) error {
+		other := store.OtherMix{Record: &storepb.MixRecord{}}
+		if err := proto.Unmarshal(item.GetValue(), other.Record); err != nil {
+			return err
+		}
+		if name := generatorNames[string(item.GetKey())]; name != "" {
+			err := m.visitValues(generatorCollection, []string{name}, 1, func(file *mirrorpb.Item) error {
+				content, blobErr := blobfile.Decode(file.GetValue())
+				header, generator, err := store.DecodeGeneratorFile(content)
+				other.FileRecord, other.Generator = header.GetRecord(), generator
+				return errors.Join(blobErr, err)
+			})
+			if err != nil {
+				return fmt.Errorf("the standby's generator of mix %s: %w", name, err)
+			}
+		}
+		return m.config.MergeMix(other)
+	})
+}
+
+func (m *merger) mergeState() error {
+	retention := store.Retention{OldestLedgerUnixMs: time.Now().Add(-ledger.RetentionPeriod).UnixMilli(), MaxEventCount: events.MaxEventCount}
+	keys := m.listKeys(stateCollection, store.IsMergedKey)
+	return m.visitValues(stateCollection, keys, maxRequestItemCount, func(item *mirrorpb.Item) error {
+		return m.config.Store.MergeValue(string(item.GetKey()), item.GetValue(), retention)
+	})
+}
