@@ -22,6 +22,9 @@ type unaryMethod[Request, Response any] = func(service, context.Context, *connec
 func callUnary[Request, Response any](
 	ctx context.Context, client *Client, method unaryMethod[Request, Response], request *Request,
 ) (*Response, error) {
+	if err := client.prepareCommand(ctx, request); err != nil {
+		return nil, err
+	}
 	var message *Response
 	err := client.callWithFailover(ctx, func(ctx context.Context, conn *connection) error {
 		attempt, epoch := connect.NewRequest(request), client.epoch.Load()

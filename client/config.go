@@ -34,6 +34,8 @@ type Config struct {
 	OnAddressesChanged func([]string)
 	// OnHeadKeysChanged, if set, is called when a session reports that a studio has joined or has a new head_key. It must not block.
 	OnHeadKeysChanged func()
+	// PrepareCommand, if set, precedes each upload, and each call that may change the coordinator's state. Its error ends that call.
+	PrepareCommand func(context.Context) error
 	// OnUploadProgress, if set, receives the size of each part of a large payload before that part is written.
 	OnUploadProgress func(header *apiv1.DeltaHeader, sizeBytes int)
 	// MaxUplinkBytesPerSecond caps the bytes written to the network. 0 means no cap.

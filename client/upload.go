@@ -35,6 +35,9 @@ func (c *Client) UploadDeltaInterleaved(ctx context.Context, header *apiv1.Delta
 func (c *Client) uploadPayload(
 	ctx context.Context, header *apiv1.DeltaHeader, payload []byte, offerSlots, bodySlot *semaphore.Weighted,
 ) error {
+	if err := c.prepareCommand(ctx, header); err != nil {
+		return err
+	}
 	digest := model.Digest(payload)
 	c.config.Observer.ObserveUploadStart(header, payload)
 	if len(payload) <= apiv1.MaxInlineBytes {

@@ -28,6 +28,7 @@ func newStudioCommand() *cobra.Command {
 		newStudioRunCommand(),
 		newStudioShareCommand(),
 		newStudioSidesCommand(),
+		newStudioStandbyCommand(),
 		newStudioStatusCommand(),
 		newStudioStyleCommand(),
 		newStudioUsesCommand(),

@@ -24,7 +24,7 @@ func newStudioRunCommand() *cobra.Command {
 	var options studioRunOptions
 	command := &cobra.Command{
 		Use:   "run",
-		Short: "Run the studio's agent: train its mixes and serve the designers' commands",
+		Short: "Run the studio's agent, which trains its mixes and serves the designers' commands, or its standby",
 		Example: "  sketchmix studio run\n" +
 			"  sketchmix studio run --max-cores 4 --max-uplink-kbps 500 --proxy http://proxy.example.com:3128",
 		Args: cobra.NoArgs,
@@ -121,11 +121,7 @@ func runStudio(command *cobra.Command, options studioRunOptions) (err error) {
 		defer func() { err = errors.Join(err, recorder.Close()) }()
 		config.Observer = recorder
 	}
-	agent, err := studio.New(config)
-	if err != nil {
-		return err
-	}
-	return options.simulation.RunAgent(command.Context(), agent)
+	return studio.Run(command.Context(), config, options.simulation.RunAgent)
 }
 
 func openStudioRecorder(home, path string) (*history.Recorder, error) {

@@ -78,6 +78,9 @@ func printAgentStatus(output io.Writer, status *apiv1.AgentStatus) error {
 		}
 		fields = append(fields, []any{"Deposit: " + formatStyleName(deposit.GetStyle()), description})
 	}
+	if status.GetStandby() != nil {
+		fields = append(fields, []any{"Standby", describeStandby(status.GetStandby())})
+	}
 	if status.GetBackup() != nil {
 		fields = append(fields, []any{"Scheduled backups", describeBackups(status.GetBackup())})
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/standby"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -49,6 +50,8 @@ type Config struct {
 	// Logger is nil to discard logs.
 	Logger *slog.Logger
 
+	// Standby is set by Run. Without it, the agent can have no standby.
+	Standby *standby.Home
 	// Data, if set, replaces the data directory.
 	Data styles.DataSource
 	// ConfigureCompute, if set, changes the configuration of the compute engine before it is opened.

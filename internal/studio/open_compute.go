@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"net/http"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -14,11 +15,14 @@ func (a *Agent) openCompute() (err error) {
 	config := compute.Config{
 		Home: a.config.Home, Studio: a.studio, Models: a.config.Models, PreparedModels: a.config.PreparedModels,
 		Data: a.config.Data, MaxScanInterval: dataScanInterval, Limits: &apiv1.ComputeLimits{},
-		WorkerListenAddress: a.config.WorkerListenAddress, KeyFingerprint: a.credentials.GetIdentity().KeyFingerprint, Records: a.records,
+		WorkerListenAddress: a.config.WorkerListenAddress, KeyFingerprint: a.credentials.GetEnrollmentFingerprint(), Records: a.records,
 		Group: a.group, Observer: a.config.Observer, Logger: a.logger,
 		Decisions: a.decisions, GetFeatureLevel: a.client.GetFeatureLevel, OnStyleEnded: a.catalog.DeleteDescription,
 		ReportEvent:   func(kind, message string) { a.detector.ReportEvent(kind, message) },
 		ReportBacklog: a.client.SetBacklog, SetUplinkLimit: a.client.SetUplinkLimit,
+		SelectPeerHandler: a.config.Standby.NewPeerRouter(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			a.mirror.ServeHTTP(writer, request)
+		})),
 		OnChange: func() {
 			a.mixes.ReconcileMixes()
 			a.catalog.RequestPublication()

@@ -30,7 +30,9 @@ const builtInPool = ""
 
 // Config holds the settings and dependencies of an Engine.
 type Config struct {
-	// KeyFingerprint identifies the studio's present key.
+	// SelectPeerHandler is workerport.Listener.SelectPeerHandler.
+	SelectPeerHandler workerport.HandlerSelector
+	// KeyFingerprint identifies the studio's latest join.
 	KeyFingerprint []byte
 	Home, Studio   string
 	// Models are the built-in models.

@@ -45,6 +45,7 @@ func (e *Engine) serveWorkers(ctx context.Context) error {
 		return nil
 	}
 	_, handler := e.NewExecutorHandler()
+	e.workerListener.SelectPeerHandler = e.config.SelectPeerHandler
 	return e.workerListener.Serve(ctx, e.workers, handler, e.logger)
 }
 

@@ -1,6 +1,7 @@
 package localapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -91,11 +92,16 @@ func (s *Server) requireAccount(next http.Handler) http.Handler {
 		if err == nil && !caller.IsOwner && !designerProcedures[path] && !strings.HasPrefix(path, workspaceFilesPath) {
 			err = newOwnerError(caller, "do this")
 		}
+		request = request.WithContext(context.WithValue(ctx, callerKey{}, caller))
+		if err == nil {
+			err = s.confirmRequest(request)
+		} else { // A successor may know the token.
+			err = cmp.Or(s.confirmRead(request.Context()), err)
+		}
 		if err != nil {
 			writeError(writer, request, err)
 			return
 		}
-		request = request.WithContext(context.WithValue(ctx, callerKey{}, caller))
 		request.Body = authenticatedBody{request.Body, ctx}
 		next.ServeHTTP(writer, request)
 	})

@@ -31,6 +31,7 @@ const (
 	codeSharingWouldWiden        = apiv1.AgentErrorCode_AGENT_ERROR_CODE_SHARING_WOULD_WIDEN
 	codeCoordinatorUnavailable   = apiv1.AgentErrorCode_AGENT_ERROR_CODE_COORDINATOR_UNAVAILABLE
 	codeOutcomeUnknown           = apiv1.AgentErrorCode_AGENT_ERROR_CODE_OUTCOME_UNKNOWN
+	codeNotActing                = apiv1.AgentErrorCode_AGENT_ERROR_CODE_NOT_ACTING
 )
 
 // statusCodes holds the errors that are not refusals.
@@ -38,6 +39,7 @@ var statusCodes = map[apiv1.AgentErrorCode]connect.Code{
 	codeTokenInvalid:           connect.CodeUnauthenticated,
 	codeCoordinatorUnavailable: connect.CodeUnavailable,
 	codeOutcomeUnknown:         connect.CodeUnavailable,
+	codeNotActing:              connect.CodeUnavailable,
 }
 
 // refusalCodes holds the Refusal that accompanies any other error. The default is REFUSAL_CODE_INVALID_REQUEST.

@@ -31,7 +31,7 @@ func (s *Server) syncBeforeShowing(message any) error {
 	return nil
 }
 
-// interceptor applies syncBeforeShowing to every response of the local API, and encodeError to every error. A call whose
+// interceptor applies syncBeforeShowing and confirmResponse to every response of the local API, and encodeError to every error. A call whose
 // token has ended gets no response but that error.
 type interceptor struct{ server *Server }
 
@@ -44,7 +44,7 @@ func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if err == nil {
 			err = i.server.syncBeforeShowing(response.Any())
 		}
-		return response, encodeError(cmp.Or(findTokenError(ctx), err))
+		return response, encodeError(cmp.Or(findTokenError(ctx), i.server.confirmResponse(ctx, request.Spec().Procedure), err))
 	}
 }
 
@@ -66,7 +66,7 @@ type syncingStream struct {
 }
 
 func (s syncingStream) Send(message any) error {
-	if err := cmp.Or(s.server.syncBeforeShowing(message), findTokenError(s.ctx)); err != nil {
+	if err := cmp.Or(s.server.syncBeforeShowing(message), s.server.confirmResponse(s.ctx, s.Spec().Procedure), findTokenError(s.ctx)); err != nil {
 		return err
 	}
 	return s.StreamingHandlerConn.Send(message)

@@ -25,6 +25,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/studio/standby"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
@@ -59,7 +60,9 @@ type Config struct {
 	Events     *events.Log
 	// Detector must receive the changes of Mixes.
 	Detector *events.Detector
-	Logger   *slog.Logger
+	// Standby may be nil.
+	Standby *standby.Home
+	Logger  *slog.Logger
 }
 
 // Server is the local API. Its fields do not change after Listen.

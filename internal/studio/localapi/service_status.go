@@ -25,6 +25,7 @@ func (s *agentService) GetStatus(
 		PageUrls: s.endpoints.listPageURLs(), PageCertificateFingerprint: s.endpoints.getLANFingerprint(),
 		Deposits: s.config.Deposits.ListDeposits(), HasUnconfirmedRestriction: !s.decisions.GetPolicy().IsConfirmed(),
 	}
+	status.Standby = s.config.Standby.GetStatus()
 	s.compute.FillStatus(status)
 	if getCaller(ctx).IsOwner {
 		status.Backup = s.backups.GetStatus()
@@ -42,5 +43,5 @@ func (s *agentService) GetStatus(
 // listProblems returns all problems of the agent, those of the session first.
 func (s *Server) listProblems() []compute.Problem {
 	return slices.Concat(s.mixes.ListSessionProblems(), s.compute.ListProblems(s.mixes.ListUnusableStyles(), s.mixes.ListNeededModels()),
-		s.mixes.ListMixProblems(time.Now()))
+		s.mixes.ListMixProblems(time.Now()), s.listStandbyProblems())
 }

@@ -68,7 +68,7 @@ func (s *Server) uploadFile(writer http.ResponseWriter, request *http.Request) {
 	} else {
 		err = s.workspaces.AddFile(ctx, getCaller(ctx).GetID(), file, request.Body)
 	}
-	if err != nil {
+	if err = cmp.Or(err, s.confirmResponse(ctx, request.URL.Path)); err != nil {
 		writeError(writer, request, err)
 		return
 	}

@@ -117,8 +117,8 @@ func (h *Home) RunAgentLoop(ctx context.Context) error {
 			h.pollAsAgent(ctx)
 			lastPollTime = time.Now()
 		}
-		if h.GetRole() != RoleAgent {
-			return ErrRoleChanged
+		if err := h.CheckRole(); err != nil {
+			return err
 		}
 		if h.getFile().CandidateID != 0 {
 			_ = h.Confirm(ctx) // GetStatus shows a failure.
@@ -254,6 +254,14 @@ func (h *Home) IsCutOff() bool {
 	}
 	current := h.getTerm()
 	return current == nil || current.isCutOff.Load()
+}
+
+// CheckRole returns ErrRoleChanged once the agent knows of its successor. h may be nil.
+func (h *Home) CheckRole() error {
+	if h != nil && h.GetRole() != RoleAgent {
+		return ErrRoleChanged
+	}
+	return nil
 }
 
 // PrepareHandover gives the standby the last writes of an agent that is about to stop. h may be nil.

@@ -17,8 +17,14 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
+// HandlerSelector returns the handler of a caller that is no worker, or nil.
+type HandlerSelector func(*tls.ConnectionState) http.Handler
+
 // Listener accepts workers over mutual TLS.
 type Listener struct {
+	// SelectPeerHandler, if it is set before Serve, admits the studio's standby.
+	SelectPeerHandler HandlerSelector
+
 	listener net.Listener
 	identity *pki.LANIdentity
 	// host is as the owner gave it.
@@ -46,6 +52,11 @@ func (l *Listener) getPort() string { return strconv.Itoa(l.listener.Addr().(*ne
 
 // NewToken returns a token that holds every address under which workers may reach the listener.
 func (l *Listener) NewToken(studio string) pki.WorkerToken {
+	return l.identity.NewWorkerToken(studio, l.ListAddresses())
+}
+
+// ListAddresses returns every HOST:PORT under which other machines may reach the listener.
+func (l *Listener) ListAddresses() []string {
 	bound, hosts := l.listener.Addr().(*net.TCPAddr), []string{l.host}
 	if bound.IP.IsUnspecified() {
 		hosts = append(pki.ListLANHosts(), "127.0.0.1")
@@ -53,7 +64,7 @@ func (l *Listener) NewToken(studio string) pki.WorkerToken {
 	for i, host := range hosts {
 		hosts[i] = net.JoinHostPort(host, l.getPort())
 	}
-	return l.identity.NewWorkerToken(studio, hosts)
+	return hosts
 }
 
 type connectionKey struct{}
@@ -82,7 +93,7 @@ func (l *Listener) Serve(ctx context.Context, registry *Registry, handler http.H
 		go answerDiscovery(discovery)
 	}
 	server := &http.Server{
-		Handler: requireWorker(registry, handler), TLSConfig: l.identity.GetWorkerTLS(),
+		Handler: l.routeCallers(requireWorker(registry, handler)), TLSConfig: l.identity.GetWorkerTLS(),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
 		// One connection carries all calls of a worker, at most 2 for each of its 1,024 slots.
 		HTTP2:    &http.HTTP2Config{SendPingTimeout: 30 * time.Second, MaxConcurrentStreams: 4096},
@@ -99,6 +110,19 @@ func (l *Listener) Serve(ctx context.Context, registry *Registry, handler http.H
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	logger.Info("worker port is listening", "address", l.listener.Addr())
 	return server.ServeTLS(descriptors.LimitLANListener(l.listener, logger), "", "")
+}
+
+func (l *Listener) routeCallers(workerHandler http.Handler) http.Handler {
+	if l.SelectPeerHandler == nil {
+		return workerHandler
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if peerHandler := l.SelectPeerHandler(request.TLS); peerHandler != nil {
+			peerHandler.ServeHTTP(writer, request)
+		} else {
+			workerHandler.ServeHTTP(writer, request)
+		}
+	})
 }
 
 // requireWorker authenticates a request before its body is read. An unknown key passes the handshake, so that a revoked

@@ -1,0 +1,75 @@
+package localapi
+
+// This file keeps an agent with a standby from answering beside its successor, and from showing a write that a takeover could lose.
+
+import (
+	"context"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+)
+
+// readVerbs begin the names of the procedures that change nothing. Any other counts as a write, including one that is added later.
+var readVerbs = []string{"Get", "List", "Plan", "Watch", "Export", "Download", "Draw", "Read", "CreateBackup"}
+
+// restrictingProcedures are the writes that a cut-off agent stores for its owner. Their restrictions merge by union.
+var restrictingProcedures = []string{
+	apiv1connect.AgentServiceSetSharingProcedure, apiv1connect.AgentServiceVetoMixProcedure,
+	apiv1connect.AgentServiceRemoveAccountProcedure, apiv1connect.AgentServiceRevokeWorkerProcedure,
+}
+
+func isReadProcedure(procedure string) bool {
+	return slices.ContainsFunc(readVerbs, func(verb string) bool { return strings.HasPrefix(path.Base(procedure), verb) })
+}
+
+// isLocalOwner reports whether the caller is an owner on the agent's own machine.
+func isLocalOwner(ctx context.Context) bool {
+	return getCaller(ctx).IsOwner && !isEncrypted(getOrigin(ctx))
+}
+
+func newNotActingError(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return apiv1.NewAgentError(codeNotActing, "%v; the studio's other home may be its agent now", cause)
+}
+
+// confirmRead lets a cut-off agent answer only a local owner, from a state that may be outdated.
+func (s *Server) confirmRead(ctx context.Context) error {
+	if !isLocalOwner(ctx) {
+		return newNotActingError(s.config.Standby.Replicate(ctx))
+	}
+	if !s.config.Standby.IsCutOff() {
+		_ = s.config.Standby.Replicate(ctx)
+	}
+	return newNotActingError(s.config.Standby.CheckRole())
+}
+
+// confirmRequest precedes the handler, so that a cut-off agent stores no write other than a restriction.
+func (s *Server) confirmRequest(request *http.Request) error {
+	ctx, procedure := request.Context(), request.URL.Path
+	switch {
+	case request.Method == http.MethodGet || strings.HasPrefix(procedure, "/"+apiv1connect.ExecutorServiceName):
+		return s.confirmRead(ctx)
+	case isReadProcedure(procedure), isLocalOwner(ctx) && slices.Contains(restrictingProcedures, procedure):
+		return nil
+	default:
+		return newNotActingError(s.config.Standby.Confirm(ctx))
+	}
+}
+
+// confirmResponse precedes each message or error that answers procedure.
+func (s *Server) confirmResponse(ctx context.Context, procedure string) error {
+	if isReadProcedure(procedure) {
+		return s.confirmRead(ctx)
+	}
+	if err := s.config.Standby.Confirm(ctx); err != nil {
+		return apiv1.NewAgentError(codeOutcomeUnknown, "%v, so the change may or may not take effect; a restriction does once the two "+
+			"homes are connected again", err)
+	}
+	return nil
+}
