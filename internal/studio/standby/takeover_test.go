@@ -1,0 +1,130 @@
+package standby
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var seedCount = flag.Int("seeds", 24, "seeds of TestRandomFaultsLoseNoConfirmedWrite")
+
+func runSimulation(t *testing.T, seed uint64, run func(s *simulation, laptop, desk *machine)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, seed)
+		defer s.stopMachines()
+		s.healMachines()
+		run(s, s.machines[0], s.machines[1])
+	})
+}
+
+// A copy that reports in its original's place is a documented limit, so a seed has either copies or rollbacks.
+func TestRandomFaultsLoseNoConfirmedWrite(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runSimulation(t, seed, func(s *simulation, _, _ *machine) {
+				s.runLocked(func() { s.hasFaults = true })
+				for range 100 {
+					s.injectFault(seed%2 == 0)
+					time.Sleep(getLocked(s, func() time.Duration { return time.Duration(s.random.Int64N(int64(12 * time.Second))) }))
+				}
+				s.healMachines()
+				s.t.Log("takeovers:", getLocked(s, func() int { return s.takeoverCount }))
+			})
+		})
+	}
+}
+
+func (s *simulation) injectFault(makesCopies bool) {
+	var target *machine
+	var kind int
+	s.runLocked(func() {
+		target, kind = s.machines[s.random.IntN(len(s.machines))], s.random.IntN(16)
+		switch {
+		case kind == 0:
+			target.isPaused = true
+		case kind <= 3:
+			target.isOffline, target.isOffLAN = kind != 1, kind != 2
+		case kind == 4 && !makesCopies:
+			s.rollBackCoordinatorLocked()
+		case kind == 4 && len(s.machines) < 4:
+			target = target.copyDirectoryLocked()
+		case kind > 7:
+			target.isPaused, target.isOffline, target.isOffLAN = false, false, false
+		}
+	})
+	if kind >= 5 && kind <= 7 && target.stop != nil {
+		target.stop(kind == 5)
+	}
+	if kind >= 7 && target.stop == nil {
+		target.startProcess()
+	}
+}
+
+func TestStandbyTakesOverAndTheAgentReturns(t *testing.T) {
+	for name, test := range map[string]struct {
+		interrupt func(*machine)
+		timeout   time.Duration
+	}{
+		"clean stop":     {func(m *machine) { m.stop(true) }, time.Second},
+		"kill":           {func(m *machine) { m.stop(false) }, 15 * time.Second},
+		"pause":          {func(m *machine) { m.runLocked(func() { m.isPaused = true }) }, 15 * time.Second},
+		"closed laptop":  {func(m *machine) { m.runLocked(func() { m.isOffline, m.isOffLAN = true, true }) }, 15 * time.Second},
+		"loss of uplink": {func(m *machine) { m.runLocked(func() { m.isOffline = true }) }, 15 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+				test.interrupt(laptop)
+				s.waitUntil(test.timeout, "a write of the standby", func() bool { return s.confirmedBy == desk })
+				s.healMachines()
+				require.Same(s.t, desk, getLocked(s, func() *machine { return s.confirmedBy }))
+			})
+		})
+	}
+}
+
+func TestAgentContinuesWithEitherLink(t *testing.T) {
+	for name, interrupt := range map[string]func(laptop, desk *machine){
+		"without the standby":     func(_, desk *machine) { desk.isOffLAN = true },
+		"without the coordinator": func(laptop, desk *machine) { laptop.isOffline, desk.isOffline = true, true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+				s.runLocked(func() { interrupt(laptop, desk) })
+				time.Sleep(time.Minute)
+				count := getLocked(s, func() int { return len(s.confirmed) })
+				s.waitUntil(time.Second, "a write of the agent", func() bool { return len(s.confirmed) > count && s.confirmedBy == laptop })
+			})
+		})
+	}
+}
+
+func TestStandbyOutOfSyncWaitsForItsAgent(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		desk.stop(false)
+		time.Sleep(time.Minute)
+		laptop.stop(false)
+		desk.startProcess()
+		time.Sleep(time.Hour)
+		require.Zero(s.t, getLocked(s, func() int { return s.takeoverCount }))
+		s.healMachines()
+	})
+}
+
+func TestEitherHomeResumesAfterAPowerLoss(t *testing.T) {
+	for index := range 2 {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+				laptop.stop(false)
+				desk.stop(false)
+				s.runLocked(func() { laptop.instances, s.confirmedBy = nil, nil }) // After a reboot, a process is no successor.
+				s.machines[index].startProcess()
+				s.waitUntil(15*time.Second, "a confirmed write", func() bool { return s.confirmedBy != nil })
+			})
+		})
+	}
+}
