@@ -114,9 +114,11 @@ func (h *Home) NewPeerRouter(mirror http.Handler) func(*tls.ConnectionState) htt
 			ctx, cancel := context.WithCancel(request.Context())
 			defer cancel()
 			defer context.AfterFunc(h.getPeerContext(), cancel)()
-			if isPeer() { // The removal may have preceded getPeerContext.
-				mirror.ServeHTTP(writer, request.WithContext(ctx))
+			if !isPeer() || state.ServerName != formatDirectoryID(h.directoryID) { // The removal may have preceded getPeerContext.
+				http.Error(writer, "the caller is not the standby of this directory", http.StatusServiceUnavailable)
+				return
 			}
+			mirror.ServeHTTP(writer, request.WithContext(ctx))
 		})
 	}
 }

@@ -50,7 +50,7 @@ type term struct {
 	isCutOff atomic.Bool
 }
 
-func formatFollowerID(directoryID uint64) string { return strconv.FormatUint(directoryID, 16) }
+func formatDirectoryID(directoryID uint64) string { return strconv.FormatUint(directoryID, 16) }
 
 // findFollower returns the directory that has every earlier write, or 0.
 func (t *term) findFollower(ctx context.Context) uint64 {

@@ -40,7 +40,7 @@ func decideNothing(*apiv1.AgentLease) *apiv1.UpdateLeaseRequest { return nil }
 
 // Standby is what the lease needs from a home in RoleStandby.
 type Standby struct {
-	// Follow copies the home of holder until the connection fails. It acknowledges nothing after it has returned.
+	// Follow copies the directory of holder, and no copy of it, until the connection fails. It acknowledges nothing after it has returned.
 	Follow func(ctx context.Context, holder *apiv1.StudioHome, followerID string) error
 	// ListAddresses returns those at which this home's agent will listen.
 	ListAddresses func() (workerAddresses, pageAddresses []string)
@@ -85,11 +85,13 @@ func (h *Home) RunStandbyLoop(ctx context.Context, standby Standby) {
 // runFollowLoop stores the end of each attempt in disconnectTime.
 func (h *Home) runFollowLoop(ctx context.Context, standby Standby, disconnectTime *atomic.Pointer[time.Time]) {
 	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, reconnectInterval) {
-		if h.getFile().Report.GetIsHolder() {
+		file, startTime := h.getFile(), time.Now()
+		if file.Report.GetIsHolder() || !file.Lease.HasStandby() {
 			continue // This is a copy of the holder's directory.
 		}
-		startTime := time.Now()
-		err := standby.Follow(ctx, h.GetPeer(), formatFollowerID(h.directoryID))
+		holder := file.getPeer().CloneVT()
+		holder.DirectoryId = file.HolderDirectoryID
+		err := standby.Follow(ctx, holder, formatDirectoryID(h.directoryID))
 		disconnectTime.Store(new(time.Now()))
 		if time.Since(startTime) < minConnectionDuration || ctx.Err() != nil {
 			h.config.Logger.Debug("cannot reach the agent", "error", err)

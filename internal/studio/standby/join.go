@@ -127,7 +127,7 @@ func storeJoinResponse(home string, keyFingerprint []byte, response *apiv1.JoinS
 		atomicfile.WriteFile(pki.GetLANKeyPath(home), response.LanKey), atomicfile.WriteFile(sealing.GetKeyringPath(home), response.SealingKeys),
 		jsonfile.WriteFile(getLeasePath(home), leaseFile{
 			FormatVersion: leaseFormatVersion, KeyFingerprint: keyFingerprint, Lease: lease, Report: &apiv1.LeaseReport{Counter: lease.Counter},
-			WorkerListenAddress: workerAddress, LANListenAddress: lanAddress,
+			HolderDirectoryID: holder.GetDirectoryId(), WorkerListenAddress: workerAddress, LANListenAddress: lanAddress,
 		}))
 }
 

@@ -51,13 +51,15 @@ func connectToPeer(ctx context.Context, config *tls.Config, addresses []string) 
 	return nil, "", err
 }
 
-// Connect returns a client of the worker port of holder. The caller closes its idle connections.
+// Connect returns a client of the worker port of holder, which a copy of that directory refuses. The caller closes its idle connections.
 func (h *Home) Connect(ctx context.Context, holder *apiv1.StudioHome) (_ *http.Client, baseURL string, err error) {
 	identity, err := pki.OpenLANIdentity(h.config.Home)
 	if err != nil {
 		return nil, "", err
 	}
-	return connectToPeer(ctx, identity.GetPeerTLS(h.config.Credentials), holder.GetWorkerAddresses())
+	config := identity.GetPeerTLS(h.config.Credentials)
+	config.ServerName = formatDirectoryID(holder.GetDirectoryId())
+	return connectToPeer(ctx, config, holder.GetWorkerAddresses())
 }
 
 // selectListenAddress returns this machine's counterpart of the addresses of one listener of the other home, or "" for none. It has

@@ -305,13 +305,12 @@ func (m *machine) waitForReplica(ctx context.Context, own *source) (followerID s
 	return followerID, errors.Join(err, m.waitForMessage(ctx))
 }
 
-// followAgent connects to any agent with the holder's key, as if the two had one address.
 func (m *machine) followAgent(ctx context.Context, holder *apiv1.StudioHome, followerID string) error {
 	var agent *machine
 	var followed *source
 	m.runLocked(func() {
 		for _, other := range m.machines {
-			if string(other.key) == string(holder.KeyFingerprint) && other.source != nil && other.source.follower == nil && followed == nil {
+			if other.directoryID == holder.DirectoryId && other.source != nil && other.source.follower == nil && followed == nil {
 				agent, followed = other, other.source
 				followed.follower, followed.followerID = m, followerID
 			}
@@ -349,9 +348,9 @@ func (s *simulation) stopMachines() {
 // healMachines ends all faults, and waits until the standby is synchronized.
 func (s *simulation) healMachines() {
 	s.t.Helper()
-	for index, healed := range s.machines {
+	for _, healed := range s.machines {
 		s.runLocked(func() { s.hasFaults, healed.isPaused, healed.isOffline, healed.isOffLAN = false, false, false, false })
-		if healed.stop == nil && index < 2 {
+		if healed.stop == nil {
 			healed.startProcess()
 		}
 	}
