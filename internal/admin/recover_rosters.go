@@ -33,6 +33,7 @@ func (c *Client) describeLostHistory(plan *RecoveryPlan) (*apiv1.StartRecoveryRe
 			}
 		}
 	}
+	request.StandbyRosters = listStandbyRosters(ownRosters)
 	request.Version1Rosters = slices.DeleteFunc(selectHeads(ownRosters), func(head *apiv1.Roster) bool { return head.FormatVersion >= 2 })
 	return request, err
 }
@@ -46,6 +47,22 @@ func (c *Client) readRecoveryRosters(plan *RecoveryPlan) (map[string]*apiv1.Rost
 			errors.Join(failures...))
 	}
 	return rosters, nil
+}
+
+// listStandbyRosters returns StartRecoveryRequest.standby_rosters.
+func listStandbyRosters(rosters []*apiv1.Roster) (reduced []*apiv1.Roster) {
+	for _, head := range selectHeads(rosters) {
+		roster := &apiv1.Roster{AuditEventCount: head.GetAuditEventCount()}
+		for _, studio := range head.GetStudios() {
+			if len(studio.GetSecondKeyFingerprint()) > 0 {
+				roster.Studios = append(roster.Studios, &apiv1.Studio{
+					Id: studio.GetId(), KeyFingerprint: studio.GetKeyFingerprint(), SecondKeyFingerprint: studio.GetSecondKeyFingerprint(),
+				})
+			}
+		}
+		reduced = append(reduced, roster)
+	}
+	return reduced
 }
 
 // listEndedAccesses returns the removals that rosters show, and each key with which a studio has joined and which it no longer has.

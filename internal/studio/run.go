@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"
+	"github.com/sketchmix/sketchmix/internal/witness"
 )
 
 // reportTimeout bounds one attempt to report to a new generation of the cluster.
@@ -99,6 +101,10 @@ func (p *process) runStandby(ctx context.Context) error {
 	var background sync.WaitGroup
 	background.Go(func() { refuseConnections(reserved) })
 	background.Go(func() { enrollment.RunRenewalLoop(ctx, p.credentials, p.dial, p.logger) })
+	getGeneration := func() string { return fmt.Sprint(p.credentials.GetPinnedEpoch()) }
+	background.Go(func() {
+		witness.New(witness.Config{Credentials: p.credentials, Dial: p.dial, GetGeneration: getGeneration, Logger: p.logger}).Run(ctx)
+	})
 	p.home.RunStandbyLoop(ctx, standby.Standby{
 		Follow: func(ctx context.Context, holder *apiv1.StudioHome, followerID string) error {
 			httpClient, baseURL, err := p.home.Connect(ctx, holder)
@@ -153,7 +159,7 @@ func (p *process) reportToNewGeneration(ctx context.Context) {
 // beginTerm precedes the agent's loops.
 func (a *Agent) beginTerm() {
 	a.config.Standby.BeginTerm(a.group.GetContext(), standby.Agent{
-		Instances: a.instance.Numbers, WaitForReplica: a.mirror.WaitForReplica,
+		Instances: a.instance.Numbers, WaitForReplica: a.mirror.WaitForReplica, ReportEvent: a.detector.ReportEvent,
 		IsFenced: func() bool {
 			return !a.mixes.GetSessionStatus().IsConnected && (a.mixes.IsFenced() || a.mixes.IsTentativelyFenced())
 		},

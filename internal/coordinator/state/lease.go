@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -129,6 +130,35 @@ func (t *transaction) setSecondKey(owner *studio, fingerprint []byte) {
 	t.awaitReports(owner)
 	t.markStudioDirty(owner)
 	t.rekeyedStudios = append(t.rekeyedStudios, owner.Studio.Id)
+}
+
+// listLostSecondKeys returns the standbys that were added or removed in the heads that are later than committed. A studio on which two of
+// those differ has none.
+func listLostSecondKeys(heads []*apiv1.Roster, committed *apiv1.Roster) (changed []*apiv1.Studio) {
+	var laterKeys []map[string][]byte
+	for _, head := range heads {
+		if head.AuditEventCount > committed.AuditEventCount {
+			keys := map[string][]byte{}
+			for _, member := range head.Studios {
+				keys[member.Id+string(member.KeyFingerprint)] = member.SecondKeyFingerprint
+			}
+			laterKeys = append(laterKeys, keys)
+		}
+	}
+	if len(laterKeys) == 0 {
+		return nil
+	}
+	for _, member := range committed.Studios {
+		enrollment := member.Id + string(member.KeyFingerprint)
+		latest := laterKeys[0][enrollment]
+		if slices.ContainsFunc(laterKeys, func(keys map[string][]byte) bool { return !bytes.Equal(keys[enrollment], latest) }) {
+			latest = nil
+		}
+		if !bytes.Equal(latest, member.SecondKeyFingerprint) {
+			changed = append(changed, &apiv1.Studio{Id: member.Id, KeyFingerprint: member.KeyFingerprint, SecondKeyFingerprint: latest})
+		}
+	}
+	return changed
 }
 
 // awaitReports ends the lease of a studio with a standby, because the history in which it changed hands may be lost.

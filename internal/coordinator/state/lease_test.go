@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
@@ -169,4 +170,22 @@ func TestRestoreKeepsAStandbyRemoved(t *testing.T) {
 	f.restoreBackup(backup)
 	require.Equal(t, [][]byte{f.laptop.KeyFingerprint}, f.machine.ListKeys("a"))
 	require.False(t, f.requireApplied(newInstanceClaim(5, 0)).IsFenced)
+}
+
+func TestRecoveryRepeatsALostChangeOfStandby(t *testing.T) {
+	recoverState := func(f leaseFixture, survivor kv.Memory) [][]byte {
+		request := &apiv1.StartRecoveryRequest{StandbyRosters: []*apiv1.Roster{f.readRoster()}}
+		f.store = survivor
+		f.reloadMachine()
+		f.requireApplied(newRollbackTick(state.BuildLostHistory(request, f.readRoster())))
+		return f.machine.ListKeys("a")
+	}
+	f := newLeaseFixture(t)
+	require.Len(t, recoverState(f, newLevel4Fixture(t, 2, 1).store), 2)
+	require.True(t, f.getLease().AwaitsReports)
+
+	f = newLeaseFixture(t)
+	survivor := maps.Clone(f.store)
+	f.requireApplied(f.newUpdate(f.laptop, 1, removeAction))
+	require.Len(t, recoverState(f, survivor), 1)
 }

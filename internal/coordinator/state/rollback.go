@@ -20,7 +20,7 @@ func BuildLostHistory(request *apiv1.StartRecoveryRequest, committed *apiv1.Rost
 	lost := &statepb.LostHistory{
 		LastMixNumber: request.GetLastMixNumber(), AuditEventCount: request.GetAuditEventCount(), RollbackCount: request.GetRollbackCount(),
 		CommittedMixNumber: new(committed.LastMixNumber), CommittedAuditEventCount: new(committed.AuditEventCount),
-		CommittedChangeCount: new(committed.CountChanges()),
+		CommittedChangeCount: new(committed.CountChanges()), SecondKeys: listLostSecondKeys(request.GetStandbyRosters(), committed),
 	}
 	for _, ended := range request.GetEndedAccesses() {
 		// The count orders the events of one history without a clock. The time orders those of two histories.
@@ -126,6 +126,11 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 	for _, latest := range lost.GetLatestKeys() {
 		if member := t.studios[latest.Id]; member.isEnrolled() && !bytes.Equal(member.Studio.KeyFingerprint, latest.KeyFingerprint) {
 			t.recordError(t.revokeStudio(latest.Id))
+		}
+	}
+	for _, latest := range lost.GetSecondKeys() {
+		if member := t.studios[latest.Id]; member.isEnrolled() && bytes.Equal(member.Studio.KeyFingerprint, latest.KeyFingerprint) {
+			t.setSecondKey(member, latest.SecondKeyFingerprint)
 		}
 	}
 	t.recordError(t.endInvitations())

@@ -8,8 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 )
 
@@ -18,6 +21,10 @@ const (
 	checkInterval = time.Second
 	// agentPollInterval separates an acting agent's reads of the lease, from which it learns the standby's addresses.
 	agentPollInterval = 10 * time.Second
+	// reconnectTimeout is how long a write waits for a synchronized standby, so that a restart of either home leaves it in sync.
+	reconnectTimeout = 2 * time.Second
+	// minReportedDuration is the time out of sync that causes an event.
+	minReportedDuration = time.Minute
 	// stopTimeout bounds each of the two steps of a handover.
 	stopTimeout = 2 * time.Second
 )
@@ -37,6 +44,8 @@ type Agent struct {
 	WaitForReplica func(ctx context.Context) (followerID string, err error)
 	// IsFenced reports whether the coordinator has refused the agent's session for another process.
 	IsFenced func() bool
+	// ReportEvent tells the owner of a change.
+	ReportEvent func(kind, message string)
 	// ListAddresses returns the present addresses of the worker port and of the page on the LAN.
 	ListAddresses func() (workerAddresses, pageAddresses []string)
 }
@@ -46,8 +55,13 @@ type term struct {
 	Agent
 	// isActing is set while the last lease that was read names this process.
 	isActing atomic.Bool
+	// isKeyRefused is set while the coordinator refuses the home's key.
+	isKeyRefused atomic.Bool
 	// isCutOff is set from a failed confirmation until the next contact with the standby or the coordinator.
 	isCutOff atomic.Bool
+	// synchronizedTime is when the studio last had a synchronized standby or none. Only RunAgentLoop uses it and hasReportedLag.
+	synchronizedTime time.Time
+	hasReportedLag   bool
 }
 
 func formatDirectoryID(directoryID uint64) string { return strconv.FormatUint(directoryID, 16) }
@@ -74,7 +88,7 @@ func (h *Home) BeginTerm(ctx context.Context, agent Agent) {
 		return
 	}
 	h.mutex.Lock()
-	h.term = &term{Agent: agent}
+	h.term = &term{Agent: agent, synchronizedTime: time.Now()}
 	h.mutex.Unlock()
 	if h.HasStandby() {
 		ctx, cancel := context.WithTimeout(ctx, stopTimeout)
@@ -89,7 +103,10 @@ func (h *Home) pollAsAgent(ctx context.Context) {
 	lease, err := h.updateLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
 		return decideAgentUpdate(lease, h.describeSelf(), current.Instances)
 	})
-	if err != nil {
+	if rpc.FindDetail[*apiv1.LeaveResponse](err) != nil { // Only the holder gets this answer, and it can have no successor.
+		err = h.runExclusively(ctx, func() error { return h.storeLease(new(apiv1.AgentLease), false) })
+	}
+	if current.isKeyRefused.Store(connect.CodeOf(err) == connect.CodeUnauthenticated); lease == nil {
 		h.config.Logger.Debug("cannot read the lease", "error", err)
 		return
 	}
@@ -126,6 +143,7 @@ func (h *Home) RunAgentLoop(ctx context.Context) error {
 		if lease := h.getFile().Lease; lease.HasStandby() && !lease.IsSynchronized && current.isActing.Load() {
 			h.admitFollower(ctx, current)
 		}
+		h.reportSynchronization(current)
 	}
 	return nil
 }
@@ -195,6 +213,10 @@ func (h *Home) Confirm(ctx context.Context) error {
 		return ErrUnconfirmed
 	}
 	err := h.confirmWrites(ctx, current, file.CandidateID)
+	if rpc.FindDetail[*apiv1.LeaveResponse](err) != nil {
+		lifecycle.SendTrigger(h.trigger)
+		err = nil
+	}
 	if err == nil || ctx.Err() == nil {
 		current.isCutOff.Store(err != nil)
 	}
@@ -205,8 +227,12 @@ func (h *Home) Confirm(ctx context.Context) error {
 }
 
 func (h *Home) confirmWrites(ctx context.Context, current *term, candidateID uint64) error {
-	if followerID := current.findFollower(ctx); followerID != 0 && (candidateID == 0 || candidateID == followerID) {
-		return nil
+	for deadline := time.Now().Add(reconnectTimeout); ; {
+		if followerID := current.findFollower(ctx); followerID != 0 && (candidateID == 0 || candidateID == followerID) {
+			return nil
+		} else if h.getFile().CandidateID == 0 || current.isCutOff.Load() || time.Now().After(deadline) || clock.Sleep(ctx, reconnectInterval/5) != nil {
+			break
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

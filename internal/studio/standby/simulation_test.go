@@ -38,6 +38,7 @@ type simulation struct {
 	confirmed     []uint64
 	confirmedBy   *machine
 	takeoverCount int
+	eventKinds    []string
 }
 
 // machine is one directory with its process.
@@ -236,6 +237,7 @@ func (m *machine) runAgent(ctx context.Context, home *Home) error {
 	defer cancel()
 	home.BeginTerm(ctx, Agent{
 		Instances: instances, ListAddresses: listNoAddresses,
+		ReportEvent:    func(kind, _ string) { m.runLocked(func() { m.eventKinds = append(m.eventKinds, kind) }) },
 		WaitForReplica: func(ctx context.Context) (string, error) { return m.waitForReplica(ctx, own) },
 		IsFenced: func() bool {
 			return getLocked(m.simulation, func() bool { return !m.isOffline && m.lease.Instance != instances[0] })

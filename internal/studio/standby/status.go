@@ -2,6 +2,7 @@ package standby
 
 import (
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -26,11 +27,27 @@ func (h *Home) DescribeProblem() string {
 	switch {
 	case h.getFile().Lease.GetAwaitsReports():
 		return explainMissingReport(h.GetPeer())
+	case h.IsCutOff() && h.getTerm() != nil && h.getTerm().isKeyRefused.Load():
+		return "the key of this home has ended, so another home may be the studio's agent, and this one confirms no change"
 	case h.IsCutOff():
 		return fmt.Sprintf("the agent reaches neither its standby %q nor the coordinator, so the standby may have taken over; "+
 			"it confirms no change meanwhile", h.GetPeer().GetName())
 	default:
 		return ""
+	}
+}
+
+// reportSynchronization causes one event when the standby has been out of sync for minReportedDuration, and one when that ends.
+func (h *Home) reportSynchronization(current *term) {
+	lease := h.getFile().Lease
+	if !lease.HasStandby() || lease.IsSynchronized {
+		if current.hasReportedLag && lease.HasStandby() {
+			current.ReportEvent("standby_in_sync", fmt.Sprintf("The standby %s is in sync again.", h.GetPeer().GetName()))
+		}
+		current.synchronizedTime, current.hasReportedLag = time.Now(), false
+	} else if !current.hasReportedLag && time.Since(current.synchronizedTime) >= minReportedDuration {
+		current.hasReportedLag = true
+		current.ReportEvent("standby_out_of_sync", fmt.Sprintf("The standby %s is out of sync, so it would not take over.", h.GetPeer().GetName()))
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 var seedCount = flag.Int("seeds", 24, "seeds of TestRandomFaultsLoseNoConfirmedWrite")
@@ -127,4 +129,27 @@ func TestEitherHomeResumesAfterAPowerLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnlyALongAbsenceCausesEvents(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, _, desk *machine) {
+		for _, duration := range []time.Duration{10 * time.Second, 10 * time.Minute} {
+			desk.stop(false)
+			time.Sleep(duration)
+			s.healMachines()
+		}
+		require.Equal(s.t, []string{"standby_out_of_sync", "standby_in_sync"}, getLocked(s, func() []string { return s.eventKinds }))
+	})
+}
+
+func TestRestartLeavesTheStandbyInSync(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		updateCount := getLocked(s, func() int { return len(s.history) })
+		for _, restarted := range []*machine{laptop, desk} {
+			restarted.stop(false)
+			restarted.startProcess()
+			time.Sleep(time.Minute)
+		}
+		require.Len(s.t, getLocked(s, func() []*apiv1.AgentLease { return s.history }), updateCount+1, "only the new agent's acquisition")
+	})
 }

@@ -854,8 +854,10 @@ type LostHistory struct {
 	// Absent in a recovery by 88e3997.
 	CommittedVersions *CommittedVersions  `protobuf:"bytes,140,opt,name=committed_versions,json=committedVersions,proto3" json:"committed_versions,omitempty"`
 	CommittedLogs     []*LostCommittedLog `protobuf:"bytes,11,rep,name=committed_logs,json=committedLogs,proto3" json:"committed_logs,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only id and the two key fingerprints are set. A studio that still has the first key gets the second, which may be empty.
+	SecondKeys    []*v1.Studio `protobuf:"bytes,30,rep,name=second_keys,json=secondKeys,proto3" json:"second_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostHistory) Reset() {
@@ -968,6 +970,13 @@ func (x *LostHistory) GetCommittedVersions() *CommittedVersions {
 func (x *LostHistory) GetCommittedLogs() []*LostCommittedLog {
 	if x != nil {
 		return x.CommittedLogs
+	}
+	return nil
+}
+
+func (x *LostHistory) GetSecondKeys() []*v1.Studio {
+	if x != nil {
+		return x.SecondKeys
 	}
 	return nil
 }
@@ -2080,7 +2089,7 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fmonotonic_ms\x18\x02 \x01(\x04R\vmonotonicMs\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12B\n" +
-	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\xaa\x06\n" +
+	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\xe1\x06\n" +
 	"\vLostHistory\x12&\n" +
 	"\x0flast_mix_number\x18\x01 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x02 \x01(\x04R\x0fauditEventCount\x12%\n" +
@@ -2096,7 +2105,9 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\rstyle_holders\x18\n" +
 	" \x03(\v2$.sketchmix.state.v1.LostStyleHoldersR\fstyleHolders\x12U\n" +
 	"\x12committed_versions\x18\x8c\x01 \x01(\v2%.sketchmix.state.v1.CommittedVersionsR\x11committedVersions\x12K\n" +
-	"\x0ecommitted_logs\x18\v \x03(\v2$.sketchmix.state.v1.LostCommittedLogR\rcommittedLogsB\x17\n" +
+	"\x0ecommitted_logs\x18\v \x03(\v2$.sketchmix.state.v1.LostCommittedLogR\rcommittedLogs\x125\n" +
+	"\vsecond_keys\x18\x1e \x03(\v2\x14.sketchmix.v1.StudioR\n" +
+	"secondKeysB\x17\n" +
 	"\x15_committed_mix_numberB\x1e\n" +
 	"\x1c_committed_audit_event_countB\x19\n" +
 	"\x17_committed_change_count\"X\n" +
@@ -2280,16 +2291,17 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	6,  // 39: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
 	5,  // 40: sketchmix.state.v1.LostHistory.committed_versions:type_name -> sketchmix.state.v1.CommittedVersions
 	4,  // 41: sketchmix.state.v1.LostHistory.committed_logs:type_name -> sketchmix.state.v1.LostCommittedLog
-	41, // 42: sketchmix.state.v1.LostCommittedLog.log:type_name -> sketchmix.v1.CommittedLog
-	22, // 43: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersions.VersionsEntry
-	42, // 44: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
-	9,  // 45: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	43, // 46: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	40, // 42: sketchmix.state.v1.LostHistory.second_keys:type_name -> sketchmix.v1.Studio
+	41, // 43: sketchmix.state.v1.LostCommittedLog.log:type_name -> sketchmix.v1.CommittedLog
+	22, // 44: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersions.VersionsEntry
+	42, // 45: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
+	9,  // 46: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	43, // 47: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }

@@ -464,6 +464,13 @@ func (m *LostHistory) CloneVT() *LostHistory {
 		}
 		r.CommittedLogs = tmpContainer
 	}
+	if rhs := m.SecondKeys; rhs != nil {
+		tmpContainer := make([]*v1.Studio, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SecondKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1838,6 +1845,20 @@ func (m *LostHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe2
+	}
+	if len(m.SecondKeys) > 0 {
+		for iNdEx := len(m.SecondKeys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SecondKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if len(m.CommittedLogs) > 0 {
 		for iNdEx := len(m.CommittedLogs) - 1; iNdEx >= 0; iNdEx-- {
@@ -3404,6 +3425,12 @@ func (m *LostHistory) SizeVT() (n int) {
 		for _, e := range m.CommittedLogs {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.SecondKeys) > 0 {
+		for _, e := range m.SecondKeys {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	if m.CommittedVersions != nil {
@@ -5981,6 +6008,40 @@ func (m *LostHistory) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CommittedLogs = append(m.CommittedLogs, &LostCommittedLog{})
 			if err := m.CommittedLogs[len(m.CommittedLogs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SecondKeys = append(m.SecondKeys, &v1.Studio{})
+			if err := m.SecondKeys[len(m.SecondKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10444,6 +10505,40 @@ func (m *LostHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CommittedLogs = append(m.CommittedLogs, &LostCommittedLog{})
 			if err := m.CommittedLogs[len(m.CommittedLogs)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SecondKeys = append(m.SecondKeys, &v1.Studio{})
+			if err := m.SecondKeys[len(m.SecondKeys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

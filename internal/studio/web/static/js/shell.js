@@ -51,6 +51,11 @@ function describeBackups({ backup }) {
   return backup?.problem ? `Check the automatic backups: ${backup.problem}` : "";
 }
 
+function describeStandby({ standby, account }) {
+  if (!standby || standby.isSynchronized || !isOwner(account)) return "";
+  return `The standby ${standby.standbyName} is out of sync, so it would not take over from ${standby.agentName}.`;
+}
+
 async function countApprovals() {
   const request = { includesForeign: true, scope: "MIX_SCOPE_NEEDS_APPROVAL", limit: MAX_APPROVAL_COUNT };
   const { mixes = [] } = await callAgent("ListMixes", request);
