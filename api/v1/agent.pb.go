@@ -180,8 +180,10 @@ type AgentStatus struct {
 	Deposits []*StyleDeposit `protobuf:"bytes,70,rep,name=deposits,proto3" json:"deposits,omitempty"`
 	// The coordinator has yet to confirm a restriction, such as a withdrawal or a pause. Until then, partners can use the deposits.
 	HasUnconfirmedRestriction bool `protobuf:"varint,71,opt,name=has_unconfirmed_restriction,json=hasUnconfirmedRestriction,proto3" json:"has_unconfirmed_restriction,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Absent for a studio without a standby.
+	Standby       *StandbyStatus `protobuf:"bytes,90,opt,name=standby,proto3" json:"standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AgentStatus) Reset() {
@@ -373,6 +375,13 @@ func (x *AgentStatus) GetHasUnconfirmedRestriction() bool {
 		return x.HasUnconfirmedRestriction
 	}
 	return false
+}
+
+func (x *AgentStatus) GetStandby() *StandbyStatus {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
 }
 
 // TaskStatistics sums the tasks of one kind.
@@ -1407,9 +1416,9 @@ var File_api_v1_agent_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x1capi/v1/agent_decisions.proto\x1a\x1aapi/v1/agent_deposit.proto\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_backup.proto\x1a\x1dapi/v1/agent_correction.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x14api/v1/deposit.proto\x1a\x15api/v1/executor.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
+	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x1capi/v1/agent_decisions.proto\x1a\x1aapi/v1/agent_deposit.proto\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_backup.proto\x1a\x1dapi/v1/agent_correction.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x14api/v1/deposit.proto\x1a\x15api/v1/executor.proto\x1a\x14api/v1/standby.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
 	"\rEmptyResponse\"\x17\n" +
-	"\x15GetAgentStatusRequest\"\xc8\a\n" +
+	"\x15GetAgentStatusRequest\"\xff\a\n" +
 	"\vAgentStatus\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x19\n" +
 	"\bis_ready\x18\x02 \x01(\bR\aisReady\x12!\n" +
@@ -1438,7 +1447,8 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x06limits\x18\x12 \x01(\v2\x1b.sketchmix.v1.ComputeLimitsR\x06limits\x122\n" +
 	"\x06backup\x18< \x01(\v2\x1a.sketchmix.v1.BackupStatusR\x06backup\x126\n" +
 	"\bdeposits\x18F \x03(\v2\x1a.sketchmix.v1.StyleDepositR\bdeposits\x12>\n" +
-	"\x1bhas_unconfirmed_restriction\x18G \x01(\bR\x19hasUnconfirmedRestriction\"\x93\x01\n" +
+	"\x1bhas_unconfirmed_restriction\x18G \x01(\bR\x19hasUnconfirmedRestriction\x125\n" +
+	"\astandby\x18Z \x01(\v2\x1b.sketchmix.v1.StandbyStatusR\astandby\"\x93\x01\n" +
 	"\x0eTaskStatistics\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12'\n" +
 	"\x0fcompleted_count\x18\x02 \x01(\x04R\x0ecompletedCount\x12#\n" +
@@ -1513,7 +1523,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +
-	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xb0!\n" +
+	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xcc\"\n" +
 	"\fAgentService\x12K\n" +
 	"\tGetStatus\x12#.sketchmix.v1.GetAgentStatusRequest\x1a\x19.sketchmix.v1.AgentStatus\x12H\n" +
 	"\tCreateMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12E\n" +
@@ -1580,7 +1590,10 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"ReadLedger\x12\x1f.sketchmix.v1.ReadLedgerRequest\x1a .sketchmix.v1.ReadLedgerResponse0\x01\x12N\n" +
 	"\fCreateBackup\x12!.sketchmix.v1.CreateBackupRequest\x1a\x19.sketchmix.v1.BackupChunk0\x01\x12W\n" +
-	"\x11SetBackupSchedule\x12&.sketchmix.v1.SetBackupScheduleRequest\x1a\x1a.sketchmix.v1.BackupStatusB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1P\x02b\x06proto3"
+	"\x11SetBackupSchedule\x12&.sketchmix.v1.SetBackupScheduleRequest\x1a\x1a.sketchmix.v1.BackupStatus\x12M\n" +
+	"\n" +
+	"AddStandby\x12\x1d.sketchmix.v1.StandbySelector\x1a .sketchmix.v1.AddStandbyResponse\x12K\n" +
+	"\rRemoveStandby\x12\x1d.sketchmix.v1.StandbySelector\x1a\x1b.sketchmix.v1.EmptyResponseB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1P\x02b\x06proto3"
 
 var (
 	file_api_v1_agent_proto_rawDescOnce sync.Once
@@ -1625,58 +1638,61 @@ var file_api_v1_agent_proto_goTypes = []any{
 	(*ComputeLimits)(nil),             // 25: sketchmix.v1.ComputeLimits
 	(*BackupStatus)(nil),              // 26: sketchmix.v1.BackupStatus
 	(*StyleDeposit)(nil),              // 27: sketchmix.v1.StyleDeposit
-	(*LocalMix)(nil),                  // 28: sketchmix.v1.LocalMix
-	(Disclosure)(0),                   // 29: sketchmix.v1.Disclosure
-	(*DepositHeader)(nil),             // 30: sketchmix.v1.DepositHeader
-	(*CreateLocalMixRequest)(nil),     // 31: sketchmix.v1.CreateLocalMixRequest
-	(*RepeatMixRequest)(nil),          // 32: sketchmix.v1.RepeatMixRequest
-	(*MixSelector)(nil),               // 33: sketchmix.v1.MixSelector
-	(*ListLocalMixesRequest)(nil),     // 34: sketchmix.v1.ListLocalMixesRequest
-	(*WatchMixesRequest)(nil),         // 35: sketchmix.v1.WatchMixesRequest
-	(*FinishMixRequest)(nil),          // 36: sketchmix.v1.FinishMixRequest
-	(*RenameMixRequest)(nil),          // 37: sketchmix.v1.RenameMixRequest
-	(*ExportGeneratorRequest)(nil),    // 38: sketchmix.v1.ExportGeneratorRequest
-	(*DrawRequest)(nil),               // 39: sketchmix.v1.DrawRequest
-	(*OutlineRequest)(nil),            // 40: sketchmix.v1.OutlineRequest
-	(*ListPartnersRequest)(nil),       // 41: sketchmix.v1.ListPartnersRequest
-	(*ListSamplePhotosRequest)(nil),   // 42: sketchmix.v1.ListSamplePhotosRequest
-	(*ListLocalModelsRequest)(nil),    // 43: sketchmix.v1.ListLocalModelsRequest
-	(*ListStylesRequest)(nil),         // 44: sketchmix.v1.ListStylesRequest
-	(*ListEventsRequest)(nil),         // 45: sketchmix.v1.ListEventsRequest
-	(*GetWorkspaceRequest)(nil),       // 46: sketchmix.v1.GetWorkspaceRequest
-	(*SavedBlend)(nil),                // 47: sketchmix.v1.SavedBlend
-	(*RemoveFilesRequest)(nil),        // 48: sketchmix.v1.RemoveFilesRequest
-	(*DefineStyleRequest)(nil),        // 49: sketchmix.v1.DefineStyleRequest
-	(*SplitStyleRequest)(nil),         // 50: sketchmix.v1.SplitStyleRequest
-	(*RemoveStyleRequest)(nil),        // 51: sketchmix.v1.RemoveStyleRequest
-	(*UpdateSidesRequest)(nil),        // 52: sketchmix.v1.UpdateSidesRequest
-	(*ReleasePairsRequest)(nil),       // 53: sketchmix.v1.ReleasePairsRequest
-	(*ListDecisionsRequest)(nil),      // 54: sketchmix.v1.ListDecisionsRequest
-	(*ForgetCorrectionsRequest)(nil),  // 55: sketchmix.v1.ForgetCorrectionsRequest
-	(*LeaveRequest)(nil),              // 56: sketchmix.v1.LeaveRequest
-	(*ModelSelector)(nil),             // 57: sketchmix.v1.ModelSelector
-	(*WorkerSelector)(nil),            // 58: sketchmix.v1.WorkerSelector
-	(*ListWorkersRequest)(nil),        // 59: sketchmix.v1.ListWorkersRequest
-	(*WorkerPermission)(nil),          // 60: sketchmix.v1.WorkerPermission
-	(*SetBackupScheduleRequest)(nil),  // 61: sketchmix.v1.SetBackupScheduleRequest
-	(*MixPlan)(nil),                   // 62: sketchmix.v1.MixPlan
-	(*ListLocalMixesResponse)(nil),    // 63: sketchmix.v1.ListLocalMixesResponse
-	(*ExportGeneratorResponse)(nil),   // 64: sketchmix.v1.ExportGeneratorResponse
-	(*DrawResponse)(nil),              // 65: sketchmix.v1.DrawResponse
-	(*Outline)(nil),                   // 66: sketchmix.v1.Outline
-	(*ListPartnersResponse)(nil),      // 67: sketchmix.v1.ListPartnersResponse
-	(*ListSamplePhotosResponse)(nil),  // 68: sketchmix.v1.ListSamplePhotosResponse
-	(*ListLocalModelsResponse)(nil),   // 69: sketchmix.v1.ListLocalModelsResponse
-	(*ListStylesResponse)(nil),        // 70: sketchmix.v1.ListStylesResponse
-	(*ListEventsResponse)(nil),        // 71: sketchmix.v1.ListEventsResponse
-	(*Workspace)(nil),                 // 72: sketchmix.v1.Workspace
-	(*DeclaredSides)(nil),             // 73: sketchmix.v1.DeclaredSides
-	(*ListDecisionsResponse)(nil),     // 74: sketchmix.v1.ListDecisionsResponse
-	(*ForgetCorrectionsResponse)(nil), // 75: sketchmix.v1.ForgetCorrectionsResponse
-	(*LeaveResponse)(nil),             // 76: sketchmix.v1.LeaveResponse
-	(*LocalModel)(nil),                // 77: sketchmix.v1.LocalModel
-	(*AddWorkerResponse)(nil),         // 78: sketchmix.v1.AddWorkerResponse
-	(*ListWorkersResponse)(nil),       // 79: sketchmix.v1.ListWorkersResponse
+	(*StandbyStatus)(nil),             // 28: sketchmix.v1.StandbyStatus
+	(*LocalMix)(nil),                  // 29: sketchmix.v1.LocalMix
+	(Disclosure)(0),                   // 30: sketchmix.v1.Disclosure
+	(*DepositHeader)(nil),             // 31: sketchmix.v1.DepositHeader
+	(*CreateLocalMixRequest)(nil),     // 32: sketchmix.v1.CreateLocalMixRequest
+	(*RepeatMixRequest)(nil),          // 33: sketchmix.v1.RepeatMixRequest
+	(*MixSelector)(nil),               // 34: sketchmix.v1.MixSelector
+	(*ListLocalMixesRequest)(nil),     // 35: sketchmix.v1.ListLocalMixesRequest
+	(*WatchMixesRequest)(nil),         // 36: sketchmix.v1.WatchMixesRequest
+	(*FinishMixRequest)(nil),          // 37: sketchmix.v1.FinishMixRequest
+	(*RenameMixRequest)(nil),          // 38: sketchmix.v1.RenameMixRequest
+	(*ExportGeneratorRequest)(nil),    // 39: sketchmix.v1.ExportGeneratorRequest
+	(*DrawRequest)(nil),               // 40: sketchmix.v1.DrawRequest
+	(*OutlineRequest)(nil),            // 41: sketchmix.v1.OutlineRequest
+	(*ListPartnersRequest)(nil),       // 42: sketchmix.v1.ListPartnersRequest
+	(*ListSamplePhotosRequest)(nil),   // 43: sketchmix.v1.ListSamplePhotosRequest
+	(*ListLocalModelsRequest)(nil),    // 44: sketchmix.v1.ListLocalModelsRequest
+	(*ListStylesRequest)(nil),         // 45: sketchmix.v1.ListStylesRequest
+	(*ListEventsRequest)(nil),         // 46: sketchmix.v1.ListEventsRequest
+	(*GetWorkspaceRequest)(nil),       // 47: sketchmix.v1.GetWorkspaceRequest
+	(*SavedBlend)(nil),                // 48: sketchmix.v1.SavedBlend
+	(*RemoveFilesRequest)(nil),        // 49: sketchmix.v1.RemoveFilesRequest
+	(*DefineStyleRequest)(nil),        // 50: sketchmix.v1.DefineStyleRequest
+	(*SplitStyleRequest)(nil),         // 51: sketchmix.v1.SplitStyleRequest
+	(*RemoveStyleRequest)(nil),        // 52: sketchmix.v1.RemoveStyleRequest
+	(*UpdateSidesRequest)(nil),        // 53: sketchmix.v1.UpdateSidesRequest
+	(*ReleasePairsRequest)(nil),       // 54: sketchmix.v1.ReleasePairsRequest
+	(*ListDecisionsRequest)(nil),      // 55: sketchmix.v1.ListDecisionsRequest
+	(*ForgetCorrectionsRequest)(nil),  // 56: sketchmix.v1.ForgetCorrectionsRequest
+	(*LeaveRequest)(nil),              // 57: sketchmix.v1.LeaveRequest
+	(*ModelSelector)(nil),             // 58: sketchmix.v1.ModelSelector
+	(*WorkerSelector)(nil),            // 59: sketchmix.v1.WorkerSelector
+	(*ListWorkersRequest)(nil),        // 60: sketchmix.v1.ListWorkersRequest
+	(*WorkerPermission)(nil),          // 61: sketchmix.v1.WorkerPermission
+	(*SetBackupScheduleRequest)(nil),  // 62: sketchmix.v1.SetBackupScheduleRequest
+	(*StandbySelector)(nil),           // 63: sketchmix.v1.StandbySelector
+	(*MixPlan)(nil),                   // 64: sketchmix.v1.MixPlan
+	(*ListLocalMixesResponse)(nil),    // 65: sketchmix.v1.ListLocalMixesResponse
+	(*ExportGeneratorResponse)(nil),   // 66: sketchmix.v1.ExportGeneratorResponse
+	(*DrawResponse)(nil),              // 67: sketchmix.v1.DrawResponse
+	(*Outline)(nil),                   // 68: sketchmix.v1.Outline
+	(*ListPartnersResponse)(nil),      // 69: sketchmix.v1.ListPartnersResponse
+	(*ListSamplePhotosResponse)(nil),  // 70: sketchmix.v1.ListSamplePhotosResponse
+	(*ListLocalModelsResponse)(nil),   // 71: sketchmix.v1.ListLocalModelsResponse
+	(*ListStylesResponse)(nil),        // 72: sketchmix.v1.ListStylesResponse
+	(*ListEventsResponse)(nil),        // 73: sketchmix.v1.ListEventsResponse
+	(*Workspace)(nil),                 // 74: sketchmix.v1.Workspace
+	(*DeclaredSides)(nil),             // 75: sketchmix.v1.DeclaredSides
+	(*ListDecisionsResponse)(nil),     // 76: sketchmix.v1.ListDecisionsResponse
+	(*ForgetCorrectionsResponse)(nil), // 77: sketchmix.v1.ForgetCorrectionsResponse
+	(*LeaveResponse)(nil),             // 78: sketchmix.v1.LeaveResponse
+	(*LocalModel)(nil),                // 79: sketchmix.v1.LocalModel
+	(*AddWorkerResponse)(nil),         // 80: sketchmix.v1.AddWorkerResponse
+	(*ListWorkersResponse)(nil),       // 81: sketchmix.v1.ListWorkersResponse
+	(*AddStandbyResponse)(nil),        // 82: sketchmix.v1.AddStandbyResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
 	4,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
@@ -1687,130 +1703,135 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	25, // 5: sketchmix.v1.AgentStatus.limits:type_name -> sketchmix.v1.ComputeLimits
 	26, // 6: sketchmix.v1.AgentStatus.backup:type_name -> sketchmix.v1.BackupStatus
 	27, // 7: sketchmix.v1.AgentStatus.deposits:type_name -> sketchmix.v1.StyleDeposit
-	22, // 8: sketchmix.v1.SetLocalSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
-	28, // 9: sketchmix.v1.SetLocalSharingResponse.ended_mixes:type_name -> sketchmix.v1.LocalMix
-	28, // 10: sketchmix.v1.ListUsesResponse.mixes:type_name -> sketchmix.v1.LocalMix
-	9,  // 11: sketchmix.v1.ListUsesResponse.holders:type_name -> sketchmix.v1.StyleHolder
-	29, // 12: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
-	0,  // 13: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
-	10, // 14: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
-	19, // 15: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
-	30, // 16: sketchmix.v1.LedgerEntry.deposit:type_name -> sketchmix.v1.DepositHeader
-	2,  // 17: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
-	31, // 18: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	31, // 19: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	32, // 20: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
-	32, // 21: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
-	33, // 22: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
-	34, // 23: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
-	35, // 24: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
-	33, // 25: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
-	36, // 26: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
-	37, // 27: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
-	33, // 28: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
-	38, // 29: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	38, // 30: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	39, // 31: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
-	40, // 32: sketchmix.v1.AgentService.GetOutline:input_type -> sketchmix.v1.OutlineRequest
-	40, // 33: sketchmix.v1.AgentService.SetCorrection:input_type -> sketchmix.v1.OutlineRequest
-	41, // 34: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	42, // 35: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
-	43, // 36: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
-	44, // 37: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
-	45, // 38: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
-	46, // 39: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
-	47, // 40: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
-	48, // 41: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
-	10, // 42: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
-	12, // 43: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
-	14, // 44: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
-	5,  // 45: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
-	24, // 46: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
-	25, // 47: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
-	49, // 48: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
-	50, // 49: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
-	51, // 50: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
-	52, // 51: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
-	53, // 52: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
-	7,  // 53: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
-	33, // 54: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
-	33, // 55: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	54, // 56: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
-	55, // 57: sketchmix.v1.AgentService.ForgetCorrections:input_type -> sketchmix.v1.ForgetCorrectionsRequest
-	56, // 58: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	10, // 59: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	15, // 60: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	10, // 61: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
-	10, // 62: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	57, // 63: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
-	57, // 64: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
-	58, // 65: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
-	59, // 66: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	60, // 67: sketchmix.v1.AgentService.SetWorkerPermission:input_type -> sketchmix.v1.WorkerPermission
-	58, // 68: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
-	17, // 69: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	20, // 70: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	61, // 71: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
-	3,  // 72: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	28, // 73: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	62, // 74: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
-	28, // 75: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
-	62, // 76: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
-	28, // 77: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	63, // 78: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	28, // 79: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	28, // 80: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	28, // 81: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	28, // 82: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 83: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	64, // 84: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	64, // 85: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	65, // 86: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	66, // 87: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
-	66, // 88: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
-	67, // 89: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	68, // 90: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	69, // 91: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	70, // 92: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
-	71, // 93: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
-	72, // 94: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
-	72, // 95: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
-	72, // 96: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
-	10, // 97: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
-	13, // 98: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	1,  // 99: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
-	6,  // 100: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	24, // 101: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
-	25, // 102: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
-	70, // 103: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
-	70, // 104: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
-	70, // 105: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
-	73, // 106: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
-	70, // 107: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
-	8,  // 108: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
-	28, // 109: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	28, // 110: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	74, // 111: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
-	75, // 112: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
-	76, // 113: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	11, // 114: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	16, // 115: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	11, // 116: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
-	1,  // 117: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	77, // 118: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	1,  // 119: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	78, // 120: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	79, // 121: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	1,  // 122: sketchmix.v1.AgentService.SetWorkerPermission:output_type -> sketchmix.v1.EmptyResponse
-	1,  // 123: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	18, // 124: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	21, // 125: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	26, // 126: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
-	72, // [72:127] is the sub-list for method output_type
-	17, // [17:72] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	28, // 8: sketchmix.v1.AgentStatus.standby:type_name -> sketchmix.v1.StandbyStatus
+	22, // 9: sketchmix.v1.SetLocalSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
+	29, // 10: sketchmix.v1.SetLocalSharingResponse.ended_mixes:type_name -> sketchmix.v1.LocalMix
+	29, // 11: sketchmix.v1.ListUsesResponse.mixes:type_name -> sketchmix.v1.LocalMix
+	9,  // 12: sketchmix.v1.ListUsesResponse.holders:type_name -> sketchmix.v1.StyleHolder
+	30, // 13: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
+	0,  // 14: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
+	10, // 15: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
+	19, // 16: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
+	31, // 17: sketchmix.v1.LedgerEntry.deposit:type_name -> sketchmix.v1.DepositHeader
+	2,  // 18: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
+	32, // 19: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	32, // 20: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	33, // 21: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
+	33, // 22: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
+	34, // 23: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
+	35, // 24: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
+	36, // 25: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
+	34, // 26: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
+	37, // 27: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
+	38, // 28: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
+	34, // 29: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
+	39, // 30: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	39, // 31: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	40, // 32: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
+	41, // 33: sketchmix.v1.AgentService.GetOutline:input_type -> sketchmix.v1.OutlineRequest
+	41, // 34: sketchmix.v1.AgentService.SetCorrection:input_type -> sketchmix.v1.OutlineRequest
+	42, // 35: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	43, // 36: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
+	44, // 37: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
+	45, // 38: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
+	46, // 39: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
+	47, // 40: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
+	48, // 41: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
+	49, // 42: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
+	10, // 43: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
+	12, // 44: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
+	14, // 45: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
+	5,  // 46: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
+	24, // 47: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
+	25, // 48: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
+	50, // 49: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
+	51, // 50: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
+	52, // 51: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
+	53, // 52: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
+	54, // 53: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
+	7,  // 54: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
+	34, // 55: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
+	34, // 56: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
+	55, // 57: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
+	56, // 58: sketchmix.v1.AgentService.ForgetCorrections:input_type -> sketchmix.v1.ForgetCorrectionsRequest
+	57, // 59: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	10, // 60: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	15, // 61: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	10, // 62: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
+	10, // 63: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	58, // 64: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	58, // 65: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	59, // 66: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	60, // 67: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	61, // 68: sketchmix.v1.AgentService.SetWorkerPermission:input_type -> sketchmix.v1.WorkerPermission
+	59, // 69: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	17, // 70: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	20, // 71: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	62, // 72: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
+	63, // 73: sketchmix.v1.AgentService.AddStandby:input_type -> sketchmix.v1.StandbySelector
+	63, // 74: sketchmix.v1.AgentService.RemoveStandby:input_type -> sketchmix.v1.StandbySelector
+	3,  // 75: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	29, // 76: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	64, // 77: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
+	29, // 78: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
+	64, // 79: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
+	29, // 80: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	65, // 81: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	29, // 82: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	29, // 83: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	29, // 84: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	29, // 85: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 86: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	66, // 87: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	66, // 88: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	67, // 89: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	68, // 90: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
+	68, // 91: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
+	69, // 92: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	70, // 93: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	71, // 94: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	72, // 95: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
+	73, // 96: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
+	74, // 97: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
+	74, // 98: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
+	74, // 99: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
+	10, // 100: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
+	13, // 101: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	1,  // 102: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
+	6,  // 103: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	24, // 104: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
+	25, // 105: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
+	72, // 106: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
+	72, // 107: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
+	72, // 108: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
+	75, // 109: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
+	72, // 110: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
+	8,  // 111: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
+	29, // 112: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	29, // 113: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	76, // 114: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
+	77, // 115: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
+	78, // 116: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 117: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 118: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	11, // 119: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
+	1,  // 120: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	79, // 121: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 122: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	80, // 123: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	81, // 124: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 125: sketchmix.v1.AgentService.SetWorkerPermission:output_type -> sketchmix.v1.EmptyResponse
+	1,  // 126: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 127: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 128: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	26, // 129: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
+	82, // 130: sketchmix.v1.AgentService.AddStandby:output_type -> sketchmix.v1.AddStandbyResponse
+	1,  // 131: sketchmix.v1.AgentService.RemoveStandby:output_type -> sketchmix.v1.EmptyResponse
+	75, // [75:132] is the sub-list for method output_type
+	18, // [18:75] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_agent_proto_init() }
@@ -1829,6 +1850,7 @@ func file_api_v1_agent_proto_init() {
 	file_api_v1_coordinator_proto_init()
 	file_api_v1_deposit_proto_init()
 	file_api_v1_executor_proto_init()
+	file_api_v1_standby_proto_init()
 	file_api_v1_studio_proto_init()
 	file_api_v1_agent_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_v1_agent_proto_msgTypes[6].OneofWrappers = []any{}

@@ -170,6 +170,11 @@ const (
 	// AgentServiceSetBackupScheduleProcedure is the fully-qualified name of the AgentService's
 	// SetBackupSchedule RPC.
 	AgentServiceSetBackupScheduleProcedure = "/sketchmix.v1.AgentService/SetBackupSchedule"
+	// AgentServiceAddStandbyProcedure is the fully-qualified name of the AgentService's AddStandby RPC.
+	AgentServiceAddStandbyProcedure = "/sketchmix.v1.AgentService/AddStandby"
+	// AgentServiceRemoveStandbyProcedure is the fully-qualified name of the AgentService's
+	// RemoveStandby RPC.
+	AgentServiceRemoveStandbyProcedure = "/sketchmix.v1.AgentService/RemoveStandby"
 )
 
 // AgentServiceClient is a client for the sketchmix.v1.AgentService service.
@@ -265,6 +270,9 @@ type AgentServiceClient interface {
 	CreateBackup(context.Context, *connect.Request[v1.CreateBackupRequest]) (*connect.ServerStreamForClient[v1.BackupChunk], error)
 	// SetBackupSchedule writes the first backup of the changed schedule, and fails if that does.
 	SetBackupSchedule(context.Context, *connect.Request[v1.SetBackupScheduleRequest]) (*connect.Response[v1.BackupStatus], error)
+	// AddStandby needs --worker-listen, and feature level 4.
+	AddStandby(context.Context, *connect.Request[v1.StandbySelector]) (*connect.Response[v1.AddStandbyResponse], error)
+	RemoveStandby(context.Context, *connect.Request[v1.StandbySelector]) (*connect.Response[v1.EmptyResponse], error)
 }
 
 // NewAgentServiceClient constructs a client for the sketchmix.v1.AgentService service. By default,
@@ -608,6 +616,18 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("SetBackupSchedule")),
 			connect.WithClientOptions(opts...),
 		),
+		addStandby: connect.NewClient[v1.StandbySelector, v1.AddStandbyResponse](
+			httpClient,
+			baseURL+AgentServiceAddStandbyProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("AddStandby")),
+			connect.WithClientOptions(opts...),
+		),
+		removeStandby: connect.NewClient[v1.StandbySelector, v1.EmptyResponse](
+			httpClient,
+			baseURL+AgentServiceRemoveStandbyProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("RemoveStandby")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -668,6 +688,8 @@ type agentServiceClient struct {
 	readLedger          *connect.Client[v1.ReadLedgerRequest, v1.ReadLedgerResponse]
 	createBackup        *connect.Client[v1.CreateBackupRequest, v1.BackupChunk]
 	setBackupSchedule   *connect.Client[v1.SetBackupScheduleRequest, v1.BackupStatus]
+	addStandby          *connect.Client[v1.StandbySelector, v1.AddStandbyResponse]
+	removeStandby       *connect.Client[v1.StandbySelector, v1.EmptyResponse]
 }
 
 // GetStatus calls sketchmix.v1.AgentService.GetStatus.
@@ -945,6 +967,16 @@ func (c *agentServiceClient) SetBackupSchedule(ctx context.Context, req *connect
 	return c.setBackupSchedule.CallUnary(ctx, req)
 }
 
+// AddStandby calls sketchmix.v1.AgentService.AddStandby.
+func (c *agentServiceClient) AddStandby(ctx context.Context, req *connect.Request[v1.StandbySelector]) (*connect.Response[v1.AddStandbyResponse], error) {
+	return c.addStandby.CallUnary(ctx, req)
+}
+
+// RemoveStandby calls sketchmix.v1.AgentService.RemoveStandby.
+func (c *agentServiceClient) RemoveStandby(ctx context.Context, req *connect.Request[v1.StandbySelector]) (*connect.Response[v1.EmptyResponse], error) {
+	return c.removeStandby.CallUnary(ctx, req)
+}
+
 // AgentServiceHandler is an implementation of the sketchmix.v1.AgentService service.
 type AgentServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetAgentStatusRequest]) (*connect.Response[v1.AgentStatus], error)
@@ -1038,6 +1070,9 @@ type AgentServiceHandler interface {
 	CreateBackup(context.Context, *connect.Request[v1.CreateBackupRequest], *connect.ServerStream[v1.BackupChunk]) error
 	// SetBackupSchedule writes the first backup of the changed schedule, and fails if that does.
 	SetBackupSchedule(context.Context, *connect.Request[v1.SetBackupScheduleRequest]) (*connect.Response[v1.BackupStatus], error)
+	// AddStandby needs --worker-listen, and feature level 4.
+	AddStandby(context.Context, *connect.Request[v1.StandbySelector]) (*connect.Response[v1.AddStandbyResponse], error)
+	RemoveStandby(context.Context, *connect.Request[v1.StandbySelector]) (*connect.Response[v1.EmptyResponse], error)
 }
 
 // NewAgentServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -1377,6 +1412,18 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("SetBackupSchedule")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceAddStandbyHandler := connect.NewUnaryHandler(
+		AgentServiceAddStandbyProcedure,
+		svc.AddStandby,
+		connect.WithSchema(agentServiceMethods.ByName("AddStandby")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceRemoveStandbyHandler := connect.NewUnaryHandler(
+		AgentServiceRemoveStandbyProcedure,
+		svc.RemoveStandby,
+		connect.WithSchema(agentServiceMethods.ByName("RemoveStandby")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sketchmix.v1.AgentService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AgentServiceGetStatusProcedure:
@@ -1489,6 +1536,10 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceCreateBackupHandler.ServeHTTP(w, r)
 		case AgentServiceSetBackupScheduleProcedure:
 			agentServiceSetBackupScheduleHandler.ServeHTTP(w, r)
+		case AgentServiceAddStandbyProcedure:
+			agentServiceAddStandbyHandler.ServeHTTP(w, r)
+		case AgentServiceRemoveStandbyProcedure:
+			agentServiceRemoveStandbyHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1716,4 +1767,12 @@ func (UnimplementedAgentServiceHandler) CreateBackup(context.Context, *connect.R
 
 func (UnimplementedAgentServiceHandler) SetBackupSchedule(context.Context, *connect.Request[v1.SetBackupScheduleRequest]) (*connect.Response[v1.BackupStatus], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.SetBackupSchedule is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) AddStandby(context.Context, *connect.Request[v1.StandbySelector]) (*connect.Response[v1.AddStandbyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.AddStandby is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) RemoveStandby(context.Context, *connect.Request[v1.StandbySelector]) (*connect.Response[v1.EmptyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.RemoveStandby is not implemented"))
 }
