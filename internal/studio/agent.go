@@ -6,6 +6,7 @@
 //	deposits  the shared styles' deposits at the coordinator
 //	catalog   the studio's entry in the coordinator's catalogue
 //	mirror    the replication to the standby
+//	standby   which of the studio's two homes runs the agent
 //	localapi  the designers' and owners' API and page
 //
 // Each component owns its state and its lock. A component calls only those that it imports, and reaches the others through
@@ -155,7 +156,7 @@ func (a *Agent) openClient() (err error) {
 		Observer: trafficObserver{a.config.Observer, a}, OnAddressesChanged: a.storeAddresses,
 		Instances: a.instance.Numbers, IsInstanceTentative: a.instance.IsTentative,
 		MaxUplinkBytesPerSecond: a.config.MaxUplinkKbps * 1000 / 8, OnUploadProgress: a.ledger.RecordProgress,
-		OnHeadKeysChanged: func() { a.deposits.RequestListing() },
+		OnHeadKeysChanged: func() { a.deposits.RequestListing() }, PrepareCommand: a.config.Standby.WaitForReplication,
 	})
 	a.witness = witness.New(witness.Config{Credentials: a.credentials, Dial: a.dial, GetGeneration: a.client.GetGeneration, Logger: a.logger})
 	return err
@@ -199,6 +200,7 @@ func (a *Agent) GetURL() string { return a.localAPI.GetURL() }
 // Run serves until ctx ends, and then returns nil, or until the data set or the store fails.
 func (a *Agent) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, a.group.Stop)()
+	a.beginTerm()
 	a.group.StartLoop(a.runLedgerLoop)
 	a.group.StartGoroutine(func() { enrollment.RunRenewalLoop(a.group.GetContext(), a.credentials, a.dial, a.logger) })
 	a.group.StartLoop(a.decisions.RunSynchronizationLoop)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -88,9 +89,12 @@ func (p *process) runAgent(ctx context.Context, run func(context.Context, *Agent
 }
 
 func (p *process) runStandby(ctx context.Context) error {
-	follower, err := mirror.OpenFollower(mirror.FollowerConfig{Home: p.config.Home, Pin: p.credentials, Logger: p.logger})
+	follower, err := mirror.OpenFollower(mirror.FollowerConfig{Home: p.config.Home, Credentials: p.credentials, Logger: p.logger})
 	if err != nil {
 		return err
+	}
+	if err := restrictStateDirectory(pki.GetStateDirectory(p.config.Home), os.Chmod); err != nil {
+		return errors.Join(err, follower.Close())
 	}
 	reserved, err := net.Listen("tcp", p.config.WorkerListenAddress)
 	if err != nil {
@@ -101,9 +105,8 @@ func (p *process) runStandby(ctx context.Context) error {
 	var background sync.WaitGroup
 	background.Go(func() { refuseConnections(reserved) })
 	background.Go(func() { enrollment.RunRenewalLoop(ctx, p.credentials, p.dial, p.logger) })
-	getGeneration := func() string { return fmt.Sprint(p.credentials.GetPinnedEpoch()) }
 	background.Go(func() {
-		witness.New(witness.Config{Credentials: p.credentials, Dial: p.dial, GetGeneration: getGeneration, Logger: p.logger}).Run(ctx)
+		witness.New(witness.Config{Credentials: p.credentials, Dial: p.dial, GetGeneration: p.formatPin, Logger: p.logger}).Run(ctx)
 	})
 	p.home.RunStandbyLoop(ctx, standby.Standby{
 		Follow: func(ctx context.Context, holder *apiv1.StudioHome, followerID string) error {
@@ -122,6 +125,13 @@ func (p *process) runStandby(ctx context.Context) error {
 	err = reserved.Close()
 	background.Wait()
 	return errors.Join(err, follower.Close())
+}
+
+// formatPin returns a text that changes with the generation, which a standby learns from its handshakes.
+func (p *process) formatPin() string {
+	restoreSequence, epoch := p.credentials.GetPinnedEpoch()
+	pinned, _, _ := p.credentials.GetPin() // The witness reads it again, and reports an error.
+	return fmt.Sprint(restoreSequence, epoch, pinned.GetPromotionCount())
 }
 
 // refuseConnections keeps a port from other programs until listener is closed. Workers then try the agent's other addresses.
