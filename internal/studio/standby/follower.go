@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,7 @@ const (
 	// takeoverPollInterval applies while a synchronized standby has no connection to its agent.
 	takeoverPollInterval = 250 * time.Millisecond
 	reconnectInterval    = 250 * time.Millisecond
-	// minConnectionDuration tells a connection from a failed attempt.
+	// minConnectionDuration tells a connection from one that the agent has refused.
 	minConnectionDuration = time.Second
 	// completeTimeResolution bounds the writes of leaseFile.CompleteTime.
 	completeTimeResolution = time.Minute
@@ -82,9 +83,9 @@ func (h *Home) RunStandbyLoop(ctx context.Context, standby Standby) {
 	}
 }
 
-// runFollowLoop stores the end of each attempt in disconnectTime.
+// runFollowLoop stores the end of each attempt in disconnectTime. A lost connection is logged, and causes a read of the lease.
 func (h *Home) runFollowLoop(ctx context.Context, standby Standby, disconnectTime *atomic.Pointer[time.Time]) {
-	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, reconnectInterval) {
+	for lastErr := error(nil); ctx.Err() == nil; _ = clock.Sleep(ctx, reconnectInterval) {
 		file, startTime := h.getFile(), time.Now()
 		if file.Report.GetIsHolder() || !file.Lease.HasStandby() {
 			continue // This is a copy of the holder's directory.
@@ -93,12 +94,12 @@ func (h *Home) runFollowLoop(ctx context.Context, standby Standby, disconnectTim
 		holder.DirectoryId = file.HolderDirectoryID
 		err := standby.Follow(ctx, holder, formatDirectoryID(h.directoryID))
 		disconnectTime.Store(new(time.Now()))
-		if time.Since(startTime) < minConnectionDuration || ctx.Err() != nil {
-			h.config.Logger.Debug("cannot reach the agent", "error", err)
-			continue
+		if ctx.Err() == nil && (lastErr == nil || errors.Is(err, errUnreachable) != errors.Is(lastErr, errUnreachable) ||
+			!errors.Is(err, errUnreachable) && time.Since(startTime) >= minConnectionDuration) {
+			h.config.Logger.Warn("the standby has no connection to its agent", "error", err)
+			lifecycle.SendTrigger(h.trigger)
 		}
-		h.config.Logger.Warn("lost the connection to the agent", "error", err)
-		lifecycle.SendTrigger(h.trigger)
+		lastErr = err
 	}
 }
 

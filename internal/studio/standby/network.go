@@ -19,6 +19,8 @@ import (
 
 const peerConnectTimeout = 3 * time.Second
 
+var errUnreachable = errors.New("the agent's worker port does not answer")
+
 // connectToPeer returns a client, and the URL of the first of addresses at which a handshake succeeds. It uses no proxy.
 func connectToPeer(ctx context.Context, config *tls.Config, addresses []string) (_ *http.Client, baseURL string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, peerConnectTimeout)
@@ -37,7 +39,7 @@ func connectToPeer(ctx context.Context, config *tls.Config, addresses []string) 
 			attempts <- attempt{address, err}
 		}()
 	}
-	err = errors.New("the agent's worker port does not answer")
+	err = errUnreachable
 	for range addresses {
 		result := <-attempts
 		if result.err == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -16,8 +17,6 @@ import (
 )
 
 const simulatedLeaseDuration = 10 * time.Second
-
-var errUnreachable = errors.New("unreachable")
 
 // simulation runs real Homes against a coordinator, disks and links in memory. Each agent appends numbers to a set, and checks that
 // a confirmed write has seen every number that was confirmed before it began. A lost write and a second acting agent both break that.
@@ -325,7 +324,7 @@ func (m *machine) followAgent(ctx context.Context, holder *apiv1.StudioHome, fol
 	for getLocked(m.simulation, func() bool { return agent.source == followed && !m.isOffLAN && !agent.isOffLAN }) &&
 		clock.Sleep(ctx, 200*time.Millisecond) == nil {
 	}
-	return errUnreachable
+	return io.EOF
 }
 
 // waitUntil fails the test unless condition, which runs under the mutex, holds within timeout.
