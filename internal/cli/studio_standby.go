@@ -55,17 +55,27 @@ func newStandbyJoinCommand() *cobra.Command {
 			ctx, cancel := context.WithTimeout(command.Context(), standbyJoinTimeout)
 			defer cancel()
 			lease, err := standby.Join(ctx, request)
-			if err == nil {
-				_, err = fmt.Fprintf(command.OutOrStdout(), "Joined as the standby %s. This home will hold all of the studio's keys and "+
-					"generators, so keep it on an encrypted disk.\nStart it with `sketchmix studio run`.\n", lease.GetStandby().GetName())
+			if err != nil {
+				return err
 			}
-			return err
+			return printConfirmation(command, "Joined as the standby %s. This home will hold all of the studio's keys and "+
+				"generators, so keep it on an encrypted disk.\nStart it with `sketchmix studio run`.", lease.GetStandby().GetName())
 		},
 	}
 	command.Flags().StringVar(&request.DataDirectory, "data", "", "`directory` at which this machine reads the agent's photos/ and sketches/")
 	command.Flags().StringVar(&proxyURL, "proxy", "", "`URL` of an HTTP CONNECT proxy through which to reach the coordinator nodes (default: the agent's)")
+	command.Flags().Bool("json", false, "print JSON")
 	_ = command.MarkFlagRequired("data") // The flag exists.
 	return command
+}
+
+// printConfirmation puts its text in the field "message" under --json, as attachAgentCall does.
+func printConfirmation(command *cobra.Command, format string, arguments ...any) error {
+	if isJSONRequested(command) {
+		return writeJSON(command.OutOrStdout(), map[string]string{"message": fmt.Sprintf(format, arguments...)})
+	}
+	_, err := fmt.Fprintf(command.OutOrStdout(), format+"\n", arguments...)
+	return err
 }
 
 func newStandbyRemoveCommand() *cobra.Command {
@@ -182,12 +192,12 @@ func newStandbyPromoteCommand() *cobra.Command {
 				if err := home.Promote(command.Context(), summary.Lease); err != nil {
 					return err
 				}
-				_, err := fmt.Fprintf(command.OutOrStdout(), "This home is the agent now. If the other one is lost, revoke it with "+
-					"`sketchmix studio standby remove %s`.\n", summary.Lease.GetHomes()[1-summary.OwnIndex].GetName())
-				return err
+				return printConfirmation(command, "This home is the agent now. If the other one is lost, revoke it with "+
+					"`sketchmix studio standby remove %s`.", summary.Lease.GetHomes()[1-summary.OwnIndex].GetName())
 			})
 		},
 	}
+	command.Flags().Bool("json", false, "print JSON")
 	command.Flags().BoolVar(&acceptsLoss, "accept-loss", false, "accept the loss that the command describes without this flag")
 	return command
 }
