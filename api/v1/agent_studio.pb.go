@@ -27,7 +27,7 @@ type LocalStyle struct {
 	// Empty for the default style.
 	Name      string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	PairCount uint32 `protobuf:"varint,2,opt,name=pair_count,json=pairCount,proto3" json:"pair_count,omitempty"`
-	// Opaque. It changes when the style's pairs do. 0 while the style is not usable.
+	// Opaque. It changes when the pairs that training reads do. 0 while the style is not usable.
 	Revision uint64   `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	Sharing  *Sharing `protobuf:"bytes,4,opt,name=sharing,proto3" json:"sharing,omitempty"`
 	// Changes whenever sharing does. See SetLocalSharingRequest.base_tag.
@@ -48,9 +48,11 @@ type LocalStyle struct {
 	QualityProblem string     `protobuf:"bytes,30,opt,name=quality_problem,json=qualityProblem,proto3" json:"quality_problem,omitempty"`
 	OfflineUse     OfflineUse `protobuf:"varint,40,opt,name=offline_use,json=offlineUse,proto3,enum=sketchmix.v1.OfflineUse" json:"offline_use,omitempty"`
 	// The default style has too few pairs left, because they have moved to named styles. Pairs that are only absent do not count.
-	IsEmptied     bool `protobuf:"varint,50,opt,name=is_emptied,json=isEmptied,proto3" json:"is_emptied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsEmptied bool `protobuf:"varint,50,opt,name=is_emptied,json=isEmptied,proto3" json:"is_emptied,omitempty"`
+	// The number of pairs that the one-time training has read, or 0 before it has ended. More would not improve the style.
+	TrainedPairCount uint32 `protobuf:"varint,60,opt,name=trained_pair_count,json=trainedPairCount,proto3" json:"trained_pair_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LocalStyle) Reset() {
@@ -179,6 +181,13 @@ func (x *LocalStyle) GetIsEmptied() bool {
 		return x.IsEmptied
 	}
 	return false
+}
+
+func (x *LocalStyle) GetTrainedPairCount() uint32 {
+	if x != nil {
+		return x.TrainedPairCount
+	}
+	return 0
 }
 
 type FileProblem struct {
@@ -955,7 +964,7 @@ var File_api_v1_agent_studio_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/v1/agent_studio.proto\x12\fsketchmix.v1\x1a\x1aapi/v1/agent_deposit.proto\x1a\x13api/v1/studio.proto\"\xa8\x04\n" +
+	"\x19api/v1/agent_studio.proto\x12\fsketchmix.v1\x1a\x1aapi/v1/agent_deposit.proto\x1a\x13api/v1/studio.proto\"\xd6\x04\n" +
 	"\n" +
 	"LocalStyle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -976,7 +985,8 @@ const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\voffline_use\x18( \x01(\x0e2\x18.sketchmix.v1.OfflineUseR\n" +
 	"offlineUse\x12\x1d\n" +
 	"\n" +
-	"is_emptied\x182 \x01(\bR\tisEmptied\"9\n" +
+	"is_emptied\x182 \x01(\bR\tisEmptied\x12,\n" +
+	"\x12trained_pair_count\x18< \x01(\rR\x10trainedPairCount\"9\n" +
 	"\vFileProblem\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"u\n" +

@@ -115,6 +115,9 @@ func printStyles(output io.Writer, response *apiv1.ListStylesResponse) error {
 		if style.GetQualityProblem() != "" {
 			notes = append(notes, fmt.Sprintf("Style %s is poor. %s", name, style.GetQualityProblem()))
 		}
+		if count := style.GetTrainedPairCount(); count > 0 && count < style.GetPairCount() {
+			notes = append(notes, fmt.Sprintf("Style %s was trained on a sample of %d of its %d pairs.", name, count, style.GetPairCount()))
+		}
 		rows = append(rows, []any{
 			name, style.GetPairCount(), formatRevision(style.GetRevision()), enrollment.DescribeSharing(style.GetSharing()),
 			cmp.Or(style.GetProblem(), style.GetActivity(), "ready"),

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -150,12 +151,13 @@ func (c *Cache) writeImage(format cacheFormat, key versionKey, loaded *loadedIma
 	_, _ = file.WriteAt(record, file.offsets[key]) // A failed write is a cache miss.
 }
 
-// RetainImages makes the cache store only the images of listing from now on.
-func (c *Cache) RetainImages(listing *Listing) {
+// RetainImages makes the cache store only the images of listing from now on. It reports whether those have changed.
+func (c *Cache) RetainImages(listing *Listing) (isChanged bool) {
 	keys := listing.listKeys()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.retainedKeys = keys
+	isChanged, c.retainedKeys = !maps.Equal(keys, c.retainedKeys), keys
+	return isChanged
 }
 
 // RemoveDeletedImages overwrites, at every image size, the images that RetainImages has not named. It also removes the cache

@@ -21,7 +21,8 @@ const contentSampleBytes = 32 << 10
 // IdentifiedStyle holds the pairs whose paths propose one style.
 type IdentifiedStyle struct {
 	*Style
-	Pairs []IdentifiedPair
+	Pairs        []IdentifiedPair
+	fingerprints *Fingerprints
 	// IsInvalid marks ConflictStyle, and a definition with an invalid name, which has the path of its file as its name.
 	IsDefinition, IsInvalid, HasUnmatchedLine bool
 	// Lines are those of a definition with a valid name.
@@ -45,8 +46,12 @@ type IdentifiedPair struct {
 	Signature                 *resemblance.Signature
 	// Candidates replaces the digests and the signature if the sides are not declared. It has each image that may be the sketch.
 	Candidates []IdentifiedPair
-	// IsUndecoded is set if the pair needs DecodeNewFiles. HasFailed is set if a file is damaged, or with HasReadError.
-	IsUndecoded, HasFailed, HasReadError bool
+	// HasFailed is set if a file is damaged, or with HasReadError.
+	HasFailed, HasReadError bool
+	// PendingFiles are those that DecodeFiles has yet to fingerprint.
+	PendingFiles []PendingFile
+
+	files filePair
 }
 
 // IdentifyPairs returns every style's pairs without decoding them. It adds each failure to the style's problems, and omits the pairs
@@ -73,10 +78,10 @@ func (l *Listing) IdentifyPairs(ctx context.Context, fingerprints *Fingerprints,
 		identified := IdentifiedStyle{
 			Style: style, IsDefinition: style.root == "", IsInvalid: slices.Contains(l.invalidStyles, style), Lines: style.lines,
 			HasUnmatchedLine: style.hasUnmatchedLine, UnmatchedInnerStyles: style.unmatchedInnerStyles,
-			UnreadableDirectory: style.unreadableDirectory, Pairs: make([]IdentifiedPair, 0, len(style.pairs)),
+			UnreadableDirectory: style.unreadableDirectory, fingerprints: fingerprints, Pairs: make([]IdentifiedPair, 0, len(style.pairs)),
 		}
 		for index, files := range style.pairs {
-			if pair, isUsable := l.identifyPair(style, files, results[index], retryTime); isUsable {
+			if pair, isUsable := l.identifyPair(style, files, keys[sideCount*index:], results[index], retryTime); isUsable {
 				identified.Pairs = append(identified.Pairs, pair)
 			}
 		}
@@ -86,7 +91,9 @@ func (l *Listing) IdentifyPairs(ctx context.Context, fingerprints *Fingerprints,
 	return styles, nil
 }
 
-func (l *Listing) identifyPair(style *Style, files filePair, results [sideCount]fingerprint, retryTime time.Time) (_ IdentifiedPair, isUsable bool) {
+func (l *Listing) identifyPair(
+	style *Style, files filePair, keys []fingerprintKey, results [sideCount]fingerprint, retryTime time.Time,
+) (_ IdentifiedPair, isUsable bool) {
 	photo, sketch := results[photoSide], results[sketchSide]
 	buildPair := func(photo, sketch fingerprint) IdentifiedPair {
 		return IdentifiedPair{Path: files[photoSide].path, SketchDigest: sketch.PixelDigest, PhotoDigest: photo.PixelDigest, Signature: sketch.Signature}
@@ -102,13 +109,13 @@ func (l *Listing) identifyPair(style *Style, files filePair, results [sideCount]
 		pair.ContentID = photo.ContentDigest + sketch.ContentDigest // The sum does not depend on the order of the sides.
 	}
 	if pair.PhotoDigest != "" && pair.SketchDigest != "" {
-		pair.EntryID = (&loadedPair{images: [sideCount]*loadedImage{{digest: photo.FileDigest}, {digest: sketch.FileDigest}}}).computeID()
+		pair.EntryID = computeEntryID(photo.FileDigest, sketch.FileDigest)
 	}
-	isUsable = true
+	pair.files, isUsable = files, true
 	for side, result := range results {
 		isDue := result.failure == nil || (isReadError(result.failure) && !result.failureTime.After(retryTime))
 		if isDue && result.ContentDigest != 0 && result.PixelDigest == "" {
-			pair.IsUndecoded = true
+			pair.PendingFiles = append(pair.PendingFiles, PendingFile{files[side], keys[side]})
 		}
 		if result.failure == nil {
 			continue
@@ -137,17 +144,6 @@ func (f imageFile) computeContentDigest(directory string) (uint64, error) {
 	}
 	digest := sha256.Sum256(binary.LittleEndian.AppendUint64(sample, uint64(f.status.sizeBytes)))
 	return binary.LittleEndian.Uint64(digest[:]), nil
-}
-
-// SelectPairs keeps the pairs for whose IdentifiedPair.Path isSelected is true.
-func (s *Style) SelectPairs(isSelected func(photoPath string) bool) {
-	s.pairs = slices.DeleteFunc(s.pairs, func(pair filePair) bool {
-		isExcluded := !isSelected(pair[photoSide].path)
-		if isExcluded {
-			s.excludedPairs = append(s.excludedPairs, pair)
-		}
-		return isExcluded
-	})
 }
 
 // ComputeEntryIDs returns, by path, the Entry.ID that each selected photo's pair has with either order of its sides, without

@@ -3,9 +3,7 @@ package dataset
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/resemblance"
@@ -35,7 +33,7 @@ func (s *Style) buildFingerprintKey(pair filePair, side int) fingerprintKey {
 // fingerprint describes one file. Only its exported fields are stored.
 type fingerprint struct {
 	ContentDigest uint64
-	// The next fields are zero until the file is decoded. Only a possible sketch has a Signature.
+	// FileDigest is zero until the file is hashed, and the next fields until it is decoded. Only a possible sketch has a Signature.
 	FileDigest  uint64
 	PixelDigest string
 	Signature   *resemblance.Signature
@@ -84,50 +82,60 @@ func (f *Fingerprints) retainKeys(keys []fingerprintKey) {
 	maps.DeleteFunc(f.files, func(key fingerprintKey, _ fingerprint) bool { return !isRetained[key] })
 }
 
-// DecodeNewFiles completes the fingerprints of the files that IdentifyPairs has found in the style, and fills options.Cache for the
-// Import that follows. It takes the sketches first, and calls onSketchesDecoded after the last one.
-func (s *Style) DecodeNewFiles(ctx context.Context, fingerprints *Fingerprints, options LoadOptions, onSketchesDecoded func()) error {
-	type task struct {
-		file imageFile
-		key  fingerprintKey
-	}
-	var sketches, photos []task
-	for _, pair := range slices.Concat(s.pairs, s.excludedPairs) {
-		for side, file := range pair {
-			key := s.buildFingerprintKey(pair, side)
-			if known := fingerprints.getFingerprint(key); known.ContentDigest == 0 || known.PixelDigest != "" {
-				continue
-			} else if key.Side == photoSide {
-				photos = append(photos, task{file, key})
-			} else {
-				sketches = append(sketches, task{file, key})
+// PendingFile is a file without a complete fingerprint.
+type PendingFile struct {
+	file imageFile
+	key  fingerprintKey
+}
+
+// MayBeSketch is true for both files of a pair whose sides are not declared.
+func (f PendingFile) MayBeSketch() bool { return f.key.Side != photoSide }
+
+// DecodeFiles completes the fingerprints of files, which are from the style's IdentifiedPairs, and fills options.Cache for an Import.
+// It calls onDecoded after each, on any goroutine.
+func (s *Style) DecodeFiles(ctx context.Context, files []PendingFile, fingerprints *Fingerprints, options LoadOptions, onDecoded func(PendingFile)) error {
+	return options.processPairs(ctx, len(files), func(ctx context.Context, index int) error {
+		if result := fingerprints.getFingerprint(files[index].key); result.ContentDigest != 0 && result.PixelDigest == "" {
+			if result = s.completeFingerprint(ctx, files[index], result.ContentDigest, options); ctx.Err() != nil {
+				return ctx.Err()
 			}
+			fingerprints.putFingerprint(files[index].key, result)
 		}
-	}
-	tasks := slices.Concat(sketches, photos)
-	var decodedSketchCount atomic.Int64
-	return options.processPairs(ctx, len(tasks), func(ctx context.Context, index int) error {
-		file, key := tasks[index].file, tasks[index].key
-		side := min(key.Side, sketchSide)
-		loaded, _, err := file.loadImage(ctx, s.directory, side, options)
-		if err != nil && key.Side == undeclaredSide { // A dark image is no sketch.
-			side = photoSide
-			loaded, _, err = file.loadImage(ctx, s.directory, side, options)
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		result := fingerprint{ContentDigest: fingerprints.getFingerprint(key).ContentDigest, failure: err, failureTime: time.Now()}
-		if err == nil {
-			result.FileDigest, result.PixelDigest = loaded.digest, string(loaded.pixelDigest[:])
-			if side == sketchSide && min(options.Size, max(loaded.width, loaded.height)) >= resemblance.MinSidePixels {
-				result.Signature = resemblance.ComputeSignature(loaded.pixels, options.Size)
-			}
-		}
-		fingerprints.putFingerprint(key, result)
-		if index < len(sketches) && decodedSketchCount.Add(1) == int64(len(sketches)) {
-			onSketchesDecoded()
-		}
+		onDecoded(files[index])
 		return nil
 	})
+}
+
+func (s *Style) completeFingerprint(ctx context.Context, pending PendingFile, contentDigest uint64, options LoadOptions) fingerprint {
+	photoOptions := options
+	if options.Cache == nil { // Nothing keeps the photo's pixels, and its digest is the same at every size.
+		photoOptions.Size, photoOptions.ChannelCount = 1, 1
+	}
+	var loaded *loadedImage
+	var err error
+	if pending.MayBeSketch() {
+		loaded, _, err = pending.file.loadImage(ctx, s.directory, sketchSide, options)
+	}
+	isSketch := loaded != nil
+	if !isSketch && pending.key.Side != sketchSide { // A dark image of an undeclared side is no sketch.
+		loaded, _, err = pending.file.loadImage(ctx, s.directory, photoSide, photoOptions)
+	}
+	result := fingerprint{ContentDigest: contentDigest, failure: err, failureTime: time.Now()}
+	if err == nil {
+		result.FileDigest, result.PixelDigest = loaded.digest, string(loaded.pixelDigest[:])
+	}
+	if isSketch && min(options.Size, max(loaded.width, loaded.height)) >= resemblance.MinSidePixels {
+		result.Signature = resemblance.ComputeSignature(loaded.pixels, options.Size)
+	}
+	return result
+}
+
+// storeFileDigest adds to a fingerprint that IdentifyPairs has made.
+func (f *Fingerprints) storeFileDigest(key fingerprintKey, fileDigest uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if known, isKnown := f.files[key]; isKnown {
+		known.FileDigest = fileDigest
+		f.files[key] = known
+	}
 }

@@ -34,11 +34,15 @@ type Entry struct {
 	FileDigests [2]uint64
 	// PixelDigests is in the same order.
 	PixelDigests [2]PixelDigest
+	// ContentID is that of IdentifiedPair, or 0 unless the style's pairs have been selected.
+	ContentID uint64
+	// IsRetained marks a pair of RoleRetained, which has no PixelDigests.
+	IsRetained bool
 
 	files filePair
 }
 
-// Index describes the pairs of a style after each has been decoded once. It holds no pixels.
+// Index describes the pairs of a style after each has been decoded or hashed once. It holds no pixels.
 type Index struct {
 	// Entries is in the order of the pairs' names.
 	Entries []Entry
@@ -54,6 +58,8 @@ type Index struct {
 	ReadErrorCount int
 	// UnreadablePaths holds, by photo, the problem of each pair with a file that is unreadable or may be half-written.
 	UnreadablePaths map[string]Problem
+	// OmittedPairCount is the number of pairs of RoleRetained that have turned out to be spare.
+	OmittedPairCount int
 	// DecodedFileCount is the number of files that were decoded and not taken from the cache.
 	DecodedFileCount int
 }
@@ -65,6 +71,7 @@ type loadedPair struct {
 	decodedFileCount int
 	// looksSwapped is set by checkSides.
 	looksSwapped bool
+	selectedPair
 }
 
 func loadPair(ctx context.Context, directory string, files filePair, options LoadOptions) (pair loadedPair) {
@@ -82,8 +89,11 @@ func (p *loadedPair) isComplete() bool {
 }
 
 func (p *loadedPair) computeID() uint64 {
-	digests := binary.LittleEndian.AppendUint64(nil, p.images[photoSide].digest)
-	hash := sha256.Sum256(binary.LittleEndian.AppendUint64(digests, p.images[sketchSide].digest))
+	return computeEntryID(p.images[photoSide].digest, p.images[sketchSide].digest)
+}
+
+func computeEntryID(photoDigest, sketchDigest uint64) uint64 {
+	hash := sha256.Sum256(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, photoDigest), sketchDigest))
 	return binary.LittleEndian.Uint64(hash[:])
 }
 
@@ -96,10 +106,16 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 	}
 	pairs, sketchDigests := make([]loadedPair, len(files)), make([][sha256.Size]byte, len(files))
 	err := options.processPairs(ctx, len(files), func(ctx context.Context, position int) error {
-		pair := loadPair(ctx, s.directory, files[position], options)
-		if pair.checkSides(options); pair.isComplete() {
-			sketchDigests[position] = sha256.Sum256(pair.images[sketchSide].pixels)
+		var pair loadedPair
+		if s.selection.isRetained(files[position]) {
+			pair = s.hashRetainedPair(files[position])
+		} else {
+			pair = loadPair(ctx, s.directory, files[position], options)
+			if pair.checkSides(options); pair.isComplete() {
+				sketchDigests[position] = sha256.Sum256(pair.images[sketchSide].pixels)
+			}
 		}
+		pair.selectedPair = s.selection.findPair(files[position])
 		for _, loaded := range pair.images {
 			if loaded != nil {
 				loaded.pixels = nil
@@ -114,7 +130,9 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 	rejectSwappedPairs(files, pairs, s.releasedPaths)
 	distinctSketches := map[[sha256.Size]byte]bool{}
 	for position, pair := range pairs {
-		if index.addPair(files[position], pair); pair.isComplete() {
+		if pair.role == RoleRetained && pair.isComplete() && !s.selection.isRetainedID(pair.computeID()) {
+			index.OmittedPairCount++
+		} else if index.addPair(files[position], pair); pair.isComplete() && pair.role == RoleSampled {
 			distinctSketches[sketchDigests[position]] = true
 		}
 	}
@@ -145,8 +163,11 @@ func (i *Index) addPair(files filePair, pair loadedPair) {
 	photo, sketch, sketchPath := pair.images[photoSide], pair.images[sketchSide], files[sketchSide].path
 	i.Entries = append(i.Entries, Entry{
 		ID: pair.computeID(), Path: files[photoSide].path, FileDigests: [...]uint64{photo.digest, sketch.digest}, files: files,
-		PixelDigests: [...]PixelDigest{photo.pixelDigest, sketch.pixelDigest},
+		PixelDigests: [...]PixelDigest{photo.pixelDigest, sketch.pixelDigest}, ContentID: pair.contentID, IsRetained: pair.role == RoleRetained,
 	})
+	if pair.role == RoleRetained {
+		return
+	}
 	photoRatio, sketchRatio := float64(photo.width)/float64(photo.height), float64(sketch.width)/float64(sketch.height)
 	if photo.digest == sketch.digest {
 		i.Warnings = append(i.Warnings, Problem{sketchPath, "the sketch is a copy of its photo; " +
@@ -196,18 +217,19 @@ func (s *Style) ReadPairs(ctx context.Context, entries []Entry, options LoadOpti
 	return pairs, kept, nil
 }
 
-// SelectEntries returns at most maxCount entries, in their order. It selects by ID, so the sample is unbiased and changes
+// SelectEntries returns at most maxCount of the decoded entries, in their order. It selects by ID, so the sample is unbiased and changes
 // little when pairs are added.
 func (i *Index) SelectEntries(maxCount int) []Entry {
-	if len(i.Entries) <= maxCount {
-		return i.Entries
+	entries := slices.DeleteFunc(slices.Clone(i.Entries), func(entry Entry) bool { return entry.IsRetained })
+	if len(entries) <= maxCount {
+		return entries
 	}
-	ids := slices.Compact(slices.Sorted(slices.Values(ListIDs(i.Entries))))
+	ids := slices.Compact(slices.Sorted(slices.Values(ListIDs(entries))))
 	isPending := map[uint64]bool{}
 	for _, id := range ids[:min(len(ids), maxCount)] {
 		isPending[id] = true
 	}
-	return slices.DeleteFunc(slices.Clone(i.Entries), func(entry Entry) bool {
+	return slices.DeleteFunc(entries, func(entry Entry) bool {
 		defer delete(isPending, entry.ID)
 		return !isPending[entry.ID]
 	})

@@ -14,10 +14,10 @@ const (
 )
 
 // samplePairs returns up to count evenly spaced pairs.
-func (s *Style) samplePairs(count int) (sample []filePair) {
-	count = min(count, len(s.pairs))
+func samplePairs(pairs []filePair, count int) (sample []filePair) {
+	count = min(count, len(pairs))
 	for position := range count {
-		sample = append(sample, s.pairs[position*len(s.pairs)/count])
+		sample = append(sample, pairs[position*len(pairs)/count])
 	}
 	return sample
 }
@@ -39,11 +39,12 @@ func (s *Style) SelectImageSize(sizes []int) int {
 
 // measureNativeSize returns the median over pairs of the longer side of the smaller image, or 0 if no header can be read.
 func (s *Style) measureNativeSize() float64 {
-	if len(s.pairs) == 0 { // A new style's pairs are assigned only after they have been decoded at this size.
-		s = &Style{directory: s.directory, pairs: s.excludedPairs}
+	pairs := samplePairs(s.pairs, sizeSampleCount)
+	if s.selection != nil {
+		pairs = s.selection.measuredPairs
 	}
 	var sizes []float64
-	for _, pair := range s.samplePairs(sizeSampleCount) {
+	for _, pair := range pairs {
 		var sidePixels [sideCount]int
 		for side, file := range pair {
 			// Import reports the file's error.

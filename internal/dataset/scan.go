@@ -50,6 +50,8 @@ type Style struct {
 	problems []Problem
 	// excludedPairs holds those that SelectPairs has removed.
 	excludedPairs []filePair
+	// selection is nil until SelectPairs is called.
+	selection *selection
 	// layouts holds those that the pairs come from, in the order of the pairs. Only a definition has several.
 	layouts []*sourceLayout
 	// releasedPaths is Sides.ReleasedPaths.
@@ -283,6 +285,9 @@ func (s *Style) GetFingerprint() string {
 		for _, file := range pair {
 			key := file.computeVersionKey()
 			digest.Write(key[:])
+		}
+		if s.selection.isRetained(pair) {
+			digest.Write([]byte{0})
 		}
 	}
 	for _, layout := range s.layouts {

@@ -172,7 +172,7 @@ func (s *Style) PreviewUndeclaredSides(ctx context.Context, size, count int) (ro
 		if !layout.isUndeclared {
 			continue
 		}
-		sample := (&Style{pairs: s.listLayoutPairs(layout)}).samplePairs(count)
+		sample := samplePairs(s.listLayoutPairs(layout), count)
 		for side, name := range layout.sideNames {
 			images := NewPairsWithChannels(len(sample), size, ColorChannelCount)
 			for index, pair := range sample {

@@ -95,7 +95,7 @@ func rejectSwappedPairs(files []filePair, pairs []loadedPair, releasedPaths []st
 		if pair.looksSwapped {
 			swappedCounts[getDirectories(index)]++
 		}
-		if pair.looksSwapped || pair.isComplete() {
+		if pair.looksSwapped || (pair.isComplete() && pair.role == RoleSampled) {
 			pairCounts[getDirectories(index)]++
 		}
 	}
@@ -103,7 +103,7 @@ func rejectSwappedPairs(files []filePair, pairs []loadedPair, releasedPaths []st
 	for index := range pairs {
 		pair, pairCount, swappedCount := &pairs[index], pairCounts[getDirectories(index)], swappedCounts[getDirectories(index)]
 		switch {
-		case swappedCount == 0 || isReleased(files[index]):
+		case swappedCount == 0 || pair.role == RoleRetained || isReleased(files[index]):
 		case pair.looksSwapped:
 			pair.images[photoSide], pair.failures = nil, [sideCount]error{photoSide: errSwappedPair}
 		case pair.isComplete() && pairCount >= minDirectoryPairCount && 2*swappedCount > pairCount:

@@ -101,7 +101,7 @@ func (s *Server) listStyles() (listed []*apiv1.LocalStyle) {
 			OfflineUse:  s.decisions.GetPolicy().GetOfflineUse(status.Name),
 			Description: descriptions[status.Name], Problem: strings.ToValidUTF8(status.Problem, "?"),
 			Activity: status.Progress.Describe(), FileProblemCount: uint32(len(status.Holds) + len(status.FileProblems)),
-			QualityProblem: status.QualityProblem,
+			QualityProblem: status.QualityProblem, TrainedPairCount: uint32(status.TrainedPairCount),
 		}
 		if status.Name == dataset.DefaultStyle && status.PairCount < dataset.MinPairCount && len(names) > 1 && slices.Contains(names, status.Name) {
 			style.IsEmptied = s.decisions.GetPolicy().Membership.CountUnmovedSketches(status.Name, 0) < dataset.MinPairCount

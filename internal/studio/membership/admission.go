@@ -45,7 +45,7 @@ func newAdmission(d *decider, style *scannedStyle) *admission {
 		a.delaysNewDirectories = a.delaysNewDirectories || (other.IsDefinition && style.sharing.IsWiderThan(other.sharing))
 	}
 	for key := range d.state.assignments {
-		if assignment := d.state.findAssignment(key, style.id); assignment.GetStatus() == statusAssigned {
+		if assignment := d.state.findAssignment(key, style.id); hasEntered(assignment) {
 			for _, location := range assignment.GetLocations() {
 				a.hasAssignedPair[path.Dir(location.GetPhotoPath())] = true
 			}
@@ -61,18 +61,35 @@ func newAdmission(d *decider, style *scannedStyle) *admission {
 
 // judgeSketch applies the first rule that matches.
 func (a *admission) judgeSketch(sketch *scannedSketch) Verdict {
-	isShared, directory := a.style.sharing.IsShared(), path.Dir(sketch.Path)
-	if isShared && !sketch.isDecoded() {
-		return Verdict{Reason: pb.Reason_REASON_NOT_DECODED}
-	}
-	if isShared && a.blocker.Reason != pb.Reason_REASON_UNSPECIFIED {
+	switch {
+	case !a.style.sharing.IsShared():
+	case !sketch.isDecoded():
+		return Verdict{Reason: pb.Reason_REASON_NOT_DECODED, IsDeferred: a.canDefer(sketch)}
+	case a.blocker.Reason != pb.Reason_REASON_UNSPECIFIED:
 		return a.blocker
-	}
-	if isShared {
-		if hold, isFound := a.getEvidence().findRelatedPair(sketch.Pair, a.style.hadSketch); isFound {
+	default:
+		if hold, isFound := a.getEvidence().findRelatedPair(sketch.Pair, a.isAddition(sketch)); isFound {
 			return hold
 		}
 	}
+	return a.judgePath(sketch)
+}
+
+// isAddition is false for the style's first pairs, whenever they are decoded.
+func (a *admission) isAddition(sketch *scannedSketch) bool {
+	return a.style.hadSketch && !a.isDeferred(a.style, sketch)
+}
+
+// canDefer reports whether a later verdict on an undecoded sketch, as one of the first pairs, is at least as strict as the present one
+// would be. For an addition, that requires that no photo or sketch exists which could hold it.
+func (a *admission) canDefer(sketch *scannedSketch) bool {
+	return !a.style.mayBeReplaced && (!a.style.hadSketch || (a.blocker == Verdict{} && len(a.getEvidence().byDigest) == 0)) &&
+		a.getPathIndex().recordedPairs[foldPath(sketch.Path)] == nil && a.judgePath(sketch).Outcome == Assigned
+}
+
+// judgePath applies the rules that need no pixels.
+func (a *admission) judgePath(sketch *scannedSketch) Verdict {
+	directory := path.Dir(sketch.Path)
 	if edited := a.getPathIndex().recordedPairs[foldPath(sketch.Path)]; edited != nil {
 		if verdict, isKnown := a.judgeKnownSketch(a.style, &scannedSketch{sketchKey(edited.GetSketch()), sketch.Pair, nil}); isKnown {
 			return verdict
@@ -81,7 +98,7 @@ func (a *admission) judgeSketch(sketch *scannedSketch) Verdict {
 	if hold, isFound := a.movedHolds[directory]; isFound && !a.hasAssignedPair[directory] {
 		return hold
 	}
-	if isShared {
+	if a.style.sharing.IsShared() {
 		return a.judgeAddition(sketch)
 	}
 	return Verdict{Outcome: Assigned}
@@ -103,9 +120,9 @@ func (a *admission) judgeAddition(sketch *scannedSketch) Verdict {
 	}
 	hasWaited := own != nil && !own.GetIsAbsent() && a.scan.Time.Sub(time.Unix(0, own.GetChangeTimeNs())).Abs() >= NewDirectoryDelay
 	switch {
-	case a.style.hadSketch && a.state.holdsAdditions:
+	case a.isAddition(sketch) && a.state.holdsAdditions:
 		return Verdict{Outcome: Held, Reason: pb.Reason_REASON_POLICY}
-	case a.style.hadSketch && a.delaysNewDirectories && !a.hasAssignedPair[path.Dir(sketch.Path)] && !hasWaited:
+	case a.isAddition(sketch) && a.delaysNewDirectories && !a.hasAssignedPair[path.Dir(sketch.Path)] && !hasWaited:
 		return Verdict{Reason: pb.Reason_REASON_NEW_DIRECTORY}
 	}
 	return Verdict{Outcome: Assigned}
@@ -113,8 +130,7 @@ func (a *admission) judgeAddition(sketch *scannedSketch) Verdict {
 
 // findBlocker looks for a less shared sketch with which a new one cannot be compared yet.
 func (a *admission) findBlocker() Verdict {
-	// A style's first pairs enter together, so that none counts as an addition.
-	if a.style.mayBeReplaced || (!a.style.hadSketch && slices.ContainsFunc(a.style.Pairs, func(pair Pair) bool { return pair.IsPending })) {
+	if a.style.mayBeReplaced || (!a.style.hadSketch && a.style.isSamplePending()) {
 		return Verdict{Reason: pb.Reason_REASON_NOT_DECODED}
 	}
 	for _, styleID := range slices.Sorted(maps.Keys(a.stylesByID)) {
@@ -137,6 +153,17 @@ func (a *admission) findBlocker() Verdict {
 		}
 	}
 	return Verdict{}
+}
+
+// isSamplePending reports whether the style's first pairs, which enter together, have yet to be decoded.
+func (s *Style) isSamplePending() bool {
+	pendingCount := 0
+	for index := range s.Pairs {
+		if s.Pairs[index].IsPending {
+			pendingCount++
+		}
+	}
+	return pendingCount > 0 && (s.SamplePairCount == 0 || len(s.Pairs)-pendingCount < s.SamplePairCount)
 }
 
 // hasDecodedVersion reports whether the log has the digest of the sketch of a pair that is renamed, touched or unreadable.

@@ -21,6 +21,7 @@ func Decide(state *State, scan *Scan) *Decision {
 		scan: scan, builder: NewBuilder(state), stylesByID: map[string]*scannedStyle{},
 		decision: Decision{
 			Restriction: &pb.Change{}, Widenings: map[string]*pb.Change{}, Verdicts: map[string][]Verdict{},
+			LostContentIDs: map[string][]uint64{},
 		},
 	}
 	d.state = &d.builder.state
@@ -41,6 +42,7 @@ func Decide(state *State, scan *Scan) *Decision {
 		d.decideStyle(style)
 	}
 	d.recordAbsences()
+	d.decision.HasRestrictedSketch = d.hasRestrictedSketch()
 	if change := d.decision.Restriction; len(change.GetStyles())+len(change.GetSketches())+len(change.GetAssignments()) == 0 {
 		d.decision.Restriction = nil
 	}
@@ -151,7 +153,9 @@ func (d *decider) decideStyle(style *scannedStyle) {
 		if style.IsConflict && d.state.findLiveStyle(d.findLastAssignment(sketch.key).GetStyleId()).GetLines() != nil {
 			continue // The sketch keeps its definition until one of the two lines is removed.
 		}
-		if verdict, isKnown := d.judgeKnownSketch(style, sketch); !isKnown {
+		if verdict, isKnown := d.judgeKnownSketch(style, sketch); !isKnown && !sketch.isDecoded() && d.isDeferred(style, sketch) {
+			d.recordVerdict(style, sketch, Verdict{Reason: pb.Reason_REASON_NOT_DECODED, IsDeferred: true})
+		} else if !isKnown {
 			unknown = append(unknown, sketch)
 		} else if _, otherIndexes := d.splitByPhoto(style, sketch, true); verdict.Outcome == Assigned && len(otherIndexes) > 0 {
 			withNewPhoto = append(withNewPhoto, sketch)
@@ -207,8 +211,10 @@ func (d *decider) recordVerdict(style *scannedStyle, sketch *scannedSketch, verd
 		return
 	}
 	d.setVerdict(style, sketch, verdict)
-	if verdict.IsNew || d.isReleased(style, sketch) || !slices.Equal(locations, previous.GetLocations()) {
+	isDeferred := status == statusWaiting && (verdict.IsDeferred || previous.GetIsDeferred())
+	if verdict.IsNew || d.isReleased(style, sketch) || !slices.Equal(locations, previous.GetLocations()) || isDeferred != previous.GetIsDeferred() {
 		next := d.buildAssignment(style, sketch, status, locations)
+		next.IsDeferred = isDeferred
 		if status == statusHeld || isDelayed {
 			next.Reason, next.OriginStyleId, next.RelatedPath = verdict.Reason, verdict.OtherStyleID, verdict.RelatedPath
 		}
@@ -290,9 +296,12 @@ func (d *decider) recordAssignment(change *pb.Change, assignment *pb.Assignment)
 			return location.GetContentId() == earlier.GetContentId() || (len(earlier.GetPhotoDigest()) == 0 && location.GetPhotoPath() == earlier.GetPhotoPath())
 		})
 	}
-	if name, _ := d.state.GetStyleName(assignment.GetStyleId()); isInUse(previous) && d.getSharing(previous.GetStyleId()).IsShared() &&
-		!slices.Contains(d.decision.ReducedStyles, name) && slices.ContainsFunc(previous.GetLocations(), isLost) {
-		d.decision.ReducedStyles = append(d.decision.ReducedStyles, name)
+	if name, _ := d.state.GetStyleName(assignment.GetStyleId()); isInUse(previous) && d.getSharing(previous.GetStyleId()).IsShared() {
+		for _, location := range previous.GetLocations() {
+			if isLost(location) {
+				d.decision.LostContentIDs[name] = append(d.decision.LostContentIDs[name], location.GetContentId())
+			}
+		}
 	}
 	change.Assignments = append(change.Assignments, assignment)
 	d.builder.putAssignment(assignment)
@@ -300,6 +309,31 @@ func (d *decider) recordAssignment(change *pb.Change, assignment *pb.Assignment)
 
 func (d *decider) isReleased(style *scannedStyle, sketch *scannedSketch) bool {
 	return slices.ContainsFunc(sketch.pairIndexes, func(index int) bool { return d.scan.Command.ReleasedPaths[style.Pairs[index].Path] })
+}
+
+func (d *decider) hasRestrictedSketch() bool {
+	isRestricted := map[string]bool{}
+	for styleID := range d.state.stylesByID {
+		isRestricted[styleID] = IsRestricted(d.getSharing(styleID))
+	}
+	for _, assignments := range d.state.assignments {
+		if slices.ContainsFunc(assignments, func(other *pb.Assignment) bool {
+			return other.GetStatus() == statusHeld || isRestricted[other.GetStyleId()]
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// IsRestricted reports whether another style could be shared more widely than one with sharing, and so hold copies of its sketches.
+func IsRestricted(sharing *apiv1.Sharing) bool {
+	return (&apiv1.Sharing{IsSharedWithAll: true}).IsWiderThan(sharing)
+}
+
+// isDeferred reports whether an earlier scan has deferred the sketch in a style that is still shared.
+func (d *decider) isDeferred(style *scannedStyle, sketch *scannedSketch) bool {
+	return style.sharing.IsShared() && d.state.findAssignment(sketch.key, style.id).GetIsDeferred()
 }
 
 // isScanned reports whether a path proposes the sketch of assignment for its style.

@@ -2,6 +2,8 @@ package membership
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -223,7 +225,7 @@ func TestHeldPhotoIsReportedOnceAndCanBeReleased(t *testing.T) {
 	s.movePairs(publicPath, publicPath, s.takePhoto(secretPath))
 	s.runScan()
 	require.True(t, s.verdicts[publicPath].IsNew)
-	require.Equal(t, []string{""}, s.decision.ReducedStyles)
+	require.Equal(t, []string{""}, slices.Collect(maps.Keys(s.decision.LostContentIDs)))
 	s.sharing["anna"] = sharedWithAll
 	s.requireVerdict(t, publicPath, "held SAME_PHOTO")
 	require.False(t, s.verdicts[publicPath].IsNew)
@@ -281,11 +283,11 @@ func TestCopyIntoAPrivateStyleWithdrawsNothing(t *testing.T) {
 	s := startStudio()
 	s.copyPairs(publicPath, privateTargetPath)
 	s.runScan()
-	require.Empty(t, s.decision.ReducedStyles)
+	require.Empty(t, s.decision.LostContentIDs)
 	require.Equal(t, Verdict{Outcome: Assigned, Reason: pb.Reason_REASON_OTHER_STYLE, OtherStyleID: "#0", IsNew: true}, s.verdicts[privateTargetPath])
 	s.deletePairs(publicPath)
 	s.runScan()
-	require.Equal(t, []string{""}, s.decision.ReducedStyles)
+	require.Equal(t, []string{""}, slices.Collect(maps.Keys(s.decision.LostContentIDs)))
 }
 
 func TestUnreadablePairsAreNotDeleted(t *testing.T) {
@@ -368,7 +370,7 @@ func TestDecodingMigratedPairsWithdrawsAndAdmitsNothing(t *testing.T) {
 				setImportIDs(scan)
 			}
 		})
-		require.Empty(t, s.decision.ReducedStyles)
+		require.Empty(t, s.decision.LostContentIDs)
 		require.Empty(t, s.decision.Widenings)
 	}
 	s.requireVerdict(t, publicPath, "used")

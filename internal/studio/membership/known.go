@@ -22,16 +22,24 @@ func (d *decider) judgeKnownSketch(style *scannedStyle, sketch *scannedSketch) (
 	last := d.findLastAssignment(sketch.key)
 	if origin := d.findNarrowerOrigin(style, sketch.key); origin != nil {
 		return newHold(origin), true
-	} else if last == nil {
-		return Verdict{}, false
 	}
 	// A sketch that disappeared in the scan in which it appeared here has been moved.
-	isDeleted := last != own && last.GetIsAbsent() && (own == nil || last.GetChangeTimeNs() < own.GetChangeTimeNs())
+	isDeleted := func(other *pb.Assignment) bool {
+		return other != own && other.GetIsAbsent() && (own == nil || other.GetChangeTimeNs() < own.GetChangeTimeNs())
+	}
+	if last == nil {
+		for _, other := range d.state.assignments[sketch.key] {
+			if other.GetIsDeferred() && isDeleted(other) && style.sharing.IsShared() && !d.isRemoved(other) {
+				return newHold(other), true
+			}
+		}
+		return Verdict{}, false
+	}
 	hasLeftDefinition := slices.ContainsFunc(d.state.assignments[sketch.key], func(other *pb.Assignment) bool {
 		holder := d.stylesByID[other.GetStyleId()]
 		return (other == last || (other.GetStatus() == statusHeld && holder != nil && holder.HasUnmatchedLine)) && d.hasLeftDefinition(other, style, sketch)
 	})
-	if (isDeleted && style.sharing.IsShared()) || hasLeftDefinition || d.hasWidenedSinceTaken(style, sketch.key) ||
+	if (isDeleted(last) && style.sharing.IsShared()) || hasLeftDefinition || d.hasWidenedSinceTaken(style, sketch.key) ||
 		d.scan.Command.HeldPaths[sketch.Path] {
 		return newHold(last), true
 	}

@@ -33,6 +33,8 @@ type Style struct {
 	UnmatchedInnerStyles []string
 	// UnreadableDirectory is one of the style's directories that could not be listed, or "".
 	UnreadableDirectory string
+	// SamplePairCount, unless it is 0, is the number of decoded pairs with which the first ones enter, even if others are pending.
+	SamplePairCount int
 }
 
 // Pair is a photo and a sketch.
@@ -89,6 +91,8 @@ type Verdict struct {
 	OtherStyleID, RelatedPath string
 	// IsNew is set unless the previous scan had the same result. IsCommanded is set for an admission that Scan.Command has caused.
 	IsNew, IsCommanded bool
+	// IsDeferred is set for a Waiting pair that does not count as an addition, however late it is decoded.
+	IsDeferred bool
 }
 
 // Decision is the result of Decide.
@@ -97,10 +101,13 @@ type Decision struct {
 	Restriction *pb.Change
 	// Widenings is by style name. Any of them may fail.
 	Widenings map[string]*pb.Change
-	// ReducedStyles lists the shared styles that have lost a pair.
-	ReducedStyles []string
+	// LostContentIDs holds, by the name of a shared style, the content IDs of the pairs that it has lost.
+	LostContentIDs map[string][]uint64
 	// WithdrawnStyles lists the names whose style has ended, so that no later style inherits its sharing.
 	WithdrawnStyles []string
+	// HasRestrictedSketch is set if a sketch, present or deleted, is held or not shared with all. Deferred pairs then need their verdicts
+	// soon, because a style that becomes private takes the pairs that wait.
+	HasRestrictedSketch bool
 	// Verdicts holds, by style name, one for each of Style.Pairs.
 	Verdicts map[string][]Verdict
 }

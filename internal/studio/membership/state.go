@@ -93,6 +93,11 @@ func isInUse(assignment *pb.Assignment) bool {
 	return assignment.GetStatus() == statusAssigned && !assignment.GetIsAbsent()
 }
 
+// hasEntered reports whether assignment, which may be nil, is assigned or would be if its sketch had been decoded.
+func hasEntered(assignment *pb.Assignment) bool {
+	return assignment.GetStatus() == statusAssigned || assignment.GetIsDeferred()
+}
+
 func (s *State) listKeysInUse(styleName string) (keys []sketchKey) {
 	styleID := s.findStyleID(styleName)
 	for key := range s.assignments {

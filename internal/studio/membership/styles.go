@@ -72,7 +72,7 @@ func (d *decider) recordStyle(record *pb.Style) {
 func (d *decider) isReplaced(record *pb.Style, style *scannedStyle) bool {
 	styleID := FormatStyleID(record)
 	isAssigned := func(sketch *scannedSketch) bool {
-		return d.state.findAssignment(sketch.key, styleID).GetStatus() == statusAssigned
+		return hasEntered(d.state.findAssignment(sketch.key, styleID))
 	}
 	if style.Name == "" || len(style.sketches) == 0 || slices.ContainsFunc(style.sketches, isAssigned) {
 		return false

@@ -24,9 +24,10 @@ type Stage string
 
 // The stages of a style's preparation.
 const (
-	StageImport   Stage = "import"
-	StageLoad     Stage = "loading of pairs"
-	StageTraining Stage = "one-time training"
+	StageImport      Stage = "import"
+	StageFingerprint Stage = "fingerprinting of less shared sketches"
+	StageLoad        Stage = "loading of pairs"
+	StageTraining    Stage = "one-time training"
 )
 
 // Progress describes background work. Its zero value means that there is none.
@@ -58,9 +59,7 @@ func (a *activity) getProgress() Progress {
 	if a.cancel == nil {
 		return Progress{}
 	}
-	a.meter.mutex.Lock()
-	defer a.meter.mutex.Unlock()
-	return a.meter.progress
+	return a.meter.getProgress()
 }
 
 // startActivity runs work in a slot. target is part of a view that is not published yet. finish applies the result to a later one,
@@ -108,6 +107,12 @@ type progressMeter struct {
 	// The rate of progress is measured from startFraction at startTime.
 	startTime     time.Time
 	startFraction float64
+}
+
+func (m *progressMeter) getProgress() Progress {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.progress
 }
 
 func (m *progressMeter) resetProgress(stage Stage) {

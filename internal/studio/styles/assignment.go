@@ -28,14 +28,18 @@ type assignment struct {
 	// listed has all of the style's files.
 	listed *dataset.Style
 	// isInvalid marks the pairs of a definition that gives no style. They are decoded, but not imported.
-	isInvalid bool
-	// pendingPairCount is the number of pairs that wait or cannot be read.
-	pendingPairCount                                   int
-	hasUndecodedFile, hasUndecodedSketch, hasReadError bool
+	isInvalid    bool
+	hasReadError bool
+	// unknownSketchCount is the number of sketches that have never been decoded. hasUnknownHeldSketch is set if such a one is held.
+	unknownSketchCount   int
+	hasUnknownHeldSketch bool
+	// contentSum is the sum of the pairs' content IDs.
+	contentSum uint64
+	// selection was made with sampleLimit.
+	selection
+	sampleLimit int
 	// undecodedPaths is the set of the photo paths of the pairs with a new or changed file. Another time alone is no change.
 	undecodedPaths map[string]bool
-	// awaitsOtherStyle is set while new pairs wait for the decoding of a less widely shared style.
-	awaitsOtherStyle bool
 	// admissionErr is set if the style uses pairs whose admission is not committed. It does so only while it has no others, so
 	// that the studio's own mixes need no coordinator. Nothing that is learned from it may be uploaded then.
 	admissionErr error
@@ -71,10 +75,15 @@ func (s *scanner) assignPairs(ctx context.Context, definitions dataset.Definitio
 	base := s.config.Decisions.GetPolicy()
 	scan := buildScan(listing, identified)
 	scan.Sharing, scan.Command = base.Sharing, command.Command
+	for index, style := range identified {
+		s.measureNewStyle(style.Name, style.Style)
+		current := s.getView()
+		scan.Styles[index].SamplePairCount = current.getSampleLimit(current.findStyle(style.Name))
+	}
 	decision := membership.Decide(base.Membership, scan)
 	restriction := &policypb.Record{
 		Author: command.author, Summary: cmp.Or(command.summary, summarizeRestriction(decision)), Membership: decision.Restriction,
-		Sharing: policy.ListStyleSharing(nil, decision.WithdrawnStyles...), WithdrawnStyles: decision.ReducedStyles,
+		Sharing: policy.ListStyleSharing(nil, decision.WithdrawnStyles...), WithdrawnStyles: s.getView().listWithdrawnStyles(decision, base.IsCurrent()),
 	}
 	for _, name := range decision.WithdrawnStyles {
 		if !policy.IsPrivate(base.Sharing, name) && command.summary == "" {
@@ -93,6 +102,7 @@ func (s *scanner) assignPairs(ctx context.Context, definitions dataset.Definitio
 		Styles: map[string]StyleSnapshot{}, Problems: listing.Problems, listing: listing,
 		assignments: map[string]assignment{}, unreadablePaths: listing.UnreadablePaths,
 	}
+	listDecodedContent := sync.OnceValue(s.config.Decisions.GetPolicy().Membership.ListDecodedContent)
 	for index, style := range identified {
 		var admissionErr error
 		if change := decision.Widenings[style.Name]; change != nil {
@@ -103,7 +113,8 @@ func (s *scanner) assignPairs(ctx context.Context, definitions dataset.Definitio
 		}
 		report := styleReport{&scan.Styles[index], decision.Verdicts[style.Name], s.config.Decisions.GetPolicy().Membership, admissionErr}
 		report.reportEvents(s.config.ReportEvent)
-		snapshot.Styles[style.Name], snapshot.assignments[style.Name] = style.Style, applyVerdicts(style, report)
+		snapshot.Styles[style.Name], snapshot.assignments[style.Name] = style.Style,
+			s.applyVerdicts(style, report, decision, listDecodedContent)
 		snapshot.reports = append(snapshot.reports, report)
 	}
 	snapshot.membership = s.config.Decisions.GetPolicy().Membership
@@ -150,7 +161,7 @@ func convertPairs(identified []dataset.IdentifiedPair) []membership.Pair {
 	for index, pair := range identified {
 		pairs[index] = membership.Pair{
 			Path: formatPath(pair.Path), ContentID: pair.ContentID, ImportID: pair.EntryID, SketchDigest: pair.SketchDigest, PhotoDigest: pair.PhotoDigest,
-			Signature: pair.Signature, Candidates: convertPairs(pair.Candidates), IsPending: pair.IsUndecoded, IsUnreadable: pair.HasReadError,
+			Signature: pair.Signature, Candidates: convertPairs(pair.Candidates), IsPending: len(pair.PendingFiles) > 0, IsUnreadable: pair.HasReadError,
 		}
 	}
 	return pairs
@@ -159,31 +170,61 @@ func convertPairs(identified []dataset.IdentifiedPair) []membership.Pair {
 // formatPath makes a path valid UTF-8, which the log and the local API require.
 func formatPath(name string) string { return strings.ToValidUTF8(name, "?") }
 
-// applyVerdicts removes from the style the pairs that it may not use.
-func applyVerdicts(style dataset.IdentifiedStyle, report styleReport) assignment {
-	result := assignment{listed: style.Style, isInvalid: style.IsInvalid, holds: report.describeHolds(), undecodedPaths: map[string]bool{}}
+// listWithdrawnStyles returns the shared styles that have lost a pair from which they may have learned. A stale home does not know the
+// revisions of a later one.
+func (v *view) listWithdrawnStyles(decision *membership.Decision, isCurrent bool) (names []string) {
+	for _, name := range slices.Sorted(maps.Keys(decision.LostContentIDs)) {
+		if !isCurrent || v.findStyle(name).mayHaveLearned(decision.LostContentIDs[name]) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// applyVerdicts removes from the style the pairs that it may not use, and those that no training reads.
+func (s *scanner) applyVerdicts(
+	style dataset.IdentifiedStyle, report styleReport, decision *membership.Decision, listDecodedContent func() map[uint64]bool,
+) assignment {
+	sampleLimit := report.style.SamplePairCount
+	result := assignment{
+		listed: style.Style, isInvalid: style.IsInvalid, holds: report.describeHolds(), undecodedPaths: map[string]bool{}, sampleLimit: sampleLimit,
+	}
 	if countOutcomes(report.verdicts, membership.Assigned) == 0 {
 		result.admissionErr = report.admissionErr
 	}
-	isUsed := make(map[string]bool, len(style.Pairs))
-	listDecodedContent := sync.OnceValue(report.state.ListDecodedContent)
+	current, isUsed := s.getView(), make([]bool, len(style.Pairs))
+	previous := current.findStyle(style.Name)
 	for index, pair := range style.Pairs {
 		verdict := report.verdicts[index]
-		isUsed[pair.Path] = !pair.HasFailed &&
+		isUsed[index] = !pair.HasFailed &&
 			(verdict.Outcome == membership.Assigned || (verdict.Outcome == membership.Admitted && errors.Is(result.admissionErr, report.admissionErr)))
-		if !isUsed[pair.Path] && verdict.Outcome != membership.Held {
-			result.pendingPairCount++
-		}
+		result.contentSum += pair.ContentID
 		result.hasReadError = result.hasReadError || pair.HasReadError || verdict.Reason == membershippb.Reason_REASON_UNREADABLE_STYLE
-		result.hasUndecodedFile = result.hasUndecodedFile || pair.IsUndecoded
-		if pair.IsUndecoded && !listDecodedContent()[pair.ContentID] {
+		if len(pair.PendingFiles) == 0 || listDecodedContent()[pair.ContentID] {
+			continue
+		}
+		if previous.pairIndex != nil && !previous.pairIndex.contentIDs[pair.ContentID] {
 			result.undecodedPaths[pair.Path] = true
 		}
-		result.hasUndecodedSketch = result.hasUndecodedSketch || (pair.IsUndecoded && pair.SketchDigest == "")
+		if pair.SketchDigest == "" && !pair.HasFailed {
+			result.unknownSketchCount++
+			result.hasUnknownHeldSketch = result.hasUnknownHeldSketch || verdict.Outcome == membership.Held
+		}
 	}
-	result.awaitsOtherStyle = slices.ContainsFunc(report.verdicts, func(verdict membership.Verdict) bool {
-		return verdict.Reason == membershippb.Reason_REASON_UNDECODED_STYLE
+	var roles []dataset.PairRole
+	result.selection, roles = sampler{
+		style: style, verdicts: report.verdicts, isUsed: isUsed, limit: sampleLimit,
+		isRestricted: membership.IsRestricted(current.getSharing().FindStyle(style.Name)), hasRestrictedSketch: decision.HasRestrictedSketch,
+		mayHaveBeenRead: func(pair *dataset.IdentifiedPair) bool {
+			// An import of the previous scan's pairs may be running.
+			return previous.selectedContentIDs[pair.ContentID] ||
+				current.hasReadPair(func(read *pairIndex) bool {
+					return read.contentIDs[pair.ContentID] || read.unidentifiedPaths[pair.Path]
+				})
+		},
+	}.selectPairs()
+	style.SelectPairs(roles, func(id uint64) bool {
+		return s.getView().hasReadPair(func(read *pairIndex) bool { return read.ids[id] })
 	})
-	style.SelectPairs(func(photoPath string) bool { return isUsed[photoPath] })
 	return result
 }

@@ -64,8 +64,7 @@ func (r styleReport) groupVerdicts(isSelected func(membership.Verdict) bool, isL
 func (r styleReport) describeHolds() (problems []dataset.Problem) {
 	var hasUsedPair map[string]bool
 	groups := r.groupVerdicts(func(verdict membership.Verdict) bool {
-		isDecoding := verdict.Reason == pb.Reason_REASON_NOT_DECODED || verdict.Reason == pb.Reason_REASON_UNDECODED_STYLE
-		return !isDecoding && (verdict.Outcome < membership.Admitted || (verdict.Outcome == membership.Admitted && r.admissionErr != nil))
+		return !isDecodingReason(verdict.Reason) && (verdict.Outcome < membership.Admitted || (verdict.Outcome == membership.Admitted && r.admissionErr != nil))
 	}, func(directory string) bool {
 		if hasUsedPair == nil {
 			hasUsedPair = map[string]bool{".": true}
@@ -168,7 +167,7 @@ func summarizeRestriction(decision *membership.Decision) string {
 	for _, name := range slices.Sorted(maps.Keys(decision.Verdicts)) {
 		if slices.Contains(decision.WithdrawnStyles, name) {
 			phrases = append(phrases, "made "+policy.DescribeStyle(name)+" private, because it has none of its earlier pairs")
-		} else if slices.Contains(decision.ReducedStyles, name) {
+		} else if decision.LostContentIDs[name] != nil {
 			phrases = append(phrases, "withdrew deleted, edited or moved pairs of "+policy.DescribeStyle(name))
 		}
 		isNewHold := func(verdict membership.Verdict) bool { return verdict.IsNew && verdict.Outcome == membership.Held }

@@ -53,7 +53,13 @@ type fixture struct {
 	isOffline       bool
 	// modelSize, if set, replaces smallSize as the image size of the first model.
 	modelSize int
-	logOutput bytes.Buffer
+	// samplePairCount is Config.SamplePairCount.
+	samplePairCount int
+	// decodedFileCount counts the files that the libraries have decoded.
+	decodedFileCount atomic.Int64
+	// isPausedKind, if set, selects work that waits for the end of its context.
+	isPausedKind func(kind string) bool
+	logOutput    bytes.Buffer
 	// beforeWork, if set, runs once, before the next work in a slot.
 	beforeWork atomic.Pointer[func()]
 
@@ -181,7 +187,11 @@ func (f *fixture) restartLibrary() {
 	f.group = lifecycle.NewGroup()
 	config := Config{
 		Home: f.home, Records: f.records, Data: DirectorySource(f.directory), MaxScanInterval: scanInterval, Decisions: f.decisions,
-		RunInSlot: func(ctx context.Context, _ string, _ func() bool, work func(context.Context) error) error {
+		SamplePairCount: f.samplePairCount,
+		RunInSlot: func(ctx context.Context, kind string, _ func() bool, work func(context.Context) error) error {
+			if f.isPausedKind != nil && f.isPausedKind(kind) {
+				return lifecycle.WaitForTrigger(ctx, nil)
+			}
 			f.stateMutex.Lock()
 			resumed := f.resumed
 			f.stateMutex.Unlock()
@@ -191,7 +201,10 @@ func (f *fixture) restartLibrary() {
 			if hook := f.beforeWork.Swap(nil); hook != nil {
 				(*hook)()
 			}
-			return work(ctx)
+			return work(dataset.WithImporter(ctx, func(ctx context.Context, request []byte, content *io.SectionReader) ([]byte, error) {
+				f.decodedFileCount.Add(1)
+				return dataset.ImportImage(ctx, request, content)
+			}))
 		},
 		ReportEvent: func(kind, message string) {
 			f.stateMutex.Lock()

@@ -37,6 +37,8 @@ type Change struct {
 	// Added holds the photos' paths by pair ID, for the new and the renamed pairs. Copies of one pair share an ID.
 	Added   map[uint64][]string `json:"added,omitempty"`
 	Removed []uint64            `json:"removed,omitempty"`
+	// ContentIDs holds dataset.Entry.ContentID by the ID of a pair that is added for the first time. A pair that an earlier release stored without one is added again.
+	ContentIDs map[uint64]uint64 `json:"content_ids,omitempty"`
 	// PhotoKeys and SketchKeys hold, by pair ID, hashes that other versions of an added pair may also have.
 	PhotoKeys  map[uint64][]uint64 `json:"photo_keys,omitempty"`
 	SketchKeys map[uint64][]uint64 `json:"sketch_keys,omitempty"`
@@ -133,9 +135,16 @@ func (h *history) addRevision(entries []dataset.Entry, findPredecessor func(sket
 	}
 	next := Change{
 		Order: max(h.getLatestChange().Order+1, time.Now().UnixMicro()), Revision: ComputeRevision(dataset.ListIDs(entries)),
-		PhotoKeys: map[uint64][]uint64{}, SketchKeys: map[uint64][]uint64{},
+		PhotoKeys: map[uint64][]uint64{}, SketchKeys: map[uint64][]uint64{}, ContentIDs: map[uint64]uint64{},
 	}
-	if next.Added, next.Removed = h.comparePairs(pairs); len(next.Added)+len(next.Removed) == 0 {
+	next.Added, next.Removed = h.comparePairs(maps.Clone(pairs))
+	isIdentified := h.indexPairs().contentIDs
+	for _, entry := range entries {
+		if entry.ContentID != 0 && !isIdentified[entry.ContentID] {
+			next.Added[entry.ID], next.ContentIDs[entry.ID] = pairs[entry.ID], entry.ContentID
+		}
+	}
+	if len(next.Added)+len(next.Removed) == 0 {
 		return h
 	}
 	for _, entry := range entries {

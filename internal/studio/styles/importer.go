@@ -5,39 +5,48 @@ import (
 	"fmt"
 	"maps"
 	"path"
-	"path/filepath"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
-	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
-// importer decodes a style's new files, so that a scan can assign their pairs, and then makes a revision of the assigned pairs.
+// importer decodes the new files of a style's sample, so that a scan can assign their pairs, and then makes a revision of the assigned pairs.
 type importer struct{ *state }
 
-func getFingerprintPath(home string) string {
-	return filepath.Join(pki.GetStateDirectory(home), "fingerprints-v1")
-}
-
-// readFingerprints returns an empty cache if the file is unusable.
-func readFingerprints(home string) *dataset.Fingerprints {
-	encoded, _ := blobfile.Read(getFingerprintPath(home))
-	return dataset.DecodeFingerprints(encoded)
-}
-
 func (i importer) reconcileImports(next *view) {
+	first := next.findFirstStyle()
 	for _, target := range next.listStyles() {
-		isAwaited := false
-		for key := range next.waiterCounts {
-			isAwaited = isAwaited || key.styleName == target.name ||
-				(target.hasUndecodedSketch && next.findStyle(key.styleName).pendingPairCount > 0 && policy.IsWider(next.getSharing(), key.styleName, target.name))
-		}
+		isAwaited := target == first || next.isStyleAwaited(target.name) ||
+			(len(target.sampleFiles) > 0 && target.sampleFiles[0].MayBeSketch() && next.blocksWaiter(target))
 		target.importing.isAwaited.Store(isAwaited)
 		i.reconcileImport(next, target)
 	}
+}
+
+func (v *view) isStyleAwaited(name string) bool {
+	for key := range v.waiterCounts {
+		if key.styleName == name {
+			return true
+		}
+	}
+	return false
+}
+
+// findFirstStyle returns the style whose import precedes the others in a new studio, so that its training runs beside them. It returns
+// nil if a call waits for a style, or one has been imported.
+func (v *view) findFirstStyle() (first *style) {
+	if len(v.waiterCounts) > 0 {
+		return nil
+	}
+	for _, target := range v.listStyles() {
+		if target.historyPairCount >= dataset.MinPairCount {
+			return nil
+		} else if target.expectsTraining() && (first == nil || v.isTrainedEarlier("", target, first)) {
+			first = target
+		}
+	}
+	return first
 }
 
 // reconcileImport imports a style whose files have changed or could not all be read.
@@ -46,13 +55,14 @@ func (i importer) reconcileImport(next *view, target *style) {
 	if isImported && target.revision.index.ReadErrorCount == 0 {
 		target.importing.problem = "" // The files that an import could not read are back unchanged.
 	}
-	if next.finishedScanCount >= target.decodedScanNumber && !target.hasUndecodedFile {
+	if next.finishedScanCount >= target.decodedScanNumber && len(target.sampleFiles) == 0 {
 		target.decodedScanNumber = 0
 	}
 	switch {
 	case target.snapshot == nil || !target.importing.canStart() || next.finishedScanCount < target.decodedScanNumber:
-	case target.hasUndecodedFile && (target.decodedScanNumber == 0 || target.awaitsOtherStyle || target.snapshot.GetPairCount() == 0):
-		// Decoding and importing alternate, so that continuous additions do not postpone the import.
+	case len(target.sampleFiles) > 0 && (target.decodedScanNumber == 0 || target.awaitsOtherStyle || target.snapshot.GetPairCount() == 0 ||
+		(target.unsampledPairCount > 0 && target.contentSum == target.decodedContentSum && !target.hasReadError)):
+		// Decoding and importing alternate, so that continuous additions do not postpone the import. A sample first replaces its held pairs.
 		i.startDecoding(target)
 	case target.awaitsOtherStyle || target.isInvalid:
 	case !isImported || (target.revision.index.ReadErrorCount > 0 && time.Since(target.revision.importTime) >= i.config.MaxScanInterval):
@@ -71,13 +81,10 @@ func (i importer) startImportActivity(target *style, work func(context.Context) 
 }
 
 func (i importer) startDecoding(target *style) {
-	name, listed, meter := target.name, target.listed, target.importing.meter
+	name, listed, files, meter := target.name, target.listed, target.sampleFiles, target.importing.meter
+	target.decodedContentSum = target.contentSum
 	i.startImportActivity(target, func(ctx context.Context) error {
-		options := i.buildLoadOptions(i.measureStyle(name, listed).ImageSize, meter, StageImport)
-		// More widely shared styles wait only for the sketches.
-		err := listed.DecodeNewFiles(ctx, i.fingerprints, options, func() { i.requestScan() })
-		_ = blobfile.WriteUnsynced(getFingerprintPath(i.config.Home), i.fingerprints.Encode()) // Its loss costs only time.
-		return err
+		return i.decodeFiles(ctx, listed, files, i.buildLoadOptions(i.measureStyle(name, listed).ImageSize, meter, StageImport))
 	}, func(target *style) { target.decodedScanNumber = i.requestScan() })
 }
 
@@ -92,6 +99,10 @@ func (i importer) startImport(target *style, unreadablePaths map[string]dataset.
 		}
 		return err
 	}, func(target *style) {
+		if imported == nil {
+			target.minSamplePairCount, target.decodedScanNumber = 2*source.sampleLimit, i.requestScan()
+			return
+		}
 		if target.revision == nil || target.revision.number != imported.number {
 			i.config.Logger.Info("data set loaded", "style", target.name, "revision", imported.number,
 				"pair_count", len(imported.index.Entries), "problem_count", len(imported.index.Problems))
@@ -105,14 +116,19 @@ func (i importer) startImport(target *style, unreadablePaths map[string]dataset.
 	})
 }
 
-// importRevision returns the revision of source.snapshot, and the history that ends with it once that is durable.
+// importRevision returns the revision of source.snapshot, and the history that ends with it once that is durable. It returns neither if
+// the sample must grow, because most of its pairs are skipped or repeat a sketch.
 func (i importer) importRevision(ctx context.Context, source *style) (*revision, *history, error) {
 	selected := i.measureStyle(source.name, source.snapshot) // A partner may request a mix during the import.
 	index, err := source.snapshot.Import(ctx, i.buildLoadOptions(selected.ImageSize, source.importing.meter, StageImport))
 	if err == nil {
 		err = checkPairsReadable(source.history, index.UnreadablePaths)
 	}
-	if err != nil {
+	if source.unsampledPairCount > source.sparePairCount {
+		i.saveFingerprints() // The import has hashed the retained pairs.
+	}
+	if err != nil || (source.unsampledPairCount > 0 && index.SidesProblem == "" &&
+		index.DistinctSketchCount < max(dataset.MinPairCount, i.config.countSamplePairs(selected.ImageSize)/2)) {
 		return nil, nil, err
 	}
 	if measured := i.measureStyle(source.name, source.snapshot); measured.ImageSize > selected.ImageSize {
@@ -123,6 +139,7 @@ func (i importer) importRevision(ctx context.Context, source *style) (*revision,
 	imported := &revision{
 		number: ComputeRevision(dataset.ListIDs(index.Entries)), snapshot: source.snapshot, fingerprint: source.fingerprint, index: index,
 		defaultModel: selected.GetName(), isIntact: extended.listIntactRevisions(), entriesByID: map[uint64]dataset.Entry{}, importTime: time.Now(),
+		isComplete: source.unsampledPairCount == 0,
 	}
 	for _, entry := range index.Entries {
 		imported.entriesByID[entry.ID] = entry

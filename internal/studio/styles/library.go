@@ -5,7 +5,7 @@
 // deleted and, if it is another style's, while that style is shared at least as widely. The library hands out only bases
 // with valid sources, and CheckSources answers the same question before every upload.
 //
-// The scanner, the importer and the preparer each replace the immutable view, and every query reads one view without a lock.
+// The scanner, the importer, the fingerprinter and the preparer each replace the immutable view, and every query reads one view without a lock.
 // Package membership decides which pairs a style has.
 package styles
 
@@ -37,6 +37,8 @@ type Config struct {
 	// PreparedModels are trained for every style before a mix needs them, and the first is each style's default. If it is
 	// empty, that is the model that suits the style's image size.
 	PreparedModels []string
+	// SamplePairCount, unless it is 0, replaces the number of a style's pairs that a one-time training reads.
+	SamplePairCount int
 	// GetFeatureLevel, if set, returns the cluster's level, or 0 if that is unknown. Below level 4, the default models have live rounds.
 	GetFeatureLevel func() uint32
 	// RunInSlot runs an import or a one-time training within the studio's compute limits. isAwaited, if not nil, reports
@@ -63,6 +65,10 @@ type Library struct {
 	state *state
 }
 
+func getImageDirectory(home string) string {
+	return filepath.Join(pki.GetStateDirectory(home), "images")
+}
+
 // Open reads the styles' histories. The caller then calls Run.
 func Open(config Config) (*Library, error) {
 	histories, historyErr := readHistories(config.Records)
@@ -82,7 +88,7 @@ func Open(config Config) (*Library, error) {
 		first.getStyle(name).imageSize = imageSize
 	}
 	shared := &state{
-		config: &config, cache: dataset.NewCache(filepath.Join(pki.GetStateDirectory(config.Home), "images")),
+		config: &config, cache: dataset.NewCache(getImageDirectory(config.Home)),
 		scanTrigger: make(chan struct{}, 1), changeTrigger: make(chan struct{}, 1),
 	}
 	if isDirectory {
@@ -96,6 +102,7 @@ func Open(config Config) (*Library, error) {
 	shared.reconcileWork = func(next *view) {
 		next.updateDefaultModels()
 		importer{shared}.reconcileImports(next)
+		fingerprinter{shared}.reconcileFingerprints(next)
 		library.reconcilePreparations(next)
 	}
 	return library, nil

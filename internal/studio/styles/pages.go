@@ -49,9 +49,9 @@ type pageOrder struct {
 func (r *pairReader) ReadPage(ctx context.Context, request PageRequest) (*Page, error) {
 	var current *revision
 	var problem string
-	_, err := r.waitForWork(ctx, baseKey{styleName: request.Style}, func(latest *view) bool {
+	_, err := r.waitForAllPairs(ctx, request.Style, func(latest *view) bool {
 		current, problem = latest.findRevision(request.Style), latest.findDataProblem(latest.findStyle(request.Style))
-		return current != nil || problem != ""
+		return (current != nil && latest.styles[request.Style].hasAllPairs()) || problem != ""
 	})
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
@@ -19,16 +20,31 @@ type pairReader struct {
 	pageOrders map[string][]*pageOrder
 }
 
-// WaitUntilUsable returns once the style's current files are imported and hold enough pairs.
+// WaitUntilUsable returns once all of the style's pairs are imported, as an external trainer needs them, and are enough.
 func (r *pairReader) WaitUntilUsable(ctx context.Context, styleName string) error {
-	_, err := r.waitForWork(ctx, baseKey{styleName: styleName}, func(current *view) bool { return current.findRevision(styleName) != nil })
+	_, err := r.waitForAllPairs(ctx, styleName, func(current *view) bool {
+		return current.findRevision(styleName) != nil && current.styles[styleName].hasAllPairs()
+	})
 	return err
 }
 
-// CheckImported scans the data set, and fails unless the style's current revision has all of its files.
+// CheckImported scans the data set, and fails unless the style's current revision has all of its files. It waits for the
+// import of the pairs that training does not read, for at most maxCompletionDelay.
 func (r *pairReader) CheckImported(ctx context.Context, styleName string) error {
-	if err := r.waitForScan(ctx, r.requireScan()); err != nil || !r.getView().findStyle(styleName).hasChanged() {
+	const maxCompletionDelay = time.Minute
+	if err := r.waitForScan(ctx, r.requireScan()); err != nil {
 		return err
+	}
+	isComplete := func(current *view) bool {
+		return current.findStyle(styleName).unsampledPairCount == 0 && !current.findStyle(styleName).hasChanged()
+	}
+	if r.getView().findStyle(styleName).unsampledPairCount > 0 {
+		ctx, cancel := context.WithTimeout(ctx, maxCompletionDelay)
+		defer cancel()
+		_, _ = r.waitForAllPairs(ctx, styleName, isComplete) // The import continues after the timeout.
+	}
+	if isComplete(r.getView()) {
+		return nil
 	}
 	return apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_DATA_UNUSABLE,
 		"some of the style's files have not been imported yet; repeat this once they are, which waits while training is paused")

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
@@ -39,6 +41,8 @@ type preparation struct {
 	// storedSources are those of the base on disk; nil if there is none. They are known once hasReadStore is set.
 	storedSources []*apiv1.PairSource
 	hasReadStore  bool
+	// isFromScratch is set if the latest run is a training without a previous base or a parent.
+	isFromScratch bool
 }
 
 // WaitForBase returns the newest valid base of a built-in model, and starts its one-time training if there is none.
@@ -124,7 +128,7 @@ func (p *preparer) reconcilePreparation(next *view, target *style, prepared *pre
 		// The second case arises when files were absent for a while and have returned.
 		isRedundant := prepared.base == nil && storedValidity == sourcesValid &&
 			!isSameSource(prepared.runSources[0], prepared.storedSources[0])
-		if next.validateSources(target.name, prepared.runSources) == sourcesInvalid || isRedundant {
+		if next.validateSources(target.name, prepared.runSources) == sourcesInvalid || isRedundant || next.shouldAwaitParent(prepared) {
 			prepared.cancel()
 		}
 		return
@@ -136,12 +140,27 @@ func (p *preparer) reconcilePreparation(next *view, target *style, prepared *pre
 	case prepared.base == nil && storedValidity == sourcesValid:
 		p.startRun(target, prepared, prepared.storedSources, p.loadBase)
 	case prepared.base == nil:
-		if parent, mustWait := next.selectParent(prepared.baseKey); !mustWait {
+		if parent, mustWait := next.selectParent(prepared.baseKey); !mustWait && !next.yieldsToFingerprints(prepared.baseKey) {
 			p.startTraining(target, prepared, nil, parent)
 		}
 	case prepared.base.GetRevision() != target.revision.number:
 		p.startTraining(target, prepared, prepared.base, nil)
 	}
+}
+
+// shouldAwaitParent reports whether a running training would end sooner from a parent, as when styles are shared just after the first scan.
+func (v *view) shouldAwaitParent(prepared *preparation) bool {
+	const maxFraction = 0.5
+	if progress := prepared.getProgress(); !prepared.isFromScratch || (progress.Stage == StageTraining && progress.CompletedFraction >= maxFraction) {
+		return false
+	}
+	parent, mustWait := v.selectParent(prepared.baseKey)
+	return parent != nil || mustWait
+}
+
+// yieldsToFingerprints reports whether a long training that nobody awaits would delay the fingerprints for which a shared style waits.
+func (v *view) yieldsToFingerprints(key baseKey) bool {
+	return v.waiterCounts[key] == 0 && policy.IsPrivate(v.getSharing(), key.styleName) && slices.ContainsFunc(v.listStyles(), v.blocksAnyStyle)
 }
 
 func (p *preparer) startPreparationActivity(prepared *preparation, kind string, work func(context.Context) error, finish func(*preparation)) {
@@ -177,7 +196,7 @@ type run struct {
 func (p *preparer) startRun(target *style, prepared *preparation, sources []*apiv1.PairSource, obtainBase func(context.Context, run) (*Base, error)) {
 	var base *Base
 	current := run{prepared.baseKey, p.config.findModel(prepared.modelName), target.revision, sources, prepared.meter}
-	prepared.runSources = sources
+	prepared.runSources, prepared.isFromScratch = sources, false
 	p.startPreparationActivity(prepared, apiv1.TaskPretrain, func(ctx context.Context) (err error) {
 		base, err = obtainBase(ctx, current)
 		return err
@@ -202,38 +221,58 @@ func (p *preparer) startTraining(target *style, prepared *preparation, previous,
 	p.startRun(target, prepared, sources, func(ctx context.Context, current run) (*Base, error) {
 		return p.trainBase(ctx, current, previous, parent)
 	})
+	prepared.isFromScratch = previous == nil && parent == nil
 }
 
-// selectParent returns the base of the largest style from which key may inherit. If there is none yet, mustWait says whether one is
-// coming, so that of several styles only the first trains from scratch. A base for which a mix waits does not wait for an import.
+// selectParent returns the largest of the bases with the fewest sources from which key may inherit. If there is none yet, mustWait says whether
+// one is coming, so that of several styles only the first trains from scratch. A base for which a mix waits does not
+// wait for an import.
 func (v *view) selectParent(key baseKey) (parent *Base, mustWait bool) {
 	child, sharing := v.styles[key.styleName], v.getSharing()
-	first := child
 	for _, candidate := range v.listStyles() {
 		if candidate == child || !canInherit(sharing, candidate.name, child.name) {
 			continue
 		}
-		base := v.findBase(key.modelName, candidate.name)
-		switch pending := candidate.preparations[key.modelName]; {
+		base, pending := v.findBase(key.modelName, candidate.name), candidate.preparations[key.modelName]
+		switch {
 		case base != nil:
-			isLarger := parent == nil || len(base.PairIDs) > len(parent.PairIDs)
-			if isLarger && v.validateSources(child.name, base.Sources) == sourcesValid {
+			isBetter := parent == nil || cmp.Or(len(parent.Sources)-len(base.Sources), len(base.PairIDs)-len(parent.PairIDs)) > 0
+			if isBetter && v.validateSources(child.name, base.Sources) == sourcesValid {
 				parent = base
 			}
+		case !v.isTrainedEarlier(key.modelName, candidate, child):
+			// After a restart, the candidate may have a stored base.
+			mustWait = mustWait || (candidate.revision == nil && candidate.historyPairCount > 0 && candidate.isImportPending() && v.waiterCounts[key] == 0)
 		case candidate.revision == nil:
-			mustWait = mustWait || (candidate.isImportPending() && v.waiterCounts[key] == 0)
+			mustWait = mustWait || (candidate.expectsTraining() && v.waiterCounts[key] == 0)
 		case candidate.isUsable() && candidate.revision.defaultModel == key.modelName && (pending == nil || pending.problem == ""):
-			if isTrainedEarlier(sharing, candidate, first) {
-				first = candidate
-			}
+			mustWait = true
 		}
 	}
-	return parent, parent == nil && (mustWait || first != child)
+	return parent, parent == nil && mustWait
 }
 
-// isTrainedEarlier is a strict partial order, so no two styles wait for each other: wider sharing, then more pairs, then name.
-func isTrainedEarlier(sharing *apiv1.Sharing, first, second *style) bool {
-	order := cmp.Or(cmp.Compare(len(second.revision.index.Entries), len(first.revision.index.Entries)),
-		cmp.Compare(first.name, second.name))
-	return canInherit(sharing, first.name, second.name) && (!canInherit(sharing, second.name, first.name) || order < 0)
+// expectsTraining reports whether an import is pending that is likely to make the style usable.
+func (s *style) expectsTraining() bool {
+	return s.isImportPending() && !s.isInvalid && s.countProposedPairs() >= dataset.MinPairCount
+}
+
+// isTrainedEarlier is a strict partial order, so no two styles wait for each other. It prefers wider sharing, then a training of the model
+// that has made progress, a style for which a call waits, more pairs in the sample, and the name, which puts the default style first.
+func (v *view) isTrainedEarlier(modelName string, first, second *style) bool {
+	getRank := func(target *style) []int {
+		rank := []int{0, 0, min(target.countProposedPairs(), v.config.countSamplePairs(target.imageSize))}
+		if prepared := target.preparations[modelName]; prepared != nil && prepared.getProgress().CompletedFraction > 0 {
+			rank[0] = 1
+		}
+		if v.isStyleAwaited(target.name) {
+			rank[1] = 1
+		}
+		return rank
+	}
+	sharing := v.getSharing()
+	if mayPrecede, mayFollow := canInherit(sharing, first.name, second.name), canInherit(sharing, second.name, first.name); mayPrecede != mayFollow {
+		return mayPrecede
+	}
+	return cmp.Or(slices.Compare(getRank(second), getRank(first)), cmp.Compare(first.name, second.name)) < 0
 }

@@ -12,14 +12,14 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
-// maxPairBytes bounds the pixels that a one-time training holds in memory: 4,096 pairs at 128 pixels. It takes fewer
-// samples than that.
+// maxPairBytes bounds the pixels that a one-time training holds in memory, if its sample has had to grow.
 const maxPairBytes = 256 << 20
 
 func (p *preparer) readPairs(ctx context.Context, current run) (pairs *dataset.Pairs, ids []uint64, err error) {
 	size := current.model.ImageSize
 	options := p.buildLoadOptions(size, current.meter, StageLoad)
-	entries := current.revision.index.SelectEntries(maxPairBytes / (size * size * (options.ChannelCount + 1)))
+	pairCount := max(p.config.countSamplePairs(size), p.getView().findStyle(current.styleName).minSamplePairCount)
+	entries := current.revision.index.SelectEntries(min(pairCount, maxPairBytes/(size*size*(options.ChannelCount+1))))
 	if pairs, _, err = current.revision.snapshot.ReadPairs(ctx, entries, options); err != nil {
 		return nil, nil, err
 	}

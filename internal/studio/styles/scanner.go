@@ -70,12 +70,14 @@ func (s *scanner) runScanLoop(ctx context.Context) {
 		previousDuration = duration
 		if pairCount > 0 {
 			lastNonEmptyTime = time.Now()
-			s.measureNewStyles(snapshot)
+			for name, scanned := range snapshot.Styles {
+				s.measureNewStyle(name, scanned)
+			}
 		}
 		isTrusted := pairCount > 0 || (err == nil && time.Since(lastNonEmptyTime) > emptyDataRetention)
 		mustPurge := isTrusted && !maps.Equal(fingerprints, purgedFingerprints)
-		if mustPurge && snapshot.listing != nil {
-			s.cache.RetainImages(snapshot.listing) // An import may start with the next view.
+		if isTrusted && snapshot.listing != nil && s.cache.RetainImages(snapshot.listing) { // An import may start with the next view.
+			mustPurge = true
 		}
 		s.updateView(func(next *view) {
 			next.applyScan(snapshot, fingerprints, err)
@@ -105,12 +107,10 @@ func (s *scanner) scanStyles(ctx context.Context) (*Snapshot, error) {
 	return s.assignPairs(ctx, s.listDefinitions(), ownerCommand{})
 }
 
-// measureNewStyles reads a few headers of each style that has no image size yet, because a pause can delay its import for days.
-func (s *scanner) measureNewStyles(snapshot *Snapshot) {
-	for name, scanned := range snapshot.Styles {
-		if s.getView().findStyle(name).imageSize == 0 {
-			s.measureStyle(name, scanned)
-		}
+// measureNewStyle reads a few headers of a style that has no image size yet, because a pause can delay its import for days.
+func (s *scanner) measureNewStyle(name string, scanned StyleSnapshot) {
+	if s.getView().findStyle(name).imageSize == 0 {
+		s.measureStyle(name, scanned)
 	}
 }
 
@@ -147,10 +147,10 @@ func (s *scanner) removeDeletedData() (err error) {
 	return errors.Join(err, s.cache.RemoveDeletedImages())
 }
 
-// countProposedPairs includes the pairs that are not assigned or not readable.
+// countProposedPairs includes the pairs that are spare, not assigned or not readable.
 func (s *style) countProposedPairs() int {
 	if s.snapshot == nil {
 		return 0
 	}
-	return s.snapshot.GetPairCount() + s.pendingPairCount
+	return s.snapshot.GetPairCount() + s.pendingPairCount + s.sparePairCount
 }

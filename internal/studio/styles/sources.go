@@ -90,11 +90,12 @@ func (v *view) validateSources(styleName string, sources []*apiv1.PairSource) (r
 	return result
 }
 
-// validateUpload is validateSources, and also requires that the admission of every source's pairs is committed.
+// validateUpload is validateSources, and also requires that the admission of every source's pairs is committed, and that every
+// less widely shared or held sketch has its fingerprint.
 func (v *view) validateUpload(styleName string, sources []*apiv1.PairSource) validity {
 	result := v.validateSources(styleName, sources)
 	for _, source := range sources {
-		if v.findStyle(source.GetStyle()).admissionErr != nil || v.changedStyles[source.GetStyle()] {
+		if v.findStyle(source.GetStyle()).admissionErr != nil || v.changedStyles[source.GetStyle()] || v.isBlocked(source.GetStyle()) {
 			result = max(result, sourcesUnknown)
 		}
 	}

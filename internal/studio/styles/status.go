@@ -40,6 +40,8 @@ type Status struct {
 	State                          State
 	Name                           string
 	PairCount, DistinctSketchCount int
+	// TrainedPairCount is the number of pairs that the one-time training of Revision has read.
+	TrainedPairCount int
 	// HasFiles is whether the latest scan found a pair, which an import may have skipped or not reached.
 	HasFiles bool
 	// Revision is the revision that a new mix of DefaultModel uses. It is 0 while no base is valid.
@@ -101,14 +103,16 @@ func (v *view) describeStyle(target *style) Status {
 		status.Progress.Stage = StageImport
 	}
 	if imported := target.revision; imported != nil {
-		status.PairCount, status.DistinctSketchCount = len(imported.index.Entries), imported.index.DistinctSketchCount
+		status.PairCount, status.DistinctSketchCount = len(imported.index.Entries)+imported.index.OmittedPairCount+target.sparePairCount,
+			imported.index.DistinctSketchCount
 		status.DefaultModel = imported.defaultModel
 		if base := v.findBase(imported.defaultModel, target.name); base != nil {
 			status.Revision, status.QualityProblem = base.GetRevision(), strings.Join(base.Result.GetWarnings(), " ")
+			status.TrainedPairCount = len(base.PairIDs)
 		}
 		status.FileProblems = slices.Concat(status.FileProblems, imported.index.Problems, imported.index.Warnings)
 	} else if target.snapshot != nil {
-		status.PairCount = cmp.Or(target.historyPairCount, int(status.Progress.CompletedFraction*float64(target.snapshot.GetPairCount())))
+		status.PairCount = cmp.Or(target.historyPairCount, int(status.Progress.CompletedFraction*float64(target.countProposedPairs())))
 	}
 	for _, candidate := range v.config.Models {
 		if prepared := target.preparations[candidate.GetName()]; prepared != nil {
@@ -118,6 +122,9 @@ func (v *view) describeStyle(target *style) Status {
 			}
 			status.Problem, status.Progress = cmp.Or(status.Problem, prepared.problem), cmp.Or(status.Progress, progress)
 		}
+	}
+	if (status.Progress.Stage == "" || target.awaitsOtherStyle) && v.isBlocked(target.name) {
+		status.Progress = v.blockerProgress
 	}
 	if errors.Is(target.admissionErr, policy.ErrStale) {
 		status.Problem = target.admissionErr.Error()
@@ -170,6 +177,8 @@ func (c catalog) ExplainDelay(modelName, styleName string) (problem string, prog
 	current := c.getView()
 	target := current.findStyle(styleName)
 	switch prepared := target.preparations[modelName]; {
+	case target.awaitsOtherStyle && !target.isUsable() && current.isBlocked(styleName):
+		return current.findDataProblem(target), current.blockerProgress
 	case !target.isUsable():
 		return current.findDataProblem(target), cmp.Or(target.importing.getProgress(), Progress{Stage: StageImport})
 	case modelName == "" || current.findBase(modelName, styleName) != nil:

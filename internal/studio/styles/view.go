@@ -23,6 +23,9 @@ type state struct {
 	fingerprints               *dataset.Fingerprints
 	scanTrigger, changeTrigger chan struct{}
 	startedScanCount           atomic.Uint64
+	// saveMutex orders the writes of fingerprints.
+	saveMutex    sync.Mutex
+	blockerMeter progressMeter
 	// reconcileWork starts and cancels work to match a view that is not published yet.
 	reconcileWork func(next *view)
 
@@ -44,6 +47,9 @@ type view struct {
 	changedStyles map[string]bool
 	// Uploads wait while finishedScanCount is below requiredScanCount.
 	finishedScanCount, requiredScanCount uint64
+	// blockingSketchCount is the number of sketches whose fingerprints any style awaits, and has been up to maxBlockingSketchCount.
+	blockingSketchCount, maxBlockingSketchCount int
+	blockerProgress                             Progress
 	// waiterCounts holds the number of calls that wait for a base, or, without a model's name, for a style's pairs.
 	waiterCounts map[baseKey]int
 }
@@ -56,6 +62,11 @@ type style struct {
 	history *history
 	// historyPairCount is the number of pairs of the history's latest revision.
 	historyPairCount int
+	// pairIndex is that of history, or nil if that is empty.
+	pairIndex *pairIndex
+	// minSamplePairCount enlarges a sample that had too few usable pairs. needsAllPairs removes its limit until the agent stops.
+	minSamplePairCount int
+	needsAllPairs      bool
 	// isListed is whether the latest successful scan found the style. Before the first one, it is that of the earlier process.
 	isListed bool
 	// snapshot and its fingerprint are from the latest scan. snapshot is nil if that scan did not find the style.
@@ -71,6 +82,12 @@ type style struct {
 	importing  activity
 	// decodedScanNumber is that of the first scan after the latest decoding, or 0 if an import has started since.
 	decodedScanNumber uint64
+	// decodedContentSum is the contentSum at the start of that decoding.
+	decodedContentSum uint64
+	// fingerprinting is work of fingerprintKind. fingerprintedScanNumber is that of the first scan after it.
+	fingerprinting          activity
+	fingerprintKind         string
+	fingerprintedScanNumber uint64
 	// preparations is by model name.
 	preparations map[string]*preparation
 }
@@ -88,6 +105,8 @@ type revision struct {
 	// entriesByID has one of the copies of each pair.
 	entriesByID map[uint64]dataset.Entry
 	importTime  time.Time
+	// isComplete is set if the sample had every pair of the style.
+	isComplete bool
 }
 
 func (s *state) getView() *view { return s.latest.Load() }
@@ -179,7 +198,7 @@ func (v *view) findStyle(name string) *style {
 	if target := v.styles[name]; target != nil {
 		return target
 	}
-	return &style{name: name, history: &history{}, importing: newActivity(), preparations: map[string]*preparation{}}
+	return &style{name: name, history: &history{}, importing: newActivity(), fingerprinting: newActivity(), preparations: map[string]*preparation{}}
 }
 
 // getStyle is findStyle, and adds the style to a view that is not published yet.
@@ -202,7 +221,9 @@ func (v *view) findRevision(styleName string) *revision {
 }
 
 func (s *style) setHistory(content *history) {
-	s.history, s.historyPairCount = content, 0
+	if s.history, s.historyPairCount = content, 0; len(content.changes) > 0 {
+		s.pairIndex = content.indexPairs()
+	}
 	for _, paths := range content.listLatestPairs() {
 		s.historyPairCount += len(paths)
 	}
@@ -219,7 +240,7 @@ func (s *style) verifyRevision() {
 
 // hasChanged reports whether the style's files need an import, or will once they are assigned.
 func (s *style) hasChanged() bool {
-	return s.snapshot != nil && (s.revision == nil || s.revision.fingerprint != s.fingerprint || s.hasUndecodedFile || s.awaitsOtherStyle)
+	return s.snapshot != nil && (s.revision == nil || s.revision.fingerprint != s.fingerprint || len(s.sampleFiles) > 0 || s.awaitsOtherStyle)
 }
 
 func (s *style) isImportPending() bool { return s.hasChanged() && s.importing.problem == "" }

@@ -18,8 +18,9 @@ import (
 
 // Coordinator is a decisions.Coordinator for homes that run one at a time. It accepts every commit.
 type Coordinator struct {
-	mutex sync.Mutex // guards point, which is immutable
-	point *apiv1.CommitPoint
+	mutex           sync.Mutex // guards withdrawnStyles, and point, which is immutable
+	point           *apiv1.CommitPoint
+	withdrawnStyles []string
 }
 
 // NewCoordinator returns that of a studio which shares its default style with all.
@@ -38,10 +39,19 @@ func (c *Coordinator) GetCommitPoint(context.Context, *apiv1.CommitPoint) (*apiv
 func (c *Coordinator) CommitDecisions(_ context.Context, _ *apiv1.CommitPoint, request *apiv1.CommitDecisionsRequest) (*apiv1.CommitPoint, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.withdrawnStyles = append(c.withdrawnStyles, request.GetWithdrawnStyles()...)
 	log := cmp.Or(c.point.GetLog(), &apiv1.CommittedLog{}).CloneVT()
 	log.Ids, log.Digests = append(log.Ids, request.GetIds()...), request.GetDigests()
 	c.point = &apiv1.CommitPoint{Token: c.point.GetToken() + 1, Log: log, Sharing: request.GetSharing(), IsReported: true}
 	return c.point.CloneVT(), nil
+}
+
+// TakeWithdrawnStyles returns the styles whose deposits the commits since its previous call have ended.
+func (c *Coordinator) TakeWithdrawnStyles() (names []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	names, c.withdrawnStyles = c.withdrawnStyles, nil
+	return names
 }
 
 // OpenLog returns the log of a home that has joined. It has no session.

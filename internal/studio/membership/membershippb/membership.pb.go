@@ -456,6 +456,9 @@ type Assignment struct {
 	Reason        Reason `protobuf:"varint,8,opt,name=reason,proto3,enum=sketchmix.studio.membership.Reason" json:"reason,omitempty"`
 	OriginStyleId string `protobuf:"bytes,9,opt,name=origin_style_id,json=originStyleId,proto3" json:"origin_style_id,omitempty"`
 	RelatedPath   string `protobuf:"bytes,10,opt,name=related_path,json=relatedPath,proto3" json:"related_path,omitempty"`
+	// is_deferred marks a waiting sketch that only its pixels could have kept out when it appeared. Whenever it is decoded,
+	// it is judged like one of the style's first pairs.
+	IsDeferred    bool `protobuf:"varint,11,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +563,13 @@ func (x *Assignment) GetRelatedPath() string {
 	return ""
 }
 
+func (x *Assignment) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
+}
+
 // Location is one pair of files with the sketch.
 type Location struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -652,7 +662,7 @@ const file_internal_studio_membership_membershippb_membership_proto_rawDesc = ""
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1f\n" +
 	"\vcontent_ids\x18\x03 \x03(\x06R\n" +
-	"contentIds\"\xad\x03\n" +
+	"contentIds\"\xce\x03\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06sketch\x18\x01 \x01(\fR\x06sketch\x12\x19\n" +
@@ -666,7 +676,9 @@ const file_internal_studio_membership_membershippb_membership_proto_rawDesc = ""
 	"\x06reason\x18\b \x01(\x0e2#.sketchmix.studio.membership.ReasonR\x06reason\x12&\n" +
 	"\x0forigin_style_id\x18\t \x01(\tR\roriginStyleId\x12!\n" +
 	"\frelated_path\x18\n" +
-	" \x01(\tR\vrelatedPath\"k\n" +
+	" \x01(\tR\vrelatedPath\x12\x1f\n" +
+	"\vis_deferred\x18\v \x01(\bR\n" +
+	"isDeferred\"k\n" +
 	"\bLocation\x12\x1d\n" +
 	"\n" +
 	"photo_path\x18\x01 \x01(\tR\tphotoPath\x12\x1d\n" +

@@ -25,7 +25,8 @@ export function createStyleData(container) {
   container.append(view.element);
   return (style) => {
     const { pairCount = 0, revision, activity, problem, fileProblems = [], fileProblemCount = 0, groups = [] } = style;
-    setText(view.summary, [`${pairCount} drawings`, revision && `revision ${revision}`, activity].filter(Boolean).join(" · "));
+    const sample = style.trainedPairCount < pairCount && `trained on a sample of ${style.trainedPairCount}`;
+    setText(view.summary, [`${pairCount} drawings`, sample, revision && `revision ${revision}`, activity].filter(Boolean).join(" · "));
     setMessage(view.problem, problem ? `This style cannot train: ${problem}.` : "");
     setMessage(view.quality, style.qualityProblem ?? "");
     view.files.hidden = fileProblemCount === 0;
