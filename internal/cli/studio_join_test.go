@@ -193,7 +193,8 @@ func TestNewHomeOfARemovedStudioSharesNoOtherPairs(t *testing.T) {
 func TestJoinKeepsTheRestrictionsOfHomeAndCoordinator(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	administrator := testHome{t, cluster.GetHome(admin.AdminHomeName)}
-	for name, isProfileLost := range map[string]bool{"intact": false, "damaged": true} {
+	for name, isProfileLost := range map[string]bool{"intact": false, "damaged": true, "intact2": false, "damaged2": true} {
+		isRepeated := strings.HasSuffix(name, "2")
 		studio, all := cluster.EnrollStudio(name), &apiv1.Sharing{IsSharedWithAll: true}
 		owner, directory, coordinator := testHome{t, studio.Home}, pki.GetIdentityDirectory(studio.Home), studio.NewClient(t)
 		homeRecords, err := migrate.OpenHome(studio.Home, slog.Default())
@@ -216,7 +217,7 @@ func TestJoinKeepsTheRestrictionsOfHomeAndCoordinator(t *testing.T) {
 			owner.requireFailure("credentials.pem away", join...)
 			require.NoError(t, os.Remove(filepath.Join(directory, "credentials.pem")))
 		}
-		if !isProfileLost {
+		if isRepeated {
 			interruptJoin(t, owner, join[2], &apiv1.Sharing{Studios: []string{"b"}})
 		}
 		require.Regexp(t, `^Style kept is still shared with all.\nJoined as \w+, sharing with b\.`, owner.requireSuccess(join...))

@@ -264,7 +264,8 @@ func (s *testStudio) startAgent() {
 	s.t.Cleanup(s.stopAgent)
 }
 
-// callAgent calls a unary method that must succeed.
+// callAgent calls a unary method that must succeed. As an owner does, it repeats a change of the consent that the coordinator has not
+// confirmed within decisions.ConfirmationTimeout, which a starved node can exceed.
 func callAgent[Request, Response any](
 	studio *testStudio,
 	method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
@@ -272,6 +273,10 @@ func callAgent[Request, Response any](
 ) *Response {
 	studio.t.Helper()
 	response, err := method(studio.ctx, connect.NewRequest(request))
+	for connect.CodeOf(err) == connect.CodeUnavailable && strings.Contains(err.Error(), "repeat the change") && studio.ctx.Err() == nil {
+		studio.t.Logf("repeating a call after the error %v", err)
+		response, err = method(studio.ctx, connect.NewRequest(request))
+	}
 	require.NoError(studio.t, err)
 	return response.Msg
 }

@@ -39,7 +39,8 @@ func hasSourceCount(count int) func([]*apiv1.PairSource) bool {
 	return func(sources []*apiv1.PairSource) bool { return len(sources) == count }
 }
 
-func TestMixWhoseRevisionTheHistoryHasLostIsListedForAllPairs(t *testing.T) {
+// loseRevisionOfAMix returns a stopped partner of a complete mix, whose style's history is lost, and its data directory.
+func loseRevisionOfAMix(t *testing.T) (*testStudio, string) {
 	_, studios := enrollStudios(t, 2)
 	requester, member, directory := studios[0], studios[1], t.TempDir()
 	writeStyle(t, directory, 1, dataset.MinPairCount)
@@ -56,6 +57,25 @@ func TestMixWhoseRevisionTheHistoryHasLostIsListedForAllPairs(t *testing.T) {
 			table.Delete(batch, key)
 		}
 	})
+	return member, directory
+}
+
+func TestMixOfALostRevisionIsListedAfterAnAddedPair(t *testing.T) {
+	member, directory := loseRevisionOfAMix(t)
+	writeStyle(t, directory, 1, dataset.MinPairCount+1)
+	startAgents(member)
+	member.waitForBase("", dataset.MinPairCount+1, hasSourceCount(1))
+	uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Paths: []string{"photos/000000.png"}})
+	require.Len(t, uses.GetMixes(), 1)
+	require.Len(t, uses.GetHolders(), 1)
+	// An import before the admission of the added pair finds the lost revision again.
+	mix := uses.GetMixes()[0]
+	isFound := member.agent.compute.Styles.HasRevision("", mix.GetMix().GetStatus().GetMembers()[1].GetStyleRevision())
+	require.Equal(t, !isFound, mix.GetHasUnknownPairs())
+}
+
+func TestMixWhoseRevisionTheHistoryHasLostIsListedForAllPairs(t *testing.T) {
+	member, directory := loseRevisionOfAMix(t)
 	// With all earlier pairs, an import before the admission of the new ones would find the lost revision.
 	writeStyle(t, directory, 1, dataset.MinPairCount+2)
 	require.NoError(t, os.Remove(filepath.Join(directory, "photos", "000000.png")))

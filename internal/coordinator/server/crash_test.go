@@ -13,48 +13,65 @@ import (
 // TestCrashAtEachStepOfACommitCommitsOnce crashes the leader while it handles the delta that completes the quorum.
 func TestCrashAtEachStepOfACommitCommitsOnce(t *testing.T) {
 	t.Parallel()
-	isLogged := func(node *testNode) bool {
-		status := node.GetStatus()
-		return status.LastIndex > status.CommitIndex
-	}
-	// Each step prepares the leader, and returns the condition under which it crashes.
-	for name, prepareLeader := range map[string]func(*testMix, *testNode) func() bool{
-		"in the leader's log only": func(_ *testMix, leader *testNode) func() bool {
-			isProposed := leader.interceptUpload(func() { leader.peerLink.setPartition(true) })
-			return func() bool { return isProposed.Load() && isLogged(leader) }
+	hasVersion := func(mix *testMix, _ *testNode) bool { return mix.cohort[1].getView(mix).version == 1 }
+	for name, step := range map[string]crashStep{
+		"in the leader's log only": {
+			injectFault: func(_ *testMix, leader *testNode) { leader.peerLink.setPartition(true) },
+			isReached: func(_ *testMix, leader *testNode) bool {
+				status := leader.GetStatus()
+				return status.LastIndex > status.CommitIndex
+			},
 		},
-		"committed and not applied": func(mix *testMix, leader *testNode) func() bool {
-			isLocked := leader.interceptUpload(leader.applyGate.Lock)
-			mix.cluster.t.Cleanup(func() {
-				if isLocked.Load() {
-					leader.applyGate.Unlock()
-				}
-			})
-			return func() bool { return mix.cohort[1].getView(mix).version == 1 }
-		},
-		"applied and not acknowledged": func(mix *testMix, leader *testNode) func() bool {
-			leader.interceptUpload(mix.cohort[0].link.silenceConnections)
-			return func() bool { return mix.cohort[1].getView(mix).version == 1 }
+		"committed and not applied": {isReached: hasVersion, injectFault: func(mix *testMix, leader *testNode) {
+			leader.applyGate.Lock()
+			mix.cluster.t.Cleanup(leader.applyGate.Unlock)
+		}},
+		"applied and not acknowledged": {
+			isReached: hasVersion, injectFault: func(mix *testMix, _ *testNode) { mix.cohort[0].link.silenceConnections() },
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster, mix := startMix(t, 3, 2, smallDeltaBytes)
-			leader := cluster.findNode(true)
-			mix.cohort[0].moveToNode(leader)
-			mix.cohort[1].moveToNode(cluster.findNode(false))
-			require.NoError(t, mix.uploadDelta(1, 1))
-			shouldCrash := prepareLeader(mix, leader)
-			result := make(chan error, 1)
-			go func() { result <- mix.uploadDelta(0, 1) }()
-			cluster.waitUntil(shouldCrash)
-			go leader.stop()
-			require.NoError(t, <-result)
-			mix.runRounds(2, 2)
-			mix.requireFullRounds(2)
-			cluster.checkHistory()
+			const maxAttemptCount = 5
+			for attempt := 1; !crashLeaderAtStep(t, step); attempt++ {
+				require.Less(t, attempt, maxAttemptCount, "the leader never reached the step")
+			}
 		})
 	}
+}
+
+// crashStep is a point in a commit. injectFault runs before the leader proposes the upload, and keeps it from going past that point.
+type crashStep struct {
+	injectFault func(*testMix, *testNode)
+	isReached   func(*testMix, *testNode) bool
+}
+
+// crashLeaderAtStep checks the promises in any case. It returns false if the upload has missed the step, because a starved node has
+// lost the leadership or the studio's connection beforehand.
+func crashLeaderAtStep(t *testing.T, step crashStep) (isAtStep bool) {
+	cluster, mix := startMix(t, 3, 2, smallDeltaBytes)
+	mix.cohort[1].moveToNode(cluster.findNode(false))
+	require.NoError(t, mix.uploadDelta(1, 1))
+	leader := cluster.findNode(true)
+	mix.cohort[0].moveToNode(leader)
+	var isProposedByLeader atomic.Bool
+	leader.interceptUpload(func() {
+		isLeader := leader.GetStatus().IsLeader
+		step.injectFault(mix, leader)
+		isProposedByLeader.Store(isLeader)
+	})
+	result := make(chan error, 1)
+	go func() { result <- mix.uploadDelta(0, 1) }()
+	cluster.waitUntil(func() bool {
+		isAtStep = isProposedByLeader.Load() && step.isReached(mix, leader)
+		return isAtStep || len(result) > 0
+	})
+	go leader.stop()
+	require.NoError(t, <-result)
+	mix.runRounds(2, 2)
+	mix.requireFullRounds(2)
+	cluster.checkHistory()
+	return isAtStep
 }
 
 func TestTicksDoNotAccumulateWhileNothingCommits(t *testing.T) {

@@ -118,6 +118,7 @@ func TestCurrentHomeOutlastsCompaction(t *testing.T) {
 	require.NoError(t, home.connectSession())
 	require.True(t, home.GetPolicy().IsCurrent())
 	require.Equal(t, digest, home.GetPolicy().Membership.ComputeDigest(""))
+	require.Equal(t, 52, home.GetPolicy().Membership.CountUnmovedSketches("", 0))
 }
 
 func TestMissedRevocationEndsOnlyItsKindOfAccess(t *testing.T) {

@@ -62,30 +62,48 @@ func runWithStudios(t *testing.T, memberCount int, run func(a *administrator)) {
 	})
 }
 
+// runWithAndWithoutLateMessages passes a function that starts nodes of an old history, and requires that they never serve. A late message
+// of a stopped survivor can fence them, so only without those must they be waiting for the studios.
+func runWithAndWithoutLateMessages(t *testing.T, run func(a *administrator, startOldNodes func(...*node))) {
+	t.Run("late", func(t *testing.T) {
+		runWithStudios(t, 3, func(a *administrator) {
+			run(a, func(nodes ...*node) {
+				a.startNodes(nodes...)
+				a.requireNotServing(nodes...)
+			})
+		})
+	})
+	t.Run("dropped", func(t *testing.T) {
+		runWithStudios(t, 3, func(a *administrator) {
+			run(a, func(nodes ...*node) {
+				a.advanceTime(exchangeDuration)
+				a.startNodes(nodes...)
+				a.requireWaitForStudios(nodes...)
+			})
+		})
+	})
+}
+
 func TestRetiredNodesThatSuspendedTheSurvivorNeverServe(t *testing.T) {
-	runWithStudios(t, 3, func(a *administrator) {
+	runWithAndWithoutLateMessages(t, func(a *administrator, startOldNodes func(...*node)) {
 		retired, survivor := a.members[:2], a.members[2]
 		a.suspendNode(survivor)
 		a.requireRecovery(survivor)
 		a.stopNodes(survivor)
-		a.advanceTime(exchangeDuration) // The last messages are dropped.
-		a.startNodes(retired...)
-		a.requireWaitForStudios(retired...)
+		startOldNodes(retired...)
 	})
 }
 
 func TestOldHomeOfASurvivorNeverServesWithTheMissingNode(t *testing.T) {
-	runWithStudios(t, 3, func(a *administrator) {
+	runWithAndWithoutLateMessages(t, func(a *administrator, startOldNodes func(...*node)) {
 		old, missing, suspended := a.members[0], a.members[1], a.members[2]
 		a.suspendNode(suspended)
 		a.copyDisks()
 		oldMembership := old.knownMembership
 		a.requireRecovery(old, suspended)
 		a.stopNodes(old, suspended)
-		a.advanceTime(exchangeDuration) // The last messages are dropped.
 		old.fs, old.knownMembership, old.hasLostData = a.oldDisks[old], oldMembership, true
-		a.startNodes(old, missing)
-		a.requireWaitForStudios(old, missing)
+		startOldNodes(old, missing)
 	})
 }
 

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -179,7 +178,8 @@ func TestUnfinishedSealIsARiskIfMostVotersAreLost(t *testing.T) {
 		require.Greater(t, second.Seal.Epoch, first.Seal.Epoch)
 
 		survivors[0] = buildSummary("a", Position{first.Term, 21}, "abc")
-		require.NotContains(t, fmt.Sprint(requirePlan(t, []Seal{first.Seal}, survivors...).Risks), "predates", "%s, once a log has reached the seal", names)
+		expected := map[string][]string{"ade": {"the lost nodes were a majority"}}[names] // b and c are two of its three voters.
+		require.Equal(t, expected, requirePlan(t, []Seal{first.Seal}, survivors...).Risks, "%s, once a log has reached the seal", names)
 	}
 }
 
