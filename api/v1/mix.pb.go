@@ -172,7 +172,7 @@ type MixRequest struct {
 	HeadKey []byte `protobuf:"bytes,6,opt,name=head_key,json=headKey,proto3" json:"head_key,omitempty"`
 	// Number of averaged rounds, at most that of the manifest, whose phases shrink in proportion. 0 selects the manifest's.
 	RoundCount uint32 `protobuf:"varint,7,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
-	// If the requester's share is divided among several of its styles: their names and weights, encrypted so that only the
+	// If the requester's share is divided among several of its styles, or has an alias for a private one: their names and weights, encrypted so that only the
 	// requester can read them, in at most 4,096 bytes. One zero byte states that it is not divided. Dropped below feature level 3.
 	SealedOwnStyles []byte `protobuf:"bytes,8,opt,name=sealed_own_styles,json=sealedOwnStyles,proto3" json:"sealed_own_styles,omitempty"`
 	// Distinguishes the accounts that have had the name in designer. At most 128 bytes. Dropped below feature level 3.

@@ -228,7 +228,7 @@ func (d *Detector) findLongWaits(now time.Time) (events []*storepb.Event) {
 // DescribeMixEvent returns the message of an event that has a record. explanation describes that record.
 func (d *Detector) DescribeMixEvent(event *storepb.Event, explanation string) string {
 	record, spec := event.GetRecord(), event.GetRecord().GetMix().GetSpec()
-	style := apiv1.FormatLabel(spec.GetRequest().GetCohort()[spec.FindMember(d.studio)])
+	style := apiv1.FormatLabel(mixes.GetMemberShare(record, d.studio))
 	subject := fmt.Sprintf("Mix %d of %s", spec.GetNumber(), spec.GetRequester())
 	switch event.GetEvent().GetKind() {
 	case kindApprovalRequested:

@@ -112,7 +112,7 @@ func (s *Server) buildRepetition(
 		return nil, 0, apiv1.NewInvalidRequest("the mix's blend has further styles of this studio, encrypted with a key that this " +
 			"home lacks; restore a backup, or request the blend with `sketchmix mix create`")
 	}
-	original, repeatedMix := record.GetMix().GetSpec().GetRequest(), getMixNumber(record)
+	original, repeatedMix := mixes.RevealOwnStyle(record).GetSpec().GetRequest(), getMixNumber(record)
 	if original.GetId() == request.GetId() {
 		repeatedMix = record.GetRepeatedMix() // This call is itself repeated, and the name already refers to its result.
 	} else if err := checkEnded(record); err != nil {

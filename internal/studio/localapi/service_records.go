@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -139,7 +140,7 @@ func (s *Server) listRecordedRevisions(record *storepb.MixRecord) []*storepb.Sty
 func (s *Server) listUsedRevisions(record *storepb.MixRecord, styleNames []string) []*storepb.StyleRevision {
 	revisions := s.listRecordedRevisions(record)
 	if s.hasUnknownPairs(record) {
-		for _, style := range slices.Concat([]string{"", s.getOwnStyle(record.GetMix().GetSpec())}, styleNames) {
+		for _, style := range slices.Concat([]string{"", mixes.GetMemberShare(record, s.studio).GetStyle()}, styleNames) {
 			revisions = append(revisions, &storepb.StyleRevision{Style: style})
 		}
 	}
@@ -154,14 +155,10 @@ func removeGeneratorRevisions(revisions []*storepb.StyleRevision, record *storep
 	})
 }
 
-func (s *Server) getOwnStyle(spec *apiv1.MixSpec) string {
-	return spec.GetRequest().GetCohort()[spec.FindMember(s.studio)].GetStyle()
-}
-
 // addHolders counts a mix under each style that now has pairs with which the studio took part.
 func (s *Server) addHolders(holders map[[2]string]*apiv1.StyleHolder, record *storepb.MixRecord, successors styles.Successors) {
 	var names []string
-	ownStyle := s.getOwnStyle(record.GetMix().GetSpec())
+	ownStyle := mixes.GetMemberShare(record, s.studio).GetStyle()
 	for _, used := range s.listUsedRevisions(record, nil) {
 		if used.GetStyle() == ownStyle {
 			names = append(names, successors.ListStyles(ownStyle, used.GetRevision())...)

@@ -29,7 +29,7 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 		progress = s.mixes.GetProgress(spec.GetNumber())
 	}
 	view := &apiv1.LocalMix{
-		Mix: record.GetMix(), Name: record.GetName(), Generator: mixes.GetCurrentGenerator(record), Styles: mixes.ListStyles(record),
+		Mix: mixes.RevealOwnStyle(record), Name: record.GetName(), Generator: mixes.GetCurrentGenerator(record), Styles: mixes.ListStyles(record),
 		RepeatedMix: record.GetRepeatedMix(), Disclosure: s.measureDisclosure(record), IsVetoed: record.GetIsVetoed(),
 		IsChangeable: s.hasRequested(caller, record) || (caller.IsOwner && s.isRequester(spec)),
 		NeedsApproval: (s.isApprovalRequested(record) || progress.HasKeyChanged || progress.IsApprovalPending) &&
@@ -38,7 +38,7 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 		IsDeleted: record.GetIsDeleted(), HasUnknownPairs: s.hasUnknownPairs(record), IsBlendUnverified: record.GetIsBlendUnverified(),
 	}
 	if mixes.IsOutcomeUnknown(record, s.studio) { // Only this studio's part has ended, so no final state is shown.
-		view.Mix = &apiv1.Mix{Spec: spec, Status: status.CloneVT()}
+		view.Mix = &apiv1.Mix{Spec: view.GetMix().GetSpec(), Status: status.CloneVT()}
 		view.Mix.Status.State, view.Mix.Status.EndedUnixMs = apiv1.MixState_MIX_STATE_WAITING, 0
 	}
 	for _, style := range progress.Preview.GetInfo().GetStyles() {

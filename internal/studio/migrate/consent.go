@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
@@ -50,9 +52,22 @@ func migrateConsent(home string, batch *records.Batch) error {
 	styles, isForbidden := policy.ListStyleSharing(sharing, policy.ListStyleNames(sharing)...), sharing.GetForbidsPrivateRequests()
 	// The restriction matters if another baseline applies: either may be the later one.
 	return errors.Join(
-		putDecision(batch, &policypb.Record{Kind: policypb.Kind_KIND_BASELINE, BaselineName: "consent", Sharing: styles}),
+		putDecision(batch, &policypb.Record{
+			Kind: policypb.Kind_KIND_BASELINE, BaselineName: "consent", Sharing: styles, Summary: describeBaseline(styles, isForbidden),
+		}),
 		putDecision(batch, &policypb.Record{Sharing: styles, ForbidsPrivateRequests: &isForbidden, WithdrawsOtherStyles: true}),
 	)
+}
+
+func describeBaseline(styles []*apiv1.StyleSharing, forbidsPrivateRequests bool) string {
+	var parts []string
+	for _, named := range styles {
+		parts = append(parts, policy.DescribeStyle(named.GetStyle())+": "+enrollment.DescribeSharing(named.GetSharing()))
+	}
+	if forbidsPrivateRequests {
+		parts = append(parts, "no requests with unshared styles")
+	}
+	return "took over the sharing of an earlier release (" + strings.Join(parts, "; ") + ")"
 }
 
 // migrateUnconfirmedJoin makes a home stale that has replaced a lost one, and whose owner has not yet repeated its sharing.

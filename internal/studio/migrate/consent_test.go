@@ -43,6 +43,9 @@ func TestOldHomeAndOldBackupShareOnlyWhatBothAllow(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"a", "b"}, log.GetPolicy().Sharing.GetStudios())
 	require.Equal(t, []string{"", "flats"}, policy.ListStyleNames(log.GetPolicy().Sharing))
+	history := log.GetPolicy().ListDecisions(&apiv1.ListDecisionsRequest{SinceUnixMs: 1}).GetDecisions()
+	require.Len(t, history, 1)
+	require.Regexp(t, `earlier release \(the default style: a, ?b; style flats: all\)`, history[0].GetSummary())
 
 	require.NoError(t, home.Update(func(batch *records.Batch) error {
 		batch.Merge(backup.ListRecords()...)

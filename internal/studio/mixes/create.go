@@ -59,6 +59,7 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 	}
 	request.Mix.HeadKey, request.Mix.IsRefresh = r.config.Keyring.GetPublicKey(), request.RepeatedMix != 0
 	request.Mix.RefreshedMix, request.Mix.AllowsPrivateRequester = request.RepeatedMix, r.compute.GetImageSize(request.Mix.GetModel()) != 0
+	hideOwnStyle(&request, r.getPolicy().Sharing)
 	if request.Mix.SealedOwnStyles, err = r.config.Keyring.SealOwnStyles(request.Mix.GetId(), request.OwnStyles); err != nil {
 		return nil, err
 	}
@@ -140,15 +141,16 @@ func normalizeOwnStyles(requested []*apiv1.StudioWeight) (normalized []*apiv1.St
 	return normalized
 }
 
+// areOwnStylesEqual ignores a single entry, which only hides a name.
 func areOwnStylesEqual(first, second []*apiv1.StudioWeight) bool {
-	return slices.EqualFunc(first, second, func(first, second *apiv1.StudioWeight) bool {
+	return max(len(first), len(second)) < 2 || slices.EqualFunc(first, second, func(first, second *apiv1.StudioWeight) bool {
 		return first.GetStyle() == second.GetStyle() && math.Abs(first.GetWeight()-second.GetWeight()) <= weightTolerance
 	})
 }
 
 // isSameRequest ignores the fields that the agent and the coordinator add.
 func isSameRequest(record *storepb.MixRecord, request Request) bool {
-	recorded, requested := proto.CloneOf(record.GetMix().GetSpec().GetRequest()), proto.CloneOf(request.Mix)
+	recorded, requested := proto.CloneOf(RevealOwnStyle(record).GetSpec().GetRequest()), proto.CloneOf(request.Mix)
 	requested.AlignWithRecorded(recorded)
 	for _, compared := range []*apiv1.MixRequest{recorded, requested} {
 		compared.HeadKey, compared.SealedOwnStyles = nil, nil

@@ -38,7 +38,7 @@ func (m *liveMix) deliverGenerator(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(inputs.record.GetOwnStyles()) > 0 && m.runner.compute.GetImageSize(m.spec.GetRequest().GetModel()) == 0 {
+	if len(inputs.record.GetOwnStyles()) > 1 && m.runner.compute.GetImageSize(m.spec.GetRequest().GetModel()) == 0 {
 		return m.dropMember(ctx, m.runner.studio, ReasonOwnStylesUnsupported)
 	}
 	isStored, err := m.runner.adoptStoredGenerator(inputs.record.GetMix())

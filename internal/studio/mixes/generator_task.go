@@ -157,7 +157,7 @@ func listMembers(styles []*apiv1.GeneratorStyle) (members []*apiv1.MemberStyle) 
 func (t *generatorTrainer) learnPartners(ctx context.Context, kind scheduler.Kind, inputs generatorInputs, styles []*apiv1.GeneratorStyle,
 	reportPreview func(*storepb.Generator, float64),
 ) ([]partners.Style, error) {
-	mix, learned := inputs.record.GetMix(), make([]partners.Style, len(styles))
+	mix, learned := RevealOwnStyle(inputs.record), make([]partners.Style, len(styles))
 	if !mix.GetSpec().UsesDeposits() {
 		return learned, nil
 	}

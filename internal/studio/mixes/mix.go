@@ -24,6 +24,8 @@ type liveMix struct {
 	runner      *Runner
 	spec        *apiv1.MixSpec
 	memberIndex int
+	// style is the name of the studio's style, for which spec may have an alias.
+	style string
 	// ctx ends with the mix.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -84,7 +86,7 @@ func (r *Runner) addLiveMix(record *storepb.MixRecord) *liveMix {
 	mix := &liveMix{
 		runner: r, spec: spec, memberIndex: spec.FindMember(r.studio), record: record, isCurrent: IsLocal(spec),
 		changed: make(chan struct{}), cancelWork: func() {}, cancelPreview: func() {}, uploads: map[*openUpload]struct{}{},
-		unansweredUploads: map[*openUpload]struct{}{},
+		unansweredUploads: map[*openUpload]struct{}{}, style: GetMemberShare(record, r.studio).GetStyle(),
 	}
 	record.IsVetoed = record.GetIsVetoed() || r.getPolicy().DecideMix(spec).Refusal == reasonVetoed
 	mix.ctx, mix.cancel = context.WithCancel(r.group.GetContext())
@@ -100,7 +102,7 @@ func (m *liveMix) getMember() *apiv1.MemberStatus { return m.getStatus().GetMemb
 func (m *liveMix) getModelName() string { return m.spec.GetRequest().GetModel() }
 
 // getStyle returns the studio's style that trains in the rounds.
-func (m *liveMix) getStyle() string { return m.spec.GetRequest().GetCohort()[m.memberIndex].GetStyle() }
+func (m *liveMix) getStyle() string { return m.style }
 
 func (m *liveMix) getBudgetBytes() int {
 	return min(int(m.spec.GetRequest().GetBudgetBytes()), model.MaxPayloadBytes)

@@ -19,7 +19,7 @@ func HasSucceeded(status *apiv1.MixStatus) bool {
 // ListStyles returns the requested blend: the cohort's styles in its order, and then the requester's further ones. It does not
 // set is_outdated.
 func ListStyles(record *storepb.MixRecord) (styles []*apiv1.MixStyle) {
-	cohort, totalPpm := record.GetMix().GetSpec().GetRequest().GetCohort(), 0.0
+	cohort, totalPpm := RevealOwnStyle(record).GetSpec().GetRequest().GetCohort(), 0.0
 	for _, share := range cohort {
 		totalPpm += float64(share.GetWeightPpm())
 	}

@@ -17,11 +17,12 @@ const importedLogName = "ordered below level 4"
 
 // BuildReport returns the next request that commits the home's restrictions, or nil if the coordinator lacks nothing.
 func (p *Policy) BuildReport() *apiv1.CommitDecisionsRequest {
-	isEnforced := isEqualSharing(p.Point.GetSharing(), apiv1.IntersectSharing(p.Point.GetSharing(), p.Sharing))
+	sharing := p.omitSecretStyles(p.Sharing)
+	isEnforced := isEqualSharing(p.Point.GetSharing(), apiv1.IntersectSharing(p.Point.GetSharing(), sharing))
 	if p.Point.GetIsReported() && p.IsConfirmed() && isEnforced {
 		return nil
 	}
-	request := &apiv1.CommitDecisionsRequest{Sharing: p.Sharing, IsPartial: len(p.uncommitted) > apiv1.MaxCommitIDCount}
+	request := &apiv1.CommitDecisionsRequest{Sharing: sharing, IsPartial: len(p.uncommitted) > apiv1.MaxCommitIDCount}
 	for index, record := range p.uncommitted {
 		if index < apiv1.MaxCommitIDCount {
 			request.Ids = append(request.Ids, record.GetId())
@@ -30,7 +31,19 @@ func (p *Policy) BuildReport() *apiv1.CommitDecisionsRequest {
 	}
 	request.WithdrawnStyles = slices.Compact(slices.Sorted(slices.Values(request.GetWithdrawnStyles())))
 	request.Digests = p.buildDigests(p.committed, request.GetWithdrawnStyles())
+	request.WithdrawnStyles = slices.DeleteFunc(request.WithdrawnStyles, p.isSecret)
 	return request
+}
+
+// isSecret reports whether style is private, and the coordinator does not have its name. No request may name it.
+func (p *Policy) isSecret(style string) bool {
+	return style != "" && IsPrivate(p.Sharing, style) && p.Point.GetSharing().FindStyle(style) == nil
+}
+
+func (p *Policy) omitSecretStyles(sharing *apiv1.Sharing) *apiv1.Sharing {
+	sharing = sharing.CloneVT()
+	sharing.Styles = slices.DeleteFunc(sharing.Styles, func(named *apiv1.StyleSharing) bool { return p.isSecret(named.GetStyle()) })
+	return sharing
 }
 
 // buildDigests keeps the commit point's digest of a style whose pairs the home cannot verify. It omits that digest if the home has
@@ -44,7 +57,7 @@ func (p *Policy) buildDigests(base fold, withdrawnStyles []string) *apiv1.Decisi
 		}
 	}
 	digests := &apiv1.DecisionDigests{Tokens: revocations[0], Workers: revocations[1], Models: revocations[2]}
-	digests.OnlineOnlyStyles = p.listOnlineOnlyStyles()
+	digests.OnlineOnlyStyles = slices.DeleteFunc(p.listOnlineOnlyStyles(), p.isSecret)
 	for _, style := range ListStyleNames(p.Sharing) {
 		if IsPrivate(p.Sharing, style) {
 			continue
@@ -69,6 +82,7 @@ func (p *Policy) CheckWidening(widening *policypb.Record) (*apiv1.CommitDecision
 	input.Point = p.Point.CloneVT()
 	input.Point.Log.Ids, input.Point.Sharing = append(input.Point.Log.Ids, widening.GetId()), ApplySharing(p.Sharing, widening)
 	next := Derive(input, p)
+	next.Point.Sharing = p.Point.GetSharing() // From here on, it only says which names the coordinator has.
 	for _, style := range next.ListUnconfirmedStyles() {
 		// An assignment that changes nothing here would still follow, and so end, a hold that the home lacks.
 		isInStyle := func(assignment *membershippb.Assignment) bool {
@@ -79,8 +93,8 @@ func (p *Policy) CheckWidening(widening *policypb.Record) (*apiv1.CommitDecision
 		}
 	}
 	return &apiv1.CommitDecisionsRequest{
-		Ids: []uint64{widening.GetId()}, IsWidening: true, Sharing: next.Sharing, WithdrawnStyles: widening.GetWithdrawnStyles(),
-		Digests: next.buildDigests(p.final, widening.GetWithdrawnStyles()),
+		Ids: []uint64{widening.GetId()}, IsWidening: true, Sharing: next.omitSecretStyles(next.Sharing),
+		WithdrawnStyles: widening.GetWithdrawnStyles(), Digests: next.buildDigests(p.final, widening.GetWithdrawnStyles()),
 	}, nil
 }
 

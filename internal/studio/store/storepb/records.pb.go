@@ -38,7 +38,7 @@ type MixRecord struct {
 	// The number of the mix that this one refreshes or retries, or 0.
 	RepeatedMix uint64 `protobuf:"varint,7,opt,name=repeated_mix,json=repeatedMix,proto3" json:"repeated_mix,omitempty"`
 	// Empty, or two or more styles into which the requester's share is divided. The first is the style of that share. The
-	// weights sum to 1.
+	// weights sum to 1. A single entry is the name of a style for which the share has an alias.
 	OwnStyles []*v1.StudioWeight `protobuf:"bytes,8,rep,name=own_styles,json=ownStyles,proto3" json:"own_styles,omitempty"`
 	// Every revision of the studio's styles that shaped an upload or the generator, oldest first.
 	UsedRevisions []*StyleRevision `protobuf:"bytes,9,rep,name=used_revisions,json=usedRevisions,proto3" json:"used_revisions,omitempty"`
