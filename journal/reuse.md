@@ -71,5 +71,5 @@ The trunk then moves by half of the partner's delta in each round. What that cos
 
 ## Open
 
-- A reuse is recorded when it is allowed, also if the verification then rejects the generator.
+- A reuse is recorded when it is allowed, so that a crash hides none, and deleted at the completion if the verification rejected it. In a mix that fails, it stays.
 - Previews and warm starts stay, because `-v2` mixes and external trainers still use them.

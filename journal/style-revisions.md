@@ -15,3 +15,7 @@ and shared between styles. The choices below were made by argument, and only the
 | Where is a style of subdirectories defined? | In the data set | With the definition in a lost home, private pairs would return to the shared default style. |
 | When is a base deleted? | When its replacement is stored | Deleting it at once would make an unmounted share cost a whole training. |
 | Does a trainer keep the pairs? | No, only its base | The first design held up to 256 MiB per style, and sent real sketches to workers. |
+
+Two styles with exactly the same files have the same revision. That confuses nothing, because every use pairs a revision with its studio and style.
+It shows the equality to those who see both styles, and no revision of a private one is published. A secret salt would be lost with the home, and any
+salt would change the revisions that stored mixes name, so the hash stays.

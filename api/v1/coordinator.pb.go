@@ -1695,7 +1695,9 @@ type CompleteMixRequest struct {
 	// Number of members whose styles the generator draws.
 	MemberCount uint32 `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// The requester's CPU time for this mix, or 0. See MixUsage.
-	ComputeMs     uint64 `protobuf:"varint,4,opt,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
+	ComputeMs uint64 `protobuf:"varint,4,opt,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
+	// The mixes whose generators it reuses. Any other reuse that GetDeposit has recorded is deleted from its origin's usage.
+	OriginMixes   []uint64 `protobuf:"varint,5,rep,packed,name=origin_mixes,json=originMixes,proto3" json:"origin_mixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1756,6 +1758,13 @@ func (x *CompleteMixRequest) GetComputeMs() uint64 {
 		return x.ComputeMs
 	}
 	return 0
+}
+
+func (x *CompleteMixRequest) GetOriginMixes() []uint64 {
+	if x != nil {
+		return x.OriginMixes
+	}
+	return nil
 }
 
 type GetSharingRequest struct {
@@ -2564,13 +2573,14 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x12DropMembersRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
 	"\astudios\x18\x02 \x03(\tR\astudios\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x82\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xa5\x01\n" +
 	"\x12CompleteMixRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12!\n" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12\x1d\n" +
 	"\n" +
-	"compute_ms\x18\x04 \x01(\x04R\tcomputeMs\"\x13\n" +
+	"compute_ms\x18\x04 \x01(\x04R\tcomputeMs\x12!\n" +
+	"\forigin_mixes\x18\x05 \x03(\x04R\voriginMixes\"\x13\n" +
 	"\x11GetSharingRequest\"\xb9\x01\n" +
 	"\x12GetSharingResponse\x12/\n" +
 	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12\x1a\n" +

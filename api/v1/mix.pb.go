@@ -923,7 +923,7 @@ type MixUsage struct {
 	HeadMembers []uint32 `protobuf:"varint,6,rep,packed,name=head_members,json=headMembers,proto3" json:"head_members,omitempty"`
 	// By member index: the downloads of its deposit. Empty before the first.
 	DeliveryCounts []uint64 `protobuf:"varint,7,rep,packed,name=delivery_counts,json=deliveryCounts,proto3" json:"delivery_counts,omitempty"`
-	// The number of later mixes in which the requester was allowed to reuse a generator of this one, and the last 64 of them.
+	// The number of later mixes that reuse a generator of this one, and the last 64 of them. Until a mix completes, a permission counts.
 	ReuseCount    uint64   `protobuf:"varint,8,opt,name=reuse_count,json=reuseCount,proto3" json:"reuse_count,omitempty"`
 	ReusingMixes  []uint64 `protobuf:"varint,9,rep,packed,name=reusing_mixes,json=reusingMixes,proto3" json:"reusing_mixes,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -26,6 +26,8 @@ const testDepositModelName = "test-deposits"
 type fakeLearner struct {
 	value                     float32
 	trainedCount, reusedCount atomic.Int32
+	// rejectsKeptGenerators makes each verification fail.
+	rejectsKeptGenerators bool
 	// trainingHook and assemblyHook, if set, run before a task returns. They are set before the agent starts.
 	trainingHook, assemblyHook func(context.Context) error
 }
@@ -36,7 +38,7 @@ func (f *fakeLearner) GetDeposit() training.Deposit {
 
 func (f *fakeLearner) LearnPartner(ctx context.Context, task training.PartnerTask) (*training.PartnerStyle, error) {
 	prefix := fmt.Appendf(nil, "head %.0f ", task.Deposit.Head[0])
-	if bytes.HasPrefix(task.KeptGenerator, prefix) {
+	if bytes.HasPrefix(task.KeptGenerator, prefix) && !f.rejectsKeptGenerators {
 		f.reusedCount.Add(1)
 		return &training.PartnerStyle{Generator: task.KeptGenerator, IsReused: true}, nil
 	}

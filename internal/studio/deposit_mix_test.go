@@ -123,6 +123,20 @@ func TestLaterMixReusesAndRecordsEachUse(t *testing.T) {
 	coordinatortest.WaitUntil(t, "the style of c is deleted", func() bool { return len(requester.listKeptFiles()) == 1 })
 }
 
+func TestRejectedGeneratorIsNoReuse(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 3)
+	requester := studios[0]
+	requester.learner.rejectsKeptGenerators = true
+	startAndDeposit(studios...)
+	requester.createMix("origin", "b", "c")
+	origin := requester.requirePartners("origin", "head 2 average 2.0", "head 3 average 2.0")
+	requester.createMix("later", "b")
+	requester.requirePartners("later", "head 2 average 1.5")
+	usage := studios[2].getUsage(origin)
+	require.Empty(t, usage.GetReusingMixes())
+	require.Zero(t, usage.GetReuseCount())
+}
+
 func TestConcurrentMixesTrainAStyleOnce(t *testing.T) {
 	_, studios := enrollLearningStudios(t, 2)
 	requester, blocker := studios[0], newBarrier()

@@ -108,13 +108,33 @@ func (m *Machine) findAllowedOrigin(store kv.Reader, mix *mixEntry, request *api
 // recordReuse shows the members of an origin, which need not be in mix, that what they have shaped is used again.
 func (t *transaction) recordReuse(mix *mixEntry, request *apiv1.GetDepositRequest) {
 	origin, err := t.findAllowedOrigin(t.batch, mix, request)
-	if t.recordError(err); origin == nil || slices.Contains(origin.Usage.ReusingMixes, request.Mix) {
+	if t.recordError(err); origin == nil || slices.Contains(mix.AllowedOrigins, request.OriginMix) {
 		return
 	}
+	mix.AllowedOrigins = append(mix.AllowedOrigins, request.OriginMix)
+	t.writeUsage(mix)
 	listed := origin.Usage.ReusingMixes
 	origin.Usage.ReusingMixes = append(slices.Clone(listed[max(0, len(listed)-maxReusingMixCount+1):]), request.Mix)
 	origin.Usage.ReuseCount++
 	t.writeUsage(origin)
+}
+
+// deleteRejectedReuses follows the completion of mix. A reuse is recorded when it is allowed, so that a crash hides none, but the
+// requester's verification may then reject the generator.
+func (t *transaction) deleteRejectedReuses(mix *mixEntry, reusedOrigins []uint64) {
+	for _, number := range mix.AllowedOrigins {
+		if slices.Contains(reusedOrigins, number) {
+			continue
+		}
+		if origin, _, err := t.findMix(t.batch, mix.Spec.GetRequester(), number); err == nil {
+			isRejected := func(reusing uint64) bool { return reusing == mix.Spec.Number }
+			origin.Usage.ReusingMixes = slices.DeleteFunc(slices.Clone(origin.Usage.ReusingMixes), isRejected)
+			origin.Usage.ReuseCount--
+			t.writeUsage(origin)
+		} else if apiv1.FindRefusal(err) == nil {
+			t.recordError(err)
+		}
+	}
 }
 
 // ListEndedOrigins returns the value of CheckOriginsResponse.ended_mixes.

@@ -144,6 +144,7 @@ func (t *transaction) completeMix(mix *mixEntry, callerIndex int, request *apiv1
 		return nil
 	}
 	t.recordProgress(mix.studios[0])
+	t.deleteRejectedReuses(mix, request.OriginMixes)
 	if mix.Usage != nil {
 		mix.Usage.ComputeMs[0] = max(mix.Usage.ComputeMs[0], request.ComputeMs)
 	}

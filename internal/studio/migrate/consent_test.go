@@ -45,7 +45,7 @@ func TestOldHomeAndOldBackupShareOnlyWhatBothAllow(t *testing.T) {
 	require.Equal(t, []string{"", "flats"}, policy.ListStyleNames(log.GetPolicy().Sharing))
 	history := log.GetPolicy().ListDecisions(&apiv1.ListDecisionsRequest{SinceUnixMs: 1}).GetDecisions()
 	require.Len(t, history, 1)
-	require.Regexp(t, `earlier release \(the default style: a, ?b; style flats: all\)`, history[0].GetSummary())
+	require.Regexp(t, `earlier release \(the default style: a,b \(after approval\); style flats: all\)`, history[0].GetSummary())
 
 	require.NoError(t, home.Update(func(batch *records.Batch) error {
 		batch.Merge(backup.ListRecords()...)

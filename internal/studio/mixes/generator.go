@@ -130,6 +130,11 @@ func (m *liveMix) completeMix(ctx context.Context, status *apiv1.MixStatus) erro
 	}
 	m.runner.mutex.Lock()
 	request.ComputeMs = uint64(m.computeTime.Milliseconds())
+	for _, style := range m.record.GetGenerator().GetStyles() {
+		if style.GetOriginMix() != 0 {
+			request.OriginMixes = append(request.OriginMixes, style.GetOriginMix())
+		}
+	}
 	m.runner.mutex.Unlock()
 	ended, err := lifecycle.CallWithRetry(ctx, func() (*apiv1.Mix, error) { return m.runner.client.CompleteMix(ctx, request) })
 	if err != nil {

@@ -652,9 +652,11 @@ type MixRecord struct {
 	// Nil below feature level 2.
 	Usage *v1.MixUsage `protobuf:"bytes,13,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Why a version could not be computed. The next tick fails the mix. Earlier releases stop at such a version.
-	Failure       string `protobuf:"bytes,14,opt,name=failure,proto3" json:"failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Failure string `protobuf:"bytes,14,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The mixes whose generators GetDeposit has allowed this one to reuse.
+	AllowedOrigins []uint64 `protobuf:"varint,41,rep,packed,name=allowed_origins,json=allowedOrigins,proto3" json:"allowed_origins,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MixRecord) Reset() {
@@ -790,6 +792,13 @@ func (x *MixRecord) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *MixRecord) GetAllowedOrigins() []uint64 {
+	if x != nil {
+		return x.AllowedOrigins
+	}
+	return nil
 }
 
 // MemberRecord is a member's state that outlasts a round.
@@ -1372,7 +1381,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x11newer_witness_key\x18\x8f\x01 \x01(\tR\x0fnewerWitnessKey\x12+\n" +
 	"\x11is_join_confirmed\x18\x90\x01 \x01(\bR\x0fisJoinConfirmed\x121\n" +
 	"\x15next_deposit_sweep_ms\x18  \x01(\x04R\x12nextDepositSweepMs\x12.\n" +
-	"\x05lease\x18( \x01(\v2\x18.sketchmix.v1.AgentLeaseR\x05leaseJ\x06\b\x8c\x01\x10\x8d\x01\"\x94\x05\n" +
+	"\x05lease\x18( \x01(\v2\x18.sketchmix.v1.AgentLeaseR\x05leaseJ\x06\b\x8c\x01\x10\x8d\x01\"\xbd\x05\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
@@ -1389,7 +1398,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\tquorum_ms\x18\v \x01(\x04H\x00R\bquorumMs\x88\x01\x01\x12!\n" +
 	"\frecent_norms\x18\f \x03(\x04R\vrecentNorms\x12,\n" +
 	"\x05usage\x18\r \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usage\x12\x18\n" +
-	"\afailure\x18\x0e \x01(\tR\afailureB\f\n" +
+	"\afailure\x18\x0e \x01(\tR\afailure\x12'\n" +
+	"\x0fallowed_origins\x18) \x03(\x04R\x0eallowedOriginsB\f\n" +
 	"\n" +
 	"_quorum_ms\"\xe0\x03\n" +
 	"\fMemberRecord\x12\x1b\n" +
