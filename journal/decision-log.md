@@ -52,3 +52,9 @@ revision still leaves no evidence there.
 - `mixes.Runner` still holds the session's state and the instance file.
 - A restriction that only one home has is lost with that home, and a home whose key was replaced cannot commit one. No reachable machine has
   the fact, so `studio share` says that the previous consent still applies elsewhere.
+
+## Pause
+
+A pause was only a limit of the machine, so a rolled-back home deposited again although the pause was confirmed. It is now also a record, and a flag
+in the commit point's digests, which a stale home adopts. A resume as a widening would fail offline, where a pause also stops mixes of own styles. So it is committed like a
+restriction and names the pauses that it ends, and an old home's resume cannot end a later pause.

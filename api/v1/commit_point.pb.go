@@ -183,8 +183,10 @@ type DecisionDigests struct {
 	Models  []byte                 `protobuf:"bytes,4,opt,name=models,proto3" json:"models,omitempty"`
 	// The styles whose use while the agent is off the owner has forbidden.
 	OnlineOnlyStyles []string `protobuf:"bytes,10,rep,name=online_only_styles,json=onlineOnlyStyles,proto3" json:"online_only_styles,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The owner has paused the studio.
+	IsPaused      bool `protobuf:"varint,41,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DecisionDigests) Reset() {
@@ -250,6 +252,13 @@ func (x *DecisionDigests) GetOnlineOnlyStyles() []string {
 		return x.OnlineOnlyStyles
 	}
 	return nil
+}
+
+func (x *DecisionDigests) GetIsPaused() bool {
+	if x != nil {
+		return x.IsPaused
+	}
+	return false
 }
 
 // StyleDigest identifies the pairs of one shared style.
@@ -459,14 +468,15 @@ const file_api_v1_commit_point_proto_rawDesc = "" +
 	"\romitted_count\x18\x01 \x01(\x04R\fomittedCount\x12!\n" +
 	"\fomitted_hash\x18\x02 \x01(\fR\vomittedHash\x12\x10\n" +
 	"\x03ids\x18\x03 \x03(\x06R\x03ids\x127\n" +
-	"\adigests\x18\x04 \x01(\v2\x1d.sketchmix.v1.DecisionDigestsR\adigests\"\xbc\x01\n" +
+	"\adigests\x18\x04 \x01(\v2\x1d.sketchmix.v1.DecisionDigestsR\adigests\"\xd9\x01\n" +
 	"\x0fDecisionDigests\x121\n" +
 	"\x06styles\x18\x01 \x03(\v2\x19.sketchmix.v1.StyleDigestR\x06styles\x12\x16\n" +
 	"\x06tokens\x18\x02 \x01(\fR\x06tokens\x12\x18\n" +
 	"\aworkers\x18\x03 \x01(\fR\aworkers\x12\x16\n" +
 	"\x06models\x18\x04 \x01(\fR\x06models\x12,\n" +
 	"\x12online_only_styles\x18\n" +
-	" \x03(\tR\x10onlineOnlyStyles\"9\n" +
+	" \x03(\tR\x10onlineOnlyStyles\x12\x1b\n" +
+	"\tis_paused\x18) \x01(\bR\bisPaused\"9\n" +
 	"\vStyleDigest\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\"\x17\n" +

@@ -75,6 +75,7 @@ func (m *DecisionDigests) CloneVT() *DecisionDigests {
 		return (*DecisionDigests)(nil)
 	}
 	r := new(DecisionDigests)
+	r.IsPaused = m.IsPaused
 	if rhs := m.Styles; rhs != nil {
 		tmpContainer := make([]*StyleDigest, len(rhs))
 		for k, v := range rhs {
@@ -334,6 +335,18 @@ func (m *DecisionDigests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPaused {
+		i--
+		if m.IsPaused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.OnlineOnlyStyles) > 0 {
 		for iNdEx := len(m.OnlineOnlyStyles) - 1; iNdEx >= 0; iNdEx-- {
@@ -604,6 +617,9 @@ func (m *DecisionDigests) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsPaused {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1215,6 +1231,26 @@ func (m *DecisionDigests) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OnlineOnlyStyles = append(m.OnlineOnlyStyles, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPaused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2155,6 +2191,26 @@ func (m *DecisionDigests) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OnlineOnlyStyles = append(m.OnlineOnlyStyles, stringValue)
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPaused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,6 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -49,14 +50,23 @@ func (s *depositScenario) deleteOnePair() {
 
 func (s *depositScenario) setPaused(isPaused bool) {
 	callAgent(s.owner, s.owner.api.UpdateLimits, &apiv1.ComputeLimits{IsPaused: &isPaused})
+	s.waitUntilConfirmed()
+}
+
+// waitUntilConfirmed outlasts decisions.ConfirmationTimeout, after which a command returns with its restriction unconfirmed.
+func (s *depositScenario) waitUntilConfirmed() {
+	_, err := s.owner.agent.decisions.WaitUntil(s.owner.ctx, (*policy.Policy).IsConfirmed)
+	require.NoError(s.t, err)
 }
 
 // restrictStoppedHome needs no running agent, so only the coordinator can end the deposits.
 func (s *depositScenario) restrictStoppedHome(sharing *apiv1.Sharing) {
 	s.owner.stopAgent()
-	_, isConfirmed, err := RestrictSharing(s.owner.ctx, s.owner.config.Home, "", sharing, false)
-	require.NoError(s.t, err)
-	require.True(s.t, isConfirmed)
+	coordinatortest.WaitUntil(s.t, "the restriction is confirmed", func() bool {
+		_, isConfirmed, err := RestrictSharing(s.owner.ctx, s.owner.config.Home, "", sharing, false)
+		require.NoError(s.t, err)
+		return isConfirmed
+	})
 }
 
 // requireEndedDeposit needs a mix that has ended, or an owner that cannot deposit again. Otherwise the requester receives a replacement.
@@ -77,6 +87,7 @@ func TestEachWithdrawalEndsTheDeposits(t *testing.T) {
 		"pause":         func(s *depositScenario) { s.setPaused(true) },
 		"offline use": func(s *depositScenario) {
 			callAgent(s.owner, s.owner.api.UpdatePolicy, &apiv1.StudioPolicy{StyleOfflineUse: map[string]bool{"": false}})
+			s.waitUntilConfirmed()
 		},
 		"leave":      func(s *depositScenario) { callAgent(s.owner, s.owner.api.Leave, &apiv1.LeaveRequest{}) },
 		"revocation": func(s *depositScenario) { require.NoError(s.t, s.cluster.Admin.RevokeStudio(s.owner.ctx, "a")) },
@@ -91,7 +102,7 @@ func TestEachWithdrawalEndsTheDeposits(t *testing.T) {
 		"deleted pair": func(s *depositScenario) {
 			s.deleteOnePair()
 			require.NoError(s.t, s.owner.agent.compute.Styles.WaitForNewScan(s.owner.ctx))
-			require.True(s.t, s.owner.agent.decisions.WaitForConfirmation(s.owner.ctx))
+			s.waitUntilConfirmed()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -162,6 +173,7 @@ func TestStaleHomeDepositsOnlyPerMixUntilConfirmed(t *testing.T) {
 	oldHome := copyDirectory(t, s.owner.config.Home)
 	startAgents(s.owner)
 	s.setPaused(true)
+	s.setPaused(false)
 	s.owner.stopAgent()
 	s.owner.config.Home = oldHome
 	startAgents(s.owner)

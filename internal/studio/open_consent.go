@@ -19,6 +19,9 @@ func (a *Agent) openDecisions() (err error) {
 		EndAccess:     func(kind policypb.AccessKind) error { return a.localAPI.EndAccess(kind) },
 		OnChange: func() {
 			a.mixes.EnforceOwnerDecisions()
+			if _, err := a.compute.FollowPause(false); err != nil {
+				a.logger.Error("cannot pause the training", "error", err)
+			}
 		},
 	}, a.credentials, a.client, styles.NewRevisionChecker(a.records))
 	a.catalog = catalog.NewPublisher(catalog.Config{

@@ -107,6 +107,22 @@ func (e *Engine) GetLimits() *apiv1.ComputeLimits {
 func (e *Engine) SetLimits(change *apiv1.ComputeLimits) (*apiv1.ComputeLimits, error) {
 	e.limits.mutex.Lock()
 	defer e.limits.mutex.Unlock()
+	return e.setLimitsLocked(change)
+}
+
+// FollowPause adopts the pause of the decision log, as after a rollback of the home. A pause that the log lacks, such as one of an
+// earlier release, ends only with mayResume.
+func (e *Engine) FollowPause(mayResume bool) (*apiv1.ComputeLimits, error) {
+	e.limits.mutex.Lock()
+	defer e.limits.mutex.Unlock()
+	isPaused := e.config.Decisions.GetPolicy().IsPaused()
+	if e.limits.effective.GetIsPaused() == isPaused || (!isPaused && !mayResume) {
+		return proto.CloneOf(e.limits.effective), nil
+	}
+	return e.setLimitsLocked(&apiv1.ComputeLimits{IsPaused: &isPaused})
+}
+
+func (e *Engine) setLimitsLocked(change *apiv1.ComputeLimits) (*apiv1.ComputeLimits, error) {
 	stored, effective := mergeLimits(e.limits.stored, change), mergeLimits(e.limits.effective, change)
 	if err := validateLimits(effective); err != nil {
 		return nil, apiv1.NewInvalidRequest("%v", err)

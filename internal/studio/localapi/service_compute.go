@@ -7,24 +7,8 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
-
-func (s *agentService) UpdateLimits(
-	ctx context.Context, request *connect.Request[apiv1.ComputeLimits],
-) (*connect.Response[apiv1.ComputeLimits], error) {
-	limits, err := s.compute.SetLimits(request.Msg)
-	if err == nil && request.Msg.GetIsPaused() {
-		err = s.recordRestriction(ctx, &policypb.Record{
-			Summary: "paused the studio, which ends its deposits", WithdrawnStyles: policy.ListStyleNames(s.getSharing()),
-		})
-	}
-	if err == nil && request.Msg.IsPaused != nil { // The other limits concern only this machine.
-		err = s.checkActiveAgent(ctx, confirmationTimeout)
-	}
-	return buildResponse(limits, err)
-}
 
 func (s *agentService) ListModels(
 	context.Context, *connect.Request[apiv1.ListLocalModelsRequest],

@@ -57,7 +57,7 @@ func (p *Policy) buildDigests(base fold, withdrawnStyles []string) *apiv1.Decisi
 		}
 	}
 	digests := &apiv1.DecisionDigests{Tokens: revocations[0], Workers: revocations[1], Models: revocations[2]}
-	digests.OnlineOnlyStyles = slices.DeleteFunc(p.listOnlineOnlyStyles(), p.isSecret)
+	digests.OnlineOnlyStyles, digests.IsPaused = slices.DeleteFunc(p.listOnlineOnlyStyles(), p.isSecret), p.IsPaused()
 	for _, style := range ListStyleNames(p.Sharing) {
 		if IsPrivate(p.Sharing, style) {
 			continue
@@ -113,6 +113,9 @@ func (p *Policy) ObservePoint(point *apiv1.CommitPoint, stamp func(*policypb.Rec
 	}
 	for _, restriction := range next.listMissedOfflineRestrictions() {
 		observed = append(observed, stamp(restriction))
+	}
+	if pause := next.findMissedPause(p); pause != nil {
+		observed = append(observed, stamp(pause))
 	}
 	if gap := p.findLostEvidence(point); gap != nil {
 		observed = append(observed, stamp(&policypb.Record{Gap: gap}))

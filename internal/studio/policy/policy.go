@@ -67,6 +67,7 @@ type Policy struct {
 	mixes      map[string]mixDecision
 	pins       map[string]string
 	offlineUse offlineUse
+	pauses     pauses
 	// staleness is nil in a current home.
 	staleness *staleness
 	// final is the result of applied, and committed that of the records before the uncommitted restrictions.
@@ -180,6 +181,7 @@ func (p *Policy) applyRecord(record *policypb.Record, isCommitted bool) {
 		p.final.applyRevocation(record.GetId(), revocation)
 	}
 	p.offlineUse.applyRecord(record)
+	p.pauses.applyRecord(record)
 	p.applyStaleness(record, isCommitted)
 }
 

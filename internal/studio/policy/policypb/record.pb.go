@@ -165,8 +165,11 @@ type Record struct {
 	WithdrawsOtherStyles bool                `protobuf:"varint,18,opt,name=withdraws_other_styles,json=withdrawsOtherStyles,proto3" json:"withdraws_other_styles,omitempty"`
 	OfflineUse           *OfflineUseDecision `protobuf:"bytes,30,opt,name=offline_use,json=offlineUse,proto3" json:"offline_use,omitempty"`
 	Worker               *WorkerDecision     `protobuf:"bytes,40,opt,name=worker,proto3" json:"worker,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The studio is paused until a record names this one in ended_pause_ids.
+	IsPause       bool     `protobuf:"varint,41,opt,name=is_pause,json=isPause,proto3" json:"is_pause,omitempty"`
+	EndedPauseIds []uint64 `protobuf:"fixed64,42,rep,packed,name=ended_pause_ids,json=endedPauseIds,proto3" json:"ended_pause_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -335,6 +338,20 @@ func (x *Record) GetOfflineUse() *OfflineUseDecision {
 func (x *Record) GetWorker() *WorkerDecision {
 	if x != nil {
 		return x.Worker
+	}
+	return nil
+}
+
+func (x *Record) GetIsPause() bool {
+	if x != nil {
+		return x.IsPause
+	}
+	return false
+}
+
+func (x *Record) GetEndedPauseIds() []uint64 {
+	if x != nil {
+		return x.EndedPauseIds
 	}
 	return nil
 }
@@ -746,7 +763,7 @@ var File_internal_studio_policy_policypb_record_proto protoreflect.FileDescripto
 
 const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xee\a\n" +
+	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xb1\b\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.sketchmix.studio.policy.KindR\x04kind\x12\x14\n" +
@@ -771,7 +788,9 @@ const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\x16withdraws_other_styles\x18\x12 \x01(\bR\x14withdrawsOtherStyles\x12L\n" +
 	"\voffline_use\x18\x1e \x01(\v2+.sketchmix.studio.policy.OfflineUseDecisionR\n" +
 	"offlineUse\x12?\n" +
-	"\x06worker\x18( \x01(\v2'.sketchmix.studio.policy.WorkerDecisionR\x06workerB\x1b\n" +
+	"\x06worker\x18( \x01(\v2'.sketchmix.studio.policy.WorkerDecisionR\x06worker\x12\x19\n" +
+	"\bis_pause\x18) \x01(\bR\aisPause\x12&\n" +
+	"\x0fended_pause_ids\x18* \x03(\x06R\rendedPauseIdsB\x1b\n" +
 	"\x19_forbids_private_requests\"b\n" +
 	"\x0eWorkerDecision\x12'\n" +
 	"\x0fkey_fingerprint\x18\x01 \x01(\fR\x0ekeyFingerprint\x12'\n" +
