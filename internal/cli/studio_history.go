@@ -28,8 +28,12 @@ func newStudioHistoryCommand() *cobra.Command {
 		return printResponse(call, response, err, func(output io.Writer, response *apiv1.ListDecisionsResponse) error {
 			var rows [][]any
 			for _, decision := range response.GetDecisions() {
+				decisionTime := "(unknown)"
+				if decision.GetUnixMs() != 0 { // An earlier release recorded none.
+					decisionTime = formatLocalTime(decision.GetUnixMs())
+				}
 				rows = append(rows, []any{
-					formatLocalTime(decision.GetUnixMs()), cmp.Or(decision.GetAuthor(), "(agent)"),
+					decisionTime, cmp.Or(decision.GetAuthor(), "(agent)"),
 					replaceControlCharacters(decision.GetSummary()) + decisionStateNotes[decision.GetState()],
 				})
 			}

@@ -77,9 +77,7 @@ func (a *audit) isExplained(source string, field protoreflect.FieldDescriptor, v
 		return true
 	case field.FullName() == "sketchmix.state.v1.PinnedGeneration.key" || strings.HasSuffix(string(field.Name()), "_witness_key"):
 		return len(value.String()) == len(state.FormatWitnessKey(make([]byte, sha256.Size)))
-	case field.FullName() == "sketchmix.v1.Share.style":
-		return value.String() == privateStyle // A request names the requester's style, also a private one.
-	case field.FullName() == "sketchmix.v1.MixUsage.reusing_mixes":
+	case field.Name() == "reusing_mixes" || field.Name() == "origin_mixes" || field.Name() == "allowed_origins":
 		return value.List().Len() == 1
 	case source == sourceState && field.Parent().Name() == "MixUsage" && field.IsList():
 		return kind == protoreflect.Uint64Kind && value.List().Len() == a.memberCount
@@ -104,7 +102,7 @@ func (a *audit) isExplained(source string, field protoreflect.FieldDescriptor, v
 	case kind != protoreflect.BytesKind:
 		return true
 	case field.FullName() == "sketchmix.v1.MixRequest.sealed_own_styles":
-		return string(value.Bytes()) == "\x00" // An audit's requester has one style.
+		return string(value.Bytes()) == "\x00" || a.explained[string(value.Bytes())]
 	case field.FullName() == "sketchmix.v1.GetRosterRequest.base_digest":
 		return len(value.Bytes()) == sha256.Size // The administrator computes it from what a node has sent.
 	case field.Name() == "public_key":

@@ -2,6 +2,7 @@ package privacy
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -113,6 +114,10 @@ func auditDeposits(t *testing.T, nodeCount int, depositors ...*depositor) *audit
 
 	r := &recomputation{audit: newAudit(t, builtIn.Definition, slices.Concat(studioIDs, fixedTexts)...)}
 	r.memberCount = 2
+	sealedName, err := r.openKeyring(depositors[0].home).SealOwnStyles("dresses", []*apiv1.StudioWeight{{Style: privateStyle, Weight: 1}})
+	require.NoError(t, err)
+	require.NotContains(t, string(sealedName), privateStyle)
+	r.explainValues(sealedName, fmt.Appendf(nil, "private-%x", model.Digest([]byte("dresses"))[:4]))
 	mixes, receipts := listMixes(t, cluster)
 	stored, requests := r.readNodes(cluster), recorder.listMessages(t, len(depositors))
 	deltasByDigest := r.recomputeDeposits(builtIn, depositors, r.listPayloads(requests))

@@ -173,10 +173,11 @@ func TestStaleHomeDepositsOnlyPerMixUntilConfirmed(t *testing.T) {
 	oldHome := copyDirectory(t, s.owner.config.Home)
 	startAgents(s.owner)
 	s.setPaused(true)
-	s.setPaused(false)
 	s.owner.stopAgent()
 	s.owner.config.Home = oldHome
 	startAgents(s.owner)
+	coordinatortest.WaitUntil(t, "the pause is adopted", func() bool { return s.owner.getStatus().GetLimits().GetIsPaused() })
+	s.setPaused(false)
 	mix := requester.createMix("")
 	require.Equal(t, mix.GetSpec().GetNumber(), requester.requireHead(mix).GetDeposit().GetHeader().GetMix())
 	require.Empty(t, s.owner.getStatus().GetDeposits())

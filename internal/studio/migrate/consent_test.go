@@ -43,7 +43,7 @@ func TestOldHomeAndOldBackupShareOnlyWhatBothAllow(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"a", "b"}, log.GetPolicy().Sharing.GetStudios())
 	require.Equal(t, []string{"", "flats"}, policy.ListStyleNames(log.GetPolicy().Sharing))
-	history := log.GetPolicy().ListDecisions(&apiv1.ListDecisionsRequest{SinceUnixMs: 1}).GetDecisions()
+	history := log.GetPolicy().ListDecisions(&apiv1.ListDecisionsRequest{}).GetDecisions()
 	require.Len(t, history, 1)
 	require.Regexp(t, `earlier release \(the default style: a,b \(after approval\); style flats: all\)`, history[0].GetSummary())
 

@@ -15,7 +15,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -148,7 +147,6 @@ func putDecision(batch *records.Batch, record *policypb.Record) error {
 	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
 	hash := sha256.Sum256(encoded)
 	record.Id, record.Order = max(1, binary.BigEndian.Uint64(hash[:])), cmp.Or(record.GetOrder(), batch.GetBaseVersion())
-	record.UnixMs = time.Now().UnixMilli()
 	decisions.PutRecord(batch, record)
 	return err
 }

@@ -65,7 +65,7 @@ export function createRecordsView(session, signal) {
   async function loadDecisions() {
     const { decisions = [], isIncomplete } = await callAgent("ListDecisions", { limit: MAX_DECISION_ROW_COUNT });
     updateDecisions(decisions.toReversed().map(({ unixMs, author, summary, state }) =>
-      [formatTime(unixMs), author ?? "The agent", summary + (DECISION_NOTES[state] ?? "")]));
+      [unixMs ? formatTime(unixMs) : "Unknown", author ?? "The agent", summary + (DECISION_NOTES[state] ?? "")]));
     setMessage(view.decisionMessage, [
       isIncomplete && "This home lacks decisions that another copy of it has made.",
       decisions.length === MAX_DECISION_ROW_COUNT && "`sketchmix studio history` also lists the earlier ones.",
