@@ -118,6 +118,7 @@ func Open(config Config) (*Engine, error) {
 			messages: map[*scheduler.Job]string{}, messagesByMix: map[uint64]string{}, hasModelSucceeded: map[string]bool{},
 		},
 	}
+	engine.scheduler.SetStudio(config.Studio)
 	if config.WrapRunner != nil {
 		engine.runOnThread = config.WrapRunner(engine.runOnThread)
 	}

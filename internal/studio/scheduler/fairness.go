@@ -18,6 +18,9 @@ func (j *Job) getAccount() account {
 	return account{requester: j.Requester, kind: KindRound}
 }
 
+// foreignAccount has the sum of all accounts but that of the studio's own mixes.
+var foreignAccount = account{kind: -1}
+
 // resource is the uplink, or the slots of one pool.
 type resource struct {
 	pool     string
@@ -41,6 +44,8 @@ type usageKey struct {
 
 // usageTable holds the recent use of each resource by each account, in seconds of the whole resource.
 type usageTable struct {
+	// studio is the requester of the own mixes.
+	studio  string
 	seconds map[usageKey]float64
 	// decayTime is when the values last decayed.
 	decayTime time.Time
@@ -48,15 +53,43 @@ type usageTable struct {
 
 func (u *usageTable) addUsage(used resource, job *Job, duration time.Duration) {
 	u.seconds[usageKey{used, job.getAccount()}] += duration.Seconds()
+	if !u.isOwn(job) {
+		u.seconds[usageKey{used, foreignAccount}] += duration.Seconds()
+	}
+}
+
+func (u *usageTable) isOwn(job *Job) bool {
+	return u.studio != "" && job.getAccount() == account{requester: u.studio, kind: KindRound}
 }
 
 func (u *usageTable) getUsage(used resource, job *Job) float64 {
 	return u.seconds[usageKey{used, job.getAccount()}]
 }
 
-// exceedsShare reports whether job's account has used the resource more than other's, beyond usageTolerance.
+// exceedsShare reports whether job must wait for other, which may be nil, because of their accounts' use of the resource. The studio's own mixes have a
+// third of it, however many accounts share the rest.
 func (u *usageTable) exceedsShare(used resource, job, other *Job) bool {
-	return u.getUsage(used, job) > u.getUsage(used, other)+usageTolerance.Seconds()
+	switch foreignUsage := u.seconds[usageKey{used, foreignAccount}]; {
+	case other == nil:
+		return false
+	case u.isOwn(job) == u.isOwn(other):
+		return u.getUsage(used, job) > u.getUsage(used, other)+usageTolerance.Seconds()
+	case u.isOwn(job):
+		return foreignWeight*u.getUsage(used, job) > foreignUsage+usageTolerance.Seconds()
+	default:
+		return foreignUsage > foreignWeight*u.getUsage(used, other)
+	}
+}
+
+// claimants holds the two jobs for which any other must wait if it must wait at all. Each may be nil.
+type claimants struct{ own, leastServed *Job }
+
+func (u *usageTable) addClaimant(found *claimants, used resource, job *Job) {
+	if u.isOwn(job) {
+		found.own = job
+	} else if found.leastServed == nil || u.getUsage(used, job) < u.getUsage(used, found.leastServed) {
+		found.leastServed = job
+	}
 }
 
 // applyDecay works in steps of a second, because it visits every account.
@@ -89,7 +122,7 @@ func (s *Scheduler) chargeSlots(now time.Time) {
 // selectFirst returns the most urgent eligible job among those whose account does not exceed its share, or nil. All eligible
 // jobs must compete for one resource.
 func (s *Scheduler) selectFirst(isEligible func(*Job) bool) (first *Job) {
-	var leastServed *Job
+	var found claimants
 	s.candidates = s.candidates[:0]
 	isPreparationAwaited := false
 	for _, job := range s.jobs {
@@ -98,14 +131,13 @@ func (s *Scheduler) selectFirst(isEligible func(*Job) bool) (first *Job) {
 		}
 	}
 	for _, job := range s.candidates {
-		used, hasShare := job.getResource(), !job.isOptional() && (!isPreparationAwaited || !job.isPreparation() || job.isAwaited())
-		if hasShare && (leastServed == nil || s.usage.getUsage(used, job) < s.usage.getUsage(used, leastServed)) {
-			leastServed = job
+		if !job.isOptional() && (!isPreparationAwaited || !job.isPreparation() || job.isAwaited()) {
+			s.usage.addClaimant(&found, job.getResource(), job)
 		}
 	}
 	for _, job := range s.candidates {
-		isEarlier := first == nil || s.compareJobs(job, first) < 0
-		if isEarlier && (leastServed == nil || !s.usage.exceedsShare(job.getResource(), job, leastServed)) {
+		used, isEarlier := job.getResource(), first == nil || s.compareJobs(job, first) < 0
+		if isEarlier && !s.usage.exceedsShare(used, job, found.own) && !s.usage.exceedsShare(used, job, found.leastServed) {
 			first = job
 		}
 	}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -73,4 +74,50 @@ func TestBacklogOfSmallUploadsLeavesTheLinkShortWhileAnotherRequesterHasARunning
 	scheduler.SetForecast(1, nil)
 	_, remaining := scheduler.Dispatch(startTime)
 	require.Len(t, remaining, smallUploadWindowBytes/sizeBytes-4)
+}
+
+func TestOwnMixHasAThirdOfTheSlotBesideAnyBacklog(t *testing.T) {
+	for _, kind := range []Kind{KindRound, KindImport, KindPretrain} {
+		for _, requesterCount := range []int{1, 6, 100} {
+			scheduler, now := New(1), startTime
+			scheduler.SetStudio("own")
+			for index := range requesterCount {
+				queueJobs(scheduler, &Job{Kind: kind, Requester: fmt.Sprint(index), RequestTime: startTime, IsAwaited: func() bool { return true }})
+			}
+			var running *Job
+			runSteps(scheduler, &now, &running, 100)
+			own := &Job{Kind: KindGenerator, Requester: "own", RequestTime: now}
+			scheduler.QueueCompute(own, now)
+			require.Equal(t, 20, runSteps(scheduler, &now, &running, 20)[own], "kind %d, %d requesters", kind, requesterCount)
+			runSteps(scheduler, &now, &running, 300)
+			require.InDelta(t, 115, runSteps(scheduler, &now, &running, 300)[own], 20, "kind %d, %d requesters", kind, requesterCount)
+		}
+	}
+}
+
+func TestManyRequestersLeaveTheUplinkToAnOwnMix(t *testing.T) {
+	const requesterCount, sizeBytes = 100, minAccountWindowBytes / 4
+	newScheduler := func(sizeBytes int, ownForecast Forecast) (*Scheduler, []*Job) {
+		scheduler := New(1)
+		scheduler.SetStudio("own")
+		scheduler.SetForecast(1, ownForecast)
+		scheduler.usage.decayTime = startTime
+		for index := range requesterCount {
+			job := &Job{Kind: KindRound, Requester: fmt.Sprint(index)}
+			scheduler.usage.addUsage(uplinkResource, job, 10*time.Second/requesterCount)
+			scheduler.QueueUpload(job, sizeBytes, startTime)
+		}
+		_, uploads := scheduler.Dispatch(startTime)
+		return scheduler, uploads
+	}
+	own := &Job{Kind: KindRound, Requester: "own", RequestTime: startTime}
+	_, uploads := newScheduler(sizeBytes, nil)
+	require.Len(t, uploads, 4, "before the request")
+	_, uploads = newScheduler(sizeBytes, Forecast{{own, 1}})
+	require.Len(t, uploads, 1, "while the own mix runs")
+	scheduler, _ := newScheduler(largeBytes, nil)
+	scheduler.QueueUpload(own, largeBytes, startTime)
+	_, uploads = scheduler.Dispatch(startTime)
+	require.Equal(t, []*Job{own}, uploads)
+	require.True(t, own.IsInterleaved())
 }

@@ -38,6 +38,11 @@ const (
 	// usageTolerance is by how much one account's use of a resource may exceed a waiting account's. Within it, deadlines decide.
 	// A tolerance of 0 raises p99 at peak by a fifth, and this one by about 3%.
 	usageTolerance = 2 * time.Second
+	// foreignWeight is the share of all other accounts together, relative to that of the studio's own mixes. Those go first, without a
+	// tolerance, while they are below their share. A weight of 1 raises the p99 of live rounds at 128 pixels by 15%, and this one by 7%.
+	foreignWeight = 2
+	// busyUplinkUsage is the other accounts' usage from which their small uploads fill only two round trips.
+	busyUplinkUsage = 2 * time.Second
 	// usageHalfLife bounds how long an account that had a resource alone waits for a new one to catch up. A resource's total
 	// usage is 1.44 half-lives, which must exceed the tolerance of several accounts.
 	usageHalfLife = 10 * time.Second

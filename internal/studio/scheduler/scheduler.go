@@ -2,7 +2,8 @@
 // reports what happened and when, and Dispatch returns the jobs that may proceed. policy.go holds every tunable choice.
 //
 // Jobs run earliest deadline first, which minimizes the longest mix. A requester that has recently used a resource more than
-// another waiting one, beyond a tolerance, waits until the two are level again.
+// another waiting one, beyond a tolerance, waits until the two are level again. The studio's own mixes are weighed
+// against the sum of all other work.
 //
 // A job moves through these stages, and Remove takes it out of any of them:
 //
@@ -144,6 +145,9 @@ func New(slotCount int) *Scheduler {
 		usage: usageTable{seconds: map[usageKey]float64{}},
 	}
 }
+
+// SetStudio names the requester of the studio's own mixes.
+func (s *Scheduler) SetStudio(studio string) { s.usage.studio = studio }
 
 // SetSuspended stops or resumes the dispatch of compute work. Uploads continue.
 func (s *Scheduler) SetSuspended(isSuspended bool) { s.isSuspended = isSuspended }

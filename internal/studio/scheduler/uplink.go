@@ -64,11 +64,12 @@ func (s *Scheduler) startNextUpload(now time.Time) *Job {
 	return next
 }
 
-// buildThrottlePredicate returns whether a small upload must wait because its requester exceeds its share and already fills one
-// round trip. More of its bytes on the link would only delay each round of another requester's running mix.
+// buildThrottlePredicate returns whether a small upload must wait because its requester, or all foreign ones together, exceed
+// their share and already fill one round trip. More of its bytes on the link would only delay each round of another requester's running mix.
 func (s *Scheduler) buildThrottlePredicate(smallBytes int) func(*Job) bool {
-	windowBytes := max(minAccountWindowBytes, s.estimates.estimateRoundTripBytes())
-	if smallBytes < windowBytes {
+	roundTripBytes := max(1, s.estimates.estimateRoundTripBytes())
+	windowBytes := max(minAccountWindowBytes, roundTripBytes)
+	if smallBytes < roundTripBytes {
 		return func(*Job) bool { return false }
 	}
 	bytesByRequester := map[string]int{}
@@ -77,16 +78,17 @@ func (s *Scheduler) buildThrottlePredicate(smallBytes int) func(*Job) bool {
 			bytesByRequester[job.Requester] += job.uploadBytes
 		}
 	}
-	var leastServed *Job
+	var running claimants
 	for _, forecast := range s.forecasts {
-		job := forecast[0].job
-		if leastServed == nil || s.usage.getUsage(uplinkResource, job) < s.usage.getUsage(uplinkResource, leastServed) {
-			leastServed = job
-		}
+		s.usage.addClaimant(&running, uplinkResource, forecast[0].job)
 	}
+	foreignBytes := smallBytes - bytesByRequester[s.usage.studio]
+	// A designer's request needs several round trips before its mix runs.
+	isLinkBusy := s.usage.studio != "" && s.usage.seconds[usageKey{uplinkResource, foreignAccount}] > busyUplinkUsage.Seconds()
 	return func(job *Job) bool {
-		return bytesByRequester[job.Requester] >= windowBytes && leastServed != nil &&
-			s.usage.exceedsShare(uplinkResource, job, leastServed)
+		return (bytesByRequester[job.Requester] >= windowBytes && s.usage.exceedsShare(uplinkResource, job, running.leastServed)) ||
+			(foreignBytes >= roundTripBytes && s.usage.exceedsShare(uplinkResource, job, running.own)) ||
+			(foreignBytes >= max(minAccountWindowBytes, 2*roundTripBytes) && isLinkBusy && !s.usage.isOwn(job))
 	}
 }
 

@@ -152,6 +152,7 @@ func (c *consortium) enrollStudio(description scenario.Studio) {
 		consortium: c, Studio: description, scheduler: scheduler.New(description.ComputeSlots),
 		mixes: map[uint64]*liveMix{}, requestTimes: map[string]time.Time{},
 	}
+	c.studios[id].scheduler.SetStudio(id)
 }
 
 func (c *consortium) applyTick(start time.Time) {
