@@ -36,16 +36,20 @@ func (s *subscription) compareDownloads(first, second *trackedMix) int {
 }
 
 // selectDownload returns the queued mix that may start its download, or nil. If one requester has all slots, another
-// requester's waiting mix gets one more.
+// requester's waiting mix gets one more. The studio's own mixes always have one, and then leave only half of the slots to the others.
 func (s *subscription) selectDownload() (selected *trackedMix) {
+	ownCount := s.requesterDownloadCounts[s.client.config.Studio]
 	isFull := s.downloadCount >= maxDownloadCount
 	hasExtraSlot := s.downloadCount == maxDownloadCount &&
 		slices.Contains(slices.Collect(maps.Values(s.requesterDownloadCounts)), maxDownloadCount)
-	if isFull && !hasExtraSlot {
-		return nil
-	}
 	for _, mix := range s.queuedMixes {
-		isEligible := !isFull || (s.getDownloadRank(mix) == 0 && s.requesterDownloadCounts[mix.getRequester()] == 0)
+		isFirst := s.getDownloadRank(mix) == 0 && s.requesterDownloadCounts[mix.getRequester()] == 0
+		isEligible := (!isFull || (hasExtraSlot && isFirst)) && (ownCount == 0 || s.downloadCount-ownCount < maxDownloadCount/2)
+		if mix.getRequester() == s.client.config.Studio {
+			if isEligible = !isFull; isFirst {
+				return mix
+			}
+		}
 		if isEligible && (selected == nil || s.compareDownloads(mix, selected) < 0) {
 			selected = mix
 		}

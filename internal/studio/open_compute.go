@@ -20,6 +20,7 @@ func (a *Agent) openCompute() (err error) {
 		Decisions: a.decisions, GetFeatureLevel: a.client.GetFeatureLevel, OnStyleEnded: a.catalog.DeleteDescription,
 		ReportEvent:   func(kind, message string) { a.detector.ReportEvent(kind, message) },
 		ReportBacklog: a.client.SetBacklog, SetUplinkLimit: a.client.SetUplinkLimit,
+		IsCutOff:             a.config.Standby.IsCutOff,
 		ListStandbyAddresses: func() []string { return a.config.Standby.GetPeer().GetWorkerAddresses() },
 		SelectPeerHandler: a.config.Standby.NewPeerRouter(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			a.mirror.ServeHTTP(writer, request)

@@ -54,6 +54,8 @@ type Config struct {
 	WorkerListenAddress string
 	// ListStandbyAddresses, if set, returns the addresses of the worker port of the studio's other home.
 	ListStandbyAddresses func() []string
+	// IsCutOff, if set, reports whether the other home may have taken over. Workers then look for it.
+	IsCutOff func() bool
 	// WrapRunner, if set, wraps all work in the agent's own slots.
 	WrapRunner func(executor.Runner) executor.Runner
 	// SharesSlots makes workers run the tasks of the agent's slots instead of adding their own.

@@ -98,6 +98,9 @@ func (s executorService) acquireWorkerTask(
 				"the worker lacks the agent's model %q; install the agent's release of sketchmix on this workstation", name)
 		}
 	}
+	if s.config.IsCutOff != nil && s.config.IsCutOff() {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the agent is cut off, and its standby may have taken over"))
+	}
 	response, changed := s.describeBases()
 	if response.GetDataVersion() != request.GetDataVersion() {
 		return response, nil

@@ -55,7 +55,7 @@ func (e *Engine) AddWorker(name string) (*apiv1.AddWorkerResponse, error) {
 		return nil, apiv1.NewInvalidRequest("the agent has no worker port; " +
 			"restart it with `sketchmix studio run --worker-listen :7461`")
 	}
-	token := e.workerListener.NewToken(e.config.Studio)
+	token := e.workerListener.NewToken(e.config.Studio, e.listStandbyAddresses())
 	return &apiv1.AddWorkerResponse{Token: token.Encode()}, e.workers.AddWorker(name, token)
 }
 

@@ -8,42 +8,106 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
+	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
 
 const (
 	dialTimeout = 3 * time.Second
-	// pingTimeout applies twice: to the silence before a ping, and to its answer.
-	pingTimeout = 15 * time.Second
+	// dialInterval is the time for which a silent address, such as that of a closed laptop, delays the next one.
+	dialInterval = 200 * time.Millisecond
+	// A connection ends after a silence of pingInterval and pingTimeout, by when the agent has ended its leases too.
+	pingInterval, pingTimeout = 3 * time.Second, lease.HeartbeatTimeout
+	// maxLearnedAddressCount is several times the addresses of two homes.
+	maxLearnedAddressCount = 32
 )
 
-// newTransport returns a transport that connects to the first address at which the token's agent answers.
-func newTransport(config Config) (*http.Transport, error) {
+// agentDialer finds the home that acts as the studio's agent.
+type agentDialer struct {
+	config Config
+	dialer *tls.Dialer
+
+	mutex sync.Mutex // guards the fields below
+	// learned holds the addresses that agents have named for their other home, the latest last.
+	learned []string
+	// latest is the address of the latest connection.
+	latest string
+}
+
+func newAgentDialer(config Config) (*agentDialer, error) {
 	tlsConfig, err := config.Token.GetClientTLS()
 	if err != nil {
 		return nil, err
 	}
 	tlsConfig.NextProtos = []string{"h2"}
-	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: tlsConfig}
-	dialAgent := func(ctx context.Context, _, _ string) (_ net.Conn, failures error) {
-		addresses := config.Addresses
-		for index := 0; index < len(addresses); index++ {
-			connection, err := dialer.DialContext(ctx, "tcp", addresses[index])
-			if err == nil {
-				return connection, nil
-			}
-			if failures = errors.Join(failures, err); index == len(config.Addresses)-1 {
-				addresses = slices.Concat(addresses, discoverAddresses(ctx, config))
-			}
-		}
-		return nil, failures
-	}
+	return &agentDialer{config: config, dialer: &tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: tlsConfig}}, nil
+}
+
+func (d *agentDialer) newTransport() *http.Transport {
 	return &http.Transport{
-		DialTLSContext: dialAgent, ForceAttemptHTTP2: true,
-		HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, MaxReadFrameSize: 1 << 18},
-	}, nil
+		DialTLSContext: d.dialAgent, ForceAttemptHTTP2: true,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout, MaxReadFrameSize: 1 << 18},
+	}
+}
+
+func (d *agentDialer) learnAddresses(addresses []string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.learned = append(slices.DeleteFunc(d.learned, func(known string) bool { return slices.Contains(addresses, known) }), addresses...)
+	d.learned = d.learned[max(0, len(d.learned)-maxLearnedAddressCount):]
+}
+
+// listAddresses ends with the latest address, so that a home that answers but does not act cannot keep the worker.
+func (d *agentDialer) listAddresses() []string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	addresses := slices.Clone(d.config.Addresses)
+	for _, address := range d.learned {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	next := slices.Index(addresses, d.latest) + 1
+	return slices.Concat(addresses[next:], addresses[:next])
+}
+
+func (d *agentDialer) dialAgent(ctx context.Context, _, _ string) (net.Conn, error) {
+	connection, err := d.dialFirst(ctx, d.listAddresses())
+	if connection == nil {
+		connection, _ = d.dialFirst(ctx, discoverAddresses(ctx, d.config))
+	}
+	if connection == nil {
+		return nil, err
+	}
+	return connection, nil
+}
+
+// dialFirst returns the first connection on which the token's agent answers, or nil.
+func (d *agentDialer) dialFirst(ctx context.Context, addresses []string) (first net.Conn, failures error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var attempts sync.WaitGroup
+	for _, address := range addresses {
+		intervalCtx, endInterval := context.WithTimeout(ctx, dialInterval)
+		attempts.Go(func() {
+			defer endInterval()
+			connection, err := d.dialer.DialContext(ctx, "tcp", address)
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			if failures = errors.Join(failures, err); err == nil && first == nil {
+				first, d.latest = connection, address
+				cancel()
+			} else if err == nil {
+				_ = connection.Close()
+			}
+		})
+		<-intervalCtx.Done()
+	}
+	attempts.Wait()
+	return first, failures
 }
 
 // discoverAddresses searches for an agent that has moved to another address and kept its port.

@@ -31,7 +31,7 @@ const retryInterval = time.Second
 // Config configures Run.
 type Config struct {
 	Token pki.WorkerToken
-	// Addresses are those of the agent's worker port, in the order in which they are tried.
+	// Addresses are those of the agent's worker port, and of its standby's. The worker learns of a later standby from the agent.
 	Addresses []string
 	// ListDiscoveryHosts, if set, returns the hosts to which the worker sends a query when no address answers.
 	ListDiscoveryHosts func() []net.IP
@@ -46,10 +46,12 @@ type Config struct {
 }
 
 type worker struct {
-	config Config
-	agent  apiv1connect.ExecutorServiceClient
-	data   *trainerCache
-	slots  *executor.Slots
+	dialer    *agentDialer
+	transport *http.Transport
+	config    Config
+	agent     apiv1connect.ExecutorServiceClient
+	data      *trainerCache
+	slots     *executor.Slots
 	// isFailing suppresses repeated warnings while the agent is unreachable.
 	isFailing atomic.Bool
 }
@@ -59,13 +61,13 @@ func Run(ctx context.Context, config Config) error {
 	if config.SlotCount < 1 || config.SlotCount > executor.MaxSlotCount {
 		return fmt.Errorf("--slots is %d, expected 1 to %d", config.SlotCount, executor.MaxSlotCount)
 	}
-	transport, err := newTransport(config)
+	dialer, err := newAgentDialer(config)
 	if err != nil {
 		return err
 	}
-	defer transport.CloseIdleConnections()
-	w := &worker{config: config, agent: apiv1connect.NewExecutorServiceClient(&http.Client{Transport: transport},
-		"https://agent")}
+	w := &worker{config: config, dialer: dialer, transport: dialer.newTransport()}
+	defer w.transport.CloseIdleConnections()
+	w.agent = apiv1connect.NewExecutorServiceClient(&http.Client{Transport: w.transport}, "https://agent")
 	if w.data, err = newTrainerCache(w.agent, config.Models, config.Logger); err != nil {
 		return err
 	}
@@ -96,6 +98,7 @@ func (w *worker) runSlot(ctx context.Context) error {
 		case !w.isFailing.Swap(true):
 			w.config.Logger.Warn("the worker retries every second", "error", err)
 		}
+		w.transport.CloseIdleConnections() // The home may no longer act as the agent.
 		_ = clock.Sleep(ctx, retryInterval)
 	}
 }
@@ -106,9 +109,10 @@ func (w *worker) runNextTask(ctx context.Context) error {
 	}
 	request := w.data.buildRequest()
 	response, err := w.agent.AcquireTask(ctx, connect.NewRequest(request))
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	switch w.dialer.learnAddresses(response.Msg.GetStandbyAddresses()); {
 	case response.Msg.GetLease() != nil:
 		return w.runTask(ctx, response.Msg.GetLease())
 	case response.Msg.GetDataVersion() != request.GetDataVersion():

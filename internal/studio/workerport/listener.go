@@ -50,9 +50,9 @@ func (l *Listener) Close() { _ = l.listener.Close() }
 
 func (l *Listener) getPort() string { return strconv.Itoa(l.listener.Addr().(*net.TCPAddr).Port) }
 
-// NewToken returns a token that holds every address under which workers may reach the listener.
-func (l *Listener) NewToken(studio string) pki.WorkerToken {
-	return l.identity.NewWorkerToken(studio, l.ListAddresses())
+// NewToken returns a token that holds every address under which workers may reach the listener, and then standbyAddresses.
+func (l *Listener) NewToken(studio string, standbyAddresses []string) pki.WorkerToken {
+	return l.identity.NewWorkerToken(studio, append(l.ListAddresses(), standbyAddresses...))
 }
 
 // ListAddresses returns every HOST:PORT under which other machines may reach the listener.

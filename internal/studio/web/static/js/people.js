@@ -1,4 +1,4 @@
-// For owners: the accounts of the studio.
+// For owners: the accounts and the workers of the studio.
 
 import { cloneTemplate, createRowUpdater, setMessage, setText } from "../modules/dom.js";
 import { callAgent, isOwner } from "./api.js";
@@ -49,6 +49,24 @@ function createAccountRow(view, status, { name, defaultStyle = "" }) {
   return { element: row.element, update };
 }
 
+function createWorkerRow({ name }) {
+  const row = cloneTemplate("worker");
+  let isAllowed = false;
+  row.name.textContent = name;
+  const setPermission = (allowsSketches) => callAgent("SetWorkerPermission", { name, allowsSketches });
+  row.permission.addEventListener("click", () => {
+    const text = "It then receives the real photos and sketches of all styles, private ones too, to import them and learn from them.";
+    if (isAllowed) runAction(row.permission, () => setPermission(false));
+    else openDialog({ title: `Send real sketches to ${name}?`, text, confirmLabel: "Allow" }, () => setPermission(true));
+  });
+  function update({ slotCount = 0, allowsSketches = false }) {
+    isAllowed = allowsSketches;
+    setText(row.state, `${slotCount ? "Online" : "Offline"} · ${isAllowed ? "receives real sketches" : "receives no real sketches"}`);
+    setText(row.permission, isAllowed ? "Deny real sketches" : "Allow real sketches");
+  }
+  return { element: row.element, update };
+}
+
 export function createPeopleView(session, signal) {
   const view = cloneTemplate("people");
   const updateRows =
@@ -76,5 +94,12 @@ export function createPeopleView(session, signal) {
     showToast("Link copied.");
   }));
   startPolling(signal, () => ACCOUNT_INTERVAL_MS, loadAccounts, (error) => setMessage(view.message, error.message));
+  const updateWorkers = createRowUpdater(view.workerRows, (worker) => worker.name, createWorkerRow);
+  async function loadWorkers() {
+    const { workers = [] } = await callAgent("ListWorkers");
+    view.workers.hidden = workers.length === 0;
+    updateWorkers(workers);
+  }
+  startPolling(signal, () => ACCOUNT_INTERVAL_MS, loadWorkers, (error) => setMessage(view.message, error.message));
   return view.element;
 }

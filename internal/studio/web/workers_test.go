@@ -1,0 +1,31 @@
+package web_test
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
+)
+
+func TestOwnerAllowsAndDeniesSketchesForAWorker(t *testing.T) {
+	t.Parallel()
+	page := browsertest.OpenPage(t)
+	paris := enrollSyntheticStudio(t, startSyntheticCluster(t), "paris")
+	paris.config.WorkerListenAddress = "127.0.0.1:0"
+	paris.startAgent()
+	_, err := paris.apiv1connect.AgentServiceClient.AddWorker(t.Context(), connect.NewRequest(&apiv1.WorkerSelector{Name: "desk-3"}))
+	require.NoError(t, err)
+
+	page.Navigate(paris.getOwnerLink())
+	page.Click("nav a", "People")
+	page.WaitForText(".workers li", "receives no real sketches")
+	page.Click(".workers button", "Allow real sketches")
+	page.Click("dialog button", "Allow")
+	page.WaitForText(".workers li", "receives real sketches")
+	page.CheckLayout("workers")
+	page.Click(".workers button", "Deny real sketches")
+	page.WaitForText(".workers li", "receives no real sketches")
+}
