@@ -16,7 +16,7 @@ func TestOwnerAllowsAndDeniesSketchesForAWorker(t *testing.T) {
 	paris := enrollSyntheticStudio(t, startSyntheticCluster(t), "paris")
 	paris.config.WorkerListenAddress = "127.0.0.1:0"
 	paris.startAgent()
-	_, err := paris.apiv1connect.AgentServiceClient.AddWorker(t.Context(), connect.NewRequest(&apiv1.WorkerSelector{Name: "desk-3"}))
+	_, err := paris.AddWorker(t.Context(), connect.NewRequest(&apiv1.WorkerSelector{Name: "desk-3"}))
 	require.NoError(t, err)
 
 	page.Navigate(paris.getOwnerLink())
