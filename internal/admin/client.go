@@ -29,6 +29,7 @@ type Client struct {
 	credentials *pki.Credentials
 	dial        client.DialFunc
 	pool        *nodepool.Pool
+	refreshes   refreshGroup
 }
 
 // NewClient returns a client with the identity in the administrator's home. A nil dial connects directly.
@@ -85,8 +86,10 @@ func (c *Client) inviteStudio(ctx context.Context, studio string, lifetime time.
 	if lifetime < time.Millisecond {
 		return nil, fmt.Errorf("the invitation's lifetime is %s, expected a positive duration", lifetime)
 	}
-	if _, err := c.refreshRoster(ctx); err != nil {
-		return nil, err
+	if !c.hasRecentRoster() {
+		if _, err := c.refreshRoster(ctx); err != nil {
+			return nil, err
+		}
 	}
 	token := c.credentials.NewToken(studio, nil)
 	request := &apiv1.InviteRequest{

@@ -37,7 +37,12 @@ func (c *Client) fetchRoster(ctx context.Context) (*apiv1.Roster, error) {
 }
 
 // refreshRoster adopts the cluster's revocation list, and keeps its roster in the home for a later restore.
+// The result is read-only.
 func (c *Client) refreshRoster(ctx context.Context) (*apiv1.Roster, error) {
+	return c.refreshes.runRefresh(ctx, c.fetchAndStoreRoster)
+}
+
+func (c *Client) fetchAndStoreRoster(ctx context.Context) (*apiv1.Roster, error) {
 	roster, err := c.fetchRoster(ctx)
 	if err != nil {
 		return nil, err
@@ -47,7 +52,7 @@ func (c *Client) refreshRoster(ctx context.Context) (*apiv1.Roster, error) {
 	_ = c.storeRoster(roster)
 	isChanged, err := c.repeatLostRestrictions(ctx, roster)
 	if isChanged && err == nil {
-		return c.refreshRoster(ctx)
+		return c.fetchAndStoreRoster(ctx)
 	}
 	return roster, err
 }

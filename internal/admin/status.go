@@ -199,7 +199,9 @@ func (c *Client) getOverviewFromHealthyNode(ctx context.Context, reports []NodeR
 	c.pool.PreferAddress(reports[index].ClientAddress)
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
-	_, _ = c.refreshRoster(ctx) // GetOverview reports the same failure.
+	if !c.hasRecentRoster() {
+		_, _ = c.refreshRoster(ctx) // GetOverview reports the same failure.
+	}
 	return c.GetOverview(ctx)
 }
 
