@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,6 +39,8 @@ with weights for --weight-retention (see "sketchmix admin settings").`,
 	flags.IntVar(&config.InflightCount, "inflight", 600, "uploads in progress at saturation")
 	flags.DurationVar(&config.Warmup, "warmup", 5*time.Second, "time under load before the measurement")
 	flags.DurationVar(&config.Duration, "duration", 30*time.Second, "time of the measurement")
+	flags.StringVar(&config.FloodKind, "flood", "", "`kind` of request that a further studio repeats without pause in the second half: "+
+		strings.Join(bench.FloodKinds, ", "))
 	flags.BoolVar(&config.AllowRealStudios, "allow-real-studios", false, "run although the cluster has real studios")
 	isJSON := flags.Bool("json", false, "print JSON, with figures for each second")
 	return runWithAdminClient(command, 0, func(ctx context.Context, adminClient *admin.Client, _ []string) (err error) {
@@ -73,6 +76,10 @@ func writeBenchReport(output io.Writer, report *bench.Report) error {
 		{"verified", fmt.Sprintf("%d acknowledged deltas, %d versions (%d recomputed), %d completed mixes",
 			checks.AcknowledgedCount, checks.VersionCount, checks.RecomputedCount, checks.CompletedMixCount)},
 		{"node CPU", fmt.Sprintf("%.0f µs per upload", report.CPUMicrosecondsPerUpload)},
+	}
+	if flood := report.Flood; flood != nil {
+		rows = append(rows, []any{"flood", fmt.Sprintf("%d requests served, %d refused; the others' p50 was %.1f ms before and %.1f ms during it",
+			flood.ServedCount, flood.RefusedCount, flood.Before.P50Ms, flood.During.P50Ms)})
 	}
 	for _, node := range report.Nodes {
 		rows = append(rows, []any{

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,8 @@ type Config struct {
 	InflightCount    int
 	// Warmup precedes Duration and is not measured.
 	Warmup, Duration time.Duration
+	// FloodKind is empty, or one of FloodKinds for a further studio that floods the nodes in the second half of Duration.
+	FloodKind string
 	// AllowRealStudios permits a run on a cluster that has other studios than those of a benchmark.
 	AllowRealStudios bool
 }
@@ -70,6 +73,8 @@ func (c Config) validateLimits() error {
 		return fmt.Errorf("--inflight is %d, expected at least 1", c.InflightCount)
 	case c.Warmup < 0 || c.Duration < time.Second:
 		return fmt.Errorf("--warmup is %v and --duration is %v, expected at least 0s and 1s", c.Warmup, c.Duration)
+	case c.FloodKind != "" && (!slices.Contains(FloodKinds, c.FloodKind) || c.Duration < 2*time.Second):
+		return fmt.Errorf("--flood is %q with a --duration of %v, expected one of %q and at least 2s", c.FloodKind, c.Duration, FloodKinds)
 	}
 	return nil
 }
@@ -88,6 +93,7 @@ type run struct {
 	ready        *taskPool
 	recorder     *recorder
 	checks       checkCounters
+	flood        *flood
 	// mixes maps the ID of each mix that has not been checked yet to its *mix.
 	mixes     sync.Map
 	lastMixID atomic.Uint64
@@ -118,6 +124,11 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 		return r.createMix(ctx, index%r.StudioCount)
 	}); err != nil {
 		return nil, err
+	}
+	if r.FloodKind != "" {
+		if err := r.runStep("enroll the flooding studio", 1, r.prepareFlood); err != nil {
+			return nil, err
+		}
 	}
 	if report, err = r.measureLoad(); err != nil {
 		return nil, err

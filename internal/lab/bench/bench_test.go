@@ -1,8 +1,12 @@
 package bench
 
 import (
+	"context"
+	"errors"
 	"log/slog"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -39,6 +43,28 @@ func TestRunChecksItsUploadsAndRemovesItsStudios(t *testing.T) {
 	require.Empty(t, overview.GetLiveMixes())
 	for _, studio := range overview.GetStudios() {
 		require.Equal(t, studio.GetId() != "real", studio.GetIsRemoved(), studio.GetId())
+	}
+}
+
+func TestEachFloodReachesTheNode(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.StartCluster(t, 1)
+	dial, err := client.NewDialer("")
+	require.NoError(t, err)
+	for _, kind := range FloodKinds {
+		t.Run(kind, func(t *testing.T) {
+			r := &run{Config: Config{Admin: cluster.Admin, Dial: dial, Logger: slog.New(slog.DiscardHandler), DeltaBytes: 200, RoundCount: 3,
+				StudioCount: 1, FloodKind: kind}, studioPrefix: namePrefix + kind}
+			ctx, cancel := context.WithCancel(coordinatortest.NewContext(t))
+			require.NoError(t, r.prepareCluster(ctx, 0))
+			_, err := r.enrollStudio(ctx, r.getStudioID(0))
+			require.NoError(t, errors.Join(err, r.prepareFlood(ctx, 0)))
+			var senders sync.WaitGroup
+			senders.Go(func() { r.flood.sendRequests(ctx, time.Now()) })
+			defer senders.Wait()
+			defer cancel()
+			coordinatortest.WaitUntil(t, "the node has served a request", func() bool { return r.flood.servedCount.Load() > 0 })
+		})
 	}
 }
 
@@ -84,4 +110,18 @@ func TestLatencyCountsFromTheScheduledTime(t *testing.T) {
 	report := window.buildReport(Config{}, nil, nil)
 	require.Zero(t, report.UploadsPerSecond)
 	require.GreaterOrEqual(t, report.Latency.P99Ms, 60_000.0)
+}
+
+func TestReportCountsTheConnectedStudios(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var window recorder
+		window.recordSession(1)
+		window.setWindow(time.Now(), 3*time.Second)
+		time.Sleep(time.Second)
+		window.recordSession(-1)
+		time.Sleep(time.Second)
+		window.recordSession(1)
+		expected := []Second{{ConnectedCount: 1}, {DisconnectCount: 1}, {ConnectedCount: 1}}
+		require.Equal(t, expected, window.buildReport(Config{}, nil, nil).Seconds)
+	})
 }

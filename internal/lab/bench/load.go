@@ -94,6 +94,9 @@ func (r *run) measureLoad() (*Report, error) {
 			})
 		}
 	}
+	if r.flood != nil {
+		uploads.Go(func() { r.flood.sendRequests(ctx, startTime.Add((r.Duration / 2).Truncate(time.Second))) })
+	}
 	_ = clock.SleepUntil(ctx, startTime)
 	before := r.Admin.ReadNodeMetrics(r.ctx)
 	<-ctx.Done()
@@ -103,7 +106,11 @@ func (r *run) measureLoad() (*Report, error) {
 	})
 	defer timeout.Stop()
 	uploads.Wait()
-	return r.recorder.buildReport(r.Config, before, after), context.Cause(r.ctx)
+	report := r.recorder.buildReport(r.Config, before, after)
+	if r.flood != nil {
+		report.Flood = r.flood.buildReport(r.recorder)
+	}
+	return report, context.Cause(r.ctx)
 }
 
 // scheduleUploads starts uploads at the times of a Poisson process, whatever the answers. If no task is ready at such a

@@ -23,9 +23,10 @@ type Report struct {
 	// CPUMicrosecondsPerUpload is the sum over Nodes. It includes the uploads of concurrent runs in its CPU time only.
 	CPUMicrosecondsPerUpload float64 `json:"node_cpu_us_per_upload"`
 	// Nodes omits a node that did not answer at the start and at the end, or that restarted in between.
-	Nodes   []NodeUsage `json:"nodes"`
-	Checks  Checks      `json:"checks"`
-	Seconds []Second    `json:"seconds"`
+	Nodes   []NodeUsage  `json:"nodes"`
+	Checks  Checks       `json:"checks"`
+	Flood   *FloodReport `json:"flood,omitempty"`
+	Seconds []Second     `json:"seconds"`
 }
 
 // Latency summarizes a set of uploads.
@@ -39,6 +40,10 @@ type Latency struct {
 type Second struct {
 	AcknowledgedCount int `json:"acknowledged"`
 	DialCount         int `json:"dials"`
+	// ConnectedCount is the number of studios that have a synchronized session at its end.
+	ConnectedCount int `json:"connected"`
+	// DisconnectCount of those sessions have ended in it.
+	DisconnectCount int `json:"disconnects"`
 	Latency
 }
 
@@ -59,6 +64,8 @@ type recorder struct {
 	acknowledgedBytes int64
 	lastTime          time.Time
 	longestGap        time.Duration
+	// initialConnectedCount is that at startTime. Until buildReport, the ConnectedCount of each second is its change.
+	initialConnectedCount int
 }
 
 func (r *recorder) setWindow(startTime time.Time, duration time.Duration) {
@@ -82,6 +89,27 @@ func (r *recorder) recordDial() {
 	if index := r.findSecond(time.Now()); index >= 0 {
 		r.seconds[index].DialCount++
 	}
+}
+
+// recordSession takes 1 for a session that was synchronized, and -1 for its end.
+func (r *recorder) recordSession(change int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Now()
+	if index := r.findSecond(now); index >= 0 {
+		r.seconds[index].ConnectedCount += change
+		r.seconds[index].DisconnectCount += max(-change, 0)
+	} else if r.startTime.IsZero() || now.Before(r.startTime) {
+		r.initialConnectedCount += change
+	}
+}
+
+// summarizeHalves returns the latencies of the window's two halves.
+func (r *recorder) summarizeHalves() (first, second Latency) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	middle := len(r.latenciesMs) / 2
+	return summarizeLatencies(slices.Concat(r.latenciesMs[:middle]...)), summarizeLatencies(slices.Concat(r.latenciesMs[middle:]...))
 }
 
 func (r *recorder) recordAcknowledgement(scheduledTime time.Time, sizeBytes int) {
@@ -119,7 +147,10 @@ func (r *recorder) buildReport(config Config, before, after map[string]admin.Nod
 		Nodes:   []NodeUsage{},
 		Latency: summarizeLatencies(slices.Concat(r.latenciesMs...)), LongestGapMs: max(r.longestGap, finalGap).Seconds() * 1000,
 	}
+	connectedCount := r.initialConnectedCount
 	for index, second := range r.seconds {
+		connectedCount += second.ConnectedCount
+		report.Seconds[index].ConnectedCount = connectedCount
 		report.Seconds[index].Latency = summarizeLatencies(r.latenciesMs[index])
 		report.UploadsPerSecond += float64(second.AcknowledgedCount) / secondCount
 		report.DialCount += second.DialCount

@@ -22,8 +22,9 @@ type studio struct {
 	workstations []*client.Client
 	// setSynchronized reports the first complete snapshot.
 	setSynchronized func()
-	// memberships holds the studio's live mixes by number. Only the handler's methods use it.
+	// memberships holds the studio's live mixes by number. Only the handler's methods use it and isConnected.
 	memberships map[uint64]*membership
+	isConnected bool
 	// uploads maps the *apiv1.DeltaHeader of each upload in progress to its *task.
 	uploads sync.Map
 }
@@ -125,12 +126,22 @@ func (r *run) removeStudios(ctx context.Context) error {
 // ListKnownMixes returns nothing, because the client tracks every mix that it has delivered.
 func (s *studio) ListKnownMixes() []client.KnownMix { return nil }
 
-func (s *studio) HandleDisconnect(error) {}
+func (s *studio) HandleDisconnect(error) { s.setConnected(false) }
+
+func (s *studio) setConnected(isConnected bool) {
+	if isConnected && !s.isConnected {
+		s.run.recorder.recordSession(1)
+	} else if !isConnected && s.isConnected {
+		s.run.recorder.recordSession(-1)
+	}
+	s.isConnected = isConnected
+}
 
 func (s *studio) HandleSynchronized(unknownMixes []uint64) {
 	if len(unknownMixes) > 0 {
 		s.run.fail(fmt.Errorf("the cluster has lost mixes %v", unknownMixes))
 	}
+	s.setConnected(true)
 	s.setSynchronized()
 }
 
