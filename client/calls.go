@@ -184,6 +184,11 @@ func (c *Client) ListPartners(ctx context.Context) (*apiv1.ListPartnersResponse,
 	return callUnary(ctx, c, service.ListPartners, &apiv1.ListPartnersRequest{})
 }
 
+// ListPartnerPage is ListPartners for the part that request selects. An older node returns all.
+func (c *Client) ListPartnerPage(ctx context.Context, request *apiv1.ListPartnersRequest) (*apiv1.ListPartnersResponse, error) {
+	return callUnary(ctx, c, service.ListPartners, request)
+}
+
 // ListNamedPartners is ListPartners for a caller that needs only its own entry and those of studios. An older node returns all.
 func (c *Client) ListNamedPartners(ctx context.Context, studios ...string) (*apiv1.ListPartnersResponse, error) {
 	return callUnary(ctx, c, service.ListPartners, &apiv1.ListPartnersRequest{ListsOnlyNamed: true, Studios: studios})

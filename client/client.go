@@ -163,7 +163,7 @@ func (c *Client) reportDisconnect(err error) {
 	}
 	c.mutex.Lock()
 	level, subscription := slog.LevelDebug, c.subscription
-	if c.lastFailure == nil {
+	if c.lastFailure == nil && !errors.Is(err, errMoved) {
 		level = slog.LevelWarn
 	}
 	c.lastFailure = err

@@ -55,6 +55,8 @@ type connection struct {
 	// primary is the session's connection if this is a download connection.
 	primary   atomic.Pointer[connection]
 	downloads downloadRoute
+	// preferredAddresses passes SessionResponse.preferred_address to waitForMove.
+	preferredAddresses chan string
 	// instanceHeader is nil without Config.Instances.
 	instanceHeader []string
 	// isInstanceTentative is Config.IsInstanceTentative.
@@ -71,6 +73,7 @@ func (c *Client) openConnection(ctx context.Context, address string, pingInterva
 	}
 	conn := &connection{
 		address: address, startTime: time.Now(), instanceHeader: c.instanceHeader, isInstanceTentative: c.config.IsInstanceTentative,
+		preferredAddresses: make(chan string, 1),
 	}
 	conn.ctx, conn.fail = context.WithCancelCause(c.ctx)
 	socket = &countedSocket{Conn: socket, counts: &c.byteCounts}

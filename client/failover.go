@@ -120,8 +120,9 @@ func (s *supervisor) run() error {
 			continue
 		}
 		s.lastAddress, s.roundTripTime, s.redialStartTime = conn.address, conn.roundTripTime, time.Time{}
-		replacements := make(chan *connection, 1)
+		replacements, successors := make(chan *connection, 1), make(chan *connection, 1)
 		s.client.goroutines.Go(func() { replacements <- s.watchSilence(conn) })
+		s.client.goroutines.Go(func() { successors <- s.client.waitForMove(conn) })
 		err := s.useConnection(conn)
 		if errors.Is(err, errKeyRejected) {
 			time.AfterFunc(drainDelay, func() { conn.fail(err) })
@@ -130,6 +131,12 @@ func (s *supervisor) run() error {
 		conn.fail(err)
 		if replacement = <-replacements; s.redialStartTime.IsZero() {
 			s.redialStartTime = time.Now()
+		}
+		if successor := <-successors; successor != nil {
+			if replacement != nil {
+				replacement.fail(errMoved)
+			}
+			replacement = successor
 		}
 		s.client.reportDisconnect(fmt.Errorf("node %s: %w", conn.address, err))
 		returnAddress = s.getReturnAddress(conn)

@@ -60,6 +60,12 @@ func (p *pendingCalls) removeCall() {
 	}
 }
 
+func (p *pendingCalls) getCount() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.count
+}
+
 func (p *pendingCalls) getStartTime() (startTime time.Time, isPending bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -52,6 +52,9 @@ func (c *Client) runStream(conn *connection) error {
 		if addresses := response.GetNodeAddresses(); len(addresses) > 0 {
 			c.setAddresses(addresses)
 		}
+		if address := response.GetPreferredAddress(); address != "" {
+			conn.handlePreferredAddress(address)
+		}
 		if response.GetIsSynchronized() {
 			c.reportConnect(conn.address)
 		}

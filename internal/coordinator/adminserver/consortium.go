@@ -110,8 +110,13 @@ func (s *Server) GetOverview(
 	ctx context.Context, _ *connect.Request[apiv1.GetOverviewRequest],
 ) (*connect.Response[apiv1.Overview], error) {
 	overview := &apiv1.Overview{}
-	err := s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
-		overview.Studios, overview.LiveMixes = machine.ListStudios(), machine.ListLiveMixes("")
+	err := s.readListing(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
+		if overview.Studios, _, err = machine.ListStudioPage(store, nil); err != nil {
+			return err
+		}
+		if overview.LiveMixes, err = machine.ListAllLiveMixes(store); err != nil {
+			return err
+		}
 		overview.Settings, overview.Manifests = machine.GetSettings(), machine.ListManifests()
 		overview.FeatureLevel, overview.Pins = machine.GetFeatureLevel(), s.reportPins(machine)
 		for _, manifest := range overview.Manifests {
@@ -137,7 +142,7 @@ func (s *Server) ListMixes(
 		return buildResponse(s.listMixesOfPeriod(ctx, request.Msg))
 	}
 	response := &apiv1.ListMixesResponse{}
-	return buildResponse(response, s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
+	return buildResponse(response, s.readListing(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
 		response.Mixes, err = machine.ListMixes(store, "", request.Msg.GetAfterMix(), mixPageSize)
 		return err
 	}))

@@ -72,9 +72,11 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 
 	var studios []*apiv1.Studio
 	var mixes []*apiv1.Mix
-	err := config.StateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
-		studios, mixes = machine.ListStudios(), machine.ListLiveMixes("")
-		return nil
+	err := config.StateMachine.ViewYielding(func(machine *state.Machine, store kv.Reader) (err error) {
+		if studios, _, err = machine.ListStudioPage(store, nil); err == nil {
+			mixes, err = machine.ListAllLiveMixes(store)
+		}
+		return err
 	})
 	if err != nil || !isReady { // the state may be outdated
 		return

@@ -54,7 +54,7 @@ func (s *Server) listMixesOfPeriod(ctx context.Context, request *apiv1.ListMixes
 		return nil, err
 	}
 	listMixes := func(afterMix uint64) (mixes []*apiv1.Mix, err error) {
-		err = s.config.StateMachine.View(func(machine *state.Machine, store kv.Reader) (err error) {
+		err = s.config.StateMachine.ViewYielding(func(machine *state.Machine, store kv.Reader) (err error) {
 			mixes, err = machine.ListMixes(store, "", afterMix, mixPageSize)
 			return err
 		})

@@ -19,7 +19,10 @@ type servedRoster struct {
 	mutex sync.Mutex // guards the fields below
 	// revision is the result of GetRosterRevision before the roster was read.
 	revision string
-	index    rosterdelta.Index
+	// exactRevision is that of the state machine at that time, and unixMs the latest time at which it held.
+	exactRevision uint64
+	unixMs        int64
+	index         rosterdelta.Index
 }
 
 // GetRoster implements AdminService.
@@ -38,8 +41,9 @@ func (s *Server) buildRosterResponse(baseDigest []byte) (*apiv1.Roster, error) {
 	defer served.mutex.Unlock()
 	// The time precedes the revision, so that no roster has a later time than a change that it lacks.
 	var unixMs int64
+	var exactRevision uint64
 	err := s.config.StateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
-		unixMs = machine.GetUnixMs()
+		unixMs, exactRevision = machine.GetUnixMs(), s.config.StateMachine.GetRosterRevision()
 		return nil
 	})
 	if err != nil {
@@ -51,10 +55,12 @@ func (s *Server) buildRosterResponse(baseDigest []byte) (*apiv1.Roster, error) {
 			return nil, err
 		}
 		served.index.SetRoster(roster)
-		served.revision, unixMs = revision, roster.UnixMs
+		served.revision, served.exactRevision, served.unixMs = revision, exactRevision, roster.UnixMs
+	} else if exactRevision == served.exactRevision {
+		served.unixMs = unixMs
 	}
 	response := served.index.BuildResponse(baseDigest)
-	response.UnixMs = unixMs
+	response.UnixMs = served.unixMs
 	return response, nil
 }
 
@@ -75,14 +81,17 @@ func (s *Server) ReadAppliedRoster() (roster *apiv1.Roster, err error) {
 	// After a restore of roster version 1, the home has a newer list than the replicated state.
 	_ = s.config.Credentials.InstallRevocationLists(roster.ListSignedForms()) // A list that cannot be stored is still adopted.
 	s.addNodeFields(roster)
+	s.rosterRevision.setRosterSize(roster)
 	return roster, nil
 }
 
-// GetRosterRevision changes whenever the result of ReadAppliedRoster may have changed in more than its time.
+// GetRosterRevision changes whenever the result of ReadAppliedRoster may have changed in more than its time. For a large
+// roster, it reports a change of only the mix number and the style holders up to a minute later.
 func (s *Server) GetRosterRevision() string {
 	nodeFields := new(apiv1.Roster)
 	s.addNodeFields(nodeFields)
-	return fmt.Sprint(s.config.StateMachine.GetRosterRevision(), nodeFields)
+	stateMachine := s.config.StateMachine
+	return fmt.Sprint(stateMachine.GetAccessRevision(), s.rosterRevision.followRevision(stateMachine.GetRosterRevision()), nodeFields)
 }
 
 // addNodeFields sets the fields of roster that come from the node's home and from the membership.

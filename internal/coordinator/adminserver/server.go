@@ -54,10 +54,11 @@ type Config struct {
 
 // Server implements AdminService and IdentityService.
 type Server struct {
-	config       Config
-	endedMixes   endedMixCounter
-	auditIndex   state.AuditIndex
-	servedRoster servedRoster
+	config         Config
+	endedMixes     endedMixCounter
+	auditIndex     state.AuditIndex
+	servedRoster   servedRoster
+	rosterRevision delayedRevision
 }
 
 // New returns a server and registers its metrics.
@@ -179,6 +180,14 @@ func (s *Server) readState(ctx context.Context, read func(*state.Machine, kv.Rea
 		return err
 	}
 	return s.config.StateMachine.View(read)
+}
+
+// readListing is readState for a read that calls state.YieldLock.
+func (s *Server) readListing(ctx context.Context, read func(*state.Machine, kv.Reader) error) error {
+	if err := s.waitLinearizable(ctx); err != nil {
+		return err
+	}
+	return s.config.StateMachine.ViewYielding(read)
 }
 
 func buildResponse[Message any](message *Message, err error) (*connect.Response[Message], error) {

@@ -54,20 +54,20 @@ func (t *endedMixCounter) readUpdatedCounts(stateMachine *server.StateMachine, r
 			t.loadCount, t.counts, t.liveNumbers = loadCount, map[string]uint32{}, map[uint64]bool{}
 			t.lastNumber, t.recentMixes, t.countedMixes, t.creationTimes = 0, nil, nil, nil
 		}
-		if err := t.updateCounts(stateMachine); err != nil {
-			return err
+		err := t.updateCounts(stateMachine)
+		if err == nil {
+			err = read()
 		}
-		if err := read(); err != nil || t.loadCount == stateMachine.GetLoadCount() {
+		if t.loadCount == stateMachine.GetLoadCount() {
 			return err
 		}
 	}
 }
 
 func (t *endedMixCounter) updateCounts(stateMachine *server.StateMachine) error {
-	err := stateMachine.View(t.rereadLiveMixes)
-	// Each page has a view of its own, so that the scan does not delay commits.
+	err := stateMachine.ViewYielding(t.rereadLiveMixes)
 	for hasMore := true; hasMore && err == nil; {
-		err = stateMachine.View(func(machine *state.Machine, store kv.Reader) error {
+		err = stateMachine.ViewYielding(func(machine *state.Machine, store kv.Reader) error {
 			mixes, err := machine.ListMixes(store, "", t.lastNumber, mixPageSize)
 			for _, mix := range mixes {
 				t.recordMix(mix)
@@ -82,7 +82,7 @@ func (t *endedMixCounter) updateCounts(stateMachine *server.StateMachine) error 
 		return cmp.Or(cmp.Compare(left.endMs, right.endMs), cmp.Compare(left.number, right.number))
 	})
 	for hasMore := true; hasMore && err == nil; {
-		err = stateMachine.View(func(machine *state.Machine, store kv.Reader) (err error) {
+		err = stateMachine.ViewYielding(func(machine *state.Machine, store kv.Reader) (err error) {
 			hasMore, err = t.removeExpiredMixes(machine, store)
 			return err
 		})
@@ -93,6 +93,9 @@ func (t *endedMixCounter) updateCounts(stateMachine *server.StateMachine) error 
 // removeExpiredMixes forgets up to a page of the mixes whose records are deleted. They expire in the order of their end.
 func (t *endedMixCounter) removeExpiredMixes(machine *state.Machine, store kv.Reader) (hasMore bool, err error) {
 	for _, oldest := range t.countedMixes[:min(len(t.countedMixes), mixPageSize)] {
+		if err := state.YieldLock(store); err != nil {
+			return false, err
+		}
 		if _, err := machine.GetMix(store, "", oldest.number); apiv1.FindRefusal(err) == nil {
 			return false, err
 		}
@@ -109,6 +112,9 @@ func (t *endedMixCounter) removeExpiredMixes(machine *state.Machine, store kv.Re
 
 func (t *endedMixCounter) rereadLiveMixes(machine *state.Machine, store kv.Reader) error {
 	for number := range t.liveNumbers {
+		if err := state.YieldLock(store); err != nil {
+			return err
+		}
 		switch mix, err := machine.GetMix(store, "", number); {
 		case err == nil:
 			t.recordMix(mix)

@@ -140,6 +140,7 @@ func (m *StateMachine) CanLoadState(metadata []byte) bool {
 func (s *Server) compareStates(status replica.Status, detector divergenceDetector) {
 	announcement := &statepb.NodeAnnouncement{
 		SupportedLevel: apiv1.MaxFeatureLevel, StateHash: s.stateMachine.hashes.getLatest(), UnixMs: time.Now().UnixMilli(),
+		SessionCount: s.balancer.getAnnouncedCount(s.CanServe()),
 	}
 	s.peerClocks.computeMedianTime(status, time.Now()) // This dates the peers' announcements.
 	if encoded, err := announcement.MarshalVT(); err == nil {

@@ -8,57 +8,99 @@ import (
 	"golang.org/x/time/rate"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 )
 
-// The limits of one studio's unary calls on one node. journal/overload.md has the measurements.
+// The limits of each kind of request, for one studio on one node. journal/overload.md has the measurements.
 const (
 	callsPerSecond = 500
-	callBurstCount = 2000
-	// readTimePerCall counts as one more call, so that a studio's reads hold the state's lock for at most 5% of the time.
+	// callCostBytes is the least cost of a call.
+	callCostBytes      = 2000
+	costBytesPerSecond = callsPerSecond * callCostBytes
+	burstCostBytes     = 4 * costBytesPerSecond
+	// readTimePerCall costs as much as a call, so that a studio's reads hold the state's lock for at most 5% of the time.
 	readTimePerCall = 100 * time.Microsecond
+	// maxRateDelay paces a script with few concurrent calls, which then needs no retries. A refusal takes as long, so that a client that
+	// ignores its retry hint costs the node little.
+	maxRateDelay = overloadRetryMs * time.Millisecond
 )
 
-// callRates limits reads and commands separately, so that a studio's reads cannot delay its own withdrawal.
+// callRates limits the kinds separately, so that a studio's reads or uploads cannot delay its own withdrawal.
 type callRates struct {
-	reads, commands *rate.Limiter
-	// readMutex admits one read at a time, so that Apply waits for at most one, and each read is charged before the next.
-	readMutex sync.Mutex
+	reads, sessions *readRate
+	commands        *costRate
+	// uploads is charged for every upload, offer and skip that adds no delta to a round. The rounds limit the others.
+	uploads *costRate
 }
 
 func newCallRates() *callRates {
-	return &callRates{reads: rate.NewLimiter(callsPerSecond, callBurstCount), commands: rate.NewLimiter(callsPerSecond, callBurstCount)}
-}
-
-func newRateRefusal(kind string) *apiv1.Refusal {
-	return newOverloadRefusal("the studio has exceeded its limit of %d %s per second", callsPerSecond, kind)
-}
-
-// admitCommand paces a script with few concurrent calls, which then needs no retries.
-func (r *callRates) admitCommand(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, overloadRetryMs*time.Millisecond)
-	defer cancel()
-	if r.commands.Wait(ctx) != nil {
-		return newRateRefusal("commands")
+	return &callRates{
+		reads: &readRate{costRate: newCostRate("reads")}, sessions: &readRate{costRate: newCostRate("new sessions")},
+		commands: newCostRate("commands"), uploads: newCostRate("uploads that add no delta to a round"),
 	}
-	return nil
 }
 
-// admitRead calls waitLinearizable and then fillResponse, unless the studio has exceeded its rate of reads.
-func (r *callRates) admitRead(waitLinearizable, fillResponse func() error) error {
-	if !r.reads.Allow() {
-		return newRateRefusal("reads")
+// costRate is a token bucket of cost in bytes.
+type costRate struct {
+	limiter *rate.Limiter
+	kind    string
+}
+
+func newCostRate(kind string) *costRate {
+	return &costRate{limiter: rate.NewLimiter(costBytesPerSecond, burstCostBytes), kind: kind}
+}
+
+// admitCost waits until the studio can pay costBytes, which may be 0, or refuses the request.
+func (r *costRate) admitCost(ctx context.Context, costBytes int) *apiv1.Refusal {
+	if r.limiter.AllowN(time.Now(), costBytes) {
+		return nil
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, maxRateDelay)
+	defer cancel()
+	if r.limiter.WaitN(waitCtx, costBytes) == nil {
+		return nil
+	}
+	return r.refuseAfterDelay(waitCtx)
+}
+
+func (r *costRate) refuseAfterDelay(ctx context.Context) *apiv1.Refusal {
+	_ = clock.Sleep(ctx, maxRateDelay)
+	return newOverloadRefusal("the studio has exceeded its limit for %s: %d per second, and fewer if they are large", r.kind, callsPerSecond)
+}
+
+// chargeCost makes the next requests pay for one that has been served. The cap keeps one large deposit, or one pause of this process,
+// from using the whole burst.
+func (r *costRate) chargeCost(costBytes int) {
+	r.limiter.ReserveN(time.Now(), min(costBytes, costBytesPerSecond))
+}
+
+// readRate also charges the time for which a read holds the state's lock.
+type readRate struct {
+	*costRate
+	// mutex admits one read at a time, so that each is charged before the next.
+	mutex sync.Mutex
+}
+
+// admitRead calls waitLinearizable and then read, unless the studio has exceeded its rate.
+func (r *readRate) admitRead(ctx context.Context, waitLinearizable func() error, read func() (lockTime time.Duration, err error)) error {
+	if refusal := r.admitCost(ctx, callCostBytes); refusal != nil {
+		return refusal
 	}
 	if err := waitLinearizable(); err != nil {
 		return err
 	}
-	r.readMutex.Lock()
-	defer r.readMutex.Unlock()
-	if r.reads.Tokens() < 0 {
-		return newRateRefusal("reads")
+	return r.runCharged(ctx, read)
+}
+
+// runCharged calls read for a request that has been admitted, unless other reads have exceeded the rate meanwhile.
+func (r *readRate) runCharged(ctx context.Context, read func() (lockTime time.Duration, err error)) error {
+	r.mutex.Lock()
+	if r.limiter.Tokens() < -costBytesPerSecond*maxRateDelay.Seconds() { // The calls that wait in admitCost owe less.
+		r.mutex.Unlock()
+		return r.refuseAfterDelay(ctx)
 	}
-	startTime := time.Now()
-	err := fillResponse()
-	// The cap keeps one pause of this process from using the whole burst.
-	r.reads.ReserveN(time.Now(), min(int(time.Since(startTime)/readTimePerCall), callsPerSecond))
+	defer r.mutex.Unlock()
+	lockTime, err := read()
+	r.chargeCost(int(lockTime/readTimePerCall) * callCostBytes)
 	return err
 }

@@ -15,36 +15,39 @@ func TestReadFloodHoldsTheStateForABoundedTime(t *testing.T) {
 		const readDuration, floodDuration = 10 * time.Millisecond, time.Minute
 		rates, heldDuration := newCallRates(), time.Duration(0)
 		for startTime := time.Now(); time.Since(startTime) < floodDuration; time.Sleep(time.Millisecond) {
-			err := rates.admitRead(func() error { return nil }, func() error {
+			err := rates.reads.admitRead(t.Context(), func() error { return nil }, func() (time.Duration, error) {
 				time.Sleep(readDuration)
 				heldDuration += readDuration
-				return nil
+				return readDuration, nil
 			})
 			if err != nil {
 				require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED, apiv1.FindRefusal(err).GetCode())
 			}
 		}
 		require.InDelta(t, 0.05, heldDuration.Seconds()/floodDuration.Seconds(), 0.005)
-		require.NoError(t, rates.admitCommand(t.Context()))
+		require.Nil(t, rates.commands.admitCost(t.Context(), burstCostBytes))
+		require.Nil(t, rates.sessions.admitCost(t.Context(), burstCostBytes))
 	})
 }
 
 func TestCommandsArePacedAndAFloodIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rates, startTime := newCallRates(), time.Now()
-		for range callBurstCount + callsPerSecond {
-			require.NoError(t, rates.admitCommand(t.Context()))
+		for range burstCostBytes/callCostBytes + callsPerSecond {
+			require.Nil(t, rates.commands.admitCost(t.Context(), callCostBytes))
 		}
 		require.InDelta(t, 1, time.Since(startTime).Seconds(), 0.01)
 
-		results := make(chan error)
+		results := make(chan *apiv1.Refusal)
+		startTime = time.Now()
 		for range callsPerSecond {
-			go func() { results <- rates.admitCommand(t.Context()) }()
+			go func() { results <- rates.commands.admitCost(t.Context(), callCostBytes) }()
 		}
 		refusedCount := 0
 		for range callsPerSecond {
-			if err := <-results; err != nil {
-				require.ErrorContains(t, err, "500 commands per second")
+			if refusal := <-results; refusal != nil {
+				require.Contains(t, refusal.GetMessage(), "limit for commands: 500 per second")
+				require.Equal(t, maxRateDelay, time.Since(startTime))
 				refusedCount++
 			}
 		}

@@ -67,6 +67,9 @@ func (s *Server) readDownload(
 func (s *service) GetModel(
 	ctx context.Context, request *connect.Request[apiv1.GetModelRequest],
 ) (*connect.Response[apiv1.GetModelResponse], error) {
+	if refusal := getCall(ctx).studio.rates.reads.admitCost(ctx, callCostBytes); refusal != nil {
+		return nil, s.encodeError(ctx, refusal)
+	}
 	response, err := new(apiv1.GetModelResponse), s.waitLinearizable(ctx)
 	if err == nil {
 		getCall(ctx).onFinish, err = s.readDownload(ctx, response, func(machine *state.Machine, store kv.Reader) (err error) {
@@ -75,6 +78,7 @@ func (s *service) GetModel(
 				response.Chunk, err = s.modelChunks.getNextChunk(request.Msg.GetName(), s.stateMachine.GetLoadCount(), held, readModel)
 			} else {
 				response.Model, err = readModel()
+				getCall(ctx).studio.rates.reads.chargeCost(response.Model.SizeVT() / modelChunkBytes * callCostBytes)
 			}
 			return err
 		})

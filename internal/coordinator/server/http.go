@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -45,6 +46,9 @@ func (s *Server) Register(mux *http.ServeMux) {
 		defer cancel(nil)
 		admitted, err := s.admitCall(ctx, request, cancel)
 		if err != nil {
+			if apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED {
+				_ = clock.Sleep(ctx, maxRateDelay)
+			}
 			_ = errorWriter.Write(writer, request, s.encodeError(ctx, err))
 			return
 		}

@@ -27,6 +27,8 @@ type inlineRequest struct {
 	startTime    time.Time
 	// reservedBytes is 0 unless the request was admitted.
 	reservedBytes int
+	// isFree exempts the request from callRates.uploads.
+	isFree bool
 	// command is nil until the request has been validated.
 	command []byte
 }
@@ -76,16 +78,21 @@ func (s *session) admitRequest(request *inlineRequest) bool {
 	if s.ctx.Err() != nil {
 		return false
 	}
-	request.session, request.startTime = s, time.Now()
+	refusal := s.studio.rates.uploads.admitCost(s.ctx, 0)
+	request.session, request.startTime, request.isFree = s, time.Now(), refusal != nil
 	s.outbox.expectReply(request.mix)
-	costBytes := request.payloadBytes + requestOverheadBytes
-	if refusal := s.server.inlinePool.reserveBytes(s.studio, costBytes); refusal != nil {
+	if refusal == nil {
+		refusal = s.server.inlinePool.reserveBytes(s.studio, request.getCostBytes())
+	}
+	if refusal != nil {
 		request.sendReply(refusal)
 		return false
 	}
-	request.reservedBytes = costBytes
+	request.reservedBytes = request.getCostBytes()
 	return true
 }
+
+func (r *inlineRequest) getCostBytes() int { return r.payloadBytes + requestOverheadBytes }
 
 func (r *inlineRequest) validateAndPropose(definition *mixDefinition) {
 	header, payload := r.upload.GetHeader(), r.upload.GetPayload()
@@ -127,6 +134,7 @@ func (r *inlineRequest) handleResult(result any, err error) {
 	switch {
 	case err == nil:
 		r.session.server.recordApplied()
+		r.isFree = result.(state.Result).IsNewDelta
 		r.sendReply(result.(state.Result).Refusal)
 	case errors.Is(err, replica.ErrOutcomeUnknown):
 		r.session.deferRequest(r)
@@ -140,6 +148,9 @@ func (r *inlineRequest) handleResult(result any, err error) {
 func (r *inlineRequest) sendReply(refusal *apiv1.Refusal) {
 	server := r.session.server
 	server.inlinePool.releaseBytes(r.session.studio, r.reservedBytes)
+	if !r.isFree {
+		r.session.studio.rates.uploads.chargeCost(r.getCostBytes())
+	}
 	if refusal != nil {
 		server.metrics.countRefusal(refusal)
 	} else if r.payloadBytes > 0 {

@@ -52,6 +52,9 @@ func (s *Server) Run(ctx context.Context) error {
 		s.setCanServe(hasMinLevel && !status.IsRecovering && !status.IsDraining && !isUnverified && s.GetDivergence() == "" &&
 			s.isCommitting(status.IsKeepingUp))
 		hasServed = hasServed || s.CanServe()
+		if step%balanceInterval == 0 {
+			s.balancer.planMoves(status, s.CanServe())
+		}
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

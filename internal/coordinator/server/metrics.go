@@ -11,7 +11,6 @@ import (
 )
 
 type metrics struct {
-	sessionCount          prometheus.Gauge
 	acknowledgedBytes     prometheus.Counter
 	acknowledgementDelays prometheus.Histogram
 	refusals              *prometheus.CounterVec
@@ -27,8 +26,9 @@ func newMetrics(registerer prometheus.Registerer, server *Server) *metrics {
 			ConstLabels: prometheus.Labels{"pool": name},
 		}, pool.getUsedBytes)
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sketchmix_sessions", Help: "Open studio sessions on this node."},
+		func() float64 { return float64(server.balancer.getSessionCount()) })
 	return &metrics{
-		sessionCount: factory.NewGauge(prometheus.GaugeOpts{Name: "sketchmix_sessions", Help: "Open studio sessions on this node."}),
 		acknowledgedBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "sketchmix_acknowledged_bytes_total", Help: "Payload bytes that this node has received and acknowledged.",
 		}),

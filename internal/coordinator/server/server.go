@@ -57,6 +57,7 @@ type Config struct {
 // Server implements CoordinatorService.
 type Server struct {
 	peerClocks   peerClocks
+	balancer     sessionBalancer
 	node         Node
 	stateMachine *StateMachine
 	directory    *directory
@@ -182,12 +183,16 @@ func (s *Server) viewLinearizable(ctx context.Context, read func(*state.Machine,
 	if err := s.waitLinearizable(ctx); err != nil {
 		return err
 	}
-	return s.viewAfterWait(ctx, read)
+	// A reload since the wait has cancelled ctx, and invalidates the result.
+	return cmp.Or(s.stateMachine.View(read), ctx.Err())
 }
 
-// viewAfterWait follows waitLinearizable. A reload between the two has cancelled ctx, and invalidates the result.
-func (s *Server) viewAfterWait(ctx context.Context, read func(*state.Machine, kv.Reader) error) error {
-	return cmp.Or(s.stateMachine.View(read), ctx.Err())
+// viewAdmitted is viewLinearizable for a read that may yield the lock, and whose time limit charges to the caller.
+func (s *Server) viewAdmitted(ctx context.Context, limit *readRate, read func(*state.Machine, kv.Reader) error) error {
+	return limit.admitRead(ctx, func() error { return s.waitLinearizable(ctx) }, func() (time.Duration, error) {
+		lockTime, err := s.stateMachine.measureView(read)
+		return lockTime, cmp.Or(err, ctx.Err())
+	})
 }
 
 func newUnavailableError(reason string) error {

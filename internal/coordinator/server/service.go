@@ -31,13 +31,13 @@ func (s *service) UploadDelta(
 	return s.encodeError(ctx, s.runUpload(ctx, newBidiStream(ctx, stream)))
 }
 
-// serveRead fills a response from a linearizable view.
+// serveRead fills a response from a linearizable view, in which read may call state.YieldLock.
 func serveRead[Response any](
 	ctx context.Context, s *service, read func(machine *state.Machine, store kv.Reader, caller string, response *Response) error,
 ) (*connect.Response[Response], error) {
 	response, caller := new(Response), getCall(ctx).studio
-	err := caller.rates.admitRead(func() error { return s.waitLinearizable(ctx) }, func() error {
-		return s.viewAfterWait(ctx, func(machine *state.Machine, store kv.Reader) error { return read(machine, store, caller.id, response) })
+	err := s.viewAdmitted(ctx, caller.rates.reads, func(machine *state.Machine, store kv.Reader) error {
+		return read(machine, store, caller.id, response)
 	})
 	if err != nil {
 		return nil, s.encodeError(ctx, err)
@@ -48,8 +48,8 @@ func serveRead[Response any](
 // proposeAdmitted counts command against the studio's small uploads, so that a flood of calls cannot fill the log's queue.
 func (s *service) proposeAdmitted(ctx context.Context, command *statepb.Command) (state.Result, error) {
 	caller, costBytes := getCall(ctx).studio, proto.Size(command)+requestOverheadBytes
-	if err := caller.rates.admitCommand(ctx); err != nil {
-		return state.Result{}, err
+	if refusal := caller.rates.commands.admitCost(ctx, max(costBytes, callCostBytes)); refusal != nil {
+		return state.Result{}, refusal
 	}
 	if refusal := s.inlinePool.reserveBytes(caller, costBytes); refusal != nil {
 		return state.Result{}, refusal
@@ -108,17 +108,16 @@ func (s *service) ListMixes(
 func (s *service) ListPartners(
 	ctx context.Context, request *connect.Request[apiv1.ListPartnersRequest],
 ) (*connect.Response[apiv1.ListPartnersResponse], error) {
-	return serveRead(ctx, s, func(
-		machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListPartnersResponse,
-	) error {
-		var named []string
-		if request.Msg.GetListsOnlyNamed() {
-			named = append([]string{caller}, request.Msg.GetStudios()...)
-		}
-		partners, err := machine.ListPartners(store, caller, named...)
-		proto.Merge(response, partners)
+	var response *apiv1.ListPartnersResponse
+	caller := getCall(ctx).studio
+	err := s.viewAdmitted(ctx, caller.rates.reads, func(machine *state.Machine, store kv.Reader) (err error) {
+		response, err = machine.ListPartners(store, caller.id, request.Msg)
 		return err
 	})
+	if err != nil {
+		return nil, s.encodeError(ctx, err)
+	}
+	return connect.NewResponse(response), nil
 }
 
 func (s *service) CreateMix(ctx context.Context, request *connect.Request[apiv1.CreateMixRequest]) (*mixResponse, error) {

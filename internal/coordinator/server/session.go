@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,8 +51,8 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 		current.cancel(newUnavailableError("the client does not read its events"))
 		go current.connection.closeSocket()
 	})
-	s.metrics.sessionCount.Inc()
-	defer s.metrics.sessionCount.Dec()
+	s.balancer.addSessions(1)
+	defer s.balancer.addSessions(-1)
 	go func() {
 		if err := current.readRequests(stream); errors.Is(err, io.EOF) && current.protocolVersion > 0 {
 			current.isHalfClosed.Store(true)
@@ -68,6 +70,7 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 	var sentAddresses *[]string
 	var sentGeneration *generation.Generation
 	var lastReceivedBytes int64
+	nextMoveTime := time.Now().Add(settleDuration)
 	sentHeadKeyChangeCount := s.directory.headKeyChangeCount.Load()
 	for !current.isHalfClosed.Load() || !current.outbox.isDrained() {
 		isDue := false
@@ -103,6 +106,11 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 		if count := s.directory.headKeyChangeCount.Load(); count != sentHeadKeyChangeCount {
 			response.HaveHeadKeysChanged, sentHeadKeyChangeCount = true, count
 		}
+		if !hasContent && current.canMove() && time.Now().After(nextMoveTime) {
+			if response.PreferredAddress = s.balancer.takeMove(); response.PreferredAddress != "" {
+				nextMoveTime = time.Now().Add(moveRequestInterval)
+			}
+		}
 		// Heartbeats during another call, such as a waiting offer, spare the client's uplink its probes.
 		if current.isUnsubscribed.Load() && current.connection.callCount.Load() == 1 {
 			current.connection.startOnInput(heartbeat)
@@ -114,6 +122,11 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 		}
 	}
 	return nil
+}
+
+// canMove reports whether the client knows SessionResponse.preferred_address, and has no other call on the connection.
+func (s *session) canMove() bool {
+	return s.hasProtocol3 && !s.isUnsubscribed.Load() && s.connection.callCount.Load() == 1
 }
 
 func (s *session) readRequests(stream *sessionStream) error {
@@ -196,7 +209,7 @@ func (s *session) recordHeartbeat(message *apiv1.SessionRequest) {
 // synchronizeState brings the studio online, and queues the state of its mixes as of a linearizable read.
 func (s *session) synchronizeState(hello *apiv1.Hello) error {
 	isOnline := false
-	err := s.server.viewLinearizable(s.ctx, func(machine *state.Machine, _ kv.Reader) error {
+	err := s.server.viewAdmitted(s.ctx, s.studio.rates.sessions, func(machine *state.Machine, _ kv.Reader) error {
 		isOnline = machine.GetStudio(s.studio.id).GetIsOnline()
 		return nil
 	})
@@ -206,7 +219,15 @@ func (s *session) synchronizeState(hello *apiv1.Hello) error {
 	}
 	var unknownMixes, lostMixes []uint64
 	if err == nil && hello.GetIsSubscribed() {
-		unknownMixes, lostMixes, err = s.subscribeToMixes(hello)
+		err = s.studio.rates.sessions.runCharged(s.ctx, func() (time.Duration, error) {
+			known := newKnownMixes(hello)
+			return s.server.stateMachine.measureView(func(machine *state.Machine, store kv.Reader) (err error) {
+				if lostMixes, err = listLostMixes(machine, store, known, hello.GetHashPrefixes()); err == nil {
+					unknownMixes, err = s.subscribeToMixes(machine, store, known)
+				}
+				return err
+			})
+		})
 	}
 	var receiptRetentionMs uint64
 	if err == nil && len(unknownMixes) > 0 {
@@ -218,50 +239,53 @@ func (s *session) synchronizeState(hello *apiv1.Hello) error {
 	return err
 }
 
-// subscribeToMixes takes the snapshot and subscribes in one view, so that no change falls between the two.
-func (s *session) subscribeToMixes(hello *apiv1.Hello) (unknownMixes, lostMixes []uint64, err error) {
-	knownVersions, checksums := map[uint64]uint32{}, map[uint64]uint32{}
+// knownMixes holds the mixes of a Hello by number. Only those of held_mixes have a checksum.
+type knownMixes struct {
+	versions, checksums map[uint64]uint32
+	// numbers is sorted.
+	numbers []uint64
+}
+
+func newKnownMixes(hello *apiv1.Hello) knownMixes {
+	known := knownMixes{versions: map[uint64]uint32{}, checksums: map[uint64]uint32{}}
 	held, number := hello.GetHeldMixes(), uint64(0)
 	for i, increment := range held.GetNumberIncrements() {
 		number += increment
-		knownVersions[number], checksums[number] = held.GetVersions()[i], held.GetStatusChecksums()[i]
+		known.versions[number], known.checksums[number] = held.GetVersions()[i], held.GetStatusChecksums()[i]
 	}
-	for _, known := range hello.GetKnownMixes() {
-		knownVersions[known.GetMix()] = known.GetVersion()
+	for _, reference := range hello.GetKnownMixes() {
+		known.versions[reference.GetMix()] = reference.GetVersion()
 	}
-	err = s.server.stateMachine.View(func(machine *state.Machine, store kv.Reader) error {
-		if lostMixes, err = listLostMixes(machine, store, knownVersions, hello.GetHashPrefixes()); err != nil {
-			return err
+	known.numbers = slices.Sorted(maps.Keys(known.versions))
+	return known
+}
+
+// subscribeToMixes subscribes and takes the snapshot of the live mixes without yielding the lock, so that no change falls between the two.
+func (s *session) subscribeToMixes(machine *state.Machine, store kv.Reader, known knownMixes) (unknownMixes []uint64, err error) {
+	s.studio.addSubscriber(s.ctx, s.outbox)
+	reader := versionReader{machine: machine, store: store, viewer: s.studio.id, remainingBytes: maxInlineVersionBytes}
+	for _, mix := range machine.ListLiveMixes(s.studio.id) {
+		number := mix.GetSpec().GetNumber()
+		if checksum, isHeld := known.checksums[number]; !isHeld || checksum != mix.GetStatus().ComputeChecksum() {
+			s.outbox.addEvent(reader.readFirstChange(mix, known.versions[number]))
+		} else {
+			// Any other held number gets its spec, because after a restore it can belong to another mix than the client's.
+			s.outbox.markAnnounced(number)
 		}
-		s.studio.addSubscriber(s.ctx, s.outbox)
-		reader := versionReader{machine: machine, store: store, viewer: s.studio.id, remainingBytes: maxInlineVersionBytes}
-		for _, mix := range machine.ListLiveMixes(s.studio.id) {
-			number := mix.GetSpec().GetNumber()
-			if checksum, isHeld := checksums[number]; !isHeld || checksum != mix.GetStatus().ComputeChecksum() {
-				s.outbox.addEvent(reader.readFirstChange(mix, knownVersions[number]))
-			} else {
-				// Any other held number gets its spec, because after a restore it can belong to another mix than the client's.
-				s.outbox.markAnnounced(number)
-			}
-			delete(knownVersions, number)
+		delete(known.versions, number)
+	}
+	for number := range known.versions { // These have ended or are unknown.
+		if err := state.YieldLock(store); err != nil {
+			return nil, err
 		}
-		return nil
-	})
-	// The remaining mixes have ended or are unknown. Each takes a read from the store, so each gets its own view.
-	for number := range knownVersions {
-		if err != nil {
-			break
-		}
-		err = s.server.stateMachine.View(func(machine *state.Machine, store kv.Reader) error {
-			mix, err := machine.GetMix(store, s.studio.id, number)
-			if err == nil {
-				s.outbox.addEvent(mixChange{mix: mix})
-			}
-			return err
-		})
-		if apiv1.FindRefusal(err) != nil {
-			unknownMixes, err = append(unknownMixes, number), nil
+		switch mix, err := machine.GetMix(store, s.studio.id, number); {
+		case err == nil:
+			s.outbox.addEvent(mixChange{mix: mix})
+		case apiv1.FindRefusal(err) != nil:
+			unknownMixes = append(unknownMixes, number)
+		default:
+			return nil, err
 		}
 	}
-	return unknownMixes, lostMixes, err
+	return unknownMixes, nil
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -21,8 +22,8 @@ var errNotLoaded = errors.New("the node has not loaded its state")
 type StateMachine struct {
 	directory *directory
 	hashes    hashHistory
-	// rosterRevision changes only under mutex.
-	rosterRevision atomic.Uint64
+	// These two change only under mutex.
+	rosterRevision, accessRevision atomic.Uint64
 
 	mutex   sync.RWMutex // guards the fields below; changes are published under it, so they are in log order
 	machine *state.Machine
@@ -46,6 +47,7 @@ func (m *StateMachine) Load(store kv.Reader) error {
 	m.machine, m.store = machine, store
 	m.hashes.clearHashes()
 	m.rosterRevision.Add(1)
+	m.accessRevision.Add(1)
 	return m.directory.loadState(machine)
 }
 
@@ -58,6 +60,9 @@ func (m *StateMachine) Apply(batch kv.Batch, encoded [][]byte, commit func() err
 	})
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if slices.ContainsFunc(commands, func(command *statepb.Command) bool { return !m.machine.IsMixTraffic(command) }) {
+		m.accessRevision.Add(1)
+	}
 	results, changes, err := m.machine.Apply(batch, commands)
 	if err != nil {
 		return nil, err
@@ -105,6 +110,9 @@ func (m *StateMachine) GetLoadCount() uint64 { return m.directory.loadCount.Load
 // GetRosterRevision increases whenever the roster may have changed in more than its time, and is constant within a View.
 func (m *StateMachine) GetRosterRevision() uint64 { return m.rosterRevision.Load() }
 
+// GetAccessRevision is GetRosterRevision without the changes of the mix number and the style holders.
+func (m *StateMachine) GetAccessRevision() uint64 { return m.accessRevision.Load() }
+
 // CountLiveMixes does not wait for Apply.
 func (m *StateMachine) CountLiveMixes() int {
 	m.directory.mutex.RLock()
@@ -113,7 +121,7 @@ func (m *StateMachine) CountLiveMixes() int {
 }
 
 // View calls read with the applied state, which may be stale unless the caller has waited for a linearizable read.
-// It blocks Apply, so read must be brief and must not wait for the network.
+// It blocks Apply, so read must be brief and must not wait for the network. See ViewYielding.
 func (m *StateMachine) View(read func(*state.Machine, kv.Reader) error) error {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()

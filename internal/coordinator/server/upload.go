@@ -44,6 +44,9 @@ type largeUpload struct {
 	definition *mixDefinition
 	hasChanged <-chan struct{}
 	claimTimer *time.Ticker
+	// proposedBytes and isNewDelta describe the proposal of the body.
+	proposedBytes int
+	isNewDelta    bool
 }
 
 // errDelivered ends an upload early, because the same bytes are already accepted.
@@ -68,10 +71,7 @@ func (s *Server) runUpload(ctx context.Context, stream *uploadStream) error {
 	readerCtx, stopReader := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopReader()
 	go upload.readMessages(readerCtx)
-	err := upload.receiveOffer(ctx)
-	if err == nil {
-		err = upload.transferDelta(ctx)
-	}
+	err := upload.serveAdmitted(ctx)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -82,6 +82,21 @@ func (s *Server) runUpload(ctx context.Context, stream *uploadStream) error {
 		return err
 	}
 	return stream.sendMessage(&apiv1.UploadDeltaResponse{Refusal: refusal})
+}
+
+// serveAdmitted charges a call that adds no delta to a round. It charges the bytes of the body only if they enter the log.
+func (u *largeUpload) serveAdmitted(ctx context.Context) error {
+	if refusal := u.studio.rates.uploads.admitCost(ctx, 0); refusal != nil {
+		return refusal
+	}
+	err := u.receiveOffer(ctx)
+	if err == nil {
+		err = u.transferDelta(ctx)
+	}
+	if !u.isNewDelta {
+		u.studio.rates.uploads.chargeCost(max(u.proposedBytes, callCostBytes))
+	}
+	return err
 }
 
 // readMessages lets the handler wait for a message, a timer and a change of state at once. A message is valid until
@@ -362,8 +377,8 @@ func (u *largeUpload) proposeDelta(ctx context.Context, payload []byte) error {
 		return err
 	}
 	defer u.server.proposedBodyBytes.Release(int64(len(payload)))
-	_, err := u.server.proposeForCaller(ctx, newUploadCommand(u.offer.GetHeader(), u.offer.GetDigest(), payload, norm))
-	if err == nil {
+	result, err := u.server.proposeForCaller(ctx, newUploadCommand(u.offer.GetHeader(), u.offer.GetDigest(), payload, norm))
+	if u.proposedBytes, u.isNewDelta = len(payload), result.IsNewDelta; err == nil {
 		u.server.metrics.countAcknowledgement(len(payload), startTime)
 	}
 	return err

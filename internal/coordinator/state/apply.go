@@ -21,6 +21,8 @@ type Result struct {
 	Mix *apiv1.Mix
 	// IsDelivered answers a claim whose bytes were accepted earlier.
 	IsDelivered bool
+	// IsNewDelta answers an upload that has filled its slot in a round.
+	IsNewDelta bool
 	// StyleHolders are the requesters that have received a row of a removed studio.
 	StyleHolders []string
 	// IsFenced answers a ClaimInstance that lost against another agent.
@@ -170,7 +172,7 @@ func (t *transaction) applyStudioCommand(command *statepb.Command, result *Resul
 		if operation.Upload.Header.IsDeposit() {
 			return t.storeDeposit(caller, operation.Upload, command.DeltaNorm)
 		}
-		return t.acceptDelta(caller, operation.Upload, command.DeltaNorm)
+		return t.acceptDelta(caller, operation.Upload, command.DeltaNorm, result)
 	case *statepb.Command_SetProfile:
 		return t.setProfile(caller, operation.SetProfile)
 	case *statepb.Command_PauseMixes:

@@ -21,7 +21,7 @@ func TestLargeCatalogueListsTheFirstDescriptionOfEachSharedStyle(t *testing.T) {
 	}
 	f.requireApplied(newSetSharing("a", sharing))
 	f.requireApplied(&statepb.Command{Studio: "a", Operation: &statepb.Command_SetProfile{SetProfile: profile}})
-	catalogue, err := f.machine.ListPartners(f.store, "b")
+	catalogue, err := f.machine.ListPartners(f.store, "b", nil)
 	require.NoError(t, err)
 	require.Len(t, catalogue.Partners[0].Profile.Styles, styleCount)
 	for _, style := range catalogue.Partners[0].Profile.Styles {

@@ -12,7 +12,7 @@ import (
 func TestCatalogueMarksOnlyDepositsThatTheViewerCanUse(t *testing.T) {
 	f := newDepositFixture(t)
 	hasDeposit := func(viewer string) bool {
-		catalogue, err := f.machine.ListPartners(f.store, viewer)
+		catalogue, err := f.machine.ListPartners(f.store, viewer, nil)
 		require.NoError(t, err)
 		index := slices.IndexFunc(catalogue.Partners, func(partner *apiv1.Partner) bool { return partner.Studio == "b" })
 		return catalogue.Partners[index].Profile.Styles[0].HasDeposit

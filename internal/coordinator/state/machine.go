@@ -15,6 +15,8 @@ type Machine struct {
 	globals *statepb.Globals
 	layouts map[string]*model.Layout
 	studios map[string]*studio
+	// studioIDs holds the sorted keys of studios. A listing can iterate over it while it yields the lock.
+	studioIDs []string
 	// liveMixes holds the mixes that have not ended. During Apply it also holds those that ended in the current batch.
 	liveMixes map[uint64]*mixEntry
 	// dirtyMixes and dirtyStudios differ from their stored records, until writeDirtyRecords.
@@ -117,6 +119,7 @@ func (m *Machine) addStudio(record *statepb.StudioRecord) *studio {
 		runningMixes: map[uint64]*mixEntry{},
 	}
 	m.studios[record.Studio.Id] = added
+	m.indexStudioID(record.Studio.Id)
 	return added
 }
 

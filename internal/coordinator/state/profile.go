@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -10,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 )
 
 const (
@@ -118,41 +116,6 @@ func (t *transaction) markProfileRestored(latest *apiv1.Studio) error {
 	profile.PredatesRestore = true
 	t.writeRecord(profileKey, profile)
 	return nil
-}
-
-// ListPartners returns the catalogue as the viewer may see it, or only the entries of studioIDs if there are any.
-func (m *Machine) ListPartners(store kv.Reader, viewer string, studioIDs ...string) (*apiv1.ListPartnersResponse, error) {
-	if len(studioIDs) == 0 {
-		studioIDs = slices.Collect(maps.Keys(m.studios))
-	}
-	response := new(apiv1.ListPartnersResponse)
-	for _, studioID := range slices.Compact(slices.Sorted(slices.Values(studioIDs))) {
-		listed := m.GetStudio(studioID)
-		if listed == nil {
-			continue
-		}
-		profile, err := readRecord[apiv1.StudioProfile](store, newKey(profilePrefix).addName(listed.Id))
-		switch {
-		case err != nil:
-			return nil, err
-		case listed.Id == viewer:
-			response.Sharing, response.Profile, response.InstanceConflictUnixMs = listed.Sharing, profile, listed.InstanceConflictUnixMs
-			if hasOnlyHeadKey(profile) { // An entry tells a new home that it replaces one whose agent has run.
-				response.Profile = nil
-			}
-		case len(listed.KeyFingerprint) > 0:
-			profile = cmp.Or(profile, new(apiv1.StudioProfile))
-			profile.Styles = listSharedStyles(profile, listed.Sharing, viewer)
-			if err := m.studios[listed.Id].markDepositedStyles(store, profile.Styles, viewer); err != nil {
-				return nil, err
-			}
-			response.Partners = append(response.Partners, &apiv1.Partner{
-				Studio: listed.Id, IsOnline: listed.IsOnline, Profile: profile, HasOlderAgent: m.studios[listed.Id].hasOlderAgent(),
-				IsSharedWithCaller: listed.Sharing.IsSharedWith(viewer), RequiresApproval: listed.Sharing.GetRequiresApproval(),
-			})
-		}
-	}
-	return response, nil
 }
 
 func listSharedStyles(profile *apiv1.StudioProfile, sharing *apiv1.Sharing, viewer string) (shared []*apiv1.StyleProfile) {

@@ -75,12 +75,20 @@ func (m *Machine) ListMixes(store kv.Reader, viewer string, afterMix uint64, lim
 		numbers = append(numbers, found...)
 	}
 	slices.Sort(numbers)
-	mixes := make([]*apiv1.Mix, min(limit, len(numbers)))
-	for index := range mixes {
-		var err error
-		if mixes[index], err = m.GetMix(store, viewer, numbers[index]); err != nil {
+	numbers = numbers[:min(limit, len(numbers))]
+	mixes := make([]*apiv1.Mix, 0, len(numbers))
+	for _, number := range numbers {
+		if err := YieldLock(store); err != nil {
 			return nil, err
 		}
+		if mix, err := m.GetMix(store, viewer, number); err == nil {
+			mixes = append(mixes, mix)
+		} else if _, canExpire := store.(LockHolder); !canExpire || apiv1.FindRefusal(err) == nil {
+			return nil, err
+		}
+	}
+	if len(mixes) == 0 && len(numbers) > 0 { // All have expired meanwhile, and an empty page would be the last.
+		return m.ListMixes(store, viewer, numbers[len(numbers)-1], limit)
 	}
 	return mixes, nil
 }
@@ -213,7 +221,7 @@ func (m *Machine) GetStudio(studioID string) *apiv1.Studio {
 // ListStudios returns every studio that has been invited, by ID.
 func (m *Machine) ListStudios() []*apiv1.Studio {
 	var studios []*apiv1.Studio
-	for _, studioID := range slices.Sorted(maps.Keys(m.studios)) {
+	for _, studioID := range m.studioIDs {
 		studios = append(studios, m.GetStudio(studioID))
 	}
 	return studios

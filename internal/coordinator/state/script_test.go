@@ -138,7 +138,7 @@ func (r *scriptRunner) printWeights(mix uint64, viewer string) {
 }
 
 func (r *scriptRunner) printCatalogue(viewer string) {
-	catalogue, err := r.machine.ListPartners(r.store, viewer)
+	catalogue, err := r.machine.ListPartners(r.store, viewer, nil)
 	require.NoError(r.t, err)
 	for _, partner := range catalogue.Partners {
 		for _, style := range partner.Profile.Styles {

@@ -97,7 +97,7 @@ func (mix *mixEntry) checkOpenRound(round uint32, index int) error {
 	return nil
 }
 
-func (t *transaction) acceptDelta(caller *studio, upload *statepb.Upload, norm uint64) error {
+func (t *transaction) acceptDelta(caller *studio, upload *statepb.Upload, norm uint64, result *Result) error {
 	if len(upload.Digest) == 0 || len(upload.Payload) == 0 {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MALFORMED_DELTA, "the delta's payload or digest is empty")
 	}
@@ -123,6 +123,7 @@ func (t *transaction) acceptDelta(caller *studio, upload *statepb.Upload, norm u
 		mix.Slots[slot.index].Norm = norm
 	}
 	t.resetAbsence(mix, slot.index)
+	result.IsNewDelta = true
 	mix.Slots[slot.index].Digest = bytes.Clone(upload.Digest)
 	mix.Status.Members[slot.index].Role = roleDelivered
 	t.batch.InsertFromCommand(mix.getDeltaKey(slot.index), upload.Payload, t.commandIndex)
