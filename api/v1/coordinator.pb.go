@@ -572,6 +572,8 @@ type SessionResponse struct {
 	// With unknown_mixes: the shortest time for which the cluster has ever been set to keep the record of an ended mix.
 	// 0 if the node does not report it.
 	ReceiptRetentionMs uint64 `protobuf:"varint,7,opt,name=receipt_retention_ms,json=receiptRetentionMs,proto3" json:"receipt_retention_ms,omitempty"`
+	// A node with fewer sessions. A subscribed client without a call in progress should move there, and may ignore it.
+	PreferredAddress string `protobuf:"bytes,150,opt,name=preferred_address,json=preferredAddress,proto3" json:"preferred_address,omitempty"`
 	// The cluster's generation; present from feature level 4 when it has changed. See GenerationService.
 	Generation string `protobuf:"bytes,140,opt,name=generation,proto3" json:"generation,omitempty"`
 	// With is_synchronized: the live mixes of the Hello whose held version the coordinator has lost.
@@ -659,6 +661,13 @@ func (x *SessionResponse) GetReceiptRetentionMs() uint64 {
 		return x.ReceiptRetentionMs
 	}
 	return 0
+}
+
+func (x *SessionResponse) GetPreferredAddress() string {
+	if x != nil {
+		return x.PreferredAddress
+	}
+	return ""
 }
 
 func (x *SessionResponse) GetGeneration() string {
@@ -2144,11 +2153,12 @@ func (*PauseMixesResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
-// With lists_only_named, CoordinatorService omits the partners that are not in studios. Release 88e3997 and AgentService list all.
+// With lists_only_named, the response omits the partners that are not in studios. Release 88e3997 lists all.
 type ListPartnersRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ListsOnlyNamed bool                   `protobuf:"varint,1,opt,name=lists_only_named,json=listsOnlyNamed,proto3" json:"lists_only_named,omitempty"`
 	Studios        []string               `protobuf:"bytes,2,rep,name=studios,proto3" json:"studios,omitempty"`
+	Page           *StudioPage            `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2193,6 +2203,13 @@ func (x *ListPartnersRequest) GetListsOnlyNamed() bool {
 func (x *ListPartnersRequest) GetStudios() []string {
 	if x != nil {
 		return x.Studios
+	}
+	return nil
+}
+
+func (x *ListPartnersRequest) GetPage() *StudioPage {
+	if x != nil {
+		return x.Page
 	}
 	return nil
 }
@@ -2294,8 +2311,10 @@ type ListPartnersResponse struct {
 	Profile *StudioProfile `protobuf:"bytes,3,opt,name=profile,proto3" json:"profile,omitempty"`
 	// See Studio.instance_conflict_unix_ms.
 	InstanceConflictUnixMs int64 `protobuf:"varint,4,opt,name=instance_conflict_unix_ms,json=instanceConflictUnixMs,proto3" json:"instance_conflict_unix_ms,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Empty on the last page.
+	NextAfter     string `protobuf:"bytes,5,opt,name=next_after,json=nextAfter,proto3" json:"next_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPartnersResponse) Reset() {
@@ -2354,6 +2373,13 @@ func (x *ListPartnersResponse) GetInstanceConflictUnixMs() int64 {
 		return x.InstanceConflictUnixMs
 	}
 	return 0
+}
+
+func (x *ListPartnersResponse) GetNextAfter() string {
+	if x != nil {
+		return x.NextAfter
+	}
+	return ""
 }
 
 type LeaveRequest struct {
@@ -2441,7 +2467,7 @@ var File_api_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
+	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x11api/v1/page.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
 	"\x0eSessionRequest\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.sketchmix.v1.HelloR\x05hello\x12.\n" +
 	"\auploads\x18\x02 \x03(\v2\x14.sketchmix.v1.UploadR\auploads\x12(\n" +
@@ -2488,7 +2514,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\rR\x05round\x12\x1f\n" +
 	"\vround_count\x18\x04 \x01(\rR\n" +
 	"roundCount\x12\"\n" +
-	"\rround_cost_us\x18\x05 \x01(\rR\vroundCostUs\"\xb2\x03\n" +
+	"\rround_cost_us\x18\x05 \x01(\rR\vroundCostUs\"\xe0\x03\n" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.sketchmix.v1.ReplyR\areplies\x12.\n" +
 	"\x06events\x18\x02 \x03(\v2\x16.sketchmix.v1.MixEventR\x06events\x12'\n" +
@@ -2496,7 +2522,8 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\runknown_mixes\x18\x04 \x03(\x04R\funknownMixes\x12%\n" +
 	"\x0enode_addresses\x18\x05 \x03(\tR\rnodeAddresses\x12#\n" +
 	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x120\n" +
-	"\x14receipt_retention_ms\x18\a \x01(\x04R\x12receiptRetentionMs\x12\x1f\n" +
+	"\x14receipt_retention_ms\x18\a \x01(\x04R\x12receiptRetentionMs\x12,\n" +
+	"\x11preferred_address\x18\x96\x01 \x01(\tR\x10preferredAddress\x12\x1f\n" +
 	"\n" +
 	"generation\x18\x8c\x01 \x01(\tR\n" +
 	"generation\x12\x1e\n" +
@@ -2599,22 +2626,25 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x11PauseMixesRequest\x12\x14\n" +
 	"\x05mixes\x18\x01 \x03(\x04R\x05mixes\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x14\n" +
-	"\x12PauseMixesResponse\"Y\n" +
+	"\x12PauseMixesResponse\"\x87\x01\n" +
 	"\x13ListPartnersRequest\x12(\n" +
 	"\x10lists_only_named\x18\x01 \x01(\bR\x0elistsOnlyNamed\x12\x18\n" +
-	"\astudios\x18\x02 \x03(\tR\astudios\"\xfd\x01\n" +
+	"\astudios\x18\x02 \x03(\tR\astudios\x12,\n" +
+	"\x04page\x18\x03 \x01(\v2\x18.sketchmix.v1.StudioPageR\x04page\"\xfd\x01\n" +
 	"\aPartner\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1b\n" +
 	"\tis_online\x18\x02 \x01(\bR\bisOnline\x121\n" +
 	"\x15is_shared_with_caller\x18\x03 \x01(\bR\x12isSharedWithCaller\x12+\n" +
 	"\x11requires_approval\x18\x04 \x01(\bR\x10requiresApproval\x125\n" +
 	"\aprofile\x18\x05 \x01(\v2\x1b.sketchmix.v1.StudioProfileR\aprofile\x12&\n" +
-	"\x0fhas_older_agent\x18\x06 \x01(\bR\rhasOlderAgent\"\xec\x01\n" +
+	"\x0fhas_older_agent\x18\x06 \x01(\bR\rhasOlderAgent\"\x8b\x02\n" +
 	"\x14ListPartnersResponse\x121\n" +
 	"\bpartners\x18\x01 \x03(\v2\x15.sketchmix.v1.PartnerR\bpartners\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x125\n" +
 	"\aprofile\x18\x03 \x01(\v2\x1b.sketchmix.v1.StudioProfileR\aprofile\x129\n" +
-	"\x19instance_conflict_unix_ms\x18\x04 \x01(\x03R\x16instanceConflictUnixMs\"\x0e\n" +
+	"\x19instance_conflict_unix_ms\x18\x04 \x01(\x03R\x16instanceConflictUnixMs\x12\x1d\n" +
+	"\n" +
+	"next_after\x18\x05 \x01(\tR\tnextAfter\"\x0e\n" +
 	"\fLeaveRequest\"4\n" +
 	"\rLeaveResponse\x12#\n" +
 	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\x88\x10\n" +
@@ -2717,20 +2747,21 @@ var file_api_v1_coordinator_proto_goTypes = []any{
 	(*HeldStyle)(nil),              // 48: sketchmix.v1.HeldStyle
 	(*Sharing)(nil),                // 49: sketchmix.v1.Sharing
 	(*StudioProfile)(nil),          // 50: sketchmix.v1.StudioProfile
-	(*GetCommitPointRequest)(nil),  // 51: sketchmix.v1.GetCommitPointRequest
-	(*CommitDecisionsRequest)(nil), // 52: sketchmix.v1.CommitDecisionsRequest
-	(*GetLeaseRequest)(nil),        // 53: sketchmix.v1.GetLeaseRequest
-	(*UpdateLeaseRequest)(nil),     // 54: sketchmix.v1.UpdateLeaseRequest
-	(*AddDepositKeysRequest)(nil),  // 55: sketchmix.v1.AddDepositKeysRequest
-	(*ListDepositsRequest)(nil),    // 56: sketchmix.v1.ListDepositsRequest
-	(*GetDepositRequest)(nil),      // 57: sketchmix.v1.GetDepositRequest
-	(*CheckOriginsRequest)(nil),    // 58: sketchmix.v1.CheckOriginsRequest
-	(*CommitPoint)(nil),            // 59: sketchmix.v1.CommitPoint
-	(*AgentLease)(nil),             // 60: sketchmix.v1.AgentLease
-	(*AddDepositKeysResponse)(nil), // 61: sketchmix.v1.AddDepositKeysResponse
-	(*ListDepositsResponse)(nil),   // 62: sketchmix.v1.ListDepositsResponse
-	(*GetDepositResponse)(nil),     // 63: sketchmix.v1.GetDepositResponse
-	(*CheckOriginsResponse)(nil),   // 64: sketchmix.v1.CheckOriginsResponse
+	(*StudioPage)(nil),             // 51: sketchmix.v1.StudioPage
+	(*GetCommitPointRequest)(nil),  // 52: sketchmix.v1.GetCommitPointRequest
+	(*CommitDecisionsRequest)(nil), // 53: sketchmix.v1.CommitDecisionsRequest
+	(*GetLeaseRequest)(nil),        // 54: sketchmix.v1.GetLeaseRequest
+	(*UpdateLeaseRequest)(nil),     // 55: sketchmix.v1.UpdateLeaseRequest
+	(*AddDepositKeysRequest)(nil),  // 56: sketchmix.v1.AddDepositKeysRequest
+	(*ListDepositsRequest)(nil),    // 57: sketchmix.v1.ListDepositsRequest
+	(*GetDepositRequest)(nil),      // 58: sketchmix.v1.GetDepositRequest
+	(*CheckOriginsRequest)(nil),    // 59: sketchmix.v1.CheckOriginsRequest
+	(*CommitPoint)(nil),            // 60: sketchmix.v1.CommitPoint
+	(*AgentLease)(nil),             // 61: sketchmix.v1.AgentLease
+	(*AddDepositKeysResponse)(nil), // 62: sketchmix.v1.AddDepositKeysResponse
+	(*ListDepositsResponse)(nil),   // 63: sketchmix.v1.ListDepositsResponse
+	(*GetDepositResponse)(nil),     // 64: sketchmix.v1.GetDepositResponse
+	(*CheckOriginsResponse)(nil),   // 65: sketchmix.v1.CheckOriginsResponse
 }
 var file_api_v1_coordinator_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.SessionRequest.hello:type_name -> sketchmix.v1.Hello
@@ -2765,67 +2796,68 @@ var file_api_v1_coordinator_proto_depIdxs = []int32{
 	49, // 29: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
 	49, // 30: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
 	50, // 31: sketchmix.v1.SetProfileRequest.profile:type_name -> sketchmix.v1.StudioProfile
-	50, // 32: sketchmix.v1.Partner.profile:type_name -> sketchmix.v1.StudioProfile
-	35, // 33: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
-	49, // 34: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
-	50, // 35: sketchmix.v1.ListPartnersResponse.profile:type_name -> sketchmix.v1.StudioProfile
-	0,  // 36: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
-	10, // 37: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
-	13, // 38: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
-	17, // 39: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
-	19, // 40: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
-	20, // 41: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
-	22, // 42: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	20, // 43: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
-	20, // 44: sketchmix.v1.CoordinatorService.DeleteMix:input_type -> sketchmix.v1.MixReference
-	24, // 45: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
-	20, // 46: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
-	25, // 47: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
-	26, // 48: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
-	28, // 49: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	51, // 50: sketchmix.v1.CoordinatorService.GetCommitPoint:input_type -> sketchmix.v1.GetCommitPointRequest
-	52, // 51: sketchmix.v1.CoordinatorService.CommitDecisions:input_type -> sketchmix.v1.CommitDecisionsRequest
-	53, // 52: sketchmix.v1.CoordinatorService.GetLease:input_type -> sketchmix.v1.GetLeaseRequest
-	54, // 53: sketchmix.v1.CoordinatorService.UpdateLease:input_type -> sketchmix.v1.UpdateLeaseRequest
-	55, // 54: sketchmix.v1.CoordinatorService.AddDepositKeys:input_type -> sketchmix.v1.AddDepositKeysRequest
-	56, // 55: sketchmix.v1.CoordinatorService.ListDeposits:input_type -> sketchmix.v1.ListDepositsRequest
-	57, // 56: sketchmix.v1.CoordinatorService.GetDeposit:input_type -> sketchmix.v1.GetDepositRequest
-	58, // 57: sketchmix.v1.CoordinatorService.CheckOrigins:input_type -> sketchmix.v1.CheckOriginsRequest
-	30, // 58: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
-	32, // 59: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
-	34, // 60: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	37, // 61: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	7,  // 62: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
-	12, // 63: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
-	16, // 64: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
-	18, // 65: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
-	21, // 66: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
-	21, // 67: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
-	23, // 68: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	21, // 69: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
-	21, // 70: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
-	21, // 71: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
-	21, // 72: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
-	21, // 73: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
-	27, // 74: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
-	29, // 75: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
-	59, // 76: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
-	59, // 77: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
-	60, // 78: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
-	60, // 79: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
-	61, // 80: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
-	62, // 81: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
-	63, // 82: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
-	64, // 83: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
-	31, // 84: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
-	33, // 85: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
-	36, // 86: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	38, // 87: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	62, // [62:88] is the sub-list for method output_type
-	36, // [36:62] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	51, // 32: sketchmix.v1.ListPartnersRequest.page:type_name -> sketchmix.v1.StudioPage
+	50, // 33: sketchmix.v1.Partner.profile:type_name -> sketchmix.v1.StudioProfile
+	35, // 34: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
+	49, // 35: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
+	50, // 36: sketchmix.v1.ListPartnersResponse.profile:type_name -> sketchmix.v1.StudioProfile
+	0,  // 37: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
+	10, // 38: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
+	13, // 39: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
+	17, // 40: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
+	19, // 41: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
+	20, // 42: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
+	22, // 43: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	20, // 44: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
+	20, // 45: sketchmix.v1.CoordinatorService.DeleteMix:input_type -> sketchmix.v1.MixReference
+	24, // 46: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
+	20, // 47: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
+	25, // 48: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
+	26, // 49: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
+	28, // 50: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
+	52, // 51: sketchmix.v1.CoordinatorService.GetCommitPoint:input_type -> sketchmix.v1.GetCommitPointRequest
+	53, // 52: sketchmix.v1.CoordinatorService.CommitDecisions:input_type -> sketchmix.v1.CommitDecisionsRequest
+	54, // 53: sketchmix.v1.CoordinatorService.GetLease:input_type -> sketchmix.v1.GetLeaseRequest
+	55, // 54: sketchmix.v1.CoordinatorService.UpdateLease:input_type -> sketchmix.v1.UpdateLeaseRequest
+	56, // 55: sketchmix.v1.CoordinatorService.AddDepositKeys:input_type -> sketchmix.v1.AddDepositKeysRequest
+	57, // 56: sketchmix.v1.CoordinatorService.ListDeposits:input_type -> sketchmix.v1.ListDepositsRequest
+	58, // 57: sketchmix.v1.CoordinatorService.GetDeposit:input_type -> sketchmix.v1.GetDepositRequest
+	59, // 58: sketchmix.v1.CoordinatorService.CheckOrigins:input_type -> sketchmix.v1.CheckOriginsRequest
+	30, // 59: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
+	32, // 60: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
+	34, // 61: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	37, // 62: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	7,  // 63: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
+	12, // 64: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
+	16, // 65: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
+	18, // 66: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
+	21, // 67: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
+	21, // 68: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
+	23, // 69: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	21, // 70: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
+	21, // 71: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
+	21, // 72: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
+	21, // 73: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
+	21, // 74: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
+	27, // 75: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
+	29, // 76: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
+	60, // 77: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
+	60, // 78: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
+	61, // 79: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
+	61, // 80: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
+	62, // 81: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
+	63, // 82: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
+	64, // 83: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
+	65, // 84: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
+	31, // 85: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
+	33, // 86: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
+	36, // 87: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	38, // 88: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	63, // [63:89] is the sub-list for method output_type
+	37, // [37:63] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_coordinator_proto_init() }
@@ -2838,6 +2870,7 @@ func file_api_v1_coordinator_proto_init() {
 	file_api_v1_lease_proto_init()
 	file_api_v1_mix_proto_init()
 	file_api_v1_model_proto_init()
+	file_api_v1_page_proto_init()
 	file_api_v1_refusal_proto_init()
 	file_api_v1_studio_proto_init()
 	file_api_v1_coordinator_proto_msgTypes[0].OneofWrappers = []any{}

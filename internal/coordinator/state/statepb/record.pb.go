@@ -1257,7 +1257,9 @@ type NodeAnnouncement struct {
 	SupportedLevel uint32     `protobuf:"varint,1,opt,name=supported_level,json=supportedLevel,proto3" json:"supported_level,omitempty"`
 	StateHash      *StateHash `protobuf:"bytes,2,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	// The node's wall clock, or 0.
-	UnixMs        int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The node's open sessions; present if it accepts those of other nodes.
+	SessionCount  *uint32 `protobuf:"varint,150,opt,name=session_count,json=sessionCount,proto3,oneof" json:"session_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1309,6 +1311,13 @@ func (x *NodeAnnouncement) GetStateHash() *StateHash {
 func (x *NodeAnnouncement) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *NodeAnnouncement) GetSessionCount() uint32 {
+	if x != nil && x.SessionCount != nil {
+		return *x.SessionCount
 	}
 	return 0
 }
@@ -1441,12 +1450,14 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\tStateHash\x12\x1d\n" +
 	"\n" +
 	"tick_count\x18\x01 \x01(\x04R\ttickCount\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x92\x01\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xcf\x01\n" +
 	"\x10NodeAnnouncement\x12'\n" +
 	"\x0fsupported_level\x18\x01 \x01(\rR\x0esupportedLevel\x12<\n" +
 	"\n" +
 	"state_hash\x18\x02 \x01(\v2\x1d.sketchmix.state.v1.StateHashR\tstateHash\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMsBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12)\n" +
+	"\rsession_count\x18\x96\x01 \x01(\rH\x00R\fsessionCount\x88\x01\x01B\x10\n" +
+	"\x0e_session_countBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
 
 var (
 	file_internal_coordinator_state_statepb_record_proto_rawDescOnce sync.Once
@@ -1524,6 +1535,7 @@ func file_internal_coordinator_state_statepb_record_proto_init() {
 	file_internal_coordinator_state_statepb_pin_proto_init()
 	file_internal_coordinator_state_statepb_record_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_record_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_record_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
