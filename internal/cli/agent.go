@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -37,7 +39,7 @@ type agentCall struct {
 func attachAgentQuery(command *cobra.Command, run func(agentCall) error) *cobra.Command {
 	flags := command.Flags()
 	flags.Bool("json", false, "print JSON")
-	flags.String("agent", "", "`URL` of the agent's local API (default: that of the agent running in --home)")
+	flags.String("agent", "", "`URL` of the agent's local API, or those of both homes, with a comma (default: that of the agent running in --home)")
 	flags.String("agent-fingerprint", "", "SHA-256 `fingerprint` of the certificate of an https --agent, from sketchmix studio page")
 	flags.Duration("agent-timeout", defaultAgentTimeout, "how long the agent may be unresponsive; it does not limit a long call")
 	flags.String("token", "",
@@ -77,7 +79,7 @@ func runAgentCall(command *cobra.Command, arguments []string, run func(agentCall
 	ctx, cancel := context.WithCancelCause(command.Context())
 	call := agentCall{ctx, command, arguments, agent, command.OutOrStdout()}
 	var watchdog sync.WaitGroup
-	watchdog.Go(func() { cancel(waitUntilUnresponsive(call, getAgentTimeout(command))) })
+	watchdog.Go(func() { cancel(waitUntilUnresponsive(call, getAgentTimeout(command), agent.HasStandby)) })
 	err = run(call)
 	cancel(nil)
 	watchdog.Wait()
@@ -88,8 +90,12 @@ func runAgentCall(command *cobra.Command, arguments []string, run func(agentCall
 }
 
 // waitUntilUnresponsive returns errAgentUnresponsive once a request for the status times out, or nil when call ends.
-func waitUntilUnresponsive(call agentCall, timeout time.Duration) error {
-	for clock.Sleep(call.ctx, timeout/2) == nil {
+func waitUntilUnresponsive(call agentCall, agentTimeout time.Duration, hasStandby func() bool) error {
+	for clock.Sleep(call.ctx, agentTimeout/2) == nil {
+		timeout := agentTimeout
+		if hasStandby() {
+			timeout += agentclient.TakeoverTimeout
+		}
 		ctx, cancel := context.WithTimeout(call.ctx, timeout)
 		_, err := agentCall{ctx: ctx, agent: call.agent}.getStatus()
 		cancel()
@@ -100,24 +106,40 @@ func waitUntilUnresponsive(call agentCall, timeout time.Duration) error {
 	return nil
 }
 
-func openAgent(command *cobra.Command) (apiv1connect.AgentServiceClient, error) {
+func openAgent(command *cobra.Command) (*agentclient.Client, error) {
 	target := agentclient.Target{
 		URL: command.Flag("agent").Value.String(), Token: command.Flag("token").Value.String(),
 		Fingerprint: command.Flag("agent-fingerprint").Value.String(), ConnectTimeout: getAgentTimeout(command),
+	}
+	if directory, err := os.UserCacheDir(); err == nil {
+		target.CacheDirectory = filepath.Join(directory, "sketchmix", "homes")
 	}
 	switch {
 	case target.ConnectTimeout <= 0:
 		return nil, fmt.Errorf("--agent-timeout is %s, expected a positive duration", target.ConnectTimeout)
 	case target.URL == "":
-		url, token, err := agentclient.ReadAddress(getHome(command))
-		if err != nil {
-			return nil, err
-		}
-		target.URL, target.Token, target.Fingerprint = url, cmp.Or(target.Token, token), ""
+		return openHomeAgent(command, target)
 	case target.Token == "":
 		return nil, errors.New("--agent needs --token; the studio's owner creates one with `sketchmix studio account add`")
 	}
 	return target.NewClient()
+}
+
+// openHomeAgent connects to the process in --home or, if there is none, to the studio's other home.
+func openHomeAgent(command *cobra.Command, target agentclient.Target) (*agentclient.Client, error) {
+	url, token, readErr := agentclient.ReadAddress(getHome(command))
+	target.Home, target.IsTokenPublished = getHome(command), target.Token == ""
+	target.URL, target.Token, target.Fingerprint = url, cmp.Or(target.Token, token), ""
+	if readErr != nil && !target.IsStandbyKnown() {
+		return nil, readErr
+	}
+	agent, err := target.NewClient()
+	if err == nil && readErr != nil {
+		if _, err := (agentCall{ctx: command.Context(), agent: agent}).getStatus(); isAgentOutage(err) {
+			return nil, readErr
+		}
+	}
+	return agent, err
 }
 
 func (a agentCall) printsJSON() bool { return a.command.Flag("json").Value.String() == "true" }

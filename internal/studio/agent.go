@@ -67,6 +67,7 @@ type Agent struct {
 	events      *events.Log
 	detector    *events.Detector
 	mirror      *mirror.Source
+	gateway     *localapi.Gateway
 	localAPI    *localapi.Server
 	// hasTakenOver is set if the home was the standby before this start.
 	hasTakenOver bool
@@ -220,6 +221,9 @@ func (a *Agent) Run(ctx context.Context) error {
 
 func (a *Agent) closeComponents() error {
 	var err error
+	if a.gateway != a.config.gateway && a.gateway != nil {
+		a.gateway.Close()
+	}
 	if a.mirror != nil {
 		a.mirror.Close()
 	}

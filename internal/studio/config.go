@@ -12,6 +12,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/localapi"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
@@ -50,6 +51,8 @@ type Config struct {
 	// Logger is nil to discard logs.
 	Logger *slog.Logger
 
+	// gateway is set by Run. Without it, the agent opens and closes its own.
+	gateway *localapi.Gateway
 	// Standby is set by Run. Without it, the agent can have no standby.
 	Standby *standby.Home
 	// Data, if set, replaces the data directory.

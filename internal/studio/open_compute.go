@@ -22,9 +22,7 @@ func (a *Agent) openCompute() (err error) {
 		ReportBacklog: a.client.SetBacklog, SetUplinkLimit: a.client.SetUplinkLimit,
 		IsCutOff:             a.config.Standby.IsCutOff,
 		ListStandbyAddresses: func() []string { return a.config.Standby.GetPeer().GetWorkerAddresses() },
-		SelectPeerHandler: a.config.Standby.NewPeerRouter(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			a.mirror.ServeHTTP(writer, request)
-		})),
+		SelectPeerHandler:    a.config.Standby.NewPeerRouter(http.HandlerFunc(a.servePeer)),
 		OnChange: func() {
 			a.mixes.ReconcileMixes()
 			a.catalog.RequestPublication()

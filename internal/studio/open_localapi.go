@@ -1,10 +1,21 @@
 package studio
 
-import "github.com/sketchmix/sketchmix/internal/studio/localapi"
+import (
+	"log/slog"
+
+	"github.com/sketchmix/sketchmix/internal/studio/localapi"
+)
+
+func newGateway(config Config, logger *slog.Logger) *localapi.Gateway {
+	return localapi.NewGateway(localapi.GatewayConfig{Home: config.Home, ListenAddress: config.ListenAddress, GetPeer: config.Standby.GetPeer, Logger: logger})
+}
 
 func (a *Agent) openLocalAPI() (err error) {
+	if a.gateway = a.config.gateway; a.gateway == nil {
+		a.gateway = newGateway(a.config, a.logger)
+	}
 	a.localAPI, err = localapi.Listen(localapi.Config{
-		Home: a.config.Home, Studio: a.studio, ListenAddress: a.config.ListenAddress, LANListenAddress: a.config.LANListenAddress,
+		Home: a.config.Home, Studio: a.studio, Gateway: a.gateway, LANListenAddress: a.config.LANListenAddress,
 		HookCommand: a.config.HookCommand, WorkspaceQuotaBytes: a.config.WorkspaceQuotaBytes, CoordinatorTimeout: a.config.coordinatorTimeout,
 		Group: a.group, Store: a.store, Records: a.records, Ledger: a.ledger, Client: a.client, ByteCounts: &a.byteCounts,
 		Compute: a.compute, Decisions: a.decisions, Deposits: a.deposits,

@@ -1,6 +1,11 @@
 package studio
 
-import "github.com/sketchmix/sketchmix/internal/studio/mirror"
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/sketchmix/sketchmix/internal/studio/mirror"
+)
 
 func (a *Agent) openMirror() error {
 	a.mirror = mirror.NewSource(mirror.SourceConfig{
@@ -8,7 +13,16 @@ func (a *Agent) openMirror() error {
 		MergeMix: a.mixes.MergeMix, StopAgent: a.group.StopOnError, Logger: a.logger,
 	})
 	if a.hasTakenOver {
-		a.detector.ReportEvent("takeover", "the standby has taken over as the studio's agent")
+		a.detector.ReportEvent("takeover", fmt.Sprintf("The home %q has taken over as the studio's agent.", a.config.Standby.GetStatus().GetAgentName()))
 	}
 	return nil
+}
+
+// servePeer handles the requests of the authenticated standby.
+func (a *Agent) servePeer(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == mirror.Path {
+		a.mirror.ServeHTTP(writer, request)
+	} else {
+		a.localAPI.ServeForwarded(writer, request)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"sync"
 	"time"
@@ -51,9 +52,11 @@ func Run(ctx context.Context, config Config, runAgent func(context.Context, *Age
 	}
 	defer r.home.Close()
 	r.config.Standby = r.home
+	r.config.gateway = newGateway(r.config, r.logger)
+	defer r.config.gateway.Close()
 	for role := r.home.RefreshRole(ctx); err == nil && ctx.Err() == nil; role = r.home.GetRole() {
 		r.config.WorkerListenAddress, r.config.LANListenAddress, err = r.home.ResolveListenAddresses(ctx,
-			config.WorkerListenAddress, config.LANListenAddress)
+			config.WorkerListenAddress, cmp.Or(r.config.gateway.GetLANListenAddress(), config.LANListenAddress))
 		switch {
 		case err != nil:
 		case role == standby.RoleAgent:
@@ -93,7 +96,8 @@ func (r *roleRunner) runStandby(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := restrictStateDirectory(pki.GetStateDirectory(r.config.Home), os.Chmod); err != nil {
+	forwarder, err := r.config.gateway.BeginForwarding(r.config.LANListenAddress, follower.GetRecords())
+	if err := cmp.Or(err, restrictStateDirectory(pki.GetStateDirectory(r.config.Home), os.Chmod)); err != nil {
 		return errors.Join(err, follower.Close())
 	}
 	reserved, err := net.Listen("tcp", r.config.WorkerListenAddress)
@@ -115,10 +119,16 @@ func (r *roleRunner) runStandby(ctx context.Context) error {
 				return err
 			}
 			defer httpClient.CloseIdleConnections()
+			ctx, cancel := context.WithCancel(ctx)
+			var forwarding sync.WaitGroup
+			defer forwarding.Wait()
+			defer cancel()
+			config := httpClient.Transport.(*http.Transport).TLSClientConfig.Clone() // The first request changes the original.
+			forwarding.Go(func() { forwarder.ForwardRequests(ctx, config, baseURL) })
 			return follower.Follow(ctx, httpClient, baseURL, followerID)
 		},
 		ListAddresses: func() (workerAddresses, pageAddresses []string) {
-			return standby.ListAddresses(r.config.WorkerListenAddress), standby.ListAddresses(r.config.LANListenAddress)
+			return standby.ListAddresses(r.config.WorkerListenAddress), r.config.gateway.ListLANAddresses()
 		},
 	})
 	cancel()
@@ -174,7 +184,7 @@ func (a *Agent) beginTerm() {
 			return !a.mixes.GetSessionStatus().IsConnected && (a.mixes.IsFenced() || a.mixes.IsTentativelyFenced())
 		},
 		ListAddresses: func() (workerAddresses, pageAddresses []string) {
-			return a.compute.ListWorkerPortAddresses(), a.localAPI.ListLANAddresses()
+			return a.compute.ListWorkerPortAddresses(), a.gateway.ListLANAddresses()
 		},
 	})
 	a.group.StartLoop(a.config.Standby.RunAgentLoop)

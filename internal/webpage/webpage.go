@@ -6,6 +6,7 @@ import (
 	"embed"
 	"io/fs"
 	"net/http"
+	"strings"
 )
 
 //go:embed modules
@@ -13,9 +14,9 @@ var moduleFiles embed.FS
 
 // contentSecurityPolicy allows no request to another origin and no inline code. With Trusted Types and no policy, the
 // browser also refuses to parse any string as markup.
-const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; " +
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; " +
 	"img-src 'self' data: blob:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
-	"require-trusted-types-for 'script'; trusted-types 'none'"
+	"require-trusted-types-for 'script'; trusted-types 'none'; connect-src 'self'"
 
 // NewServeMux returns a mux that serves the directory "static" of files at /, and the shared modules at /modules/.
 func NewServeMux(files embed.FS) *http.ServeMux {
@@ -26,10 +27,10 @@ func NewServeMux(files embed.FS) *http.ServeMux {
 	return mux
 }
 
-// AddSecurityHeaders returns next with the headers that confine a page to its own origin.
-func AddSecurityHeaders(next http.Handler) http.Handler {
+// AddSecurityHeaders returns next with the headers that confine a page to its own origin, and its calls also to otherOrigins.
+func AddSecurityHeaders(next http.Handler, otherOrigins ...string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
+		writer.Header().Set("Content-Security-Policy", strings.Join(append([]string{contentSecurityPolicy}, otherOrigins...), " "))
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("Cache-Control", "no-store")
 		next.ServeHTTP(writer, request)

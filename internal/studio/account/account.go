@@ -7,9 +7,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
-	"sync"
 	"unicode"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -87,36 +87,42 @@ func (i Identity) MatchesByName(request *apiv1.MixRequest) bool {
 
 // Registry is safe for concurrent use.
 type Registry struct {
+	*ProcessTokens
+
 	records                        *records.Store
 	keyFingerprint, ownerTokenHash []byte
-	publishedToken                 string
-
-	// mutex guards the following fields, and is held across each update of the tables.
-	mutex sync.Mutex
 	// accounts begins with the built-in owner.
 	accounts []Account
-	// The sessions are in order of creation. The transient ones end with the agent.
-	durableSessions, transientSessions []Session
+	// durableSessions is in order of creation.
+	durableSessions []Session
 }
 
-// Open reads the accounts in store, which belongs to home, and creates the owner token if there is none.
-func Open(home string, store *records.Store) (*Registry, error) {
-	credentials, err := pki.OpenCredentials(home)
-	if err != nil {
+// Open reads the accounts in store, which belongs to the home of process, and creates the owner token if there is none.
+func Open(store *records.Store, process *ProcessTokens) (*Registry, error) {
+	if err := createOwnerToken(process.home); err != nil {
 		return nil, err
 	}
-	token, err := openOwnerToken(agentclient.GetOwnerTokenPath(home))
+	registry, err := OpenReplica(store, process)
 	if err != nil {
-		return nil, err
-	}
-	registry := &Registry{
-		records: store, keyFingerprint: credentials.GetEnrollmentFingerprint(), ownerTokenHash: agentclient.HashToken(token),
-		publishedToken: rand.Text(),
-	}
-	if err := registry.loadLocked(); err != nil {
 		return nil, err
 	}
 	return registry, registry.updateLocked(registry.renameDuplicates)
+}
+
+// OpenReplica is Open for a standby. It writes nothing, and does not see later changes of store.
+func OpenReplica(store *records.Store, process *ProcessTokens) (*Registry, error) {
+	credentials, err := pki.OpenCredentials(process.home)
+	if err != nil {
+		return nil, err
+	}
+	token, err := agentclient.ReadOwnerToken(process.home)
+	if errors.Is(err, fs.ErrNotExist) { // The first copy has not begun.
+		token, err = rand.Text(), nil
+	}
+	registry := &Registry{
+		ProcessTokens: process, records: store, keyFingerprint: credentials.GetEnrollmentFingerprint(), ownerTokenHash: agentclient.HashToken(token),
+	}
+	return registry, cmp.Or(err, registry.loadLocked())
 }
 
 func (r *Registry) loadLocked() error {

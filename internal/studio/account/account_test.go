@@ -18,7 +18,7 @@ func createHome(t *testing.T) string {
 }
 
 func openRegistry(t *testing.T, home string, store *records.Store) *Registry {
-	registry, err := Open(home, store)
+	registry, err := Open(store, NewProcessTokens(home))
 	require.NoError(t, err)
 	return registry
 }

@@ -24,6 +24,8 @@ type Session struct {
 	TokenHash []byte `json:"token_hash"`
 	// parentHash is the hash of the token that opened a transient session.
 	parentHash []byte
+	// parentToken is that token, or the owner's for the published one. A standby sends it to the agent instead of the session's.
+	parentToken string
 }
 
 // GetKey returns the session's key in SessionTable.
@@ -31,9 +33,6 @@ func (s Session) GetKey() string { return hex.EncodeToString(s.Hash) }
 
 var errTokenInvalid = apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID,
 	"the token belongs to no account, or its session has ended")
-
-// GetPublishedToken returns the token of the built-in owner that the agent publishes in its home. It ends with the agent.
-func (r *Registry) GetPublishedToken() string { return r.publishedToken }
 
 // findHashLocked returns the first valid token hash that isMatch accepts and the index of its account, or nil.
 func (r *Registry) findHashLocked(isMatch func(hash []byte) bool) (hash []byte, accountIndex int) {
@@ -94,7 +93,7 @@ func (r *Registry) FindProofKey(keyID string) []byte {
 	return hash
 }
 
-// OpenSession returns a session token of the account of token. Unless isDurable, the session ends with the agent. A token
+// OpenSession returns a session token of the account of token. Unless isDurable, the session ends with the process. A token
 // that is already such a session is returned itself, so that closing the session also ends the link that held it.
 func (r *Registry) OpenSession(token string, isDurable bool) (string, error) {
 	r.mutex.Lock()
@@ -110,6 +109,7 @@ func (r *Registry) OpenSession(token string, isDurable bool) (string, error) {
 	sessionToken := rand.Text()
 	added := Session{Hash: agentclient.HashToken(sessionToken), TokenHash: r.accounts[index].tokenHash, parentHash: hash}
 	if !isDurable || token == r.publishedToken {
+		added.parentToken = r.resolveTokenLocked(token)
 		evictedHash := findEvictedHash(r.transientSessions, added.TokenHash)
 		r.transientSessions = slices.DeleteFunc(append(r.transientSessions, added),
 			func(other Session) bool { return bytes.Equal(other.Hash, evictedHash) })

@@ -5,8 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
-	"os"
-	"strings"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
@@ -39,16 +37,11 @@ func (r *Registry) grantToken(batch *records.Batch, accountID, token string) {
 	TokenTable.Put(batch, accountID, Token{agentclient.HashToken(token), r.keyFingerprint})
 }
 
-func openOwnerToken(path string) (string, error) {
-	encoded, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
+func createOwnerToken(home string) error {
+	if token, err := agentclient.ReadOwnerToken(home); token != "" || (err != nil && !errors.Is(err, fs.ErrNotExist)) {
+		return err
 	}
-	if token := strings.TrimSpace(string(encoded)); token != "" {
-		return token, nil
-	}
-	token := rand.Text()
-	return token, atomicfile.WriteFile(path, []byte(token+"\n"))
+	return atomicfile.WriteFile(agentclient.GetOwnerTokenPath(home), []byte(rand.Text()+"\n"))
 }
 
 // EndTokens ends every token and session of home, and keeps the accounts. No Registry may be open.

@@ -3,7 +3,6 @@
 package agentclient
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -24,6 +23,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 )
 
@@ -83,55 +83,120 @@ func IsLoopbackHost(hostAndPort string) bool {
 
 // New returns a client of the agent at a loopback url that authenticates with token.
 func New(url, token string) apiv1connect.AgentServiceClient {
-	return apiv1connect.NewAgentServiceClient(NewHTTPClient(token), url)
+	target := Target{URL: url, Token: token}
+	return target.newClient([]endpoint{{url, token, target.newTransport(nil)}})
 }
 
 // NewHTTPClient returns a client for any service at an agent's loopback URL.
-func NewHTTPClient(token string) *http.Client { return Target{Token: token}.newHTTPClient(nil) }
+func NewHTTPClient(token string) *http.Client {
+	return &http.Client{Transport: bearerTransport{Target{Token: token}.newTransport(nil), "Bearer " + token}}
+}
 
 // Target selects an agent and an account.
 type Target struct {
+	// URL may list the URLs of both homes of a studio with a standby, separated by commas.
 	URL, Token string
 	// Fingerprint is the SHA-256 of the only certificate that an https URL may present, in hexadecimal with optional spaces
-	// or colons. If it is empty, the system must trust the certificate.
+	// or colons, or a list of them with commas. If it is empty, the system must trust the certificate.
 	Fingerprint string
 	// ConnectTimeout bounds each connection's setup, which includes authenticating the agent. 0 selects a default.
 	ConnectTimeout time.Duration
+	// CacheDirectory, if set, keeps the addresses of the studio's homes for later clients of the target.
+	CacheDirectory string
+	// Home is set if URL is the one that this home has published, or is empty because it has published none.
+	Home string
+	// IsTokenPublished is set if Token is also from Home. The owner's token replaces it at the other home.
+	IsTokenPublished bool
+}
+
+// Client follows a takeover by the studio's standby.
+type Client struct {
+	apiv1connect.AgentServiceClient
+	transport *failoverTransport
+}
+
+// HasStandby reports whether the client knows a further address of the studio.
+func (c *Client) HasStandby() bool { return len(c.transport.listEndpoints()) > 1 }
+
+// IsStandbyKnown reports whether an earlier client of the target has learned of a standby.
+func (t Target) IsStandbyKnown() bool { return len(t.readKnownHomes().listURLs()) > 0 }
+
+func (t Target) getAccountToken() string {
+	if t.IsTokenPublished {
+		token, _ := ReadOwnerToken(t.Home) // The other home refuses an empty token.
+		return token
+	}
+	return t.Token
 }
 
 // NewClient returns a client of the target, or says why the target is invalid. It makes no connection.
-func (t Target) NewClient() (apiv1connect.AgentServiceClient, error) {
-	parsed, err := url.Parse(t.URL)
-	var config *tls.Config
-	switch {
-	case err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https"):
-		return nil, fmt.Errorf("--agent is %q, expected a URL such as http://127.0.0.1:7460", t.URL)
-	case parsed.Scheme == "https":
-		if config, err = newPinnedTLS(t.Fingerprint); err != nil {
+func (t Target) NewClient() (*Client, error) {
+	t.Token = strings.TrimSpace(t.Token)
+	if t.URL == "" && t.IsStandbyKnown() {
+		return t.newClient(nil), nil
+	}
+	var configured []endpoint
+	for text := range strings.SplitSeq(t.URL, ",") {
+		config, err := t.selectTLS(text)
+		if err != nil {
 			return nil, err
 		}
-	case t.Fingerprint != "":
-		return nil, fmt.Errorf("the agent's URL is %q, expected https:// with a fingerprint", t.URL)
-	case !IsLoopbackHost(parsed.Host):
-		return nil, fmt.Errorf("--agent is %q, which would send the token unencrypted to another machine; "+
-			"use https:// and the agent's --lan-listen address", t.URL)
+		configured = append(configured, endpoint{strings.TrimSuffix(text, "/"), t.Token, t.newTransport(config)})
 	}
-	return apiv1connect.NewAgentServiceClient(t.newHTTPClient(config), t.URL), nil
+	return t.newClient(configured), nil
 }
 
-func newPinnedTLS(fingerprint string) (*tls.Config, error) {
-	if fingerprint == "" {
+func (t Target) newClient(configured []endpoint) *Client {
+	transport := &failoverTransport{target: t, configured: configured}
+	transport.setKnownLocked(t.readKnownHomes())
+	markRepeatable := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			switch message := request.Any().(type) {
+			case *apiv1.CreateLocalMixRequest, *apiv1.RepeatMixRequest:
+				if message.(interface{ GetId() string }).GetId() != "" {
+					ctx = context.WithValue(ctx, repeatableKey{}, true)
+				}
+			}
+			return next(ctx, request)
+		}
+	})
+	service := apiv1connect.NewAgentServiceClient(&http.Client{Transport: transport}, transport.endpoints[0].url, connect.WithInterceptors(markRepeatable))
+	return &Client{service, transport}
+}
+
+// selectTLS returns nil for a loopback URL without TLS.
+func (t Target) selectTLS(text string) (*tls.Config, error) {
+	switch parsed, err := url.Parse(text); {
+	case err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https"):
+		return nil, fmt.Errorf("--agent is %q, expected a URL such as http://127.0.0.1:7460", text)
+	case parsed.Scheme == "https":
+		return newPinnedTLS(t.Fingerprint)
+	case t.Fingerprint != "":
+		return nil, fmt.Errorf("the agent's URL is %q, expected https:// with a fingerprint", text)
+	case !IsLoopbackHost(parsed.Host):
+		return nil, fmt.Errorf("--agent is %q, which would send the token unencrypted to another machine; "+
+			"use https:// and the agent's --lan-listen address", text)
+	}
+	return nil, nil
+}
+
+func newPinnedTLS(fingerprints string) (*tls.Config, error) {
+	if fingerprints == "" {
 		return &tls.Config{}, nil
 	}
-	expected, err := hex.DecodeString(strings.Join(strings.Fields(strings.ReplaceAll(fingerprint, ":", "")), ""))
-	if err != nil || len(expected) != sha256.Size {
-		return nil, fmt.Errorf("fingerprint %q is not the %d hexadecimal digits that `sketchmix studio page` prints",
-			fingerprint, 2*sha256.Size)
+	isExpected := map[string]bool{}
+	for fingerprint := range strings.SplitSeq(fingerprints, ",") {
+		expected, err := hex.DecodeString(strings.Join(strings.Fields(strings.ReplaceAll(fingerprint, ":", "")), ""))
+		if err != nil || len(expected) != sha256.Size {
+			return nil, fmt.Errorf("fingerprint %q is not the %d hexadecimal digits that `sketchmix studio page` prints",
+				fingerprint, 2*sha256.Size)
+		}
+		isExpected[string(expected)] = true
 	}
 	return &tls.Config{
 		InsecureSkipVerify: true, // VerifyConnection replaces the check of the chain.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if actual := sha256.Sum256(state.PeerCertificates[0].Raw); !bytes.Equal(actual[:], expected) {
+			if actual := sha256.Sum256(state.PeerCertificates[0].Raw); !isExpected[string(actual[:])] {
 				return connect.NewError(connect.CodeUnauthenticated, errors.New(
 					"the agent's certificate has another fingerprint; ask the owner for the one that `sketchmix studio page` prints"))
 			}
@@ -140,20 +205,20 @@ func newPinnedTLS(fingerprint string) (*tls.Config, error) {
 	}, nil
 }
 
-// newHTTPClient authenticates the agent with config or, if that is nil, with a proof. It ignores proxy variables, because
+// newTransport authenticates the agent with config or, if that is nil, with a proof. It ignores proxy variables, because
 // requests hold photos and tokens, and it disables compression, which costs more than it saves inside a studio.
-func (t Target) newHTTPClient(config *tls.Config) *http.Client {
-	token, timeout := strings.TrimSpace(t.Token), cmp.Or(t.ConnectTimeout, defaultConnectTimeout)
+func (t Target) newTransport(config *tls.Config) *http.Transport {
+	timeout := cmp.Or(t.ConnectTimeout, defaultConnectTimeout)
 	transport := &http.Transport{
 		MaxIdleConnsPerHost: maxIdleConnectionCount, DisableCompression: true,
 		TLSClientConfig: config, TLSHandshakeTimeout: timeout, DialContext: (&net.Dialer{Timeout: timeout}).DialContext,
 	}
 	if config == nil {
 		transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
-			return dialAgent(ctx, address, token, timeout)
+			return dialAgent(ctx, address, t.Token, timeout)
 		}
 	}
-	return &http.Client{Transport: bearerTransport{Transport: transport, authorization: "Bearer " + token}}
+	return transport
 }
 
 type bearerTransport struct {

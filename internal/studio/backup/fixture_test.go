@@ -51,7 +51,7 @@ func useWorkspaces(t *testing.T, home string, use func(*account.Registry, *works
 	tables, err := migrate.OpenHome(home, discardLogger)
 	require.NoError(t, err)
 	defer tables.Close()
-	accounts, err := account.Open(home, tables)
+	accounts, err := account.Open(tables, account.NewProcessTokens(home))
 	require.NoError(t, err)
 	workspaces, err := workspace.Open(home, tables, workspace.DefaultQuotaBytes, discardLogger)
 	require.NoError(t, err)

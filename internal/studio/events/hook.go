@@ -43,6 +43,10 @@ func EncodeJSON(event *apiv1.StudioEvent) []byte {
 // Hook runs a shell command for each event, in order. An event for which the command fails is retried later, and delays no other.
 // The hook stores its position and those events, so a restart skips no event and repeats at most one.
 type Hook struct {
+	// WaitForReplication, if set before Run, returns once the standby has the store's writes. A successor then neither reports a
+	// delivered event again, nor repeats more than the last delivery.
+	WaitForReplication func(context.Context) error
+
 	log          *Log
 	command      string
 	deliverEvent func(context.Context, *apiv1.StudioEvent) error
@@ -87,6 +91,9 @@ func (h *Hook) Run(ctx context.Context) error {
 			return fmt.Errorf("read the events for --hook: %w", err)
 		}
 		for _, next := range deliveries {
+			if h.WaitForReplication != nil && h.WaitForReplication(ctx) != nil {
+				break
+			}
 			err := h.deliverEvent(ctx, next.event)
 			if ctx.Err() != nil {
 				break

@@ -19,6 +19,11 @@ import (
 // busiest studio.
 const MaxEventCount = 1000
 
+// ListConditionKinds returns the kinds of the events that describe the condition of one process.
+func ListConditionKinds() []string {
+	return []string{kindProblem, kindProblemResolved, kindDisconnected, kindConnected}
+}
+
 // Log publishes the events in the store. It is safe for concurrent use. An event is visible only once it is durable.
 type Log struct {
 	store  *store.Store

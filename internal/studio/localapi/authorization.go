@@ -14,6 +14,7 @@ import (
 
 // designerProcedures are the calls that need no owner. Any other call does, including one that is added later.
 var designerProcedures = map[string]bool{
+	agentclient.ProbePath:                               true,
 	apiv1connect.AgentServiceCancelMixProcedure:         true,
 	apiv1connect.AgentServiceCreateMixProcedure:         true,
 	apiv1connect.AgentServiceDeleteMixProcedure:         true,
@@ -54,29 +55,6 @@ func getCaller(ctx context.Context) account.Account {
 
 func getBearerToken(header http.Header) string {
 	return strings.TrimPrefix(header.Get("Authorization"), "Bearer ")
-}
-
-// requireOwnOrigin refuses the requests of another site's page. Without TLS, only the Host header reveals DNS rebinding.
-func requireOwnOrigin(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		origin, ownOrigin := request.Header.Get("Origin"), "http://"+request.Host
-		if request.TLS != nil {
-			ownOrigin = "https://" + request.Host
-		}
-		if (origin != "" && origin != ownOrigin) || (request.TLS == nil && !agentclient.IsLoopbackHost(request.Host)) {
-			http.Error(writer, "the local API accepts only its own Origin and, without TLS, a loopback Host header", http.StatusForbidden)
-			return
-		}
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), originKey{}, ownOrigin)))
-	})
-}
-
-type originKey struct{}
-
-// getOrigin returns the origin at which a request has arrived.
-func getOrigin(ctx context.Context) string {
-	origin, _ := ctx.Value(originKey{}).(string)
-	return origin
 }
 
 func isEncrypted(url string) bool { return strings.HasPrefix(url, "https:") }

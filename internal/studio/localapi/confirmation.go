@@ -5,16 +5,13 @@ package localapi
 import (
 	"context"
 	"net/http"
-	"path"
 	"slices"
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
-
-// readVerbs begin the names of the procedures that change nothing. Any other counts as a write, including one that is added later.
-var readVerbs = []string{"Get", "List", "Plan", "Watch", "Export", "Download", "Draw", "Read", "CreateBackup"}
 
 // restrictingProcedures are the writes that a cut-off agent stores for its owner. Their restrictions merge by union.
 var restrictingProcedures = []string{
@@ -22,14 +19,15 @@ var restrictingProcedures = []string{
 	apiv1connect.AgentServiceRemoveAccountProcedure, apiv1connect.AgentServiceRevokeWorkerProcedure,
 }
 
-func isReadProcedure(procedure string) bool {
-	return slices.ContainsFunc(readVerbs, func(verb string) bool { return strings.HasPrefix(path.Base(procedure), verb) })
-}
-
 // isLocalOwner reports whether the caller is an owner on the agent's own machine.
 func isLocalOwner(ctx context.Context) bool {
-	return getCaller(ctx).IsOwner && !isEncrypted(getOrigin(ctx))
+	return getCaller(ctx).IsOwner && !isEncrypted(getOrigin(ctx)) && !isForwarded(ctx)
 }
+
+// unconfirmedError follows a handler that has run. A client may repeat the request at the other home if that has no second effect.
+type unconfirmedError struct{ error }
+
+func (e unconfirmedError) Unwrap() error { return e.error }
 
 func newNotActingError(cause error) error {
 	if cause == nil {
@@ -52,10 +50,11 @@ func (s *Server) confirmRead(ctx context.Context) error {
 // confirmRequest precedes the handler, so that a cut-off agent stores no write other than a restriction.
 func (s *Server) confirmRequest(request *http.Request) error {
 	ctx, procedure := request.Context(), request.URL.Path
+	isStream := strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+") // A later error has no header.
 	switch {
-	case request.Method == http.MethodGet || strings.HasPrefix(procedure, "/"+apiv1connect.ExecutorServiceName):
+	case request.Method == http.MethodGet || (isStream && agentclient.IsReadProcedure(procedure)) || strings.HasPrefix(procedure, "/"+apiv1connect.ExecutorServiceName):
 		return s.confirmRead(ctx)
-	case isReadProcedure(procedure), isLocalOwner(ctx) && slices.Contains(restrictingProcedures, procedure):
+	case agentclient.IsReadProcedure(procedure), isLocalOwner(ctx) && slices.Contains(restrictingProcedures, procedure):
 		return nil
 	default:
 		return newNotActingError(s.config.Standby.Confirm(ctx))
@@ -64,12 +63,12 @@ func (s *Server) confirmRequest(request *http.Request) error {
 
 // confirmResponse precedes each message or error that answers procedure.
 func (s *Server) confirmResponse(ctx context.Context, procedure string) error {
-	if isReadProcedure(procedure) {
+	if agentclient.IsReadProcedure(procedure) {
 		return s.confirmRead(ctx)
 	}
 	if err := s.config.Standby.Confirm(ctx); err != nil {
-		return apiv1.NewAgentError(codeOutcomeUnknown, "%v, so the change may or may not take effect; a restriction does once the two "+
-			"homes are connected again", err)
+		return unconfirmedError{apiv1.NewAgentError(codeOutcomeUnknown, "%v, so the change may or may not take effect; a restriction "+
+			"does once the two homes are connected again", err)}
 	}
 	return nil
 }

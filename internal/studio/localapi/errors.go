@@ -13,6 +13,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/rpc"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
 const (
@@ -56,7 +57,11 @@ var refusalCodes = map[apiv1.AgentErrorCode]apiv1.RefusalCode{
 func encodeError(err error) error {
 	if coded, isCoded := errors.AsType[*apiv1.AgentError](err); isCoded {
 		if status, hasStatus := statusCodes[coded.GetCode()]; hasStatus {
-			return rpc.AddDetail(connect.NewError(status, coded), coded)
+			encoded := connect.NewError(status, coded)
+			if _, isUnconfirmed := errors.AsType[unconfirmedError](err); isUnconfirmed || coded.GetCode() == codeNotActing {
+				encoded.Meta().Set(agentclient.NotActingHeader, agentclient.MaybeExecuted)
+			}
+			return rpc.AddDetail(encoded, coded)
 		}
 		code := cmp.Or(refusalCodes[coded.GetCode()], apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST)
 		return rpc.AddDetail(rpc.EncodeRefusal(&apiv1.Refusal{Code: code, Message: coded.GetMessage()}), coded)
@@ -74,7 +79,12 @@ func hasErrorCode(err error, code apiv1.AgentErrorCode) bool {
 
 // writeError answers a request that has not reached a Connect handler.
 func writeError(writer http.ResponseWriter, request *http.Request, err error) {
-	_ = connect.NewErrorWriter().Write(writer, request, encodeError(err)) // It fails only if the client has disconnected.
+	encoded := encodeError(err)
+	if coded, isCoded := errors.AsType[*connect.Error](encoded); isCoded && hasErrorCode(err, codeNotActing) {
+		coded.Meta().Del(agentclient.NotActingHeader)
+		writer.Header().Set(agentclient.NotActingHeader, agentclient.NotExecuted)
+	}
+	_ = connect.NewErrorWriter().Write(writer, request, encoded) // It fails only if the client has disconnected.
 }
 
 // coordinatorTimeout bounds a coordinator call that a user waits for. It covers an election and a reconnection.

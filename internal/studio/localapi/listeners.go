@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/descriptors"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
@@ -27,7 +26,25 @@ type endpoints struct {
 }
 
 // GetURL returns the loopback URL of the local API.
-func (s *Server) GetURL() string { return s.endpoints.apiURL }
+func (s *Server) GetURL() string { return s.gateway.apiURL }
+
+// GetLANListenAddress returns the HOST:PORT at which the gateway listens with TLS, or "".
+func (e *endpoints) GetLANListenAddress() string {
+	if e.lanPort == "" {
+		return ""
+	}
+	return net.JoinHostPort(e.lanHost, e.lanPort)
+}
+
+// ListLANAddresses returns the HOST:PORT at which other machines reach the page.
+func (e *endpoints) ListLANAddresses() (addresses []string) {
+	if e.lanIdentity != nil {
+		for _, host := range e.listLANHosts() {
+			addresses = append(addresses, net.JoinHostPort(host, e.lanPort))
+		}
+	}
+	return addresses
+}
 
 // listLANHosts is evaluated on each use, because a laptop's addresses change.
 func (e *endpoints) listLANHosts() []string {
@@ -37,14 +54,14 @@ func (e *endpoints) listLANHosts() []string {
 	return []string{e.lanHost}
 }
 
-func (e *endpoints) listLANURLs() (urls []string) {
-	if e.lanIdentity != nil {
-		for _, host := range e.listLANHosts() {
-			urls = append(urls, "https://"+net.JoinHostPort(host, e.lanPort))
-		}
+func formatHTTPSURLs(addresses []string) (urls []string) {
+	for _, address := range addresses {
+		urls = append(urls, "https://"+address)
 	}
 	return urls
 }
+
+func (e *endpoints) listLANURLs() []string { return formatHTTPSURLs(e.ListLANAddresses()) }
 
 func (e *endpoints) listPageURLs() []string { return append(e.listLANURLs(), e.pageURL) }
 
@@ -53,26 +70,6 @@ func (e *endpoints) getLANFingerprint() string {
 		return ""
 	}
 	return e.lanIdentity.GetFingerprint()
-}
-
-// openListeners opens the listeners, and publishes the loopback URL and a token of the owner.
-func (s *Server) openListeners() error {
-	err := s.endpoints.listenOnLoopback(s.config.ListenAddress)
-	if address := s.config.LANListenAddress; err == nil && address != "" {
-		if err = s.endpoints.listenOnLAN(s.config.Home, address, s.config.Logger); err != nil {
-			err = fmt.Errorf("--lan-listen is %q: %w", address, err)
-		}
-	}
-	if err == nil {
-		published := fmt.Appendf(nil, "%s\n%s\n", s.GetURL(), s.accounts.GetPublishedToken())
-		err = atomicfile.WriteFile(agentclient.GetAddressPath(s.config.Home), published)
-	}
-	if err != nil {
-		for _, listener := range s.endpoints.listeners {
-			_ = listener.Close()
-		}
-	}
-	return err
 }
 
 func (e *endpoints) listenOnLoopback(fixedAddress string) error {

@@ -33,8 +33,7 @@ import (
 // Config holds the settings and dependencies of a Server.
 type Config struct {
 	Home, Studio string
-	// ListenAddress is a loopback address. Empty selects a free port.
-	ListenAddress string
+	Gateway      *Gateway
 	// LANListenAddress, if set, is also served, with TLS.
 	LANListenAddress string
 	// HookCommand, if set, is run for each event.
@@ -81,7 +80,7 @@ type Server struct {
 	events      *events.Log
 	hook        *events.Hook
 	calls       callRegistry
-	endpoints   endpoints
+	gateway     *Gateway
 	catalog     partnerCatalog
 	generators  *lru.Cache[generatorKey, *drawing.Generator]
 	photos      *lru.Cache[drawing.PhotoKey, *drawing.Photo]
@@ -96,10 +95,10 @@ type Server struct {
 // agentService is the server as an apiv1connect.AgentServiceHandler.
 type agentService struct{ *Server }
 
-// Listen reads the accounts and opens the listeners. The caller must call Serve, which closes them.
+// Listen reads the accounts and makes the gateway listen. The caller then calls Serve.
 func Listen(config Config) (_ *Server, err error) {
 	server := &Server{
-		config: config, studio: config.Studio, store: config.Store, client: config.Client,
+		config: config, gateway: config.Gateway, studio: config.Studio, store: config.Store, client: config.Client,
 		compute: config.Compute, decisions: config.Decisions, mixes: config.Mixes,
 		events:      config.Events,
 		corrections: correction.NewStore(config.Records),
@@ -111,23 +110,24 @@ func Listen(config Config) (_ *Server, err error) {
 		bodyBudget:  semaphore.NewWeighted(maxDrawRequestBytes), generatorSlots: semaphore.NewWeighted(generatorSlotCount),
 	}
 	server.backups = &backup.Scheduler{Home: config.Home, Studio: config.Studio, Records: config.Records, WriteArchive: server.writeArchive}
-	if server.accounts, err = openAccounts(config.Home, config.Records); err != nil {
+	if server.accounts, err = openAccounts(config.Home, config.Records, config.Gateway.tokens); err != nil {
 		return nil, err
 	}
 	if server.hook, err = config.Events.OpenHook(config.HookCommand); err != nil {
 		return nil, err
 	}
+	server.hook.WaitForReplication = config.Standby.WaitForReplication
 	quotaBytes := cmp.Or(config.WorkspaceQuotaBytes, workspace.DefaultQuotaBytes)
 	if server.workspaces, err = workspace.Open(config.Home, config.Records, quotaBytes, config.Logger); err != nil {
 		return nil, err
 	}
-	return server, server.openListeners()
+	return server, config.Gateway.beginRole(config.LANListenAddress, server.accounts.FindProofKey)
 }
 
 // openAccounts leaves no workspace of home without an account, although all records may have been lost.
-func openAccounts(home string, tables *records.Store) (*account.Registry, error) {
+func openAccounts(home string, tables *records.Store, process *account.ProcessTokens) (*account.Registry, error) {
 	accountIDs, listErr := workspace.ListAccountIDs(home)
-	accounts, err := account.Open(home, tables)
+	accounts, err := account.Open(tables, process)
 	if err := cmp.Or(listErr, err); err != nil {
 		return nil, err
 	}

@@ -48,10 +48,11 @@ func (s *agentService) ResetToken(ctx context.Context, request *accountRequest) 
 
 // buildTokenResponse keeps token out of an http link, because a browser cannot authenticate the program at that address.
 func (s *Server) buildTokenResponse(ctx context.Context, token string) (_ *tokenResponse, err error) {
-	pageURL, linkToken := s.endpoints.listPageURLs()[0], token
+	pageURL, linkToken := getEntry(ctx).PageURLs[0], token
 	if isEncrypted(getOrigin(ctx)) {
 		pageURL = getOrigin(ctx)
 	} else if !isEncrypted(pageURL) {
+		pageURL = s.gateway.pageURL // The session is one of this process.
 		linkToken, err = s.accounts.OpenSession(token, false)
 	}
 	return buildResponse(&apiv1.AddAccountResponse{Token: token, SignInLink: web.FormatSignInLink(pageURL, linkToken)}, err)

@@ -22,7 +22,7 @@ func (s *Server) writeArchive(output io.Writer, tables *records.Store) error {
 	err := backup.WriteArchive(output, s.config.Home, tables, s.store)
 	omissions, isWritten := errors.AsType[backup.OmissionError](err)
 	missingPaths := s.compute.ListMissingFiles()
-	if s.endpoints.lanIdentity != nil || len(s.compute.ListWorkers()) > 0 { // Browsers and workers trust only this key.
+	if s.gateway.lanIdentity != nil || len(s.compute.ListWorkers()) > 0 { // Browsers and workers trust only this key.
 		if _, err := os.Stat(backup.GetLANKeyPath(s.config.Home)); err != nil {
 			missingPaths = append(missingPaths, backup.GetLANKeyPath(s.config.Home))
 		}

@@ -2,7 +2,6 @@ package localapi
 
 import (
 	"context"
-	"strings"
 
 	"connectrpc.com/connect"
 
@@ -30,12 +29,4 @@ func (s *Server) listStandbyProblems() []compute.Problem {
 		return []compute.Problem{{Source: "standby", Message: message}}
 	}
 	return nil
-}
-
-// ListLANAddresses returns the HOST:PORT of the page on the LAN.
-func (s *Server) ListLANAddresses() (addresses []string) {
-	for _, url := range s.endpoints.listLANURLs() {
-		addresses = append(addresses, strings.TrimPrefix(url, "https://"))
-	}
-	return addresses
 }

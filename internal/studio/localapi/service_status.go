@@ -15,14 +15,14 @@ import (
 func (s *agentService) GetStatus(
 	ctx context.Context, _ *connect.Request[apiv1.GetAgentStatusRequest],
 ) (*connect.Response[apiv1.AgentStatus], error) {
-	session := s.mixes.GetSessionStatus()
+	session, arrived := s.mixes.GetSessionStatus(), getEntry(ctx)
 	status := &apiv1.AgentStatus{
 		Studio: s.studio, Account: getCaller(ctx).GetMessage(), Styles: s.listStyles(),
 		Sharing: s.getSharing(), Policy: s.getStudioPolicy(),
 		IsReady: s.compute.IsReady() && s.decisions.GetPolicy().WasSynchronized && s.config.Deposits.IsReady(), IsConnected: session.IsConnected,
 		LiveMixCount: uint32(session.LiveMixCount),
 		SentBytes:    s.config.ByteCounts.Sent.Load(), ReceivedBytes: s.config.ByteCounts.Received.Load(),
-		PageUrls: s.endpoints.listPageURLs(), PageCertificateFingerprint: s.endpoints.getLANFingerprint(),
+		PageUrls: arrived.PageURLs, PageCertificateFingerprint: arrived.Fingerprint,
 		Deposits: s.config.Deposits.ListDeposits(), HasUnconfirmedRestriction: !s.decisions.GetPolicy().IsConfirmed(),
 	}
 	status.Standby = s.config.Standby.GetStatus()

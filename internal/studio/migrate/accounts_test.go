@@ -28,7 +28,7 @@ func TestKnownBugAccountOwnsItsPredecessorsMix(t *testing.T) {
 	tables, err := OpenHome(home, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer tables.Close()
-	accounts, err := account.Open(home, tables)
+	accounts, err := account.Open(tables, account.NewProcessTokens(home))
 	require.NoError(t, err)
 	successor, err := accounts.Authenticate("second token")
 	require.NoError(t, err)

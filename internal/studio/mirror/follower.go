@@ -19,7 +19,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
-	"github.com/sketchmix/sketchmix/internal/studio/migrate"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror/mirrorpb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -57,7 +56,7 @@ func OpenFollower(config FollowerConfig) (*Follower, error) {
 	if err != nil {
 		return nil, err
 	}
-	tables, err := migrate.OpenHome(config.Home, config.Logger)
+	tables, err := records.Open(config.Home, config.Logger) // The migrations of an empty home would add records that its agent lacks.
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}

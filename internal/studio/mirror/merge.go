@@ -201,7 +201,10 @@ func (m *merger) mergeMixes() error {
 }
 
 func (m *merger) mergeState() error {
-	retention := store.Retention{OldestLedgerUnixMs: time.Now().Add(-ledger.RetentionPeriod).UnixMilli(), MaxEventCount: events.MaxEventCount}
+	retention := store.Retention{
+		OldestLedgerUnixMs: time.Now().Add(-ledger.RetentionPeriod).UnixMilli(),
+		MaxEventCount:      events.MaxEventCount, OmittedEventKinds: events.ListConditionKinds(),
+	}
 	keys := m.listKeys(stateCollection, store.IsMergedKey)
 	return m.visitValues(stateCollection, keys, maxRequestItemCount, func(item *mirrorpb.Item) error {
 		return m.config.Store.MergeValue(string(item.GetKey()), item.GetValue(), retention)

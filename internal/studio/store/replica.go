@@ -119,6 +119,8 @@ func (s *Store) discardMix(record *storepb.MixRecord) error {
 type Retention struct {
 	OldestLedgerUnixMs int64
 	MaxEventCount      int
+	// OmittedEventKinds describe the condition of one process, whose end no later event reports.
+	OmittedEventKinds []string
 }
 
 // IsMergedKey reports whether MergeValue uses the other home's value of key. For any other, the agent's value replaces it.
@@ -136,7 +138,7 @@ func (s *Store) MergeValue(key string, value []byte, retention Retention) error 
 		return s.mergeLedgerEntry([]byte(key), value)
 	case prefixEvent:
 		event := &storepb.Event{}
-		if err := proto.Unmarshal(value, event); err != nil {
+		if err := proto.Unmarshal(value, event); err != nil || slices.Contains(retention.OmittedEventKinds, event.GetEvent().GetKind()) {
 			return err
 		}
 		return s.mergeEvent(event, retention.MaxEventCount)

@@ -17,8 +17,8 @@ var (
 	templateFiles embed.FS
 )
 
-// NewHandler returns the handler of the page's files.
-func NewHandler() http.Handler {
+// NewHandler returns the handler of the page's files. The page may also call the origins that listOtherOrigins returns.
+func NewHandler(listOtherOrigins func() []string) http.Handler {
 	// The templates only include each other, and take no data.
 	document := template.Must(template.ParseFS(templateFiles, "templates/*.html"))
 	mux := webpage.NewServeMux(staticFiles)
@@ -26,7 +26,9 @@ func NewHandler() http.Handler {
 		writer.Header().Set("Content-Type", "text/html; charset=utf-8")
 		_ = document.ExecuteTemplate(writer, "index.html", nil) // It fails only if the client has disconnected.
 	})
-	return webpage.AddSecurityHeaders(mux)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		webpage.AddSecurityHeaders(mux, listOtherOrigins()...).ServeHTTP(writer, request)
+	})
 }
 
 // FormatSignInLink returns a link that signs in with token. A browser does not send the fragment to the server.

@@ -1,5 +1,7 @@
 // Calls of the agent's AgentService, as Connect JSON. A field with its default value is absent from a response.
 
+import { sendToAgent } from "./homes.js";
+
 export const TOKEN_KEY = "sketchmix-token";
 /** The longest time without progress. It is above the agent's own timeout for a coordinator call, whose explanation is better. */
 const IDLE_TIMEOUT_MS = 45000;
@@ -46,12 +48,16 @@ function decodeError({ code, message = code, details = [] }, token = getToken())
 const throwUnreachable = () => Promise.reject(createUnreachableError());
 const buildHeaders = (contentType, token = getToken()) => ({ "Content-Type": contentType, Authorization: `Bearer ${token}` });
 
+/** These methods change nothing, or have one effect however often they are executed. So does a request for a mix that has an ID. */
+const REPEATABLE_METHODS = /^(Get|List|Plan|Export|Download|Draw|Read|SaveBlend|RemoveFiles|SetCorrection|SetDefaultStyle)/;
+const isRepeatable = (method, request) => REPEATABLE_METHODS.test(method) || (/^(Create|Repeat)Mix$/.test(method) && Boolean(request.id));
+
 /** With `keepalive`, the request outlives the page. */
 export async function callAgent(method, request = {}, { token = getToken(), keepalive = false } = {}) {
-  const response = await fetch(`${SERVICE_PATH}/${method}`, {
+  const response = await sendToAgent(token, isRepeatable(method, request), (origin, signal) => fetch(`${origin}${SERVICE_PATH}/${method}`, {
     method: "POST", headers: buildHeaders("application/json", token), body: JSON.stringify(request),
-    signal: AbortSignal.timeout(IDLE_TIMEOUT_MS), keepalive,
-  }).catch(throwUnreachable);
+    signal: AbortSignal.any([signal, AbortSignal.timeout(IDLE_TIMEOUT_MS)]), keepalive,
+  })).catch(throwUnreachable);
   const body = await response.json().catch(throwUnreachable);
   if (!response.ok) throw decodeError(body, token);
   return body;
@@ -73,10 +79,10 @@ export async function* streamAgent(method, request) {
   const payload = new TextEncoder().encode(JSON.stringify(request));
   const envelope = new DataView(new ArrayBuffer(ENVELOPE_BYTES));
   envelope.setUint32(1, payload.length);
-  const response = await fetch(`${SERVICE_PATH}/${method}`, {
+  const response = await sendToAgent(getToken(), isRepeatable(method, request), (origin, signal) => fetch(`${origin}${SERVICE_PATH}/${method}`, {
     method: "POST", headers: buildHeaders("application/connect+json"), body: new Blob([envelope, payload]),
-    signal: controller.signal,
-  }).catch(throwUnreachable);
+    signal: AbortSignal.any([signal, controller.signal]),
+  })).catch(throwUnreachable);
   const reader = response.body.getReader();
   let buffer = new Uint8Array();
   async function readBytes(count) {
@@ -100,19 +106,22 @@ export async function* streamAgent(method, request) {
 
 /** Returns a file of the workspace, or its thumbnail, as a Blob. */
 export async function fetchFile(id, { isThumbnail = false } = {}) {
-  const response =
-    await fetch(`${FILES_PATH}/${id}${isThumbnail ? "?thumbnail" : ""}`, { headers: buildHeaders("application/json") })
+  const response = await sendToAgent(getToken(), true, (origin, signal) =>
+    fetch(`${origin}${FILES_PATH}/${id}${isThumbnail ? "?thumbnail" : ""}`, { headers: buildHeaders("application/json"), signal }))
     .catch(throwUnreachable);
   if (!response.ok) throw decodeError(await response.json().catch(throwUnreachable));
   return response.blob().catch(throwUnreachable);
 }
 
 /** Adds blob to the workspace and returns its WorkspaceFile. It takes as long as the network needs. fetch reports no progress. */
-export function uploadFile(blob, parameters, reportProgress = () => {}) {
-  return new Promise((resolve, reject) => {
+export async function uploadFile(blob, parameters, reportProgress = () => {}) {
+  // A file's ID is a digest of its name and content, so a repetition adds no second file.
+  const { request } = await sendToAgent(getToken(), true, (origin, signal) => new Promise((resolve, reject) => {
     const request = new XMLHttpRequest();
-    const postponeTimeout = startIdleTimer(() => request.abort());
-    request.open("POST", `${FILES_PATH}?${new URLSearchParams(parameters)}`);
+    const abort = () => request.abort();
+    const postponeTimeout = startIdleTimer(abort);
+    signal.addEventListener("abort", abort);
+    request.open("POST", `${origin}${FILES_PATH}?${new URLSearchParams(parameters)}`);
     for (const header of Object.entries(buildHeaders("application/octet-stream"))) request.setRequestHeader(...header);
     request.responseType = "json";
     request.upload.onprogress = (event) => {
@@ -120,10 +129,12 @@ export function uploadFile(blob, parameters, reportProgress = () => {}) {
       reportProgress(event.loaded / event.total);
     };
     request.onloadend = () => {
-      if (!request.response) reject(createUnreachableError());
-      else if (request.status === 200) resolve(request.response);
-      else reject(decodeError(request.response));
+      signal.removeEventListener("abort", abort);
+      if (request.response) resolve({ request, headers: { get: (name) => request.getResponseHeader(name) } });
+      else reject(createUnreachableError());
     };
     request.send(blob);
-  });
+  }));
+  if (request.status !== 200) throw decodeError(request.response);
+  return request.response;
 }

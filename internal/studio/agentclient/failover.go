@@ -1,0 +1,244 @@
+package agentclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/nodepool"
+)
+
+const (
+	// TakeoverTimeout is how long a request waits for a studio with a standby to have an agent. A takeover takes at most 30 seconds.
+	TakeoverTimeout = 45 * time.Second
+	// probeInterval separates the probes of a home that has a request in progress, each of which may take probeTimeout.
+	probeInterval, probeTimeout = time.Second, 3 * time.Second
+	retryInterval               = 250 * time.Millisecond
+)
+
+// readVerbs begin the names of the procedures that change nothing. Any other counts as a write, including one that is added later.
+var readVerbs = []string{"Get", "List", "Plan", "Watch", "Export", "Download", "Draw", "Read", "CreateBackup"}
+
+// IsReadProcedure reports whether a procedure of the local API changes nothing.
+func IsReadProcedure(procedure string) bool {
+	return slices.ContainsFunc(readVerbs, func(verb string) bool { return strings.HasPrefix(path.Base(procedure), verb) })
+}
+
+// repeatableKey marks the context of a write that has one effect however often it is executed.
+type repeatableKey struct{}
+
+var errTakenOver = errors.New("the studio's standby has taken over")
+
+// endpoint is one URL of a home.
+type endpoint struct {
+	url, token string
+	transport  *http.Transport
+}
+
+func (e endpoint) sendRequest(ctx context.Context, request *http.Request) (*http.Response, error) {
+	base, err := url.Parse(e.url)
+	if err != nil {
+		return nil, err
+	}
+	request = request.Clone(ctx)
+	request.URL.Scheme, request.URL.Host, request.Host = base.Scheme, base.Host, ""
+	request.Header.Set("Authorization", "Bearer "+e.token)
+	return e.transport.RoundTrip(request)
+}
+
+// probeHome returns the error of a home that has no agent. A refusal of the token is an answer.
+func (e endpoint) probeHome(ctx context.Context) (isForwarded bool, err error) {
+	response, err := e.sendRequest(ctx, &http.Request{Method: http.MethodPost, URL: &url.URL{Path: ProbePath}, Header: http.Header{}})
+	if err != nil {
+		return false, err
+	}
+	defer response.Body.Close()
+	if _, err = io.Copy(io.Discard, response.Body); response.Header.Get(NotActingHeader) != "" {
+		err = errors.New("it is not the agent")
+	}
+	return response.Header.Get(ForwardedHeader) != "", err
+}
+
+// failoverTransport sends each request to a home that has an agent. It repeats a request only if that was not executed, or is repeatable.
+type failoverTransport struct {
+	target Target
+	// configured has the target's own URLs.
+	configured []endpoint
+
+	mutex sync.Mutex // guards the fields below
+	known knownHomes
+	// endpoints is configured, and then the other URLs of known.
+	endpoints []endpoint
+}
+
+func (f *failoverTransport) setKnownLocked(known knownHomes) {
+	if known.header != f.known.header || f.endpoints == nil {
+		f.endpoints = slices.Clone(f.configured)
+		token, transport := f.target.getAccountToken(), f.target.newTransport(known.newTLS())
+		for _, learned := range known.listURLs() {
+			if strings.HasPrefix(learned, "https://") && !slices.ContainsFunc(f.configured, func(other endpoint) bool { return other.url == learned }) {
+				f.endpoints = append(f.endpoints, endpoint{learned, token, transport})
+			}
+		}
+	}
+	f.known = known
+}
+
+// listEndpoints begins with the one that has answered last. A loopback one stays first, because it also serves a cut-off agent's owner.
+func (f *failoverTransport) listEndpoints() []endpoint {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	index := max(0, slices.IndexFunc(f.endpoints, func(other endpoint) bool { return other.url == f.known.lastURL }))
+	if strings.HasPrefix(f.target.URL, "http:") {
+		index = 0
+	}
+	return slices.Concat(f.endpoints[index:], f.endpoints[:index])
+}
+
+func (f *failoverTransport) recordAnswer(answered endpoint, response *http.Response) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if known := (knownHomes{response.Header.Get(HomesHeader), answered.url}); known != f.known {
+		if known.header+f.known.header != "" {
+			f.target.writeKnownHomes(known)
+		}
+		f.setKnownLocked(known)
+	}
+}
+
+// CloseIdleConnections implements http.Client.CloseIdleConnections.
+func (f *failoverTransport) CloseIdleConnections() {
+	for _, listed := range f.listEndpoints() {
+		listed.transport.CloseIdleConnections()
+	}
+}
+
+// RoundTrip implements http.RoundTripper.
+func (f *failoverTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx, current := request.Context(), f.listEndpoints()[0]
+	isRepeatable := request.Method == http.MethodGet || IsReadProcedure(request.URL.Path) || ctx.Value(repeatableKey{}) != nil
+	for deadline := (time.Time{}); ; {
+		hasStandby := len(f.listEndpoints()) > 1
+		response, wasSent, err := f.attemptRequest(current, request, hasStandby)
+		outcome := map[bool]string{false: NotExecuted, true: MaybeExecuted}[wasSent]
+		if err == nil {
+			f.recordAnswer(current, response)
+			outcome = response.Header.Get(NotActingHeader)
+		} else if !hasStandby || ctx.Err() != nil {
+			return nil, err
+		}
+		deadline = cmp.Or(deadline, time.Now().Add(TakeoverTimeout))
+		if outcome == MaybeExecuted && !isRepeatable && err != nil {
+			return nil, fmt.Errorf("the agent has not answered, so the request may or may not have taken effect (%s)", err.Error())
+		} else if outcome == "" || (outcome == MaybeExecuted && !isRepeatable) || (request.GetBody == nil && request.ContentLength != 0) {
+			return response, err
+		}
+		searchCtx, cancel := context.WithDeadline(ctx, deadline)
+		found, searchErr := f.findAgent(searchCtx)
+		if searchErr == nil && found.url == current.url {
+			searchErr = clock.Sleep(searchCtx, retryInterval)
+		}
+		if cancel(); searchErr != nil {
+			return response, err
+		} else if response != nil {
+			_ = response.Body.Close()
+		}
+		if current, request = found.endpoint, request.Clone(ctx); request.GetBody != nil {
+			if request.Body, err = request.GetBody(); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+// attemptRequest ends the request, also during its response, if another home takes over. A sleeping machine closes no connection.
+func (f *failoverTransport) attemptRequest(current endpoint, request *http.Request, hasStandby bool) (_ *http.Response, wasSent bool, _ error) {
+	if !hasStandby {
+		response, err := current.sendRequest(request.Context(), request)
+		return response, true, err
+	}
+	ctx, cancel := context.WithCancelCause(request.Context())
+	var hasConnection atomic.Bool
+	go func() {
+		for clock.Sleep(ctx, probeInterval) == nil {
+			probeCtx, cancelProbe := context.WithTimeout(ctx, probeTimeout)
+			_, err := current.probeHome(probeCtx)
+			if cancelProbe(); err == nil {
+				continue
+			}
+			if found, err := f.findAgent(ctx); err == nil && found.url != current.url && (!found.isForwarded || !hasConnection.Load()) {
+				cancel(errTakenOver)
+			}
+		}
+	}()
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }}
+	response, err := current.sendRequest(httptrace.WithClientTrace(ctx, trace), request)
+	if err != nil {
+		defer cancel(nil)
+		return nil, hasConnection.Load(), err
+	}
+	response.Body = cancellingBody{response.Body, cancel}
+	return response, true, nil
+}
+
+type cancellingBody struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (b cancellingBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}
+
+type foundAgent struct {
+	endpoint
+	isForwarded bool
+}
+
+// findAgent probes the endpoints until one has an agent. It fails at once if no home runs.
+func (f *failoverTransport) findAgent(ctx context.Context) (*foundAgent, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var names []string
+	endpoints := map[string]endpoint{}
+	for index, listed := range f.listEndpoints() {
+		names, endpoints[fmt.Sprint("https://", index)] = append(names, fmt.Sprint(index)), listed
+	}
+	var mutex sync.Mutex // guards isAbsent
+	isAbsent := map[string]bool{}
+	pool := nodepool.New(nil, nil, func() []string { return names })
+	return nodepool.CallAnyNode(ctx, pool, 0, func(ctx context.Context, name string) (*foundAgent, error) {
+		isForwarded, err := endpoints[name].probeHome(ctx)
+		if err == nil {
+			return &foundAgent{endpoints[name], isForwarded}, nil
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if delete(isAbsent, name); isDialError(err) {
+			isAbsent[name] = true
+		}
+		if len(isAbsent) == len(names) {
+			cancel()
+		}
+		return nil, errors.New(err.Error()) // No status code of one home ends the search.
+	})
+}
+
+func isDialError(err error) bool {
+	networkErr, isNetwork := errors.AsType[*net.OpError](err)
+	return isNetwork && networkErr.Op == "dial"
+}

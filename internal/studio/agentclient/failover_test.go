@@ -1,0 +1,137 @@
+package agentclient
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// fakeHome answers every call with an empty message. All servers of httptest have one key, like a studio's homes.
+type fakeHome struct {
+	*httptest.Server
+	// isAsleep holds each request, and isStandby refuses it.
+	isAsleep, isStandby atomic.Bool
+	// writeCount counts the received writes, and onWrite runs for each.
+	writeCount atomic.Int64
+	onWrite    func()
+}
+
+// startHomes returns a target whose cache knows both homes, as after an earlier command.
+func startHomes(t *testing.T, formatKey func(key []byte) string) (agent, standby *fakeHome, target Target) {
+	var header atomic.Value
+	startHome := func() *fakeHome {
+		home := &fakeHome{onWrite: func() {}}
+		home.Server = httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set(HomesHeader, header.Load().(string))
+			if home.isStandby.Load() {
+				writer.Header().Set(NotActingHeader, NotExecuted)
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			} else if path.Dir(request.URL.Path) != "/" && !IsReadProcedure(request.URL.Path) {
+				home.writeCount.Add(1)
+				home.onWrite()
+			}
+			if writer.Header().Set("Content-Type", "application/proto"); home.isAsleep.Load() {
+				<-t.Context().Done()
+			}
+		}))
+		t.Cleanup(home.Close)
+		return home
+	}
+	agent, standby = startHome(), startHome()
+	standby.isStandby.Store(true)
+	header.Store(fmt.Sprint(formatKey(agent.Certificate().RawSubjectPublicKeyInfo), " ", agent.URL, " ", standby.URL))
+	target = Target{URL: agent.URL, Token: "token", Fingerprint: formatDigest(agent.Certificate().Raw), CacheDirectory: t.TempDir()}
+	_, err := newTestClient(t, target).GetStatus(t.Context(), connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+	require.NoError(t, err)
+	return agent, standby, target
+}
+
+func formatDigest(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
+
+func newTestClient(t *testing.T, target Target) *Client {
+	client, err := target.NewClient()
+	require.NoError(t, err)
+	return client
+}
+
+func addAccount(ctx context.Context, client *Client) error {
+	_, err := client.AddAccount(ctx, connect.NewRequest(&apiv1.Account{Name: "ana"}))
+	return err
+}
+
+func TestUnexecutedWriteGoesToTheSuccessor(t *testing.T) {
+	t.Parallel()
+	for name, endAgent := range map[string]func(*fakeHome){
+		"stopped": (*fakeHome).Close, "deposed": func(agent *fakeHome) { agent.isStandby.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			agent, standby, target := startHomes(t, formatDigest)
+			endAgent(agent)
+			standby.isStandby.Store(false)
+			require.NoError(t, addAccount(t.Context(), newTestClient(t, target)))
+			require.EqualValues(t, []int64{0, 1}, []int64{agent.writeCount.Load(), standby.writeCount.Load()})
+			require.Equal(t, standby.URL, newTestClient(t, target).transport.listEndpoints()[0].url)
+		})
+	}
+}
+
+func TestOnlyARepeatableWriteIsSentTwice(t *testing.T) {
+	t.Parallel()
+	createMix := func(id string) func(context.Context, *Client) error {
+		return func(ctx context.Context, client *Client) error {
+			_, err := client.CreateMix(ctx, connect.NewRequest(&apiv1.CreateLocalMixRequest{Id: id}))
+			return err
+		}
+	}
+	for name, write := range map[string]func(context.Context, *Client) error{
+		"account": addAccount, "mix without an ID": createMix(""), "mix with an ID": createMix("coats"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			agent, standby, target := startHomes(t, formatDigest)
+			agent.onWrite = func() {
+				agent.isAsleep.Store(true)
+				standby.isStandby.Store(false)
+			}
+			if err := write(t.Context(), newTestClient(t, target)); name == "mix with an ID" {
+				require.NoError(t, err)
+				require.EqualValues(t, 1, standby.writeCount.Load())
+			} else {
+				require.ErrorContains(t, err, "may or may not have taken effect")
+				require.Zero(t, standby.writeCount.Load())
+			}
+		})
+	}
+}
+
+func TestServerWithAnotherKeyGetsNoToken(t *testing.T) {
+	t.Parallel()
+	agent, standby, target := startHomes(t, func([]byte) string { return formatDigest(nil) })
+	agent.Close()
+	standby.isStandby.Store(false)
+	_, err := newTestClient(t, target).transport.listEndpoints()[1].probeHome(t.Context())
+	require.ErrorContains(t, err, "no home of this studio")
+}
+
+func TestCallFailsWithoutWaitingIfNoHomeRuns(t *testing.T) {
+	t.Parallel()
+	agent, standby, target := startHomes(t, formatDigest)
+	agent.Close()
+	standby.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), TakeoverTimeout/2)
+	defer cancel()
+	require.True(t, isDialError(addAccount(ctx, newTestClient(t, target))))
+	require.NoError(t, ctx.Err())
+}
