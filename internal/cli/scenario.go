@@ -29,6 +29,7 @@ func newScenarioCommand() *cobra.Command {
 	flags.IntVar(&config.StudioCount, "studios", 40, "number of studios")
 	flags.IntVar(&config.MixCount, "mixes", 300, "number of mixes")
 	flags.Float64Var(&config.WindowSeconds, "window-seconds", 10, "interval over which the requests arrive")
+	flags.Float64Var(&config.DaySeconds, "day-seconds", 0, "length of a day, for 60% of which 55% of the studios sleep (default: none sleeps)")
 	flags.Bool("json", false, "has no effect: the output is always JSON")
 	return newGroupCommand("scenario", "Create input files for simulate", example, generate)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -87,7 +88,7 @@ func (c *Consortium) startAgent(networkCtx context.Context, studio *Studio) erro
 	description := c.config.Scenario.Studios[studio.index]
 	arguments := []string{
 		"studio", "run", "--listen", "127.0.0.1:0", "--history", studio.HistoryPath,
-		"--stall-file", studio.getStallFile(), "--setup-file", studio.getSetupFile(), "--cold=" + strconv.FormatBool(c.config.IsCold),
+		"--setup-file", studio.getSetupFile(), "--cold=" + strconv.FormatBool(c.config.IsCold),
 		"--slots", strconv.Itoa(description.ComputeSlots), "--compute-slowdown", fmt.Sprint(description.ComputeSlowdown),
 	}
 	switch dataDirectory, drawnData := c.describeData(studio); {
@@ -97,6 +98,10 @@ func (c *Consortium) startAgent(networkCtx context.Context, studio *Studio) erro
 		arguments = append(arguments, "--data", dataDirectory)
 	default:
 		arguments = append(arguments, "--drawn-data", drawnData)
+	}
+	// An agent polls that file, which takes 500 agents several cores.
+	if slices.ContainsFunc(c.config.Scenario.Faults, func(fault scenario.Fault) bool { return fault.Action == scenario.ActionStall }) {
+		arguments = append(arguments, "--stall-file", studio.getStallFile())
 	}
 	arguments = append(arguments, c.config.AgentArguments...)
 	if c.config.Model != "" {

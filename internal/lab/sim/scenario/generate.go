@@ -30,9 +30,11 @@ type GeneratorConfig struct {
 	NodeCount, StudioCount, MixCount int
 	// WindowSeconds is the interval over which the requests are uniformly distributed.
 	WindowSeconds float64
+	// DaySeconds, if positive, is the length of a day during which some studios sleep.
+	DaySeconds float64
 }
 
-// GenerateScenario draws a scenario without faults in which a few studios are in far more cohorts than the rest.
+// GenerateScenario draws a scenario in which a few studios are in far more cohorts than the rest.
 // Equal configurations give equal scenarios.
 func GenerateScenario(config GeneratorConfig) (*Scenario, error) {
 	if config.StudioCount < apiv1.MinCohortSize || config.StudioCount > maxStudioCount {
@@ -40,6 +42,9 @@ func GenerateScenario(config GeneratorConfig) (*Scenario, error) {
 	}
 	if config.MixCount < 1 || config.MixCount > maxMixCount {
 		return nil, fmt.Errorf("the mix count is %d; expected 1 to %d", config.MixCount, maxMixCount)
+	}
+	if config.DaySeconds != 0 && !(config.DaySeconds >= minDaySeconds && config.WindowSeconds/config.DaySeconds <= maxDayCount) {
+		return nil, fmt.Errorf("the day has %g s; expected at least %d, and at most %d days", config.DaySeconds, minDaySeconds, maxDayCount)
 	}
 	random := rand.New(rand.NewPCG(uint64(config.Seed), 0))
 	scenario := &Scenario{Name: config.Name, Seed: config.Seed, CoordinatorNodes: config.NodeCount}
@@ -50,6 +55,10 @@ func GenerateScenario(config GeneratorConfig) (*Scenario, error) {
 		totalPopularity += math.Pow(float64(i%popularityBlockSize+1), -popularityExponent)
 		cumulativePopularity[i] = totalPopularity
 	}
+	pauses := generatePauses(random, scenario.Studios, config)
+	for _, studio := range scenario.Studios {
+		scenario.Faults = append(scenario.Faults, pauses[studio.ID]...)
+	}
 	requestSeconds := make([]float64, config.MixCount)
 	for i := range requestSeconds {
 		requestSeconds[i] = math.Round(random.Float64()*config.WindowSeconds*100) / 100
@@ -57,6 +66,9 @@ func GenerateScenario(config GeneratorConfig) (*Scenario, error) {
 	slices.Sort(requestSeconds)
 	for _, atSeconds := range requestSeconds {
 		mix := generateMix(random, scenario.Studios, cumulativePopularity)
+		for isAsleep(pauses[mix.Requester], atSeconds) {
+			mix = generateMix(random, scenario.Studios, cumulativePopularity)
+		}
 		mix.AtSeconds = atSeconds
 		scenario.Mixes = append(scenario.Mixes, mix)
 	}
