@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -11,28 +12,38 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+
+	"github.com/klauspost/compress/zstd"
 )
 
-// A cache file is a sequence of fixed-size records, one per image:
+// The cache has one file per image and form. Its name has importVersion, the form and the versionKey, so a changed or renamed image
+// matches none. Its content is:
 //
-//	16 bytes   versionKey: a changed or renamed file matches no record; zero in a free record
-//	8 bytes    digest of the file's content
+//	8 bytes    digest of the image file's content
 //	4+4 bytes  width and height
 //	32 bytes   PixelDigest
-//	N bytes    the photo's or the sketch's pixels
+//	N bytes    a Zstandard frame of the pixels, which for a color photo are the result of subtractPredictions
 //	4 bytes    CRC-32 of the fields above
 //
-// Integers are little-endian. Each record is verified alone and written as soon as its image is decoded, without fsync, so
-// a kill loses only the images in progress. The format version and N are in the file name.
-const (
-	// cacheNameFormat takes the side, the image size and N. Its version must increase with any change to the record layout
-	// or to the pixels or the appearance that a file decodes to.
-	cacheNameFormat   = "images-v4-%d-%d-%d.cache"
-	digestOffset      = len(versionKey{})
-	widthOffset       = digestOffset + 8
-	heightOffset      = widthOffset + 4
-	pixelDigestOffset = heightOffset + 4
-	pixelsOffset      = pixelDigestOffset + len(PixelDigest{})
+// Integers are little-endian. Each file is written as soon as its image is decoded, without fsync, so a kill loses only the images
+// in progress.
+type cacheHeader struct {
+	Digest        uint64
+	Width, Height uint32
+	PixelDigest   PixelDigest
+}
+
+// The options are valid. Each codec works on its caller's thread, and a few of them bound the memory.
+var (
+	getCacheEncoder = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
+			zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<17), zstd.WithEncoderConcurrency(4))
+		return encoder
+	})
+	getCacheDecoder = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true))
+		return decoder
+	})
 )
 
 // Cache stores the reduced images of one data set. A lost, corrupt or unwritable cache costs only time. It is safe for
@@ -40,115 +51,100 @@ const (
 type Cache struct {
 	directory string
 
-	mutex sync.Mutex // guards the fields below and the files' contents
-	files map[cacheFormat]*cacheFile
+	mutex sync.RWMutex // guards retainedKeys, and is held while a file is written
 	// retainedKeys is nil until RetainImages is called. Afterwards no other key is stored.
 	retainedKeys map[versionKey]bool
 }
 
-type cacheFormat struct{ side, size, pixelBytes int }
-
-func (f cacheFormat) getRecordBytes() int { return pixelsOffset + f.pixelBytes + crc32.Size }
-
-type cacheFile struct {
-	*os.File
-	offsets     map[versionKey]int64
-	freeOffsets []int64
-	endOffset   int64
-}
-
 // NewCache returns the cache in directory, which it creates when it first stores an image.
-func NewCache(directory string) *Cache {
-	return &Cache{directory: directory, files: map[cacheFormat]*cacheFile{}}
+func NewCache(directory string) *Cache { return &Cache{directory: directory} }
+
+var cacheNamePrefix = fmt.Sprintf("v%d-", importVersion)
+
+func (c *Cache) getPath(request imageRequest, key versionKey) string {
+	form := "gray"
+	if request.IsSketch {
+		form = "sketch"
+	} else if request.IsColor {
+		form = "color"
+	}
+	return filepath.Join(c.directory, fmt.Sprintf("%s%x-%s-%d.cache", cacheNamePrefix, key, form, request.Size))
 }
 
-// Close closes the cache's files.
-func (c *Cache) Close() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, file := range c.files {
-		_ = file.Close() // A lost write is a cache miss.
+// readImage returns nil unless the cache has a valid file.
+func (c *Cache) readImage(request imageRequest, key versionKey) *loadedImage {
+	if c == nil {
+		return nil
 	}
-	clear(c.files)
-}
-
-// openFile requires the mutex. The files hold the studio's images, so only their owner can read them.
-func (c *Cache) openFile(format cacheFormat) (*cacheFile, error) {
-	if file := c.files[format]; file != nil {
-		return file, nil
+	content, err := os.ReadFile(c.getPath(request, key))
+	end := len(content) - crc32.Size
+	if err != nil || end < 0 || crc32.ChecksumIEEE(content[:end]) != binary.LittleEndian.Uint32(content[end:]) {
+		return nil
 	}
-	if err := os.MkdirAll(c.directory, 0o700); err != nil {
-		return nil, err
-	}
-	name := fmt.Sprintf(cacheNameFormat, format.side, format.size, format.pixelBytes)
-	opened, err := os.OpenFile(filepath.Join(c.directory, name), os.O_RDWR|os.O_CREATE, 0o600)
+	var header cacheHeader
+	start, err := binary.Decode(content[:end], binary.LittleEndian, &header)
 	if err != nil {
-		return nil, err
+		return nil
 	}
-	file := &cacheFile{File: opened, offsets: map[versionKey]int64{}}
-	for key := (versionKey{}); ; file.endOffset += int64(format.getRecordBytes()) {
-		if _, err := file.ReadAt(key[:], file.endOffset); err != nil {
-			break
+	pixels, err := getCacheDecoder().DecodeAll(content[start:end], make([]uint8, 0, request.countPixelBytes()))
+	if err != nil || len(pixels) != request.countPixelBytes() {
+		return nil
+	}
+	if request.IsColor {
+		pixels = addPredictions(pixels, request.Size)
+	}
+	return &loadedImage{pixels: pixels, digest: header.Digest, pixelDigest: header.PixelDigest, width: int(header.Width), height: int(header.Height)}
+}
+
+// writeImage treats a failure as a later cache miss. The files hold the studio's images, so only their owner can read them.
+func (c *Cache) writeImage(request imageRequest, key versionKey, loaded *loadedImage) {
+	if c == nil {
+		return
+	}
+	pixels := loaded.pixels
+	if request.IsColor {
+		pixels = subtractPredictions(pixels, request.Size)
+	}
+	content, _ := binary.Append(nil, binary.LittleEndian, cacheHeader{loaded.digest, uint32(loaded.width), uint32(loaded.height), loaded.pixelDigest})
+	content = getCacheEncoder().EncodeAll(pixels, content)
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if (c.retainedKeys == nil || c.retainedKeys[key]) && os.MkdirAll(c.directory, 0o700) == nil {
+		_ = os.WriteFile(c.getPath(request, key), binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), 0o600)
+	}
+}
+
+// subtractPredictions returns the planes of green, red minus green and blue minus green, each less the gradient of a pixel's left and upper
+// neighbors. They compress to 60% of the size of compressed colors.
+func subtractPredictions(colors []uint8, size int) []uint8 {
+	planes, area := make([]uint8, len(colors)), size*size
+	for index := range area {
+		red, green, blue := colors[3*index], colors[3*index+1], colors[3*index+2]
+		planes[index], planes[area+index], planes[2*area+index] = green, red-green, blue-green
+	}
+	for _, distance := range [...]int{size, 1} {
+		for index := len(planes) - 1; index >= distance; index-- {
+			planes[index] -= planes[index-distance]
 		}
-		if key == (versionKey{}) {
-			file.freeOffsets = append(file.freeOffsets, file.endOffset)
+	}
+	return planes
+}
+
+// addPredictions reverts subtractPredictions, and overwrites planes.
+func addPredictions(planes []uint8, size int) []uint8 {
+	var sum uint8
+	for index, difference := range planes {
+		if sum += difference; index < size {
+			planes[index] = sum
 		} else {
-			file.offsets[key] = file.endOffset
+			planes[index] = sum + planes[index-size]
 		}
 	}
-	c.files[format] = file
-	return file, nil
-}
-
-// readImage returns nil unless the cache has a valid record.
-func (c *Cache) readImage(format cacheFormat, key versionKey) *loadedImage {
-	if c == nil {
-		return nil
+	colors, area := make([]uint8, len(planes)), size*size
+	for index, green := range planes[:area] {
+		colors[3*index], colors[3*index+1], colors[3*index+2] = planes[area+index]+green, green, planes[2*area+index]+green
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	file, err := c.openFile(format)
-	if err != nil {
-		return nil
-	}
-	offset, isStored := file.offsets[key]
-	if !isStored {
-		return nil
-	}
-	record, checksumOffset := make([]byte, format.getRecordBytes()), pixelsOffset+format.pixelBytes
-	_, err = file.ReadAt(record, offset)
-	if err != nil || crc32.ChecksumIEEE(record[:checksumOffset]) != binary.LittleEndian.Uint32(record[checksumOffset:]) {
-		return nil
-	}
-	return &loadedImage{
-		pixels: record[pixelsOffset:checksumOffset], digest: binary.LittleEndian.Uint64(record[digestOffset:]),
-		width:       int(binary.LittleEndian.Uint32(record[widthOffset:])),
-		height:      int(binary.LittleEndian.Uint32(record[heightOffset:])),
-		pixelDigest: PixelDigest(record[pixelDigestOffset:]),
-	}
-}
-
-func (c *Cache) writeImage(format cacheFormat, key versionKey, loaded *loadedImage) {
-	if c == nil {
-		return
-	}
-	record := binary.LittleEndian.AppendUint64(append(make([]byte, 0, format.getRecordBytes()), key[:]...), loaded.digest)
-	record = binary.LittleEndian.AppendUint32(record, uint32(loaded.width))
-	record = append(binary.LittleEndian.AppendUint32(record, uint32(loaded.height)), loaded.pixelDigest[:]...)
-	record = append(record, loaded.pixels...)
-	record = binary.LittleEndian.AppendUint32(record, crc32.ChecksumIEEE(record))
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	file, err := c.openFile(format)
-	if err != nil || (c.retainedKeys != nil && !c.retainedKeys[key]) {
-		return
-	}
-	if _, isStored := file.offsets[key]; !isStored && len(file.freeOffsets) > 0 {
-		file.offsets[key], file.freeOffsets = file.freeOffsets[0], file.freeOffsets[1:]
-	} else if !isStored {
-		file.offsets[key], file.endOffset = file.endOffset, file.endOffset+int64(len(record))
-	}
-	_, _ = file.WriteAt(record, file.offsets[key]) // A failed write is a cache miss.
+	return colors
 }
 
 // RetainImages makes the cache store only the images of listing from now on. It reports whether those have changed.
@@ -160,47 +156,22 @@ func (c *Cache) RetainImages(listing *Listing) (isChanged bool) {
 	return isChanged
 }
 
-// RemoveDeletedImages overwrites, at every image size, the images that RetainImages has not named. It also removes the cache
-// files of other format versions.
+// RemoveDeletedImages removes, at every image size, the images that RetainImages has not named, and the files of other versions.
 func (c *Cache) RemoveDeletedImages() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	entries, err := os.ReadDir(c.directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, entry := range entries {
-		var format cacheFormat
-		_, nameErr := fmt.Sscanf(entry.Name(), cacheNameFormat, &format.side, &format.size, &format.pixelBytes)
-		if nameErr == nil && format.pixelBytes > 0 {
-			err = errors.Join(err, c.clearRecords(format))
-		} else if strings.HasSuffix(entry.Name(), ".cache") {
+		var key versionKey
+		if rest, isCurrent := strings.CutPrefix(entry.Name(), cacheNamePrefix); isCurrent && len(rest) > hex.EncodedLen(len(key)) {
+			_, _ = hex.Decode(key[:], []byte(rest[:hex.EncodedLen(len(key))])) // An invalid key is not retained.
+		}
+		if !c.retainedKeys[key] && strings.HasSuffix(entry.Name(), ".cache") {
 			err = errors.Join(err, os.Remove(filepath.Join(c.directory, entry.Name())))
 		}
 	}
 	return err
-}
-
-// clearRecords frees the records that retainedKeys lacks. It requires the mutex.
-func (c *Cache) clearRecords(format cacheFormat) error {
-	file, err := c.openFile(format)
-	if err != nil {
-		return err
-	}
-	zeros := make([]byte, format.getRecordBytes())
-	for key, offset := range file.offsets {
-		if c.retainedKeys[key] {
-			continue
-		}
-		// The key is cleared last, so that an interrupted removal is repeated.
-		if _, err := file.WriteAt(zeros[digestOffset:], offset+int64(digestOffset)); err != nil {
-			return err
-		}
-		if _, err := file.WriteAt(zeros[:digestOffset], offset); err != nil {
-			return err
-		}
-		delete(file.offsets, key)
-		file.freeOffsets = append(file.freeOffsets, offset)
-	}
-	return nil
 }

@@ -65,4 +65,11 @@ func computeMedian(values []float64) float64 {
 }
 
 // roundToByte rounds halves up even with floating-point error, so that all encodings of one picture give equal pixels.
-func roundToByte(value float64) uint8 { return uint8(min(max(value, 0), 255) + 0.5 + 1e-6) }
+func roundToByte(value float64) uint8 {
+	if value >= white { // These branches are faster than min and max, which must propagate NaN.
+		return white
+	} else if value > 0 {
+		return uint8(value + 0.5 + 1e-6)
+	}
+	return 0
+}

@@ -124,8 +124,8 @@ func (f imageFile) loadImage(ctx context.Context, directory string, side int, op
 		Version: importVersion, Size: options.Size, Part: f.part, IsSketch: side == sketchSide,
 		IsColor: side == photoSide && options.ChannelCount == ColorChannelCount,
 	}
-	format, key := cacheFormat{side, options.Size, request.countPixelBytes()}, f.computeVersionKey()
-	if cached := options.Cache.readImage(format, key); cached != nil {
+	key := f.computeVersionKey()
+	if cached := options.Cache.readImage(request, key); cached != nil {
 		return cached, false, nil
 	}
 	err = f.readContent(directory, func(content *io.SectionReader) error {
@@ -138,6 +138,6 @@ func (f imageFile) loadImage(ctx context.Context, directory string, side int, op
 	if err != nil {
 		return nil, false, err
 	}
-	options.Cache.writeImage(format, key, loaded)
+	options.Cache.writeImage(request, key, loaded)
 	return loaded, true, nil
 }

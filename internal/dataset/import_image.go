@@ -11,8 +11,8 @@ import (
 	"strings"
 )
 
-// importVersion must increase with any change to the result of a request.
-const importVersion = 4
+// importVersion must increase with any change to the result of a request, or to the files of a Cache.
+const importVersion = 5
 
 // Importer has the contract of ImportImage, and may run it on another machine.
 type Importer func(ctx context.Context, request []byte, content *io.SectionReader) (result []byte, err error)

@@ -35,10 +35,14 @@ func decodeJPEGConfig(file *io.SectionReader) (image.Config, error) {
 }
 
 func decodeJPEG(file *io.SectionReader) (rowSource, error) {
-	if err := checkZeroRuns(file, decodeUncheckedJPEG); err != nil {
+	content := readBytes(file, 0, int(file.Size()))
+	if err := checkZeroRuns(content, decodeUncheckedJPEG); err != nil {
 		return nil, err
 	}
-	return decodeUncheckedJPEG(file)
+	if decoded := decodeSequentialJPEG(content); decoded != nil {
+		return standardImage{decoded}, nil
+	}
+	return decodeUncheckedJPEG(openBytes(content))
 }
 
 // decodeUncheckedJPEG also reads a file whose only scan is complete but is not followed by the end marker, as in Samsung's panoramas,

@@ -2,9 +2,9 @@ package dataset
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -32,14 +32,10 @@ const (
 type zeroRun struct{ start, length, dataEnd, segmentEnd int64 }
 
 // checkZeroRuns returns an error if zeros have replaced a part of a scan. decode must read every valid file.
-func checkZeroRuns(file *io.SectionReader, decode func(*io.SectionReader) (rowSource, error)) error {
-	runs := listZeroRuns(file)
+func checkZeroRuns(content []byte, decode func(*io.SectionReader) (rowSource, error)) error {
+	file, runs := openBytes(content), listZeroRuns(content)
 	if len(runs) == 0 {
 		return nil
-	}
-	content := readBytes(file, 0, int(file.Size()))
-	if content == nil {
-		return errors.New("cannot read the scans")
 	}
 	slices.SortStableFunc(runs, func(first, second zeroRun) int { return cmp.Compare(second.length, first.length) })
 	isFlat := canZerosBeFlat(file)
@@ -79,12 +75,16 @@ func canZerosBeFlat(file *io.SectionReader) bool {
 }
 
 // listZeroRuns returns the runs of at least minZeroRunBytes that other data follows, up to the end marker or a trailer.
-func listZeroRuns(file *io.SectionReader) (runs []zeroRun) {
+func listZeroRuns(content []byte) (runs []zeroRun) {
+	file := openBytes(content)
 	offset := file.Size()
 	for segment := range iterateJPEGSegments(file) {
 		if segment.marker == startOfScanMarker {
 			offset = segment.offset + segment.length
 		}
+	}
+	if !mayHaveZeroRun(content[min(offset, file.Size()):]) {
+		return nil
 	}
 	reader := bufio.NewReader(io.NewSectionReader(file, offset, max(0, file.Size()-offset)))
 	run := zeroRun{dataEnd: offset}
@@ -122,6 +122,17 @@ func listZeroRuns(file *io.SectionReader) (runs []zeroRun) {
 		offset += int64(skippedCount)
 		run = zeroRun{dataEnd: offset + 1}
 	}
+}
+
+// mayHaveZeroRun is fast, and true if data has minZeroRunBytes consecutive zeros.
+func mayHaveZeroRun(data []byte) bool {
+	var zeros [minZeroRunBytes / 2]byte
+	for chunk := range slices.Chunk(data, len(zeros)) {
+		if bytes.Equal(chunk, zeros[:]) {
+			return true
+		}
+	}
+	return false
 }
 
 // isAtTrailer reports whether reader is after the first byte of a block of the trailer that Samsung's panoramas have in place of the

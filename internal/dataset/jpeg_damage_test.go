@@ -31,7 +31,7 @@ func readFlatJPEG(t *testing.T) []byte {
 	t.Helper()
 	content, err := os.ReadFile("testdata/progressive/flat_baseline.jpg")
 	require.NoError(t, err)
-	require.NotEmpty(t, listZeroRuns(openBytes(content)))
+	require.NotEmpty(t, listZeroRuns(content))
 	return content
 }
 

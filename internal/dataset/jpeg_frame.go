@@ -56,34 +56,45 @@ type jpegFrame struct {
 
 func decodeJPEGFrame(content []byte) (*jpegFrame, error) {
 	frame := &jpegFrame{huffmanTables: map[byte]huffmanTable{}}
-	for rest := bytes.TrimPrefix(content, []byte{0xff, startOfImageMarker}); len(rest) >= 2 && rest[0] == 0xff; {
+	for content = bytes.TrimPrefix(content, []byte{0xff, startOfImageMarker}); ; {
+		header, rest, err := frame.readToScan(content)
+		if err != nil {
+			return nil, err
+		} else if header == nil {
+			return frame, frame.transformBlocks()
+		}
+		data := cutAtMarker(rest)
+		if err := frame.decodeScan(header, data); err != nil {
+			return nil, fmt.Errorf("marker %#x: %w", startOfScanMarker, err)
+		}
+		content = rest[len(data):]
+	}
+}
+
+// readToScan reads segments, and returns the next scan's header and what follows it. header is nil at the end of the image.
+func (f *jpegFrame) readToScan(content []byte) (header, rest []byte, err error) {
+	for rest = content; len(rest) >= 2 && rest[0] == 0xff; {
 		marker := rest[1]
 		switch {
 		case marker == 0xff: // A fill byte
 			rest = rest[1:]
 			continue
 		case marker == endOfImageMarker:
-			return frame, frame.transformBlocks()
+			return nil, nil, nil
 		case len(rest) < segmentHeaderBytes:
-			return nil, io.ErrUnexpectedEOF
+			return nil, nil, io.ErrUnexpectedEOF
 		}
 		end := 2 + int(binary.BigEndian.Uint16(rest[2:]))
 		if end < segmentHeaderBytes || end > len(rest) {
-			return nil, errInvalidSegment
-		}
-		var err error
-		if payload := rest[segmentHeaderBytes:end]; marker == startOfScanMarker {
-			data := cutAtMarker(rest[end:])
-			end, err = end+len(data), frame.decodeScan(payload, data)
-		} else {
-			err = frame.readSegment(marker, payload)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("marker %#x: %w", marker, err)
+			return nil, nil, errInvalidSegment
+		} else if marker == startOfScanMarker {
+			return rest[segmentHeaderBytes:end], rest[end:], nil
+		} else if err := f.readSegment(marker, rest[segmentHeaderBytes:end]); err != nil {
+			return nil, nil, fmt.Errorf("marker %#x: %w", marker, err)
 		}
 		rest = rest[end:]
 	}
-	return nil, io.ErrUnexpectedEOF
+	return nil, nil, io.ErrUnexpectedEOF
 }
 
 func (f *jpegFrame) readSegment(marker byte, payload []byte) error {

@@ -48,7 +48,6 @@ func loadContents(t testing.TB, directory string, size int, cacheDirectory strin
 	options := LoadOptions{Size: size, ChannelCount: 1}
 	if cacheDirectory != "" {
 		options.Cache = NewCache(cacheDirectory)
-		defer options.Cache.Close()
 		options.Cache.RetainImages(listing)
 		_ = options.Cache.RemoveDeletedImages() // One test's cache is unwritable.
 	}
@@ -214,7 +213,8 @@ func TestCacheAndFingerprintFollowTheFiles(t *testing.T) {
 func TestCorruptOrUnwritableCacheDoesNotChangeThePairs(t *testing.T) {
 	directory, cacheDirectory := writeMarkedFiles(t, map[string]uint8{"photos/a.png": 1, "sketches/a.png": 1}), t.TempDir()
 	expected := loadContents(t, directory, 4, cacheDirectory).Pairs
-	cachePath := filepath.Join(cacheDirectory, fmt.Sprintf(cacheNameFormat, sketchSide, 4, 16))
+	cachePath := NewCache(cacheDirectory).getPath(imageRequest{Size: 4, IsSketch: true},
+		scanListing(t, directory).Styles[0].pairs[0][sketchSide].computeVersionKey())
 	valid, err := os.ReadFile(cachePath)
 	require.NoError(t, err)
 	for offset := range valid {

@@ -32,13 +32,31 @@ func computePixelDigest(stored *image.Gray, orientation int) PixelDigest {
 	}
 	digest := sha256.New()
 	digest.Write(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(displayed.X)), uint32(displayed.Y)))
-	row, step := make([]uint8, displayed.X), getOffset(1, 0)-getOffset(0, 0)
-	for y := range displayed.Y {
-		offset := getOffset(0, y)
-		for x := range row {
-			row[x] = stored.Pix[offset+x*step]
+	// Several displayed rows are gathered at once, so that a rotated image is read along its stored rows.
+	const maxRowCount = 32
+	rows, xStep, yStep := make([]uint8, maxRowCount*displayed.X), getOffset(1, 0)-getOffset(0, 0), getOffset(0, 1)-getOffset(0, 0)
+	for top := 0; top < displayed.Y; top += maxRowCount {
+		rowCount, offset := min(maxRowCount, displayed.Y-top), getOffset(0, top)
+		for y := 0; y < rowCount && xStep == 1; y++ {
+			digest.Write(stored.Pix[offset+y*yStep:][:displayed.X])
 		}
-		digest.Write(row)
+		if xStep != 1 {
+			gatherRows(rows[:rowCount*displayed.X], displayed.X, stored.Pix, offset, xStep, yStep)
+			digest.Write(rows[:rowCount*displayed.X])
+		}
 	}
 	return PixelDigest(digest.Sum(nil))
+}
+
+// gatherRows fills rows of width pixels from those of source at offset + x×xStep + y×yStep.
+func gatherRows(rows []uint8, width int, source []uint8, offset, xStep, yStep int) {
+	const tileWidth = 32
+	for left := 0; left < width; left += tileWidth {
+		for y := 0; y*width < len(rows); y++ {
+			tile, index := rows[y*width+left:y*width+min(left+tileWidth, width)], offset+left*xStep+y*yStep
+			for x := range tile {
+				tile[x], index = source[index], index+xStep
+			}
+		}
+	}
 }

@@ -63,7 +63,6 @@ func TestCacheKeepsThePixelDigest(t *testing.T) {
 	listing, err := Scan(t.Context(), directory)
 	require.NoError(t, err)
 	options := LoadOptions{Size: 4, ChannelCount: 1, Cache: NewCache(t.TempDir())}
-	defer options.Cache.Close()
 	for _, expectsDecoding := range []bool{true, false} {
 		loaded, isDecoded, err := listing.Styles[0].pairs[0][sketchSide].loadImage(t.Context(), directory, sketchSide, options)
 		require.NoError(t, err)

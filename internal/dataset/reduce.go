@@ -50,10 +50,6 @@ func reduceImage(source rowSource, orientation int, target reduction) (*reducedI
 		return nil, fmt.Errorf("the crop %v exceeds the image", target.crop)
 	}
 	width, height := area.Dx(), area.Dy()
-	var luminances *image.Gray
-	if target.computesDigest {
-		luminances = image.NewGray(image.Rect(0, 0, width, height))
-	}
 	size, planeCount := target.size, grayPlaneCount
 	if target.isSketch {
 		size = getAnalysisSize(size, max(width, height))
@@ -64,41 +60,42 @@ func reduceImage(source rowSource, orientation int, target reduction) (*reducedI
 	reduced := &reducedImage{size: size, planeCount: planeCount, cells: make([]cell, size*size), width: width, height: height}
 	cellPixels := float64(max(width, height)) / float64(size)
 	spans, rowEdges := listSpans(computeCellEdges(width, size, cellPixels), width), computeCellEdges(height, size, cellPixels)
-	sourceRow, integrals := newPixelRow(storedSize.X, planeCount), make([]cell, size)
-	pixels, bufferedY := sourceRow.selectColumns(area.Min.X, area.Max.X), -1
+	reader, integrals, readRowCount := newBandReader(source, area, planeCount, target), make([]cell, size), 0
 	for row := range size {
 		top, bottom := rowEdges[row], rowEdges[row+1]
-		for y := int(top); float64(y) < bottom; y++ {
-			if y != bufferedY {
-				if err := source.readRow(area.Min.Y+y, sourceRow); err != nil {
+		for y := int(top); float64(y) < bottom; y = readRowCount {
+			// A band has either the rows that lie wholly in these cells, or one row that other cells share.
+			if y == readRowCount {
+				if readRowCount++; float64(y) >= top {
+					readRowCount = max(readRowCount, int(bottom))
+				}
+				sums, err := reader.readBand(y, readRowCount)
+				if err != nil {
 					return nil, err
 				}
-				bufferedY = y
-				integrateRow(integrals, pixels, spans, target.isSketch)
-				if luminances != nil {
-					flattenRow(luminances.Pix[y*width:], pixels)
-				}
+				integrateBand(integrals, sums, readRowCount-y, spans)
 			}
 			weight := (min(bottom, float64(y+1)) - max(top, float64(y))) / (cellPixels * cellPixels)
-			addIntegrals(reduced.cells[row*size:][:size], integrals, planeCount, weight)
+			addIntegrals(reduced.cells[row*size:][:size], integrals, weight)
 		}
 	}
-	if luminances != nil {
-		reduced.pixelDigest = computePixelDigest(luminances, orientation)
+	if target.computesDigest {
+		reduced.pixelDigest = computePixelDigest(reader.getLuminances(), orientation)
 	}
 	return reduced.applyOrientation(orientation), nil
 }
 
-// addIntegrals adds the result of integrateRow to cells. weight is the fraction of a cell that one pixel covers.
-func addIntegrals(cells, integrals []cell, planeCount int, weight float64) {
-	const scale = white / math.MaxUint16
+// addIntegrals adds the result of integrateBand to cells. weight is the fraction of a cell that one pixel covers.
+func addIntegrals(cells, integrals []cell, weight float64) {
 	for column := range cells {
 		c, integral := &cells[column], &integrals[column]
-		for plane, value := range integral.planes[:planeCount] {
-			c.planes[plane] += weight * value * scale
+		c.planes[opacityPlane] += weight * integral.planes[opacityPlane]
+		c.planes[luminancePlane] += weight * integral.planes[luminancePlane]
+		c.planes[redPlane] += weight * integral.planes[redPlane]
+		c.planes[bluePlane] += weight * integral.planes[bluePlane]
+		if c.coverage += weight * integral.coverage; integral.maxDarkness > c.maxDarkness {
+			c.maxDarkness = integral.maxDarkness
 		}
-		c.coverage += weight * integral.coverage
-		c.maxDarkness = max(c.maxDarkness, integral.maxDarkness*scale)
 	}
 }
 
@@ -159,23 +156,32 @@ func listSpans(edges []float64, width int) (spans []span) {
 	return spans
 }
 
-// integrateRow sets each span's entry of integrals to the integrals of the step functions that pixels defines, in their units.
-func integrateRow(integrals []cell, pixels pixelRow, spans []span, measuresDarkness bool) {
-	for _, s := range spans {
+// integrateBand sets each span's entry of integrals to the integrals of the step functions that the rowCount rows of source define.
+func integrateBand(integrals []cell, source *band, rowCount int, spans []span) {
+	const scale = white / math.MaxUint16
+	for index := range spans {
+		s := &spans[index]
 		integral := &integrals[s.column]
-		for plane, row := range pixels {
-			var sum int64
-			for _, value := range row[s.first:s.last] {
-				sum += int64(value)
+		integral.coverage = s.length * float64(rowCount)
+		for plane, row := range source.sums {
+			if row != nil {
+				var sum int64
+				for _, value := range row[s.first:s.last] {
+					sum += int64(value)
+				}
+				integral.planes[plane] = scale * (float64(sum) - s.firstShare*float64(row[s.first]) + s.lastShare*float64(row[s.last]))
+			} else if plane == opacityPlane {
+				integral.planes[plane] = white * integral.coverage
+			} else {
+				integral.planes[plane] = integral.planes[luminancePlane]
 			}
-			integral.planes[plane] = float64(sum) - s.firstShare*float64(row[s.first]) + s.lastShare*float64(row[s.last])
 		}
-		if integral.coverage = s.length; measuresDarkness {
-			maxDarkness, luminance := 0, pixels[luminancePlane][s.first:]
-			for x, opacity := range pixels[opacityPlane][s.first : s.last+int(math.Ceil(s.lastShare))] {
-				maxDarkness = max(maxDarkness, int(opacity)-int(luminance[x]))
+		if source.maxDarknesses != nil {
+			var maxDarkness uint16
+			for _, darkness := range source.maxDarknesses[s.first : s.last+int(math.Ceil(s.lastShare))] {
+				maxDarkness = max(maxDarkness, darkness)
 			}
-			integral.maxDarkness = float64(maxDarkness)
+			integral.maxDarkness = scale * float64(maxDarkness)
 		}
 	}
 }

@@ -80,6 +80,11 @@ func (s standardImage) readRow(y int, row pixelRow) error {
 				plane[x] = uint16(uint32(value) * uint32(typed.A[y*typed.AStride+x]) / 0xff)
 			}
 		}
+	case *image.RGBA:
+		for x := range row[opacityPlane] {
+			pixel := (*[4]uint8)(typed.Pix[y*typed.Stride+4*x:])
+			row.setPixel(x, uint32(pixel[0])*byteScale, uint32(pixel[1])*byteScale, uint32(pixel[2])*byteScale, uint32(pixel[3])*byteScale)
+		}
 	default:
 		// Every image type of the standard library implements RGBA64Image.
 		generic := s.Image.(image.RGBA64Image)

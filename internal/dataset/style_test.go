@@ -1,9 +1,9 @@
 package dataset
 
 import (
-	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -124,7 +124,6 @@ func TestSymbolicLinkHidesNoRealDirectory(t *testing.T) {
 func TestReadErrorIsNeitherRememberedNorHidden(t *testing.T) {
 	directory := writeMarkedPairs(t, map[string]uint8{"%s/a.png": 1, "%s/share/b.png": 2})
 	style, options := scanListing(t, directory).Styles[0], LoadOptions{Size: 4, ChannelCount: 1, Cache: NewCache(t.TempDir())}
-	defer options.Cache.Close()
 	complete, err := style.Import(t.Context(), LoadOptions{Size: 4, ChannelCount: 1})
 	require.NoError(t, err)
 	mounted, unmounted := filepath.Join(directory, "sketches/share"), filepath.Join(directory, "unmounted")
@@ -145,7 +144,6 @@ func TestInterruptedImportResumes(t *testing.T) {
 	directory, cacheDirectory := writeMarkedPairs(t, map[string]uint8{"%s/a.png": 1, "%s/b.png": 2}), t.TempDir()
 	// The first cache is neither closed nor flushed before the second import, as after a kill.
 	options := LoadOptions{Size: 4, ChannelCount: 1, Cache: NewCache(cacheDirectory)}
-	defer options.Cache.Close()
 	options.RunParallel = func(ctx context.Context, _ int, process func(context.Context, int) error) error {
 		require.NoError(t, process(ctx, 0))
 		return context.Canceled
@@ -162,17 +160,25 @@ func TestDeletedPairLeavesTheCacheOfEverySize(t *testing.T) {
 	writeFile(t, cacheDirectory, "images-v1-16x16.cache", pairs.Photos)
 	require.NoError(t, os.Remove(filepath.Join(directory, "sketches/000000.png")))
 	loadContents(t, directory, 8, cacheDirectory)
+	var expected []string
+	for _, size := range []int{8, 16} {
+		for side, file := range scanListing(t, directory).Styles[0].pairs[0] {
+			expected = append(expected, NewCache(cacheDirectory).getPath(imageRequest{Size: size, IsSketch: side == sketchSide}, file.computeVersionKey()))
+		}
+	}
 	paths, err := filepath.Glob(filepath.Join(cacheDirectory, "*"))
 	require.NoError(t, err)
-	var stored []byte
-	for _, path := range paths {
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		stored = append(stored, content...)
-	}
-	for index, isExpected := range []bool{false, true} {
-		require.Equal(t, isExpected, bytes.Contains(stored, pairs.GetPhoto(index)))
-		require.Equal(t, isExpected, bytes.Contains(stored, pairs.GetSketch(index)))
+	require.ElementsMatch(t, expected, paths)
+}
+
+func TestCacheKeepsColorsExactly(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 5, 256} {
+		cache, request := NewCache(t.TempDir()), imageRequest{Size: size, IsColor: true}
+		expected := &loadedImage{pixels: make([]uint8, request.countPixelBytes()), digest: 1, width: 2, height: 3}
+		_, _ = rand.NewChaCha8([32]byte{}).Read(expected.pixels)
+		cache.writeImage(request, versionKey{1}, expected)
+		require.Equal(t, expected, cache.readImage(request, versionKey{1}))
 	}
 }
 

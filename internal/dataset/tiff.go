@@ -196,7 +196,7 @@ func (d *tiffDecoder) decodeJPEGBlock(blockIndex int, visible image.Rectangle) e
 	if config.Width != d.blockWidth || config.Height < visible.Dy() || config.Height > d.blockHeight {
 		return fmt.Errorf("JPEG of %dx%d pixels, expected %dx%d", config.Width, config.Height, d.blockWidth, d.blockHeight)
 	}
-	if err := checkZeroRuns(openBytes(stream), wrapDecoder(jpeg.Decode)); err != nil {
+	if err := checkZeroRuns(stream, wrapDecoder(jpeg.Decode)); err != nil {
 		return err
 	}
 	block, err := jpeg.Decode(bytes.NewReader(stream))

@@ -101,6 +101,7 @@ def write_color_files() -> None:
     ImageDraw.Draw(color).ellipse((100, 50, 140, 90), fill=(20, 90, 170))
     save_image(color, "color.png")
     save_image(color, "color_lossy.jpg", quality=95)
+    save_image(color, "color_lossy_restart.jpg", quality=95, subsampling="4:2:2", restart_marker_blocks=5, optimize=True)
     save_image(color, "color_lossy.webp", quality=95)
     save_image(color.convert("CMYK"), "color_cmyk.tif", compression="tiff_lzw")
     save_image(color.convert("YCbCr"), "color_lossy_ycbcr.tif", compression="tiff_lzw")

@@ -108,9 +108,8 @@ func Open(config Config) (*Library, error) {
 	return library, nil
 }
 
-// Close closes the image cache and the watcher. The group must have stopped.
+// Close closes the watcher. The group must have stopped.
 func (l *Library) Close() {
-	l.state.cache.Close()
 	l.state.watcher.Close()
 }
 
