@@ -1355,8 +1355,9 @@ type StoredBase struct {
 	// The version of the previous or parent base from which the training started; empty if there was none.
 	OriginVersion string `protobuf:"bytes,4,opt,name=origin_version,json=originVersion,proto3" json:"origin_version,omitempty"`
 	// Of a finished training. version is random.
-	Version string          `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
-	Result  *PretrainResult `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
+	Version string `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
+	// From format 3, its base is a Zstandard frame.
+	Result *PretrainResult `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
 	// Of an unfinished training.
 	Seed          uint64 `protobuf:"varint,7,opt,name=seed,proto3" json:"seed,omitempty"`
 	Checkpoint    []byte `protobuf:"bytes,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`

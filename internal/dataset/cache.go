@@ -1,11 +1,13 @@
 package dataset
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -13,7 +15,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/flate"
 )
 
 // The cache has one file per image and form. Its name has importVersion, the form and the versionKey, so a changed or renamed image
@@ -22,7 +24,7 @@ import (
 //	8 bytes    digest of the image file's content
 //	4+4 bytes  width and height
 //	32 bytes   PixelDigest
-//	N bytes    a Zstandard frame of the pixels, which for a color photo are the result of subtractPredictions
+//	N bytes    a DEFLATE stream of the pixels, which for a color photo are the result of subtractPredictions
 //	4 bytes    CRC-32 of the fields above
 //
 // Integers are little-endian. Each file is written as soon as its image is decoded, without fsync, so a kill loses only the images
@@ -33,18 +35,15 @@ type cacheHeader struct {
 	PixelDigest   PixelDigest
 }
 
-// The options are valid. Each codec works on its caller's thread, and a few of them bound the memory.
-var (
-	getCacheEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<17), zstd.WithEncoderConcurrency(4))
-		return encoder
-	})
-	getCacheDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true))
-		return decoder
-	})
-)
+// A photo's differences have no repetitions, and a sketch is mostly paper.
+var photoCompressors, sketchCompressors = newCompressorPool(flate.HuffmanOnly), newCompressorPool(flate.BestSpeed)
+
+func newCompressorPool(level int) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		compressor, _ := flate.NewWriter(nil, level) // The level is valid.
+		return compressor
+	}}
+}
 
 // Cache stores the reduced images of one data set. A lost, corrupt or unwritable cache costs only time. It is safe for
 // concurrent use, and a nil Cache stores nothing.
@@ -86,8 +85,8 @@ func (c *Cache) readImage(request imageRequest, key versionKey) *loadedImage {
 	if err != nil {
 		return nil
 	}
-	pixels, err := getCacheDecoder().DecodeAll(content[start:end], make([]uint8, 0, request.countPixelBytes()))
-	if err != nil || len(pixels) != request.countPixelBytes() {
+	pixels := make([]uint8, request.countPixelBytes())
+	if _, err := io.ReadFull(flate.NewReader(bytes.NewReader(content[start:end])), pixels); err != nil {
 		return nil
 	}
 	if request.IsColor {
@@ -101,12 +100,17 @@ func (c *Cache) writeImage(request imageRequest, key versionKey, loaded *loadedI
 	if c == nil {
 		return
 	}
-	pixels := loaded.pixels
+	pixels, compressors := loaded.pixels, sketchCompressors
 	if request.IsColor {
-		pixels = subtractPredictions(pixels, request.Size)
+		pixels, compressors = subtractPredictions(pixels, request.Size), photoCompressors
 	}
-	content, _ := binary.Append(nil, binary.LittleEndian, cacheHeader{loaded.digest, uint32(loaded.width), uint32(loaded.height), loaded.pixelDigest})
-	content = getCacheEncoder().EncodeAll(pixels, content)
+	header, _ := binary.Append(nil, binary.LittleEndian, cacheHeader{loaded.digest, uint32(loaded.width), uint32(loaded.height), loaded.pixelDigest})
+	buffer, compressor := bytes.NewBuffer(header), compressors.Get().(*flate.Writer)
+	defer compressors.Put(compressor)
+	compressor.Reset(buffer)
+	_, _ = compressor.Write(pixels) // Writing to a buffer cannot fail.
+	_ = compressor.Close()
+	content := buffer.Bytes()
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	if (c.retainedKeys == nil || c.retainedKeys[key]) && os.MkdirAll(c.directory, 0o700) == nil {

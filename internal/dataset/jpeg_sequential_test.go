@@ -66,7 +66,7 @@ func TestSequentialJPEGHasTheLibrarysSamples(t *testing.T) {
 			takenNames = append(takenNames, filepath.Base(path))
 		}
 	}
-	require.Subset(t, takenNames, []string{"baseline.jpg", "color_lossy.jpg", "tall_chroma_baseline.jpg", "color_lossy_restart.jpg"})
+	require.Subset(t, takenNames, []string{"baseline.jpg", "color_lossy.jpg", "gray_lossy_orientation_2.jpg", "color_lossy_restart.jpg"})
 }
 
 func TestDamagedJPEGIsDeclinedOrDecodedAlike(t *testing.T) {

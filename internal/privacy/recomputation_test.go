@@ -67,6 +67,8 @@ func readDefaultBase(t *testing.T, home, modelName string) *apiv1.StoredBase {
 	require.NoError(t, err)
 	stored := &apiv1.StoredBase{}
 	require.NoError(t, proto.Unmarshal(encoded, stored))
+	stored.Result, err = styles.DecompressResult(stored.GetResult())
+	require.NoError(t, err)
 	return stored
 }
 

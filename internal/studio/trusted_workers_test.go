@@ -80,7 +80,9 @@ func (s *onboardingStudio) requireTraining(expectedMachine string) {
 	var machine []byte
 	coordinatortest.WaitUntil(s.t, "the present pairs are trained", func() (isTrained bool) {
 		if base := s.agent.compute.Styles.FindBase(testModelName, ""); base != nil {
-			machine, isTrained = bytes.CutPrefix(base.Result.GetBase(), []byte(describePairs(s.pairs)+" "))
+			loaded, err := base.LoadContent()
+			require.NoError(s.t, err)
+			machine, isTrained = bytes.CutPrefix(loaded.Result.GetBase(), []byte(describePairs(s.pairs)+" "))
 		}
 		return isTrained
 	})

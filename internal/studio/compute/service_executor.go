@@ -185,7 +185,11 @@ func (s executorService) ReadBase(
 	if base == nil || base.Version != request.Msg.GetVersion() {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the base has been replaced"))
 	}
-	return connect.NewResponse(base.Result), nil
+	loaded, err := base.LoadContent()
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(loaded.Result), nil
 }
 
 func (s executorService) ReadInput(

@@ -256,7 +256,11 @@ func (a *attempt) prepareTask(entry catalogEntry) error {
 	result.Task.Model, result.Task.Style = request.Job.Model, request.Style
 	for index, member := range result.Task.GetGenerator().GetMembers() {
 		if base := a.bases[member.GetStyle()]; base != nil && index > 0 && member.GetStudio() == a.engine.config.Studio {
-			member.Base = base.Result.GetBase()
+			loaded, err := base.LoadContent()
+			if err != nil {
+				return err
+			}
+			member.Base = loaded.Result.GetBase()
 		}
 	}
 	return nil
@@ -265,15 +269,19 @@ func (a *attempt) prepareTask(entry catalogEntry) error {
 // runBuiltInTask runs the task where its slot is. With Config.SharesSlots, a waiting worker takes that of an own slot.
 func (a *attempt) runBuiltInTask(ctx context.Context, entry catalogEntry) (time.Duration, error) {
 	engine, job, trainer := a.engine, a.request.Job, entry.extraTrainer
-	if entry.isBuiltIn {
-		trainer = a.bases[a.request.Style].Trainer
-	}
 	if class := job.GetSlotClass(); class != scheduler.SlotLocal {
 		return a.leaseTask(ctx, entry, class, offerTimeout)
 	} else if engine.config.SharesSlots && job.MinSlotClass != scheduler.SlotLocal {
 		if cpuTime, err := a.leaseTask(ctx, entry, scheduler.SlotRemote, 0); !errors.Is(err, lease.ErrNotLeased) {
 			return cpuTime, err
 		}
+	}
+	if entry.isBuiltIn {
+		loaded, err := a.bases[a.request.Style].LoadContent()
+		if err != nil {
+			return 0, err
+		}
+		trainer = loaded.Trainer
 	}
 	return (&taskRun{engine: engine, job: job}).runOnThread(ctx, scheduler.SlotLocal, func(ctx context.Context) (err error) {
 		a.result.Output, err = executor.RunTask(ctx, trainer, a.result.Task, a.request.ReportProgress)

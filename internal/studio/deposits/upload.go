@@ -42,7 +42,11 @@ func (p *Publisher) uploadDeposit(ctx context.Context, current *policy.Policy, n
 	if base == nil || !slices.EqualFunc(base.Sources, next.content.Sources, isEqualSource) {
 		return nil // The next plan has the change.
 	}
-	header, payload, err := p.sealDeposit(current, next, base.Trainer.GetDeposit())
+	loaded, err := base.LoadContent()
+	if err != nil {
+		return err
+	}
+	header, payload, err := p.sealDeposit(current, next, loaded.Trainer.GetDeposit())
 	if err != nil {
 		return fmt.Errorf("%w: %w", errDeferred, err)
 	}

@@ -17,7 +17,9 @@ import (
 // File names hold a style's name in hexadecimal, because many file systems ignore case or change Unicode normalization.
 const (
 	baseExtension, checkpointExtension = ".base", ".checkpoint"
-	baseFormatVersion                  = 2
+	baseFormatVersion                  = 3
+	// uncompressedFormatVersion is that of release 88e3997.
+	uncompressedFormatVersion = 2
 )
 
 // BaseFilePattern matches the finished one-time trainings in GetBaseDirectory.
@@ -30,17 +32,22 @@ func (c *Config) getBasePath(styleName, modelName, extension string) string {
 	return filepath.Join(GetBaseDirectory(c.Home), fmt.Sprintf("%s-%x%s", modelName, styleName, extension))
 }
 
-// readStoredBase returns nil if the file is absent, damaged or of another format version.
+// readStoredBase returns nil if the file is absent, damaged or of an unknown format version.
 func (c *Config) readStoredBase(key baseKey, extension string) (*apiv1.StoredBase, error) {
 	encoded, err := blobfile.Read(c.getBasePath(key.styleName, key.modelName, extension))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blobfile.ErrDamaged) {
 		return nil, err
 	}
 	stored := &apiv1.StoredBase{}
-	if proto.Unmarshal(encoded, stored) != nil || stored.GetFormatVersion() != baseFormatVersion {
-		return nil, nil
+	switch {
+	case proto.Unmarshal(encoded, stored) != nil:
+	case stored.GetFormatVersion() == baseFormatVersion:
+		return stored, nil
+	case stored.GetFormatVersion() == uncompressedFormatVersion:
+		stored.Result, err = compressResult(stored.GetResult())
+		return stored, err
 	}
-	return stored, nil
+	return nil, nil
 }
 
 func (c *Config) writeStoredBase(key baseKey, extension string, stored *apiv1.StoredBase) error {

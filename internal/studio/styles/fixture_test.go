@@ -246,7 +246,9 @@ func (f *fixture) advanceToNextScan() {
 // getBaseText returns "" if no base is valid.
 func (f *fixture) getBaseText(modelName, styleName string) string {
 	if base := f.FindBase(modelName, styleName); base != nil {
-		return string(base.Result.GetBase())
+		loaded, err := base.LoadContent()
+		require.NoError(f.t, err)
+		return string(loaded.Result.GetBase())
 	}
 	return ""
 }

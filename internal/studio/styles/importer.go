@@ -17,7 +17,9 @@ type importer struct{ *state }
 func (i importer) reconcileImports(next *view) {
 	first := next.findFirstStyle()
 	for _, target := range next.listStyles() {
-		isAwaited := target == first || next.isStyleAwaited(target.name) ||
+		// The import of a decoded sample is short, and lets the style's first training run beside the decoding of others.
+		isDecoded := target.revision == nil && len(target.sampleFiles) == 0 && target.decodedContentSum != 0
+		isAwaited := target == first || isDecoded || next.isStyleAwaited(target.name) ||
 			(len(target.sampleFiles) > 0 && target.sampleFiles[0].MayBeSketch() && next.blocksWaiter(target))
 		target.importing.isAwaited.Store(isAwaited)
 		i.reconcileImport(next, target)

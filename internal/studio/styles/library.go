@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lru"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
@@ -88,7 +89,7 @@ func Open(config Config) (*Library, error) {
 		first.getStyle(name).imageSize = imageSize
 	}
 	shared := &state{
-		config: &config, cache: dataset.NewCache(getImageDirectory(config.Home)),
+		config: &config, cache: dataset.NewCache(getImageDirectory(config.Home)), loadedBases: lru.NewCache[string, *LoadedBase](maxLoadedBaseBytes),
 		scanTrigger: make(chan struct{}, 1), changeTrigger: make(chan struct{}, 1),
 	}
 	if isDirectory {

@@ -26,7 +26,9 @@ func TestSuitableModelIsTrainedAtStartAndOthersOnDemandAndBothSurviveARestart(t 
 			require.Empty(t, f.getBaseText(largeModel, ""))
 			base, err := f.WaitForBase(t.Context(), largeModel, "")
 			require.NoError(t, err)
-			require.Equal(t, "base 2", string(base.Result.GetBase()))
+			loaded, err := base.LoadContent()
+			require.NoError(t, err)
+			require.Equal(t, "base 2", string(loaded.Result.GetBase()))
 		}
 		require.NoError(t, os.WriteFile(f.state.config.getBasePath("", smallModel, baseExtension), []byte("damaged"), 0o600))
 		f.restartLibrary()

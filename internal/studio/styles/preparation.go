@@ -11,22 +11,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-// Base is the one-time training of one model on one revision of a style, with its trainer. It is immutable.
-type Base struct {
-	Model, Style string
-	// Version identifies this run of the one-time training, also across restarts.
-	Version string
-	// Sources lists the revisions that shaped the base. The first is that of PairIDs.
-	Sources []*apiv1.PairSource
-	// PairIDs are the results of dataset.Pairs.ComputeID.
-	PairIDs []uint64
-	Result  *apiv1.PretrainResult
-	Trainer training.Trainer
-}
-
-// GetRevision returns the revision of the style's pairs on which the base was trained.
-func (b *Base) GetRevision() uint64 { return b.Sources[0].GetRevision() }
-
 // preparer keeps the bases of all styles current.
 type preparer struct{ *state }
 

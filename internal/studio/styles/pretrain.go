@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -35,22 +36,11 @@ func (p *preparer) loadBase(_ context.Context, current run) (*Base, error) {
 	if stored == nil {
 		return nil, err
 	}
-	base, err := newBase(current, stored)
+	base, err := p.newBase(current, stored)
 	if err != nil {
 		p.config.Logger.Warn("a stored one-time training is unusable and runs again", "style", current.styleName, "error", err)
 	}
 	return base, nil
-}
-
-func newBase(current run, stored *apiv1.StoredBase) (*Base, error) {
-	trainer, err := current.model.LoadTrainer(stored.GetResult().GetBase())
-	if err != nil {
-		return nil, err
-	}
-	return &Base{
-		Model: current.model.GetName(), Style: current.styleName, Version: stored.GetVersion(),
-		Sources: stored.GetSources(), PairIDs: stored.GetPairIds(), Result: stored.GetResult(), Trainer: trainer,
-	}, nil
 }
 
 // trainBase runs the one-time training, from its checkpoint if that has the same inputs, and stores the result.
@@ -60,11 +50,16 @@ func (p *preparer) trainBase(ctx context.Context, current run, previous, parent 
 		return nil, err
 	}
 	task, stored := &apiv1.PretrainTask{Seed: rand.Uint64()}, &apiv1.StoredBase{Sources: current.sources, PairIds: ids}
-	if previous != nil {
-		task.PreviousBase, stored.OriginVersion = previous.Result.GetBase(), previous.Version
-		task.PreviousPairIds = previous.PairIDs
-	} else if parent != nil {
-		task.ParentBase, stored.OriginVersion = parent.Result.GetBase(), parent.Version
+	if origin := cmp.Or(previous, parent); origin != nil {
+		loaded, err := origin.LoadContent()
+		if err != nil {
+			return nil, err
+		}
+		if stored.OriginVersion = origin.Version; previous != nil {
+			task.PreviousBase, task.PreviousPairIds = loaded.Result.GetBase(), previous.PairIDs
+		} else {
+			task.ParentBase = loaded.Result.GetBase()
+		}
 	}
 	checkpoint, _ := p.config.readStoredBase(current.baseKey, checkpointExtension) // Without it, the training starts again.
 	if checkpoint != nil && checkpoint.GetOriginVersion() == stored.GetOriginVersion() &&
@@ -89,7 +84,10 @@ func (p *preparer) trainBase(ctx context.Context, current run, previous, parent 
 		return nil, fmt.Errorf("one-time training of model %s: %w", current.model.GetName(), err)
 	}
 	stored.Version = cryptorand.Text()
-	base, err := newBase(current, stored)
+	if stored.Result, err = compressResult(stored.GetResult()); err != nil {
+		return nil, err
+	}
+	base, err := p.newBase(current, stored)
 	if err != nil {
 		return nil, err
 	}

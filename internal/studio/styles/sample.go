@@ -15,7 +15,7 @@ import (
 )
 
 // More pairs than these do not improve a teacher.
-const colorSamplePairCount, graySamplePairCount = 352, 2048
+const colorSamplePairCount, graySamplePairCount = 256, 2048
 
 // countSamplePairs returns the number of pairs that a one-time training of the image size reads.
 func (c *Config) countSamplePairs(imageSize int) int {

@@ -107,12 +107,12 @@ func (v *view) describeStyle(target *style) Status {
 			imported.index.DistinctSketchCount
 		status.DefaultModel = imported.defaultModel
 		if base := v.findBase(imported.defaultModel, target.name); base != nil {
-			status.Revision, status.QualityProblem = base.GetRevision(), strings.Join(base.Result.GetWarnings(), " ")
+			status.Revision, status.QualityProblem = base.GetRevision(), strings.Join(base.compressed.GetWarnings(), " ")
 			status.TrainedPairCount = len(base.PairIDs)
 		}
 		status.FileProblems = slices.Concat(status.FileProblems, imported.index.Problems, imported.index.Warnings)
 	} else if target.snapshot != nil {
-		status.PairCount = cmp.Or(target.historyPairCount, int(status.Progress.CompletedFraction*float64(target.countProposedPairs())))
+		status.PairCount = cmp.Or(target.historyPairCount+target.sparePairCount, int(status.Progress.CompletedFraction*float64(target.countProposedPairs())))
 	}
 	for _, candidate := range v.config.Models {
 		if prepared := target.preparations[candidate.GetName()]; prepared != nil {

@@ -11,13 +11,15 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lru"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 )
 
 // state is what the components of a Library share.
 type state struct {
-	config *Config
-	cache  *dataset.Cache
+	config      *Config
+	cache       *dataset.Cache
+	loadedBases *lru.Cache[string, *LoadedBase]
 	// watcher and fingerprints are nil unless the pairs are in a directory.
 	watcher                    *dataset.Watcher
 	fingerprints               *dataset.Fingerprints
