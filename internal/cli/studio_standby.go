@@ -100,7 +100,7 @@ func useStandbyHome(command *cobra.Command, use func(*standby.Home, standby.Summ
 	if err != nil {
 		return err
 	}
-	home, err := standby.Open(standby.Config{Home: getHome(command), Credentials: credentials, Dial: dial})
+	home, err := standby.Inspect(standby.Config{Home: getHome(command), Credentials: credentials, Dial: dial})
 	if err != nil {
 		return err
 	}
@@ -111,9 +111,9 @@ func useStandbyHome(command *cobra.Command, use func(*standby.Home, standby.Summ
 // homeRow is one element of `studio standby list --json`.
 type homeRow struct {
 	Name string `json:"name"`
-	// Role is "agent" or "standby".
+	// Role is "agent" or "standby", or after a restore or recovery of the cluster "undecided".
 	Role string `json:"role"`
-	// State is "running" or "off" for the agent, "in sync", "out of sync" or "invited" for the standby, or "unreported" or "unknown".
+	// State is "running" or "off" for the agent, "in sync", "out of sync" or "invited" for the standby, or "reported", "unreported" or "unknown".
 	State           string   `json:"state"`
 	IsThisHome      bool     `json:"is_this_home"`
 	WorkerAddresses []string `json:"worker_addresses"`
@@ -123,7 +123,7 @@ type homeRow struct {
 func listHomeRows(summary standby.Summary) []homeRow {
 	rows, lease := []homeRow{}, summary.Lease
 	for index, home := range lease.GetHomes() {
-		row := homeRow{home.GetName(), "standby", "out of sync", index == summary.OwnIndex, home.GetWorkerAddresses(), home.GetPageAddresses()}
+		row := homeRow{home.GetName(), "standby", "out of sync", index == summary.OwnIndex && !summary.IsCopy, home.GetWorkerAddresses(), home.GetPageAddresses()}
 		if home == lease.GetHolder() {
 			row.Role = "agent"
 		}
@@ -131,7 +131,9 @@ func listHomeRows(summary standby.Summary) []homeRow {
 		case summary.ReadErr != nil:
 			row.State = "unknown"
 		case lease.GetAwaitsReports() && home.GetReport() == nil:
-			row.State = "unreported"
+			row.Role, row.State = "undecided", "unreported"
+		case lease.GetAwaitsReports():
+			row.Role, row.State = "undecided", "reported"
 		case row.Role == "agent" && lease.GetIsExpired():
 			row.State = "off"
 		case row.Role == "agent":

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// InvitationLifetime bounds the use of a token, which gives all of a studio's secrets.
-	InvitationLifetime  = 24 * time.Hour
+	// invitationLifetime bounds the use of a token, which gives all of a studio's secrets.
+	invitationLifetime  = 24 * time.Hour
 	maxJoinRequestBytes = 4096
 )
 
@@ -31,6 +31,7 @@ type invitation struct {
 	Name        string    `json:"name"`
 	Fingerprint []byte    `json:"fingerprint"`
 	ExpiryTime  time.Time `json:"expiry_time"`
+	DirectoryID uint64    `json:"directory_id"`
 	// KeyFingerprint is set by the first use, and is the only key for which the token can be used again.
 	KeyFingerprint []byte `json:"key_fingerprint,omitempty"`
 }
@@ -63,7 +64,9 @@ func (h *Home) AddStandby(ctx context.Context, name string) (string, error) {
 			return apiv1.NewInvalidRequest("standby name %q is that of the agent's own machine; choose another", name)
 		}
 		return h.updateFile(func(file *leaseFile) {
-			file.Invitation = &invitation{Name: name, Fingerprint: token.GetFingerprint(), ExpiryTime: time.Now().Add(InvitationLifetime)}
+			file.Invitation = &invitation{
+				Name: name, Fingerprint: token.GetFingerprint(), ExpiryTime: time.Now().Add(invitationLifetime), DirectoryID: h.directoryID,
+			}
 		})
 	})
 }

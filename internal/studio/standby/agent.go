@@ -106,7 +106,10 @@ func (h *Home) pollAsAgent(ctx context.Context) {
 	if rpc.FindDetail[*apiv1.LeaveResponse](err) != nil { // Only the holder gets this answer, and it can have no successor.
 		err = h.runExclusively(ctx, func() error { return h.storeLease(new(apiv1.AgentLease), false) })
 	}
-	if current.isKeyRefused.Store(connect.CodeOf(err) == connect.CodeUnauthenticated); lease == nil {
+	if isRefused := connect.CodeOf(err) == connect.CodeUnauthenticated; isRefused || err == nil {
+		current.isKeyRefused.Store(isRefused)
+	}
+	if lease == nil {
 		h.config.Logger.Debug("cannot read the lease", "error", err)
 		return
 	}
@@ -252,20 +255,29 @@ func (h *Home) confirmWrites(ctx context.Context, current *term, candidateID uin
 	return h.checkLease(current, lease, err)
 }
 
-// Replicate is Confirm, but does nothing while no standby can take over by itself. It suffices for a read, and before a call of the
+// Replicate is Confirm, but does nothing while no standby can take over by itself, or is known to have. It suffices for a read, and before a call of the
 // coordinator, which checks the lease too. h may be nil.
 func (h *Home) Replicate(ctx context.Context) error {
-	if h.getFile().CandidateID == 0 {
+	if h.getFile().CandidateID == 0 && !h.isKeyRefused() {
 		return nil
 	}
 	return h.Confirm(ctx)
+}
+
+// isKeyRefused is true in a home that a promoted standby has removed, and after a revocation of the studio.
+func (h *Home) isKeyRefused() bool {
+	if !h.HasStandby() {
+		return false
+	}
+	current := h.getTerm()
+	return current != nil && current.isKeyRefused.Load()
 }
 
 // WaitForReplication repeats Replicate until it succeeds or ctx ends. h may be nil.
 func (h *Home) WaitForReplication(ctx context.Context) error {
 	for {
 		err := h.Replicate(ctx)
-		if err == nil {
+		if err == nil || h.isKeyRefused() { // The call then fails with the coordinator's explanation.
 			return nil
 		} else if sleepErr := clock.Sleep(ctx, checkInterval); sleepErr != nil {
 			return fmt.Errorf("%w (%s)", sleepErr, err.Error())

@@ -12,6 +12,7 @@ package standby
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/sync/semaphore"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -31,7 +33,7 @@ import (
 
 const leaseFormatVersion = 1
 
-// leaseFile is what a home knows without the coordinator. It is in no backup, and is never mirrored.
+// leaseFile is what a home knows without the coordinator. It is in each backup, so that a restored home knows that it is a copy.
 type leaseFile struct {
 	FormatVersion int `json:"format_version"`
 	// KeyFingerprint is the home's key. The other fields end with it.
@@ -46,13 +48,15 @@ type leaseFile struct {
 	// CompleteTime is when this home was last known to have every confirmed write. It only informs the owner, and is zero before the
 	// first copy.
 	CompleteTime time.Time `json:"complete_time,omitzero"`
-	// WorkerListenAddress and LANListenAddress are the defaults of `studio run`.
+	// WorkerListenAddress and LANListenAddress are set by the join, and are the defaults of `studio run`.
 	WorkerListenAddress string      `json:"worker_listen_address,omitempty"`
 	LANListenAddress    string      `json:"lan_listen_address,omitempty"`
 	Invitation          *invitation `json:"invitation,omitempty"`
 }
 
-func getLeasePath(home string) string { return filepath.Join(home, "lease.json") }
+func getLeasePath(home string) string {
+	return filepath.Join(pki.GetIdentityDirectory(home), "lease.json")
+}
 
 // Config configures a Home.
 type Config struct {
@@ -67,6 +71,7 @@ type Config struct {
 // that say so accept a nil Home, as that of a studio without a standby.
 type Home struct {
 	config         Config
+	lock           *flock.Flock // nil after Inspect
 	coordinator    coordinator
 	keyFingerprint []byte
 	directoryID    uint64
@@ -87,8 +92,22 @@ type Home struct {
 	cancelPeer context.CancelFunc
 }
 
-// Open reads the home's part of the lease. It makes no connection.
+// Open is Inspect for the home's only process. Its lock also covers the time between two roles.
 func Open(config Config) (*Home, error) {
+	lock := flock.New(filepath.Join(config.Home, "lease.lock"))
+	if isLocked, err := lock.TryLock(); !isLocked {
+		return nil, fmt.Errorf("lock %s: %w", config.Home, cmp.Or(err, errors.New("another agent is running with the same --home")))
+	}
+	home, err := Inspect(config)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	home.lock = lock
+	return home, nil
+}
+
+// Inspect reads the home's part of the lease, for Summarize and Promote. It makes no connection.
+func Inspect(config Config) (*Home, error) {
 	directoryID, err := identifyDirectory(config.Home)
 	if err != nil {
 		return nil, err
@@ -107,6 +126,9 @@ func newHome(keyFingerprint []byte, directoryID uint64, file leaseFile, cluster 
 	if !bytes.Equal(file.KeyFingerprint, keyFingerprint) {
 		file = leaseFile{FormatVersion: leaseFormatVersion, KeyFingerprint: keyFingerprint}
 	}
+	if file.Invitation != nil && file.Invitation.DirectoryID != directoryID {
+		file.Invitation = nil // The original may have removed it.
+	}
 	peerCtx, cancelPeer := context.WithCancel(context.Background())
 	return &Home{
 		coordinator: cluster, keyFingerprint: keyFingerprint, directoryID: directoryID, file: file,
@@ -114,8 +136,12 @@ func newHome(keyFingerprint []byte, directoryID uint64, file leaseFile, cluster 
 	}
 }
 
-// Close closes the connections to the coordinator.
-func (h *Home) Close() { h.coordinator.Close() }
+// Close closes the connections to the coordinator, and releases the lock.
+func (h *Home) Close() {
+	if h.coordinator.Close(); h.lock != nil {
+		_ = h.lock.Close() // The process's end releases it too.
+	}
+}
 
 func (h *Home) getFile() leaseFile {
 	if h == nil {

@@ -141,6 +141,8 @@ type Summary struct {
 	// IsComplete reports whether this home has every confirmed write. CompleteTime is when it last had, or zero.
 	IsComplete   bool
 	CompleteTime time.Time
+	// IsCopy is set if the lease names another directory with this home's key.
+	IsCopy bool
 	// InvitedName is the standby whose token is unused, or "".
 	InvitedName string
 }
@@ -153,6 +155,10 @@ func (h *Home) Summarize(ctx context.Context) Summary {
 	lease, err := h.coordinator.GetLease(ctx)
 	summary := Summary{Lease: cmp.Or(lease, file.Lease), ReadErr: err, CompleteTime: file.CompleteTime}
 	summary.OwnIndex, summary.IsComplete = summary.Lease.FindHome(h.keyFingerprint), isComplete(summary.Lease, h.describeSelf())
+	if summary.OwnIndex >= 0 {
+		listedID := summary.Lease.Homes[summary.OwnIndex].DirectoryId
+		summary.IsCopy = listedID != 0 && listedID != h.directoryID
+	}
 	if invited := file.Invitation; invited != nil && invited.KeyFingerprint == nil && time.Now().Before(invited.ExpiryTime) {
 		summary.InvitedName = invited.Name
 	}

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"slices"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -53,14 +52,23 @@ func connectToPeer(ctx context.Context, config *tls.Config, addresses []string) 
 	return nil, "", err
 }
 
-// Connect returns a client of the worker port of holder, which a copy of that directory refuses. The caller closes its idle connections.
-func (h *Home) Connect(ctx context.Context, holder *apiv1.StudioHome) (_ *http.Client, baseURL string, err error) {
+// GetPeerTLS returns the configuration of a connection to the worker port of holder. A copy of that directory refuses its requests.
+func (h *Home) GetPeerTLS(holder *apiv1.StudioHome) (*tls.Config, error) {
 	identity, err := pki.OpenLANIdentity(h.config.Home)
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	config := identity.GetPeerTLS(h.config.Credentials)
 	config.ServerName = formatDirectoryID(holder.GetDirectoryId())
+	return config, nil
+}
+
+// Connect returns a client of the worker port of holder. The caller closes its idle connections.
+func (h *Home) Connect(ctx context.Context, holder *apiv1.StudioHome) (_ *http.Client, baseURL string, err error) {
+	config, err := h.GetPeerTLS(holder)
+	if err != nil {
+		return nil, "", err
+	}
 	return connectToPeer(ctx, config, holder.GetWorkerAddresses())
 }
 
@@ -75,6 +83,37 @@ func selectListenAddress(peerAddresses []string) (string, error) {
 	if first, _ := netip.ParseAddrPort(peerAddresses[0]); first.Addr().IsLoopback() {
 		host = "127.0.0.1"
 	}
+	return findFreeAddress(host, port)
+}
+
+// ResolveListenAddresses returns the addresses for --worker-listen and --lan-listen. Workers and browsers must know a home's ports
+// before a takeover, so an empty address or one with port 0 becomes the default of the join, or else the published one. A home with a
+// standby always has a worker port.
+func (h *Home) ResolveListenAddresses(_ context.Context, workerAddress, lanAddress string) (string, string, error) {
+	file := h.getFile()
+	var own *apiv1.StudioHome
+	if index := file.Lease.FindHome(h.keyFingerprint); index >= 0 {
+		own = file.Lease.Homes[index]
+		workerAddress = cmp.Or(workerAddress, file.WorkerListenAddress, ":0")
+	}
+	workerAddress, workerErr := fixPort(cmp.Or(workerAddress, file.WorkerListenAddress), own, own.GetWorkerAddresses())
+	lanAddress, lanErr := fixPort(cmp.Or(lanAddress, file.LANListenAddress), own, own.GetPageAddresses())
+	return workerAddress, lanAddress, cmp.Or(workerErr, lanErr)
+}
+
+// fixPort replaces port 0 in the address of a home with a standby by the published port, or else a free one.
+func fixPort(address string, own *apiv1.StudioHome, published []string) (string, error) {
+	host, port, _ := net.SplitHostPort(address)
+	if port != "0" || own == nil {
+		return address, nil
+	} else if len(published) > 0 {
+		_, port, _ = net.SplitHostPort(published[0])
+	}
+	return findFreeAddress(host, port)
+}
+
+// findFreeAddress prefers port.
+func findFreeAddress(host, port string) (string, error) {
 	listener, err := net.Listen("tcp", net.JoinHostPort(host, port))
 	if err != nil {
 		if listener, err = net.Listen("tcp", net.JoinHostPort(host, "0")); err != nil {
@@ -83,37 +122,6 @@ func selectListenAddress(peerAddresses []string) (string, error) {
 	}
 	_, port, _ = net.SplitHostPort(listener.Addr().String())
 	return net.JoinHostPort(host, port), listener.Close()
-}
-
-// ResolveListenAddresses returns the addresses for --worker-listen and --lan-listen. A home with a standby needs a worker port in either
-// role, and its ports must be known before a takeover. So an address that is empty or has port 0 becomes the previous one.
-func (h *Home) ResolveListenAddresses(ctx context.Context, workerAddress, lanAddress string) (string, string, error) {
-	file := h.getFile()
-	if !file.Lease.HasStandby() {
-		return workerAddress, lanAddress, nil
-	}
-	var workerErr, lanErr error
-	own := file.Lease.Homes[file.Lease.FindHome(h.keyFingerprint)]
-	workerAddress, workerErr = resolveListenAddress(workerAddress, file.WorkerListenAddress,
-		append(slices.Clip(own.WorkerAddresses), ":7461"))
-	lanAddress, lanErr = resolveListenAddress(lanAddress, file.LANListenAddress, own.PageAddresses)
-	if err := cmp.Or(workerErr, lanErr); err != nil || workerAddress == file.WorkerListenAddress && lanAddress == file.LANListenAddress {
-		return workerAddress, lanAddress, err
-	}
-	return workerAddress, lanAddress, h.runExclusively(ctx, func() error {
-		return h.updateFile(func(file *leaseFile) { file.WorkerListenAddress, file.LANListenAddress = workerAddress, lanAddress })
-	})
-}
-
-func resolveListenAddress(configured, stored string, published []string) (string, error) {
-	if _, port, _ := net.SplitHostPort(configured); configured != "" && port != "0" {
-		return configured, nil
-	} else if stored != "" {
-		return stored, nil
-	} else if len(published) == 0 && configured != "" {
-		published = []string{configured}
-	}
-	return selectListenAddress(published)
 }
 
 // ListAddresses returns the HOST:PORT at which other machines may reach a listener at listenAddress, which may be "".

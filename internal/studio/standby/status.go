@@ -27,7 +27,7 @@ func (h *Home) DescribeProblem() string {
 	switch {
 	case h.getFile().Lease.GetAwaitsReports():
 		return explainMissingReport(h.GetPeer())
-	case h.IsCutOff() && h.getTerm() != nil && h.getTerm().isKeyRefused.Load():
+	case h.IsCutOff() && h.isKeyRefused():
 		return "the key of this home has ended, so another home may be the studio's agent, and this one confirms no change"
 	case h.IsCutOff():
 		return fmt.Sprintf("the agent reaches neither its standby %q nor the coordinator, so the standby may have taken over; "+

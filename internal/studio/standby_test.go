@@ -1,0 +1,222 @@
+package studio
+
+import (
+	"context"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/rpc"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/standby"
+)
+
+// testHome is a testStudio that runs in the role that its lease gives it.
+type testHome struct {
+	*testStudio
+	// current is nil unless the home runs an agent.
+	current atomic.Pointer[Agent]
+}
+
+func (h *testHome) startRoles() {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() {
+		result <- Run(ctx, h.config, func(ctx context.Context, agent *Agent) error {
+			h.current.Store(agent)
+			defer h.current.Store(nil)
+			return agent.Run(ctx)
+		})
+	}()
+	h.stopAgent = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(h.t, <-result)
+	})
+	h.t.Cleanup(h.stopAgent)
+}
+
+// waitForAgent returns once the home runs an agent whose status meets condition.
+func (h *testHome) waitForAgent(description string, condition func(*apiv1.AgentStatus) bool) {
+	h.t.Helper()
+	coordinatortest.WaitUntil(h.t, description, func() bool {
+		var err error
+		if h.agent = h.current.Load(); h.agent == nil {
+			return false
+		} else if h.api, err = agentclient.Open(h.config.Home); err != nil {
+			return false
+		}
+		response, err := h.api.GetStatus(h.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+		return err == nil && condition(response.Msg)
+	})
+}
+
+func (h *testHome) waitUntilReady() {
+	h.t.Helper()
+	h.waitForAgent("the home runs a ready agent", func(status *apiv1.AgentStatus) bool { return status.GetIsReady() && status.GetIsConnected() })
+}
+
+func (h *testHome) waitForStandby() {
+	h.t.Helper()
+	h.waitForAgent("the standby is in sync", func(status *apiv1.AgentStatus) bool { return status.GetStandby().GetIsSynchronized() })
+}
+
+func (h *testHome) addStandby() string {
+	return callAgent(h.testStudio, h.api.AddStandby, &apiv1.StandbySelector{Name: "desk"}).GetToken()
+}
+
+// joinStandby returns a home that has not started.
+func (h *testHome) joinStandby(token string) (*testHome, error) {
+	joined := &testHome{testStudio: newTestStudio(h.t, h.t.TempDir(), h.trainer.rowValue, h.config.Models[0].Definition)}
+	_, err := standby.Join(h.ctx, standby.JoinRequest{Token: token, Home: joined.config.Home, DataDirectory: h.t.TempDir()})
+	return joined, err
+}
+
+func startLaptop(studio *testStudio) *testHome {
+	laptop := &testHome{testStudio: studio}
+	laptop.config.WorkerListenAddress = "127.0.0.1:0"
+	laptop.startRoles()
+	laptop.waitUntilReady()
+	return laptop
+}
+
+// startHomes returns once studio has a synchronized standby.
+func startHomes(studio *testStudio) (laptop, desk *testHome) {
+	laptop = startLaptop(studio)
+	desk, err := laptop.joinStandby(laptop.addStandby())
+	require.NoError(studio.t, err)
+	desk.startRoles()
+	laptop.waitForStandby()
+	return laptop, desk
+}
+
+func (h *testHome) inspectLease() (*standby.Home, standby.Summary) {
+	credentials, err := pki.OpenCredentials(h.config.Home)
+	require.NoError(h.t, err)
+	home, err := standby.Inspect(standby.Config{Home: h.config.Home, Credentials: credentials})
+	require.NoError(h.t, err)
+	h.t.Cleanup(home.Close)
+	return home, home.Summarize(h.ctx)
+}
+
+func TestStandbyFinishesTheMixOfAStoppedAgent(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	rounds := studios[1].blockRounds(1)
+	startAgents(studios[1])
+	laptop, desk := startHomes(studios[0])
+	token := callAgent(laptop.testStudio, laptop.api.AddAccount, &apiv1.Account{Name: "anna"}).GetToken()
+	laptop.createMix("running", "b")
+	rounds.waitUntilReached(t)
+
+	laptop.stopAgent()
+	desk.waitUntilReady()
+	close(rounds.opened)
+	desk.requireFinalState("running", stateComplete)
+	desk.requireGenerator("running", "a", "b")
+	designer := agentclient.New(desk.agent.GetURL(), token)
+	require.Equal(t, "anna", callAgent(desk.testStudio, designer.GetStatus, &apiv1.GetAgentStatusRequest{}).GetAccount().GetName())
+
+	laptop.startRoles()
+	desk.waitForStandby()
+	require.Nil(t, laptop.current.Load())
+	desk.stopAgent()
+	laptop.waitUntilReady()
+	laptop.requireGenerator("running", "a", "b")
+}
+
+func TestStandbyTokenAdmitsOneHome(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	laptop := startLaptop(studios[0])
+	replaced, removed := laptop.addStandby(), laptop.addStandby()
+	callAgent(laptop.testStudio, laptop.api.RemoveStandby, &apiv1.StandbySelector{Name: "desk"})
+	for _, token := range []string{replaced, removed} {
+		_, err := laptop.joinStandby(token)
+		require.ErrorContains(t, err, "replaced or removed")
+	}
+	token := laptop.addStandby()
+	_, err := standby.Join(laptop.ctx, standby.JoinRequest{Token: token, Home: laptop.config.Home, DataDirectory: t.TempDir()})
+	require.ErrorContains(t, err, "is not empty")
+	_, err = laptop.joinStandby(token)
+	require.NoError(t, err)
+	_, err = laptop.joinStandby(token)
+	require.ErrorContains(t, err, "was used")
+	_, err = laptop.api.AddStandby(laptop.ctx, connect.NewRequest(&apiv1.StandbySelector{Name: "second"}))
+	require.ErrorContains(t, err, "can have only one")
+}
+
+func TestPromotedStandbyRemovesTheLostHome(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	startAgents(studios[1])
+	laptop, desk := startHomes(studios[0])
+	token := callAgent(laptop.testStudio, laptop.api.AddAccount, &apiv1.Account{Name: "anna"}).GetToken()
+	desk.stopAgent()
+	laptop.waitForAgent("the standby is out of sync", func(status *apiv1.AgentStatus) bool { return !status.GetStandby().GetIsSynchronized() })
+	laptop.stopAgent()
+
+	home, summary := desk.inspectLease()
+	require.False(t, summary.IsComplete)
+	require.NoError(t, home.Promote(desk.ctx, summary.Lease))
+	desk.startRoles()
+	desk.waitUntilReady()
+	callAgent(desk.testStudio, desk.api.RemoveStandby, &apiv1.StandbySelector{Name: summary.Lease.GetHolder().GetName()})
+	desk.createMix("alone", "b")
+	desk.requireFinalState("alone", stateComplete)
+
+	laptop.startRoles()
+	laptop.waitForAgent("its key is refused", func(status *apiv1.AgentStatus) bool { return status.GetStandby().GetIsCutOff() })
+	_, err := agentclient.New(laptop.agent.GetURL(), token).ListMixes(laptop.ctx, connect.NewRequest(&apiv1.ListLocalMixesRequest{}))
+	requireNotActing(t, err)
+}
+
+func requireNotActing(t *testing.T, err error) {
+	t.Helper()
+	require.Equal(t, apiv1.AgentErrorCode_AGENT_ERROR_CODE_NOT_ACTING, rpc.FindDetail[*apiv1.AgentError](err).GetCode(), err)
+}
+
+func TestCutOffAgentStoresOnlyRestrictions(t *testing.T) {
+	cluster, studios := enrollStudios(t, 1)
+	laptop, desk := startHomes(studios[0])
+	token := callAgent(laptop.testStudio, laptop.api.AddAccount, &apiv1.Account{Name: "anna"}).GetToken()
+	callAgent(laptop.testStudio, laptop.api.AddAccount, &apiv1.Account{Name: "bert"})
+	cluster.StopNode("node-1")
+	callAgent(laptop.testStudio, laptop.api.AddAccount, &apiv1.Account{Name: "carl"}) // The standby confirms it.
+	desk.stopAgent()
+
+	var calls sync.WaitGroup
+	var readErr, writeErr, restrictionErr error
+	calls.Go(func() {
+		_, readErr = agentclient.New(laptop.agent.GetURL(), token).ListMixes(laptop.ctx, connect.NewRequest(&apiv1.ListLocalMixesRequest{}))
+	})
+	calls.Go(func() { _, writeErr = laptop.api.AddAccount(laptop.ctx, connect.NewRequest(&apiv1.Account{Name: "dora"})) })
+	calls.Go(func() { _, restrictionErr = laptop.api.RemoveAccount(laptop.ctx, connect.NewRequest(&apiv1.Account{Name: "bert"})) })
+	calls.Wait()
+	requireNotActing(t, readErr)
+	requireNotActing(t, writeErr)
+	require.Equal(t, apiv1.AgentErrorCode_AGENT_ERROR_CODE_OUTCOME_UNKNOWN, rpc.FindDetail[*apiv1.AgentError](restrictionErr).GetCode())
+	var names []string
+	for _, account := range callAgent(laptop.testStudio, laptop.api.ListAccounts, &apiv1.ListAccountsRequest{}).GetAccounts() {
+		names = append(names, account.GetName())
+	}
+	require.Equal(t, []string{"owner", "anna", "carl"}, names)
+}
+
+func TestCopyOfTheAgentsHomeIsNoAgent(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	laptop, desk := startHomes(studios[0])
+	desk.stopAgent()
+	laptop.stopAgent()
+	copied := t.TempDir()
+	require.NoError(t, os.CopyFS(copied, os.DirFS(laptop.config.Home)))
+	original, _ := laptop.inspectLease()
+	require.Equal(t, standby.RoleAgent, original.GetRole())
+	laptop.config.Home = copied
+	home, summary := laptop.inspectLease()
+	require.Equal(t, standby.RoleStandby, home.GetRole())
+	require.True(t, summary.IsCopy)
+}
