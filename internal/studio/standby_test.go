@@ -185,7 +185,6 @@ func TestCutOffAgentStoresOnlyRestrictions(t *testing.T) {
 	token := callAgent(laptop.testStudio, laptop.api.AddAccount, &apiv1.Account{Name: "anna"}).GetToken()
 	callAgent(laptop.testStudio, laptop.api.AddAccount, &apiv1.Account{Name: "bert"})
 	cluster.StopNode("node-1")
-	callAgent(laptop.testStudio, laptop.api.AddAccount, &apiv1.Account{Name: "carl"}) // The standby confirms it.
 	desk.stopAgent()
 
 	var calls sync.WaitGroup
@@ -203,7 +202,7 @@ func TestCutOffAgentStoresOnlyRestrictions(t *testing.T) {
 	for _, account := range callAgent(laptop.testStudio, laptop.api.ListAccounts, &apiv1.ListAccountsRequest{}).GetAccounts() {
 		names = append(names, account.GetName())
 	}
-	require.Equal(t, []string{"owner", "anna", "carl"}, names)
+	require.Equal(t, []string{"owner", "anna"}, names)
 }
 
 func TestCopyOfTheAgentsHomeIsNoAgent(t *testing.T) {

@@ -21,8 +21,8 @@ const (
 	checkInterval = time.Second
 	// agentPollInterval separates an acting agent's reads of the lease, from which it learns the standby's addresses.
 	agentPollInterval = 10 * time.Second
-	// reconnectTimeout is how long a write waits for a synchronized standby, so that a restart of either home leaves it in sync.
-	reconnectTimeout = 2 * time.Second
+	// reconnectTimeout is how long a write waits for a synchronized standby, so that a restart of either home, or a busy disk, leaves it in sync.
+	reconnectTimeout = 4 * time.Second
 	// minReportedDuration is the time out of sync that causes an event.
 	minReportedDuration = time.Minute
 	// stopTimeout bounds each of the two steps of a handover.
@@ -143,9 +143,7 @@ func (h *Home) RunAgentLoop(ctx context.Context) error {
 		if h.getFile().CandidateID != 0 {
 			_ = h.Confirm(ctx) // GetStatus shows a failure.
 		}
-		if lease := h.getFile().Lease; lease.HasStandby() && !lease.IsSynchronized && current.isActing.Load() {
-			h.admitFollower(ctx, current)
-		}
+		h.admitFollower(ctx, current)
 		h.reportSynchronization(current)
 	}
 	return nil
@@ -161,6 +159,9 @@ func (h *Home) waitForTrigger(ctx context.Context, timeout time.Duration) bool {
 // admitFollower marks a follower that has caught up as synchronized. Confirm waits for it from the moment of the candidacy, and the
 // second round trip covers every write before that.
 func (h *Home) admitFollower(ctx context.Context, current *term) {
+	if lease := h.getFile().Lease; !lease.HasStandby() || lease.IsSynchronized || !current.isActing.Load() {
+		return
+	}
 	followerID := current.findFollower(ctx)
 	if followerID == 0 {
 		return
@@ -302,11 +303,14 @@ func (h *Home) CheckRole() error {
 	return nil
 }
 
-// PrepareHandover gives the standby the last writes of an agent that is about to stop. h may be nil.
+// PrepareHandover gives the standby the last writes of an agent that is about to stop.
 func (h *Home) PrepareHandover() {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
-	_ = h.Replicate(ctx) // The standby has every confirmed write anyway.
+	if current := h.getTerm(); current != nil {
+		h.admitFollower(ctx, current)
+		_ = h.Replicate(ctx) // The standby has every confirmed write anyway.
+	}
 }
 
 // EndTerm follows the agent's end. With releasesLease, a synchronized standby takes over at once.

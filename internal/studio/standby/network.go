@@ -86,26 +86,24 @@ func selectListenAddress(peerAddresses []string) (string, error) {
 	return findFreeAddress(host, port)
 }
 
-// ResolveListenAddresses returns the addresses for --worker-listen and --lan-listen. Workers and browsers must know a home's ports
-// before a takeover, so an empty address or one with port 0 becomes the default of the join, or else the published one. A home with a
-// standby always has a worker port.
+// ResolveListenAddresses returns the addresses for --worker-listen and --lan-listen. An empty one becomes the default of the join, and a
+// home with a standby always has a worker port.
 func (h *Home) ResolveListenAddresses(_ context.Context, workerAddress, lanAddress string) (string, string, error) {
 	file := h.getFile()
 	var own *apiv1.StudioHome
 	if index := file.Lease.FindHome(h.keyFingerprint); index >= 0 {
-		own = file.Lease.Homes[index]
-		workerAddress = cmp.Or(workerAddress, file.WorkerListenAddress, ":0")
+		own, file.WorkerListenAddress = file.Lease.Homes[index], cmp.Or(file.WorkerListenAddress, ":0")
 	}
-	workerAddress, workerErr := fixPort(cmp.Or(workerAddress, file.WorkerListenAddress), own, own.GetWorkerAddresses())
-	lanAddress, lanErr := fixPort(cmp.Or(lanAddress, file.LANListenAddress), own, own.GetPageAddresses())
+	workerAddress, workerErr := resolveListenAddress(workerAddress, file.WorkerListenAddress, own.GetWorkerAddresses())
+	lanAddress, lanErr := resolveListenAddress(lanAddress, file.LANListenAddress, own.GetPageAddresses())
 	return workerAddress, lanAddress, cmp.Or(workerErr, lanErr)
 }
 
-// fixPort replaces port 0 in the address of a home with a standby by the published port, or else a free one.
-func fixPort(address string, own *apiv1.StudioHome, published []string) (string, error) {
-	host, port, _ := net.SplitHostPort(address)
-	if port != "0" || own == nil {
-		return address, nil
+// resolveListenAddress keeps the published port unless the owner has chosen one, because workers and browsers know it.
+func resolveListenAddress(configured, fallback string, published []string) (string, error) {
+	host, port, err := net.SplitHostPort(cmp.Or(configured, fallback))
+	if err != nil || configured != "" && (port != "0" || len(published) == 0) {
+		return configured, nil //nolint:nilerr // The listener explains an invalid address.
 	} else if len(published) > 0 {
 		_, port, _ = net.SplitHostPort(published[0])
 	}
