@@ -192,8 +192,12 @@ func TestCutOffAgentStoresOnlyRestrictions(t *testing.T) {
 	calls.Go(func() {
 		_, readErr = agentclient.New(laptop.agent.GetURL(), token).ListMixes(laptop.ctx, connect.NewRequest(&apiv1.ListLocalMixesRequest{}))
 	})
-	calls.Go(func() { _, writeErr = laptop.api.AddAccount(laptop.ctx, connect.NewRequest(&apiv1.Account{Name: "dora"})) })
-	calls.Go(func() { _, restrictionErr = laptop.api.RemoveAccount(laptop.ctx, connect.NewRequest(&apiv1.Account{Name: "bert"})) })
+	calls.Go(func() {
+		_, writeErr = laptop.api.AddAccount(laptop.ctx, connect.NewRequest(&apiv1.Account{Name: "dora"}))
+	})
+	calls.Go(func() {
+		_, restrictionErr = laptop.api.RemoveAccount(laptop.ctx, connect.NewRequest(&apiv1.Account{Name: "bert"}))
+	})
 	calls.Wait()
 	requireNotActing(t, readErr)
 	requireNotActing(t, writeErr)
