@@ -55,7 +55,7 @@ func Run(ctx context.Context, config Config, runAgent func(context.Context, *Age
 	r.config.gateway = newGateway(r.config, r.logger)
 	defer r.config.gateway.Close()
 	for role := r.home.RefreshRole(ctx); err == nil && ctx.Err() == nil; role = r.home.GetRole() {
-		r.config.WorkerListenAddress, r.config.LANListenAddress, err = r.home.ResolveListenAddresses(ctx,
+		r.config.WorkerListenAddress, r.config.LANListenAddress, err = r.home.ResolveListenAddresses(
 			config.WorkerListenAddress, cmp.Or(r.config.gateway.GetLANListenAddress(), config.LANListenAddress))
 		switch {
 		case err != nil:
@@ -180,8 +180,8 @@ func (r *roleRunner) reportToNewGeneration(ctx context.Context) {
 func (a *Agent) beginTerm() {
 	a.config.Standby.BeginTerm(a.group.GetContext(), standby.Agent{
 		Instances: a.instance.Numbers, WaitForReplica: a.mirror.WaitForReplica, ReportEvent: a.detector.ReportEvent,
-		IsFenced: func() bool {
-			return !a.mixes.GetSessionStatus().IsConnected && (a.mixes.IsFenced() || a.mixes.IsTentativelyFenced())
+		MayBeFenced: func() bool {
+			return !a.mixes.GetSessionStatus().IsConnected && (a.config.Standby.HasStandby() || a.mixes.IsFenced() || a.mixes.IsTentativelyFenced())
 		},
 		ListAddresses: func() (workerAddresses, pageAddresses []string) {
 			return a.compute.ListWorkerPortAddresses(), a.gateway.ListLANAddresses()

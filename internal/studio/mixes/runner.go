@@ -34,6 +34,8 @@ type Config struct {
 	ConflictCheckInterval time.Duration
 	// DescribeOutage, if set, says what a cluster that accepts no session waits for.
 	DescribeOutage func() string
+	// HasStandby, if set, reports whether the studio has two homes. A fence is then an ordinary takeover.
+	HasStandby func() bool
 	// NewCodec is the function NewCodec, except in a load test.
 	NewCodec func(plan *model.Layout) Codec
 	// OnChange receives each change of a record, and returns the events to store with it. previous is nil for a new record, which

@@ -88,7 +88,7 @@ func (s *session) recordDisconnect(cause error) {
 	defer s.mutex.Unlock()
 	s.isConnected = false
 	refusal := apiv1.FindRefusal(cause)
-	if refusal.GetCode() != apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED {
+	if refusal.GetCode() != apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED || s.config.HasStandby != nil && s.config.HasStandby() {
 		return
 	}
 	s.config.Instance.recordRefusal(time.Now(), refusal.GetLastHeardMs())

@@ -42,8 +42,8 @@ type Agent struct {
 	Instances []uint64
 	// WaitForReplica makes one round trip to the follower, and returns its ID once it has every earlier write.
 	WaitForReplica func(ctx context.Context) (followerID string, err error)
-	// IsFenced reports whether the coordinator has refused the agent's session for another process.
-	IsFenced func() bool
+	// MayBeFenced reports whether the agent may lack its session because another process acts.
+	MayBeFenced func() bool
 	// ReportEvent tells the owner of a change.
 	ReportEvent func(kind, message string)
 	// ListAddresses returns the present addresses of the worker port and of the page on the LAN.
@@ -133,7 +133,7 @@ func (h *Home) RunAgentLoop(ctx context.Context) error {
 	current, lastPollTime := h.getTerm(), time.Now()
 	for isTriggered := false; ctx.Err() == nil; isTriggered = h.waitForTrigger(ctx, checkInterval) {
 		isDue := !current.isActing.Load() || current.isCutOff.Load() || time.Since(lastPollTime) >= agentPollInterval
-		if isTriggered || current.IsFenced() || isDue && h.HasStandby() {
+		if isTriggered || current.MayBeFenced() || isDue && h.HasStandby() {
 			h.pollAsAgent(ctx)
 			lastPollTime = time.Now()
 		}

@@ -52,23 +52,15 @@ func connectToPeer(ctx context.Context, config *tls.Config, addresses []string) 
 	return nil, "", err
 }
 
-// GetPeerTLS returns the configuration of a connection to the worker port of holder. A copy of that directory refuses its requests.
-func (h *Home) GetPeerTLS(holder *apiv1.StudioHome) (*tls.Config, error) {
-	identity, err := pki.OpenLANIdentity(h.config.Home)
-	if err != nil {
-		return nil, err
-	}
-	config := identity.GetPeerTLS(h.config.Credentials)
-	config.ServerName = formatDirectoryID(holder.GetDirectoryId())
-	return config, nil
-}
-
-// Connect returns a client of the worker port of holder. The caller closes its idle connections.
+// Connect returns a client of the worker port of holder. A copy of that directory refuses its requests. The caller closes its idle
+// connections.
 func (h *Home) Connect(ctx context.Context, holder *apiv1.StudioHome) (_ *http.Client, baseURL string, err error) {
-	config, err := h.GetPeerTLS(holder)
+	identity, err := pki.OpenLANIdentity(h.config.Home)
 	if err != nil {
 		return nil, "", err
 	}
+	config := identity.GetPeerTLS(h.config.Credentials)
+	config.ServerName = formatDirectoryID(holder.GetDirectoryId())
 	return connectToPeer(ctx, config, holder.GetWorkerAddresses())
 }
 
@@ -88,7 +80,7 @@ func selectListenAddress(peerAddresses []string) (string, error) {
 
 // ResolveListenAddresses returns the addresses for --worker-listen and --lan-listen. An empty one becomes the default of the join, and a
 // home with a standby always has a worker port.
-func (h *Home) ResolveListenAddresses(_ context.Context, workerAddress, lanAddress string) (string, string, error) {
+func (h *Home) ResolveListenAddresses(workerAddress, lanAddress string) (string, string, error) {
 	file := h.getFile()
 	var own *apiv1.StudioHome
 	if index := file.Lease.FindHome(h.keyFingerprint); index >= 0 {

@@ -238,7 +238,7 @@ func (m *machine) runAgent(ctx context.Context, home *Home) error {
 		Instances: instances, ListAddresses: listNoAddresses,
 		ReportEvent:    func(kind, _ string) { m.runLocked(func() { m.eventKinds = append(m.eventKinds, kind) }) },
 		WaitForReplica: func(ctx context.Context) (string, error) { return m.waitForReplica(ctx, own) },
-		IsFenced: func() bool {
+		MayBeFenced: func() bool {
 			return getLocked(m.simulation, func() bool { return !m.isOffline && m.lease.Instance != instances[0] })
 		},
 	})
