@@ -1523,7 +1523,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +
-	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xcc\"\n" +
+	"\x12ACCOUNT_ROLE_OWNER\x10\x022\x9d#\n" +
 	"\fAgentService\x12K\n" +
 	"\tGetStatus\x12#.sketchmix.v1.GetAgentStatusRequest\x1a\x19.sketchmix.v1.AgentStatus\x12H\n" +
 	"\tCreateMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12E\n" +
@@ -1592,7 +1592,9 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\fCreateBackup\x12!.sketchmix.v1.CreateBackupRequest\x1a\x19.sketchmix.v1.BackupChunk0\x01\x12W\n" +
 	"\x11SetBackupSchedule\x12&.sketchmix.v1.SetBackupScheduleRequest\x1a\x1a.sketchmix.v1.BackupStatus\x12M\n" +
 	"\n" +
-	"AddStandby\x12\x1d.sketchmix.v1.StandbySelector\x1a .sketchmix.v1.AddStandbyResponse\x12K\n" +
+	"AddStandby\x12\x1d.sketchmix.v1.StandbySelector\x1a .sketchmix.v1.AddStandbyResponse\x12O\n" +
+	"\n" +
+	"AdoptPairs\x12\x1f.sketchmix.v1.ListStylesRequest\x1a .sketchmix.v1.ListStylesResponse\x12K\n" +
 	"\rRemoveStandby\x12\x1d.sketchmix.v1.StandbySelector\x1a\x1b.sketchmix.v1.EmptyResponseB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1P\x02b\x06proto3"
 
 var (
@@ -1769,66 +1771,68 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	20, // 71: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
 	62, // 72: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
 	63, // 73: sketchmix.v1.AgentService.AddStandby:input_type -> sketchmix.v1.StandbySelector
-	63, // 74: sketchmix.v1.AgentService.RemoveStandby:input_type -> sketchmix.v1.StandbySelector
-	3,  // 75: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	29, // 76: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	64, // 77: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
-	29, // 78: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
-	64, // 79: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
-	29, // 80: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	65, // 81: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	29, // 82: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	29, // 83: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	29, // 84: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	29, // 85: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 86: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	66, // 87: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	66, // 88: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	67, // 89: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	68, // 90: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
-	68, // 91: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
-	69, // 92: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	70, // 93: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	71, // 94: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	72, // 95: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
-	73, // 96: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
-	74, // 97: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
-	74, // 98: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
-	74, // 99: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
-	10, // 100: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
-	13, // 101: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	1,  // 102: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
-	6,  // 103: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	24, // 104: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
-	25, // 105: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
-	72, // 106: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
-	72, // 107: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
-	72, // 108: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
-	75, // 109: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
-	72, // 110: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
-	8,  // 111: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
-	29, // 112: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	29, // 113: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	76, // 114: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
-	77, // 115: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
-	78, // 116: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	11, // 117: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	16, // 118: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	11, // 119: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
-	1,  // 120: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	79, // 121: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	1,  // 122: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	80, // 123: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	81, // 124: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	1,  // 125: sketchmix.v1.AgentService.SetWorkerPermission:output_type -> sketchmix.v1.EmptyResponse
-	1,  // 126: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	18, // 127: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	21, // 128: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	26, // 129: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
-	82, // 130: sketchmix.v1.AgentService.AddStandby:output_type -> sketchmix.v1.AddStandbyResponse
-	1,  // 131: sketchmix.v1.AgentService.RemoveStandby:output_type -> sketchmix.v1.EmptyResponse
-	75, // [75:132] is the sub-list for method output_type
-	18, // [18:75] is the sub-list for method input_type
+	45, // 74: sketchmix.v1.AgentService.AdoptPairs:input_type -> sketchmix.v1.ListStylesRequest
+	63, // 75: sketchmix.v1.AgentService.RemoveStandby:input_type -> sketchmix.v1.StandbySelector
+	3,  // 76: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	29, // 77: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	64, // 78: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
+	29, // 79: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
+	64, // 80: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
+	29, // 81: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	65, // 82: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	29, // 83: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	29, // 84: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	29, // 85: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	29, // 86: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 87: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	66, // 88: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	66, // 89: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	67, // 90: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	68, // 91: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
+	68, // 92: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
+	69, // 93: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	70, // 94: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	71, // 95: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	72, // 96: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
+	73, // 97: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
+	74, // 98: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
+	74, // 99: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
+	74, // 100: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
+	10, // 101: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
+	13, // 102: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	1,  // 103: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
+	6,  // 104: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	24, // 105: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
+	25, // 106: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
+	72, // 107: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
+	72, // 108: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
+	72, // 109: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
+	75, // 110: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
+	72, // 111: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
+	8,  // 112: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
+	29, // 113: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	29, // 114: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	76, // 115: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
+	77, // 116: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
+	78, // 117: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 118: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 119: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	11, // 120: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
+	1,  // 121: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	79, // 122: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 123: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	80, // 124: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	81, // 125: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 126: sketchmix.v1.AgentService.SetWorkerPermission:output_type -> sketchmix.v1.EmptyResponse
+	1,  // 127: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 128: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 129: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	26, // 130: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
+	82, // 131: sketchmix.v1.AgentService.AddStandby:output_type -> sketchmix.v1.AddStandbyResponse
+	72, // 132: sketchmix.v1.AgentService.AdoptPairs:output_type -> sketchmix.v1.ListStylesResponse
+	1,  // 133: sketchmix.v1.AgentService.RemoveStandby:output_type -> sketchmix.v1.EmptyResponse
+	76, // [76:134] is the sub-list for method output_type
+	18, // [18:76] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name

@@ -16,7 +16,7 @@ import (
 
 func newStudioStyleCommand() *cobra.Command {
 	return newGroupCommand("style", "List and define the studio's styles", "  sketchmix studio style list",
-		newStyleAddCommand(), newStyleListCommand(), newStyleReleaseCommand(), newStyleRemoveCommand(), newStyleSplitCommand())
+		newStyleAddCommand(), newStyleListCommand(), newStyleReleaseCommand(), newStyleAdoptCommand(), newStyleRemoveCommand(), newStyleSplitCommand())
 }
 
 func newStyleListCommand() *cobra.Command {
@@ -57,6 +57,20 @@ func newStyleReleaseCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}, func(call agentCall) error {
 		response, err := call.agent.ReleasePairs(call.ctx, connect.NewRequest(&apiv1.ReleasePairsRequest{Paths: call.arguments}))
+		return printResponse(call, response, err, printStyles)
+	})
+}
+
+func newStyleAdoptCommand() *cobra.Command {
+	return attachAgentQuery(&cobra.Command{
+		Use:   "adopt",
+		Short: "After a takeover, use this agent's data directory although it differs from the other home's",
+		Long: "A home that has taken over keeps the styles as they were until its data directory equals the other home's last scan.\n" +
+			"After this command, a pair that the directory lacks counts as deleted, and one that only it has as added.",
+		Example: "  sketchmix studio style adopt",
+		Args:    cobra.NoArgs,
+	}, func(call agentCall) error {
+		response, err := call.agent.AdoptPairs(call.ctx, connect.NewRequest(&apiv1.ListStylesRequest{}))
 		return printResponse(call, response, err, printStyles)
 	})
 }

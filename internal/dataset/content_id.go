@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"hash/crc64"
 	"io"
 	"os"
 	"path/filepath"
@@ -18,11 +19,15 @@ import (
 // scan identify a large archive without a compute slot. Stored content IDs depend on it.
 const contentSampleBytes = 32 << 10
 
+var crc64Table = crc64.MakeTable(crc64.ECMA)
+
 // IdentifiedStyle holds the pairs whose paths propose one style.
 type IdentifiedStyle struct {
 	*Style
 	Pairs        []IdentifiedPair
 	fingerprints *Fingerprints
+	// FileSum is a hash of the paths and the content digests of all of the style's pairs, including the unusable ones.
+	FileSum uint64
 	// IsInvalid marks ConflictStyle, and a definition with an invalid name, which has the path of its file as its name.
 	IsDefinition, IsInvalid, HasUnmatchedLine bool
 	// Lines are those of a definition with a valid name.
@@ -81,6 +86,9 @@ func (l *Listing) IdentifyPairs(ctx context.Context, fingerprints *Fingerprints,
 			UnreadableDirectory: style.unreadableDirectory, fingerprints: fingerprints, Pairs: make([]IdentifiedPair, 0, len(style.pairs)),
 		}
 		for index, files := range style.pairs {
+			for side, file := range files {
+				identified.FileSum += crc64.Update(results[index][side].ContentDigest, crc64Table, []byte(file.path))
+			}
 			if pair, isUsable := l.identifyPair(style, files, keys[sideCount*index:], results[index], retryTime); isUsable {
 				identified.Pairs = append(identified.Pairs, pair)
 			}

@@ -172,6 +172,8 @@ const (
 	AgentServiceSetBackupScheduleProcedure = "/sketchmix.v1.AgentService/SetBackupSchedule"
 	// AgentServiceAddStandbyProcedure is the fully-qualified name of the AgentService's AddStandby RPC.
 	AgentServiceAddStandbyProcedure = "/sketchmix.v1.AgentService/AddStandby"
+	// AgentServiceAdoptPairsProcedure is the fully-qualified name of the AgentService's AdoptPairs RPC.
+	AgentServiceAdoptPairsProcedure = "/sketchmix.v1.AgentService/AdoptPairs"
 	// AgentServiceRemoveStandbyProcedure is the fully-qualified name of the AgentService's
 	// RemoveStandby RPC.
 	AgentServiceRemoveStandbyProcedure = "/sketchmix.v1.AgentService/RemoveStandby"
@@ -272,6 +274,8 @@ type AgentServiceClient interface {
 	SetBackupSchedule(context.Context, *connect.Request[v1.SetBackupScheduleRequest]) (*connect.Response[v1.BackupStatus], error)
 	// AddStandby needs --worker-listen, and feature level 4.
 	AddStandby(context.Context, *connect.Request[v1.StandbySelector]) (*connect.Response[v1.AddStandbyResponse], error)
+	// Makes the agent's data directory count although it differs from the last scan of the studio's other home.
+	AdoptPairs(context.Context, *connect.Request[v1.ListStylesRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	RemoveStandby(context.Context, *connect.Request[v1.StandbySelector]) (*connect.Response[v1.EmptyResponse], error)
 }
 
@@ -622,6 +626,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("AddStandby")),
 			connect.WithClientOptions(opts...),
 		),
+		adoptPairs: connect.NewClient[v1.ListStylesRequest, v1.ListStylesResponse](
+			httpClient,
+			baseURL+AgentServiceAdoptPairsProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("AdoptPairs")),
+			connect.WithClientOptions(opts...),
+		),
 		removeStandby: connect.NewClient[v1.StandbySelector, v1.EmptyResponse](
 			httpClient,
 			baseURL+AgentServiceRemoveStandbyProcedure,
@@ -689,6 +699,7 @@ type agentServiceClient struct {
 	createBackup        *connect.Client[v1.CreateBackupRequest, v1.BackupChunk]
 	setBackupSchedule   *connect.Client[v1.SetBackupScheduleRequest, v1.BackupStatus]
 	addStandby          *connect.Client[v1.StandbySelector, v1.AddStandbyResponse]
+	adoptPairs          *connect.Client[v1.ListStylesRequest, v1.ListStylesResponse]
 	removeStandby       *connect.Client[v1.StandbySelector, v1.EmptyResponse]
 }
 
@@ -972,6 +983,11 @@ func (c *agentServiceClient) AddStandby(ctx context.Context, req *connect.Reques
 	return c.addStandby.CallUnary(ctx, req)
 }
 
+// AdoptPairs calls sketchmix.v1.AgentService.AdoptPairs.
+func (c *agentServiceClient) AdoptPairs(ctx context.Context, req *connect.Request[v1.ListStylesRequest]) (*connect.Response[v1.ListStylesResponse], error) {
+	return c.adoptPairs.CallUnary(ctx, req)
+}
+
 // RemoveStandby calls sketchmix.v1.AgentService.RemoveStandby.
 func (c *agentServiceClient) RemoveStandby(ctx context.Context, req *connect.Request[v1.StandbySelector]) (*connect.Response[v1.EmptyResponse], error) {
 	return c.removeStandby.CallUnary(ctx, req)
@@ -1072,6 +1088,8 @@ type AgentServiceHandler interface {
 	SetBackupSchedule(context.Context, *connect.Request[v1.SetBackupScheduleRequest]) (*connect.Response[v1.BackupStatus], error)
 	// AddStandby needs --worker-listen, and feature level 4.
 	AddStandby(context.Context, *connect.Request[v1.StandbySelector]) (*connect.Response[v1.AddStandbyResponse], error)
+	// Makes the agent's data directory count although it differs from the last scan of the studio's other home.
+	AdoptPairs(context.Context, *connect.Request[v1.ListStylesRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	RemoveStandby(context.Context, *connect.Request[v1.StandbySelector]) (*connect.Response[v1.EmptyResponse], error)
 }
 
@@ -1418,6 +1436,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("AddStandby")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceAdoptPairsHandler := connect.NewUnaryHandler(
+		AgentServiceAdoptPairsProcedure,
+		svc.AdoptPairs,
+		connect.WithSchema(agentServiceMethods.ByName("AdoptPairs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceRemoveStandbyHandler := connect.NewUnaryHandler(
 		AgentServiceRemoveStandbyProcedure,
 		svc.RemoveStandby,
@@ -1538,6 +1562,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceSetBackupScheduleHandler.ServeHTTP(w, r)
 		case AgentServiceAddStandbyProcedure:
 			agentServiceAddStandbyHandler.ServeHTTP(w, r)
+		case AgentServiceAdoptPairsProcedure:
+			agentServiceAdoptPairsHandler.ServeHTTP(w, r)
 		case AgentServiceRemoveStandbyProcedure:
 			agentServiceRemoveStandbyHandler.ServeHTTP(w, r)
 		default:
@@ -1771,6 +1797,10 @@ func (UnimplementedAgentServiceHandler) SetBackupSchedule(context.Context, *conn
 
 func (UnimplementedAgentServiceHandler) AddStandby(context.Context, *connect.Request[v1.StandbySelector]) (*connect.Response[v1.AddStandbyResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.AddStandby is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) AdoptPairs(context.Context, *connect.Request[v1.ListStylesRequest]) (*connect.Response[v1.ListStylesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.AdoptPairs is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) RemoveStandby(context.Context, *connect.Request[v1.StandbySelector]) (*connect.Response[v1.EmptyResponse], error) {

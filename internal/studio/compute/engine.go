@@ -30,6 +30,8 @@ const builtInPool = ""
 
 // Config holds the settings and dependencies of an Engine.
 type Config struct {
+	// Identity is that of styles.Config.
+	Identity styles.HomeIdentity
 	// SelectPeerHandler is workerport.Listener.SelectPeerHandler.
 	SelectPeerHandler workerport.HandlerSelector
 	// KeyFingerprint identifies the studio's latest join.
@@ -139,7 +141,7 @@ func (e *Engine) openStyles() (err error) {
 		data = styles.RenderedSource{}
 	}
 	e.Styles, err = styles.Open(styles.Config{
-		Home: e.config.Home, Records: e.config.Records, Data: data, MaxScanInterval: e.config.MaxScanInterval,
+		Home: e.config.Home, Records: e.config.Records, Data: data, Identity: e.config.Identity, MaxScanInterval: e.config.MaxScanInterval,
 		Models: wrapModels(e.config.Models), PreparedModels: e.config.PreparedModels, Decisions: e.config.Decisions,
 		GetFeatureLevel: e.config.GetFeatureLevel, OnStyleEnded: e.config.OnStyleEnded, ReportEvent: e.config.ReportEvent,
 		RunInSlot: e.runBackgroundWork, OnChange: e.notifyChange, Group: e.config.Group, Logger: e.logger,

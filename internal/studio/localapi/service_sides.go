@@ -27,3 +27,7 @@ func (s *agentService) UpdateSides(
 	}
 	return buildResponse(response, err)
 }
+
+func (s *agentService) AdoptPairs(ctx context.Context, _ *connect.Request[apiv1.ListStylesRequest]) (*stylesResponse, error) {
+	return s.buildStylesResponse(ctx, s.compute.Styles.AdoptPairs(ctx))
+}

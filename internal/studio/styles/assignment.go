@@ -58,20 +58,32 @@ func (s *scanner) listDefinitions() dataset.Definitions {
 	return s.config.Decisions.GetPolicy().Membership.ListDefinitions()
 }
 
-// assignPairs scans the data directory, records the styles of its pairs, and returns those that the styles may use. It requires
-// decisionMutex.
-func (s *scanner) assignPairs(ctx context.Context, definitions dataset.Definitions, command ownerCommand) (*Snapshot, error) {
-	listing, err := dataset.ScanWithDefinitions(ctx, s.directory, definitions, s.watcher)
+// identifyPairs lists the data directory. watcher may be nil.
+func (s *scanner) identifyPairs(
+	ctx context.Context, definitions dataset.Definitions, watcher *dataset.Watcher,
+) (*dataset.Listing, []dataset.IdentifiedStyle, error) {
+	listing, err := dataset.ScanWithDefinitions(ctx, s.directory, definitions, watcher)
 	if err == nil {
 		err = s.declareSides(listing)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	identified, err := listing.IdentifyPairs(ctx, s.fingerprints, time.Now().Add(-s.config.MaxScanInterval))
+	return listing, identified, err
+}
+
+// assignPairs scans the data directory, records the styles of its pairs, and returns those that the styles may use. It requires
+// decisionMutex.
+func (s *scanner) assignPairs(ctx context.Context, definitions dataset.Definitions, command ownerCommand) (*Snapshot, error) {
+	if !s.isEvidence.Load() {
+		return nil, errUnverifiedCopy
+	}
+	listing, identified, err := s.identifyPairs(ctx, definitions, s.watcher)
 	if err != nil {
 		return nil, err
 	}
+	s.recordScan(identified)
 	base := s.config.Decisions.GetPolicy()
 	scan := buildScan(listing, identified)
 	scan.Sharing, scan.Command = base.Sharing, command.Command

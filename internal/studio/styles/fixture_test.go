@@ -51,6 +51,7 @@ type fixture struct {
 	coordinator     *decisionstest.Coordinator
 	decisions       *decisions.Log
 	isOffline       bool
+	identity        HomeIdentity
 	// modelSize, if set, replaces smallSize as the image size of the first model.
 	modelSize int
 	// samplePairCount is Config.SamplePairCount.
@@ -187,7 +188,7 @@ func (f *fixture) restartLibrary() {
 	f.group = lifecycle.NewGroup()
 	config := Config{
 		Home: f.home, Records: f.records, Data: DirectorySource(f.directory), MaxScanInterval: scanInterval, Decisions: f.decisions,
-		SamplePairCount: f.samplePairCount,
+		SamplePairCount: f.samplePairCount, Identity: f.identity,
 		RunInSlot: func(ctx context.Context, kind string, _ func() bool, work func(context.Context) error) error {
 			if f.isPausedKind != nil && f.isPausedKind(kind) {
 				return lifecycle.WaitForTrigger(ctx, nil)

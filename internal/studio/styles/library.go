@@ -31,6 +31,7 @@ type Config struct {
 	Records   *records.Store
 	Decisions *decisions.Log
 	Data      DataSource
+	Identity  HomeIdentity
 	// MaxScanInterval is the longest time between two scans of Data.
 	MaxScanInterval time.Duration
 	// Models are the built-in models. It must not be empty.
@@ -74,7 +75,8 @@ func getImageDirectory(home string) string {
 func Open(config Config) (*Library, error) {
 	histories, historyErr := readHistories(config.Records)
 	imageSizes, sizeErr := imageSizeTable.List(config.Records)
-	if err := errors.Join(historyErr, sizeErr); err != nil {
+	isEvidence, directoryErr := config.openDirectory()
+	if err := errors.Join(historyErr, sizeErr, directoryErr); err != nil {
 		return nil, err
 	}
 	directory, isDirectory := config.Data.(DirectorySource)
@@ -100,6 +102,7 @@ func Open(config Config) (*Library, error) {
 		&scanner{state: shared, directory: string(directory)}, &preparer{shared}, &uploadGuard{state: shared},
 		&pairReader{state: shared, pageOrders: map[string][]*pageOrder{}}, catalog{shared}, lineage{shared}, shared,
 	}
+	library.isEvidence.Store(isEvidence || !isDirectory)
 	shared.reconcileWork = func(next *view) {
 		next.updateDefaultModels()
 		importer{shared}.reconcileImports(next)
@@ -122,6 +125,7 @@ func (l *Library) Run(ctx context.Context) error {
 		}
 	})
 	l.state.config.Group.StartGoroutine(func() { l.followPolicy(ctx) })
+	l.state.config.Group.StartGoroutine(func() { l.runComparisonLoop(ctx) })
 	l.runScanLoop(ctx)
 	return nil
 }

@@ -84,7 +84,7 @@ func (r *pairReader) ReadSamplePairs(ctx context.Context, styleName string, size
 // A size of 0 selects the style's default model. It does not wait for an import or a slot.
 func (r *pairReader) ReadSample(ctx context.Context, styleName string, size, count int) (*dataset.Pairs, []dataset.Entry, error) {
 	current := r.getView().findRevision(styleName)
-	if current == nil {
+	if current == nil || current.getRecordedStyle() != nil {
 		return &dataset.Pairs{}, nil, nil
 	}
 	options := r.buildLoadOptions(cmp.Or(size, r.config.findModel(current.defaultModel).ImageSize), nil, "")

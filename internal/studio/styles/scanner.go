@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
@@ -27,6 +28,8 @@ type scanner struct {
 	*state
 	// directory is empty unless Config.Data is a DirectorySource.
 	directory string
+	// isEvidence is set once directory counts (copies.go).
+	isEvidence atomic.Bool
 	// decisionMutex orders the scans and the commands that write to the decision log.
 	decisionMutex sync.Mutex
 }
@@ -101,6 +104,8 @@ func (s *scanner) runScanLoop(ctx context.Context) {
 func (s *scanner) scanStyles(ctx context.Context) (*Snapshot, error) {
 	if s.directory == "" {
 		return s.config.Data.ScanStyles(ctx)
+	} else if !s.isEvidence.Load() {
+		return s.getView().buildRecordedSnapshot(s.directory), nil
 	}
 	s.decisionMutex.Lock()
 	defer s.decisionMutex.Unlock()

@@ -238,6 +238,9 @@ func (s *style) isUsable() bool {
 
 func (s *style) verifyRevision() {
 	s.isVerified = s.snapshot != nil && s.revision != nil && s.snapshot.ContainsIndex(s.revision.index)
+	if recorded := s.revision.getRecordedStyle(); recorded != nil { // It serves until the first import of this home's files.
+		s.isVerified = s.snapshot != nil && recorded.isAssigned()
+	}
 }
 
 // hasChanged reports whether the style's files need an import, or will once they are assigned.
