@@ -63,6 +63,7 @@ present one. [bugs/](bugs) has one file per bug.
 
 - [The studio agent: reconciliation, storage and the first scheduling policy](studio-agent.md)
 - [Deposits at the partner](deposits-at-the-partner.md)
+- [The keys of deposits in a large consortium](deposit-keys.md)
 - [Where a studio keeps its records](studio-records.md)
 - [Confining damage in the agent's store](agent-store.md)
 - [The decision log](decision-log.md)

@@ -31,6 +31,5 @@ homes, and pairs that change. These choices were reasoned, and the rejected opti
 
 ## Open
 
-- A listing has a key and an entry per permitted studio, so the cost of a style that is shared with all grows with the consortium.
 - A requester whose styles are all private publishes no image size. Its first mix with a larger studio waits for that one.
 - A mix whose budget cannot hold a head and a delta waits, and only the partner's log says why. Agents request no such mix.

@@ -13,7 +13,11 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 )
 
-const maxWrappedKeyBytes = 2048
+const (
+	maxWrappedKeyBytes = 2048
+	// scanPageLength records take well under a millisecond.
+	scanPageLength = 128
+)
 
 func (s *studio) getKeySetPrefix(deposit *apiv1.Deposit) key {
 	return s.getDepositKey(deposit.GetKeySetID(), depositKeyPart)
@@ -142,7 +146,11 @@ func (m *Machine) ListDeposits(store kv.Reader, studioID string, response *apiv1
 		if response.Deposits = append(response.Deposits, deposit); hasKeySet(deposits[:index], deposit.GetKeySetID()) {
 			continue
 		}
-		keys, err := readRecords[apiv1.DepositKey](store, owner.getKeySetPrefix(deposit))
+		var keys []*apiv1.DepositKey
+		err := scanYielding(store, owner.getKeySetPrefix(deposit), func(_, value []byte) error {
+			keys = append(keys, new(apiv1.DepositKey))
+			return keys[len(keys)-1].UnmarshalVT(value)
+		})
 		if err != nil {
 			return err
 		}
@@ -186,20 +194,43 @@ func (m *Machine) readRequesters(store kv.Reader, owner *studio) (headKeys map[s
 	slices.SortFunc(prefixes, slices.Compare)
 	headKeys = map[string][]byte{}
 	for _, prefix := range slices.CompactFunc(prefixes, slices.Equal) {
-		scanErr := store.Scan(prefix, prefix.getUpperBound(), func(profileKey, value []byte) bool {
+		err := scanYielding(store, prefix, func(profileKey, value []byte) error {
 			requester, profile := m.studios[string(profileKey[1:len(profileKey)-1])], new(apiv1.StudioProfile)
 			if requester == owner || !requester.isEnrolled() {
-				return true
+				return nil
 			}
-			if err = profile.UnmarshalVT(value); len(profile.HeadKey) > 0 {
+			err := profile.UnmarshalVT(value)
+			if imageSizes = addImageSizes(imageSizes, profile); len(profile.HeadKey) > 0 {
 				headKeys[requester.Studio.Id] = profile.HeadKey
 			}
-			imageSizes = addImageSizes(imageSizes, profile)
-			return err == nil
+			return err
 		})
-		if err = cmp.Or(err, scanErr); err != nil {
+		if err != nil {
 			return nil, nil, err
 		}
 	}
 	return headKeys, imageSizes, nil
+}
+
+// scanYielding visits the records whose keys begin with prefix, and calls YieldLock before each page of them.
+func scanYielding(store kv.Reader, prefix key, visit func(recordKey, value []byte) error) error {
+	for next := prefix; next != nil; {
+		lower, visitedCount := next, 0
+		err := YieldLock(store)
+		if next = nil; err != nil {
+			return err
+		}
+		scanErr := store.Scan(lower, prefix.getUpperBound(), func(recordKey, value []byte) bool {
+			if visitedCount++; visitedCount > scanPageLength {
+				next = bytes.Clone(recordKey)
+				return false
+			}
+			err = visit(recordKey, value)
+			return err == nil
+		})
+		if err = cmp.Or(err, scanErr); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -120,4 +121,24 @@ func TestListingNamesOnlyRequestersThatLackAKey(t *testing.T) {
 	f.requireApplied(newInvite("a", "second"))
 	f.requireApplied(newEnroll("a", "second", "new key"))
 	require.Equal(t, []string{"c"}, listRequesters(), "partners would wrap their keys for the replaced home again")
+}
+
+func TestListingOfManyRequestersYieldsTheLock(t *testing.T) {
+	const addedCount = 300
+	f := newGroupKeyFixture(t)
+	deposit := f.newGroupDeposit("", 7)
+	f.requireApplied(deposit)
+	for index := range addedCount {
+		studio := fmt.Sprint("added-", index)
+		f.requireApplied(newInvite(studio, studio))
+		f.requireApplied(newEnroll(studio, studio, studio))
+		if f.publishHeadKey(studio, "key"); index%2 == 0 {
+			f.requireApplied(newDepositKeys(deposit, studio))
+		}
+	}
+	response, yieldCount := new(apiv1.ListDepositsResponse), 0
+	require.NoError(t, f.machine.ListDeposits(interruptedStore{f.store, func() { yieldCount++ }}, "b", response))
+	require.Len(t, response.HeadKeys, addedCount/2)
+	require.EqualValues(t, 1+addedCount/2, response.KeySets[0].KeyCount)
+	require.Equal(t, 5, yieldCount, "three pages of profiles and two of keys")
 }
