@@ -1232,7 +1232,9 @@ type LedgerEntry struct {
 	// The upload was aborted. size_bytes is the part that was sent, and digest is that of the whole payload.
 	IsPartial bool `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// Set for a deposit, whose round is 0. So is its mix, unless it serves only one.
-	Deposit       *DepositHeader `protobuf:"bytes,8,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	Deposit *DepositHeader `protobuf:"bytes,8,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	// An overhead entry of 0 bytes. The previous agent's last entries may be missing until it returns as the standby.
+	IsTakeover    bool `protobuf:"varint,9,opt,name=is_takeover,json=isTakeover,proto3" json:"is_takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1323,13 @@ func (x *LedgerEntry) GetDeposit() *DepositHeader {
 		return x.Deposit
 	}
 	return nil
+}
+
+func (x *LedgerEntry) GetIsTakeover() bool {
+	if x != nil {
+		return x.IsTakeover
+	}
+	return false
 }
 
 type CreateBackupRequest struct {
@@ -1504,7 +1513,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x11ReadLedgerRequest\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\"I\n" +
 	"\x12ReadLedgerResponse\x123\n" +
-	"\aentries\x18\x01 \x03(\v2\x19.sketchmix.v1.LedgerEntryR\aentries\"\xf5\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x19.sketchmix.v1.LedgerEntryR\aentries\"\x96\x02\n" +
 	"\vLedgerEntry\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x10\n" +
 	"\x03mix\x18\x02 \x01(\x04R\x03mix\x12\x14\n" +
@@ -1515,7 +1524,9 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\a \x01(\bR\tisPartial\x125\n" +
-	"\adeposit\x18\b \x01(\v2\x1b.sketchmix.v1.DepositHeaderR\adeposit\"\x15\n" +
+	"\adeposit\x18\b \x01(\v2\x1b.sketchmix.v1.DepositHeaderR\adeposit\x12\x1f\n" +
+	"\vis_takeover\x18\t \x01(\bR\n" +
+	"isTakeover\"\x15\n" +
 	"\x13CreateBackupRequest\"?\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1c\n" +

@@ -29,8 +29,9 @@ type ledgerLine struct {
 	Digest    string    `json:"sha256,omitempty"`
 	IsPartial bool      `json:"is_partial,omitempty"`
 	// Style and Model are set for a deposit.
-	Style *string `json:"style,omitempty"`
-	Model string  `json:"model,omitempty"`
+	Style      *string `json:"style,omitempty"`
+	Model      string  `json:"model,omitempty"`
+	IsTakeover bool    `json:"is_takeover,omitempty"`
 }
 
 func newStudioLedgerCommand() *cobra.Command {
@@ -70,7 +71,7 @@ func printLedger(output io.Writer, stream *connect.ServerStreamForClient[apiv1.R
 	for stream.Receive() {
 		for _, entry := range stream.Msg().GetEntries() {
 			line := ledgerLine{time.UnixMilli(entry.GetUnixMs()), "delta", entry.GetMix(), entry.GetRound(), entry.GetTensors(),
-				entry.GetSizeBytes(), hex.EncodeToString(entry.GetDigest()), entry.GetIsPartial(), nil, ""}
+				entry.GetSizeBytes(), hex.EncodeToString(entry.GetDigest()), entry.GetIsPartial(), nil, "", entry.GetIsTakeover()}
 			contents := strings.Join(line.Tensors, ",")
 			if line.IsPartial {
 				contents += " (partial)"
@@ -84,9 +85,10 @@ func printLedger(output io.Writer, stream *connect.ServerStreamForClient[apiv1.R
 				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), mix, "-", line.SizeBytes,
 					fmt.Sprintf("(deposit of %s for %s) %s", policy.DescribeStyle(deposit.GetStyle()), line.Model, contents))
 			} else if line.Mix == 0 {
-				line.Kind = "overhead"
-				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), "-", "-", line.SizeBytes,
-					"(overhead: TLS, framing, heartbeats, requests)")
+				if line.Kind, contents = "overhead", "(overhead: TLS, framing, heartbeats, requests)"; line.IsTakeover {
+					contents = "(takeover: the previous agent's last entries may be missing until it returns)"
+				}
+				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), "-", "-", line.SizeBytes, contents)
 			} else {
 				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), line.Mix, line.Round, line.SizeBytes, contents)
 			}

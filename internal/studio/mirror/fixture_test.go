@@ -38,7 +38,7 @@ func (p *testPin) GetPinnedEpoch() (restoreSequence, epoch uint64) { return 0, p
 
 // testHome is one process in a home, which can have either role. Its store is on a disk that drops unsynced writes.
 type testHome struct {
-	t      *testing.T
+	t      testing.TB
 	path   string
 	disk   *vfs.MemFS
 	pin    testPin
@@ -50,7 +50,7 @@ type testHome struct {
 	requiresRestart atomic.Bool
 }
 
-func newTestHome(t *testing.T, isAgent bool) *testHome {
+func newTestHome(t testing.TB, isAgent bool) *testHome {
 	home := &testHome{t: t, path: t.TempDir(), disk: vfs.NewCrashableMem()}
 	require.NoError(t, atomicfile.CreateDirectory(pki.GetIdentityDirectory(home.path), 0o700))
 	home.openHome(isAgent)
@@ -130,11 +130,15 @@ func (h *testHome) createMix(id string, number uint64) {
 		number, err = h.store.FindNextLocalMix()
 		require.NoError(h.t, err)
 	}
+	h.putMix(newMixRecord(id, number))
+}
+
+func newMixRecord(id string, number uint64) *storepb.MixRecord {
 	request := &apiv1.MixRequest{Id: id, Cohort: []*apiv1.Share{{Studio: "paris"}}}
-	h.putMix(&storepb.MixRecord{Mix: &apiv1.Mix{
+	return &storepb.MixRecord{Mix: &apiv1.Mix{
 		Spec:   &apiv1.MixSpec{Number: number, Request: request, GenesisHash: []byte(rand.Text()), CreatedUnixMs: time.Now().UnixMilli()},
 		Status: &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_RUNNING, Members: []*apiv1.MemberStatus{{}}},
-	}})
+	}}
 }
 
 func (h *testHome) putMix(record *storepb.MixRecord, events ...*storepb.Event) {

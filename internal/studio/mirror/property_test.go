@@ -141,7 +141,7 @@ func (m *takeoverModel) checkConfirmed(home *testHome) {
 		require.True(m.t, !isConfirmed || m.deleted[content] || string(stored) == content, content)
 	}
 	require.NoError(m.t, home.store.VisitLedger(0, func(entry *apiv1.LedgerEntry) error {
-		require.False(m.t, sizes[entry.GetSizeBytes()], "an entry is doubled")
+		require.False(m.t, sizes[entry.GetSizeBytes()] && !entry.GetIsTakeover(), "an entry is doubled")
 		sizes[entry.GetSizeBytes()] = true
 		return nil
 	}))

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -19,7 +20,7 @@ const eventSequenceGap = 1 << 20
 var takeoverTable = records.NewTable[int64]("takeovers")
 
 // RecordTakeover precedes an agent's first write. If its home has followed another, it separates the agent's writes from those that
-// the other may still make, and returns true.
+// the other may still make, marks the ledger, and returns true.
 func RecordTakeover(home string, tables *records.Store, database *store.Store) (isTakeover bool, err error) {
 	_, markerErr := os.Stat(getFollowerMarkerPath(home))
 	earlier, err := takeoverTable.List(tables)
@@ -36,7 +37,8 @@ func RecordTakeover(home string, tables *records.Store, database *store.Store) (
 		return false, err
 	}
 	sequence, err := database.GetEventSequence()
-	if err := cmp.Or(err, errors.Join(database.RaiseEventSequence(sequence+eventSequenceGap), database.Sync())); err != nil {
+	gapErr := database.PutLedgerEntry(&apiv1.LedgerEntry{UnixMs: time.Now().UnixMilli(), IsTakeover: true}, 0)
+	if err := cmp.Or(err, gapErr, errors.Join(database.RaiseEventSequence(sequence+eventSequenceGap), database.Sync())); err != nil {
 		return false, err
 	}
 	return true, atomicfile.RemoveAll(getFollowerMarkerPath(home))

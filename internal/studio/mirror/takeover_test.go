@@ -19,11 +19,17 @@ import (
 )
 
 func countUploads(t *testing.T, agent *studiotest.Agent) (count int) {
+	return countEntries(t, agent, func(entry *apiv1.LedgerEntry) bool { return len(entry.GetDigest()) > 0 })
+}
+
+func countEntries(t *testing.T, agent *studiotest.Agent, isCounted func(*apiv1.LedgerEntry) bool) (count int) {
 	stream, err := agent.ReadLedger(t.Context(), connect.NewRequest(&apiv1.ReadLedgerRequest{}))
 	require.NoError(t, err)
 	for stream.Receive() {
 		for _, entry := range stream.Msg().GetEntries() {
-			count += min(1, len(entry.GetDigest()))
+			if isCounted(entry) {
+				count++
+			}
 		}
 	}
 	require.NoError(t, stream.Err())
@@ -65,4 +71,5 @@ func TestSuccessorWithoutPairsServesAndUploadsNothing(t *testing.T) {
 	})
 	require.NotNil(t, studiotest.CallMethod(t, laptop.GetMix, &apiv1.MixSelector{Mix: "second"}).GetGenerator())
 	require.Equal(t, uploadCount, countUploads(t, laptop))
+	require.Equal(t, 2, countEntries(t, laptop, (*apiv1.LedgerEntry).GetIsTakeover))
 }
