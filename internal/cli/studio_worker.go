@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"runtime/debug"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -56,6 +57,9 @@ func newStudioWorkerCommand() *cobra.Command {
 				return executor.AddSlowdown(run, slowdown, command.Context().Done())
 			}
 		}
+		// The heap is mostly pixels, which a collection does not scan. The default of 100 would double a one-time training's memory.
+		const gcPercent = 15
+		debug.SetGCPercent(gcPercent)
 		return worker.Run(command.Context(), config)
 	}
 	flags := command.Flags()

@@ -134,7 +134,9 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 		return err
 	}
 	p.Fit = p.measureTeacherFit(p.teacher, p.tests.sampleSet, min(p.tests.getCount(), p.SampleCount/8))
-	p.Fit.OtherHandShare = groups.MeasureOtherHandShare(views, p.drawWithTeacher)
+	if trained.HasGroups {
+		p.Fit.OtherHandShare = groups.MeasureOtherHandShare(views, p.drawWithTeacher)
+	}
 	return nil
 }
 
@@ -149,6 +151,7 @@ func (p *pretraining) drawSamples(ctx context.Context) error {
 	const maxSamplesPerPair = 3
 	p.samples = p.newSampleSet(min(p.SampleCount/p.getWorkDivisor(), maxSamplesPerPair*p.pairs.GetCount()), p.ImageSize)
 	source, seed := newPhotoSource(p.pairs, p.preparer), p.random.Uint64()
+	p.pairs = nil // They are a fifth of the training's memory.
 	return training.RunParallel(ctx, p.samples.getCount(), func(ctx context.Context, index int) error {
 		random := rand.New(rand.NewPCG(seed, uint64(index)))
 		prepared := p.appendLayout(source.createSamplePhoto(p.HasDeposits, random))

@@ -60,24 +60,46 @@ func (o *Optimizer) AddMuon(rate float32, parameters ...*Parameter) {
 func (o *Optimizer) ApplyStep(rateFactor float32) {
 	scratch := scratchArenas.Get().(*arena)
 	defer scratchArenas.Put(scratch)
+	correction := o.startStep()
+	for index := range o.entries {
+		o.updateEntry(scratch, &o.entries[index], rateFactor, correction)
+	}
+}
+
+// ApplyStepInParallel is ApplyStep, with one index of runParallel for each parameter.
+func (o *Optimizer) ApplyStepInParallel(rateFactor float32, runParallel func(count int, process func(index int))) {
+	correction := o.startStep()
+	runParallel(len(o.entries), func(index int) {
+		scratch := scratchArenas.Get().(*arena)
+		defer scratchArenas.Put(scratch)
+		o.updateEntry(scratch, &o.entries[index], rateFactor, correction)
+	})
+}
+
+// startStep returns Adam's bias correction.
+func (o *Optimizer) startStep() float32 {
 	o.StepCount++
-	correction := float32(math.Sqrt(1 - math.Pow(float64(o.squareMomentum), float64(o.StepCount))))
 	for _, entry := range o.entries {
-		if !entry.parameter.needsGradients {
-			continue
-		}
-		values, gradients, rate := entry.parameter.Values, entry.parameter.gradients, rateFactor*entry.rate
-		if scratch.restorePosition(arenaPosition{}); gradients == nil {
-			gradients = scratch.allocateZeros(len(values))
-		}
-		if entry.orthogonalizer == nil {
-			constants := kernel.Constants{1 - o.momentum, 1 - o.squareMomentum, rate * correction, minSquaredGradient}
-			kernel.ApplyFlat(kernel.Adam, constants, values, entry.means, entry.squares, gradients)
-		} else {
-			kernel.ApplyFlat(kernel.Nesterov, kernel.Constants{o.momentum, 1 - o.momentum}, entry.means, gradients)
-			entry.orthogonalizer.addOrthogonalized(scratch, values, gradients, -rate)
+		if entry.parameter.needsGradients && entry.orthogonalizer != nil {
 			o.FLOPCount += entry.orthogonalizer.countFLOPs()
 		}
-		entry.parameter.gradients = nil
+	}
+	return float32(math.Sqrt(1 - math.Pow(float64(o.squareMomentum), float64(o.StepCount))))
+}
+
+func (o *Optimizer) updateEntry(scratch *arena, entry *optimizerEntry, rateFactor, correction float32) {
+	if !entry.parameter.needsGradients {
+		return
+	}
+	values, gradients, rate := entry.parameter.Values, entry.parameter.takeGradients(), rateFactor*entry.rate
+	if scratch.restorePosition(arenaPosition{}); gradients == nil {
+		gradients = scratch.allocateZeros(len(values))
+	}
+	if entry.orthogonalizer == nil {
+		constants := kernel.Constants{1 - o.momentum, 1 - o.squareMomentum, rate * correction, minSquaredGradient}
+		kernel.ApplyFlat(kernel.Adam, constants, values, entry.means, entry.squares, gradients)
+	} else {
+		kernel.ApplyFlat(kernel.Nesterov, kernel.Constants{o.momentum, 1 - o.momentum}, entry.means, gradients)
+		entry.orthogonalizer.addOrthogonalized(scratch, values, gradients, -rate)
 	}
 }

@@ -9,6 +9,8 @@ import (
 type Parameter struct {
 	Tensor
 	Name string
+	// replicas are in the order in which their gradients are summed.
+	replicas Parameters
 }
 
 // NewParameter returns a trainable parameter of zeros.
@@ -32,6 +34,28 @@ func (p Parameters) SetTrainable(isTrainable bool) {
 	for _, parameter := range p {
 		parameter.needsGradients = isTrainable
 	}
+}
+
+// AddReplicas makes each of replicas share the values of its counterpart, whose optimizer then adds their gradients. Several tapes can
+// so train one network at the same time, with a result that does not depend on their timing.
+func (p Parameters) AddReplicas(replicas Parameters) {
+	for index, parameter := range p {
+		replicas[index].Values, replicas[index].needsGradients = parameter.Values, parameter.needsGradients
+		parameter.replicas = append(parameter.replicas, replicas[index])
+	}
+}
+
+// takeGradients returns the sum of the gradients of p and its replicas, or nil, and clears them.
+func (p *Parameter) takeGradients() (sums []float32) {
+	sums, p.gradients = p.gradients, nil
+	for _, replica := range p.replicas {
+		if gradients := replica.takeGradients(); sums == nil {
+			sums = gradients
+		} else if gradients != nil {
+			AddScaledValues(sums, gradients, 1)
+		}
+	}
+	return sums
 }
 
 // CountValues returns the number of weights.

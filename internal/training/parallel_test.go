@@ -2,6 +2,7 @@ package training
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -38,4 +39,24 @@ func TestPanicOnABorrowedThreadStopsTheOthers(t *testing.T) {
 		return Yield(ctx)
 	})
 	require.ErrorContains(t, err, "panicked: overflow")
+}
+
+func TestTeamRunsEachSectionOnAtMostItsSize(t *testing.T) {
+	for threadCount, expectedSeconds := range map[int]float64{1: 12, 2: 6, 20: 12 / MaxTeamSize} {
+		synctest.Test(t, func(t *testing.T) {
+			team := StartTeam(WithThreadCount(t.Context(), threadCount))
+			for range 3 {
+				var callCounts [12]int
+				start := time.Now()
+				team.Run(len(callCounts), func(index int) {
+					time.Sleep(time.Second)
+					callCounts[index]++
+				})
+				require.InDelta(t, expectedSeconds, time.Since(start).Seconds(), 0)
+				require.Equal(t, slices.Repeat([]int{1}, len(callCounts)), callCounts[:])
+			}
+			require.PanicsWithValue(t, "overflow", func() { team.Run(8, func(int) { panic("overflow") }) })
+			require.NoError(t, team.Stop())
+		})
+	}
 }

@@ -47,8 +47,19 @@ func AppendPlanes(prepared []uint8, size int) []uint8 {
 
 // ComputePlanes returns the PlaneCount planes of a mask, scaled from [-1, 1] to [0, 1] and not clamped.
 func ComputePlanes(mask plane.Plane) []plane.Plane {
-	// The gains leave a range for marks just outside the garment. depthKnee is a share of the image's side.
-	const boxXGain, boxXSlope, boxYGain, depthGain, depthKnee, periodCount = 1.25, 3, 0.9, 1.3, 0.078, 3
+	const depthGain, depthKnee = 1.3, 0.078 // depthKnee is a share of the image's side.
+	planes, inside, outside := ComputePositions(mask), mask.Invert().ComputeDistances(), mask.ComputeDistances()
+	for index := range mask.Values {
+		depth := (inside.Values[index] - outside.Values[index]) / (depthKnee * float32(mask.Width))
+		planes[Depth].Values[index] = (1 + float32(depthGain*compressValue(depth))) / 2
+	}
+	return planes
+}
+
+// ComputePositions is ComputePlanes with a constant Depth, which is most of its cost.
+func ComputePositions(mask plane.Plane) []plane.Plane {
+	// The gains leave a range for marks just outside the garment.
+	const boxXGain, boxXSlope, boxYGain, periodCount = 1.25, 3, 0.9, 3
 	planes, columns, rows := make([]plane.Plane, PlaneCount), span{mask.Width, 0}, span{mask.Height, 0}
 	for index := range planes {
 		planes[index] = plane.New(mask.Width, mask.Height)
@@ -58,16 +69,17 @@ func ComputePlanes(mask plane.Plane) []plane.Plane {
 			columns, rows = span{min(columns.start, row.start), max(columns.end, row.end)}, span{min(rows.start, y), y + 1}
 		}
 	}
-	inside, outside := mask.Invert().ComputeDistances(), mask.ComputeDistances()
+	boxX := make([]float32, mask.Width)
+	for x := range boxX {
+		boxX[x] = boxXGain * compressValue(boxXSlope*columns.locatePixel(x))
+	}
 	for y := range mask.Height {
+		copy(planes[BoxX].GetRow(y), boxX)
 		boxY := rows.locatePixel(y)
 		wave := float32(1 - 4*math.Abs(math.Remainder(float64(boxY)*periodCount/2-0.25, 1)))
 		for x, share := range mask.GetRow(y) {
 			index := y*mask.Width + x
-			depth := (inside.Values[index] - outside.Values[index]) / (depthKnee * float32(mask.Width))
-			planes[BoxX].Values[index] = boxXGain * compressValue(boxXSlope*columns.locatePixel(x))
 			planes[BoxY].Values[index] = boxYGain * boxY
-			planes[Depth].Values[index] = depthGain * compressValue(depth)
 			planes[WaveY].Values[index] = share * wave
 		}
 	}

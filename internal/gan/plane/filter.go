@@ -57,25 +57,55 @@ func (p Plane) Resize(width, height int) Plane {
 		return p
 	}
 	if width > p.Width || height > p.Height {
-		scaleX, scaleY := float32(p.Width)/float32(width), float32(p.Height)/float32(height)
-		return Generate(width, height, func(x, y int) float32 {
-			return p.SampleBilinear((float32(x)+0.5)*scaleX-0.5, (float32(y)+0.5)*scaleY-0.5)
-		})
+		return p.enlargeRows(width).enlargeColumns(height)
 	}
 	return p.shrinkAndTranspose(height).shrinkAndTranspose(width)
 }
 
+// locateNeighbors returns the two pixels of sourceLength between which the pixel index of length lies, as in SampleBilinear.
+func locateNeighbors(index, length, sourceLength int) (first, second int, fraction float32) {
+	position := Clamp((float32(index)+0.5)*(float32(sourceLength)/float32(length))-0.5, 0, float32(sourceLength-1))
+	return int(position), min(int(position)+1, sourceLength-1), position - float32(int(position))
+}
+
+func (p Plane) enlargeRows(width int) Plane {
+	result := New(width, p.Height)
+	for x := range width {
+		left, right, fraction := locateNeighbors(x, width, p.Width)
+		for y := range p.Height {
+			result.Values[y*width+x] = p.Values[y*p.Width+left] + fraction*(p.Values[y*p.Width+right]-p.Values[y*p.Width+left])
+		}
+	}
+	return result
+}
+
+func (p Plane) enlargeColumns(height int) Plane {
+	result := New(p.Width, height)
+	for y := range height {
+		top, bottom, fraction := locateNeighbors(y, height, p.Height)
+		row, lowerRow := result.GetRow(y), p.GetRow(bottom)
+		for x, upper := range p.GetRow(top) {
+			row[x] = upper + fraction*(lowerRow[x]-upper)
+		}
+	}
+	return result
+}
+
 // shrinkAndTranspose averages the rows of p into rowCount rows, and returns them as columns.
 func (p Plane) shrinkAndTranspose(rowCount int) Plane {
-	result := New(rowCount, p.Width)
+	result, sums := New(rowCount, p.Width), make([]float32, p.Width)
 	for row := range rowCount {
 		start, end := row*p.Height, (row+1)*p.Height // in units of 1/rowCount source rows
 		for y := start / rowCount; y*rowCount < end; y++ {
 			weight := float32(min(end, (y+1)*rowCount)-max(start, y*rowCount)) / float32(p.Height)
 			for x, value := range p.GetRow(y) {
-				result.Values[x*rowCount+row] += weight * value
+				sums[x] += weight * value
 			}
 		}
+		for x, sum := range sums {
+			result.Values[x*rowCount+row] = sum
+		}
+		clear(sums)
 	}
 	return result
 }

@@ -4,6 +4,8 @@ import (
 	"image"
 	"math"
 	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/nn/kernel"
 )
 
 // A mask is a Plane whose values are 0 or 1.
@@ -49,39 +51,65 @@ func (p Plane) Erode(radius float32) Plane { return p.Invert().ComputeDistances(
 
 // ComputeDistances returns each pixel's Euclidean distance to the mask p: at least Width + Height if the mask is empty.
 func (p Plane) ComputeDistances() Plane {
-	result := p.MapValues(func(value float32) float32 { return (1 - value) * float32(p.Width+p.Height) })
-	values := result.Values
-	for index := p.Width; index < len(values); index++ {
-		values[index] = min(values[index], values[index-p.Width]+1)
+	result, limit := New(p.Width, p.Height), float32(p.Width+p.Height)
+	for index, value := range p.Values {
+		result.Values[index] = (1 - value) * limit
 	}
-	for index := len(values) - p.Width - 1; index >= 0; index-- {
-		values[index] = min(values[index], values[index+p.Width]+1)
+	steps, ones := make([]float32, p.Width), slices.Repeat([]float32{1}, p.Width)
+	limitRow := func(y, neighborY int) {
+		kernel.ApplyFlat(kernel.Combine, kernel.Constants{1, 1}, steps, result.GetRow(neighborY), ones)
+		kernel.ApplyFlat(kernel.Minimum, kernel.Constants{}, result.GetRow(y), result.GetRow(y), steps)
 	}
-	// In a row, the squared distance is the lower envelope of one parabola per column.
-	squares, columns, starts := make([]float32, p.Width), make([]int, p.Width), make([]float32, p.Width)
+	for y := 1; y < p.Height; y++ {
+		limitRow(y, y-1)
+	}
+	for y := p.Height - 2; y >= 0; y-- {
+		limitRow(y, y+1)
+	}
+	// No pixel is nearer to a column beyond a pixel of the mask, so each run of other pixels is independent.
+	scratch := envelope{make([]float32, p.Width), make([]float32, p.Width), make([]int, p.Width)}
 	for y := range p.Height {
-		row, count := result.GetRow(y), 0
-		for x, distance := range row {
-			squares[x] = distance * distance
-			start := float32(math.Inf(-1))
-			for ; count > 0; count-- {
-				last := columns[count-1]
-				if start = (squares[x] - squares[last] + float32(x*x-last*last)) / float32(2*(x-last)); start > starts[count-1] {
-					break
+		row := result.GetRow(y)
+		for end := 0; end < len(row); end++ {
+			if start := end; row[start] != 0 {
+				for end < len(row) && row[end] != 0 {
+					end++
 				}
+				scratch.addHorizontalDistances(row[max(start-1, 0):min(end+1, len(row))])
 			}
-			columns[count], starts[count] = x, start
-			count++
-		}
-		for x := p.Width - 1; x >= 0; x-- {
-			for starts[count-1] > float32(x) {
-				count--
-			}
-			column := columns[count-1]
-			row[x] = float32(math.Sqrt(float64(squares[column]) + float64((x-column)*(x-column))))
 		}
 	}
 	return result
+}
+
+// envelope is the lower envelope of one parabola per column, which is the squared distance in a row.
+type envelope struct {
+	squares, starts []float32
+	columns         []int
+}
+
+// addHorizontalDistances replaces the vertical distances in row with Euclidean ones.
+func (e envelope) addHorizontalDistances(row []float32) {
+	squares, starts, columns, count := e.squares[:len(row)], e.starts[:len(row)], e.columns[:len(row)], 0
+	for x, distance := range row {
+		squares[x] = distance * distance
+		start := float32(math.Inf(-1))
+		for ; count > 0; count-- {
+			last := columns[count-1]
+			if start = (squares[x] - squares[last] + float32(x*x-last*last)) / float32(2*(x-last)); start > starts[count-1] {
+				break
+			}
+		}
+		columns[count], starts[count] = x, start
+		count++
+	}
+	for x := len(row) - 1; x >= 0; x-- {
+		for starts[count-1] > float32(x) {
+			count--
+		}
+		column := columns[count-1]
+		row[x] = float32(math.Sqrt(float64(squares[column]) + float64((x-column)*(x-column))))
+	}
 }
 
 // FindComponents returns the pixel indices of each 4-connected component of the mask p, largest first.

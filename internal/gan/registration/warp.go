@@ -95,8 +95,18 @@ func (w *Warp) Apply(channels ...plane.Plane) []plane.Plane {
 	if *w == NewIdentity() {
 		return channels
 	}
+	return w.ApplyWithStride(1, channels...)
+}
+
+// ApplyWithStride returns only those rows and columns of the result of Apply whose index is a multiple of stride.
+func (w *Warp) ApplyWithStride(stride int, channels ...plane.Plane) []plane.Plane {
 	size := channels[0].Width
-	nodes, g, sourceX, sourceY := w.locateNodes(size), newGrid(size), plane.New(size, size), plane.New(size, size)
+	nodes, g := w.locateNodes(size), newGrid(size)
+	for index := range size / stride {
+		g.cells[index], g.fractions[index] = g.cells[index*stride], g.fractions[index*stride]
+	}
+	g = grid{g.cells[:size/stride], g.fractions[:size/stride]}
+	sourceX, sourceY := plane.New(size/stride, size/stride), plane.New(size/stride, size/stride)
 	g.interpolateNodes(sourceX, &nodes[0])
 	g.interpolateNodes(sourceY, &nodes[1])
 	return plane.Remap(channels, sourceX, sourceY)

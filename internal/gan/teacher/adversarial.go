@@ -38,22 +38,29 @@ type critic struct {
 	logits []nn.Layer
 }
 
-func newCritic(random *rand.Rand, optimizer *nn.Optimizer) *critic {
+// newCritic returns a critic of zeros.
+func newCritic() *critic {
 	c := &critic{}
-	newLayer := func(size, inputCount, outputCount int, deviation float32) nn.Layer {
+	newLayer := func(size, inputCount, outputCount int) nn.Layer {
 		layer := nn.NewLayer(fmt.Sprint("critic", len(c.parameters)/2), size, inputCount, outputCount)
-		nn.FillNormal(layer.Kernel.Values, deviation, random)
 		c.parameters = append(c.parameters, layer.Kernel, layer.Bias)
-		if optimizer.AddAdam(criticRate, layer.Bias); outputCount > 1 {
-			optimizer.AddMuon(criticRate, layer.Kernel)
-		} else {
-			optimizer.AddAdam(criticRate, layer.Kernel)
-		}
 		return layer
 	}
-	c.layers = []nn.Layer{newLayer(5, 1, 32, 1), newLayer(3, 32, 32, 1), newLayer(3, 32, 48, 1)}
-	c.logits = []nn.Layer{newLayer(1, 32, 1, 0.1), newLayer(1, 48, 1, 0.1)}
+	c.layers = []nn.Layer{newLayer(5, 1, 32), newLayer(3, 32, 32), newLayer(3, 32, 48)}
+	c.logits = []nn.Layer{newLayer(1, 32, 1), newLayer(1, 48, 1)}
 	return c
+}
+
+func (c *critic) startTraining(random *rand.Rand, optimizer *nn.Optimizer) {
+	for _, layer := range c.layers {
+		nn.FillNormal(layer.Kernel.Values, 1, random)
+		optimizer.AddAdam(criticRate, layer.Bias)
+		optimizer.AddMuon(criticRate, layer.Kernel)
+	}
+	for _, layer := range c.logits {
+		nn.FillNormal(layer.Kernel.Values, 0.1, random)
+		optimizer.AddAdam(criticRate, layer.Bias, layer.Kernel)
+	}
 }
 
 // addLoss adds weight times the least-squares loss of classifying sketches as label: 1 is real and 0 is generated.
@@ -74,36 +81,15 @@ func (c *critic) addLoss(tape *nn.Tape, sketches *nn.Tensor, label, weight float
 	}
 }
 
-// sampleCrops returns the same random crops of prepared photos, of their registered sketches and of the sketches as drawn.
-func (r *run) sampleCrops(random *rand.Rand) (crops inputs, targets, reals *nn.Tensor) {
-	size := r.pairs.Size
-	side := min(cropSize, size)
-	crops = r.live.newInputs(&r.tape, batchSize, side)
-	targets, reals = r.tape.NewInput(crops.photos.WithChannels(1)), r.tape.NewInput(crops.photos.WithChannels(1))
-	for image := range batchSize {
-		index, top, left := random.IntN(len(r.registered)), random.IntN(size-side+1), random.IntN(size-side+1)
-		crops.loadCrop(image, r.prepared[index], size, top, left)
-		for y := range side {
-			start := (top+y)*size + left
-			convertInk(targets.Values[targets.GetOffset(image, y, 0):], r.registered[index][start:][:side])
-			convertInk(reals.Values[reals.GetOffset(image, y, 0):], r.pairs.GetSketch(index)[start:][:side])
-		}
-	}
-	return crops, targets, reals
-}
-
 func convertInk(destination []float32, inks []uint8) {
 	for index, ink := range inks {
 		destination[index] = float32(ink) * (1.0 / 255)
 	}
 }
 
-// trainStep updates the generator, the critic and the moving average once.
-func (r *run) trainStep() {
-	random, tape := rand.New(rand.NewPCG(r.options.Seed, uint64(r.stepIndex)+1)), &r.tape
-	tape.Reset()
-	crops, targets, reals := r.sampleCrops(random)
-	fakes := r.live.generateSketches(tape, crops, r.matchTileOffsets(targets, random), random)
+// addToneLosses adds the generator's losses, other than the critic's, to the gradients of fakes.
+func (r *run) addToneLosses(crops inputs, fakes, targets *nn.Tensor) {
+	tape := &r.tape
 	interior := r.selectInterior(crops.photos)
 	residuals := r.removeWaves(tape.Combine(fakes, 1, r.compensateTargets(targets, fakes, interior), -1))
 	residuals = r.widenToneLoss(residuals, interior)
@@ -112,22 +98,7 @@ func (r *run) trainStep() {
 	if len(r.warps) > 0 {
 		r.addEdgeReward(crops.photos, fakes, targets, interior)
 	}
-	// The adversarial loss fades in, once the generator draws lines and the critic tells them from real ones.
-	if ramp := min(1, 10*float32(r.stepIndex)/float32(r.plan.stepCount)-0.5); ramp > 0 {
-		r.critic.parameters.SetTrainable(false)
-		r.critic.addLoss(tape, fakes, 1, ramp*adversarialWeight, random)
-	}
 	tape.Backpropagate()
-	r.critic.parameters.SetTrainable(true)
-	r.critic.addLoss(tape, tape.WrapValues(fakes.Shape, fakes.Values), 0, 1, random)
-	r.critic.addLoss(tape, reals, 1, 1, random)
-	tape.Backpropagate()
-	r.optimizer.ApplyStep(unet.ComputeRateFactor(r.stepIndex, r.plan.stepCount))
-	r.stepIndex++
-	rate, averages := min(1, max(averagingRate, 8/float32(r.stepIndex))), r.average.ListParameters()
-	for index, parameter := range r.live.ListParameters() {
-		nn.CombineValues(averages[index].Values, averages[index].Values, 1-rate, parameter.Values, rate)
-	}
 }
 
 // selectInterior returns a soft mask of the garments without their outlines.

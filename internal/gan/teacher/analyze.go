@@ -3,7 +3,6 @@ package teacher
 import (
 	"context"
 
-	"github.com/sketchmix/sketchmix/internal/gan/finder"
 	"github.com/sketchmix/sketchmix/internal/gan/layout"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/gan/registration"
@@ -17,17 +16,13 @@ const (
 	hullTolerance = 0.03
 )
 
-func (r *run) decodeMask(prepared []uint8) plane.Plane {
-	return plane.DecodeBytes(prepared, r.pairs.Size)[0]
-}
-
 // isAligned reports whether the sketches of a sample of the prepared pairs lie on their photos' garments.
 func (r *run) isAligned() bool {
 	var test registration.AlignmentTest
 	for _, index := range spreadIndices(r.pairs.GetCount(), min(alignmentSampleCount/2, (r.pairs.GetCount()+1)/2)) {
 		sketch := r.decodeSketch(index)
 		region := registration.FindRegion(sketch)
-		mask := r.decodeMask(r.prepared[index]).Resize(region.Width, region.Height)
+		mask := r.prepared[index].decodeChannel(0).Resize(region.Width, region.Height)
 		warp := registration.Register(mask, region)
 		test.AddPair(mask, sketch, &warp)
 	}
@@ -41,13 +36,15 @@ func (r *run) analyzePairs(ctx context.Context) error {
 	}
 	r.warps = make([]registration.Warp, r.pairs.GetCount())
 	return r.updatePairs(ctx, func(index int) {
-		r.warps[index] = registration.Register(registration.FindRegion(r.decodeSketch(index)), r.decodeMask(r.prepared[index]))
+		r.warps[index] = registration.Register(registration.FindRegion(r.decodeSketch(index)), r.prepared[index].decodeChannel(0))
 	})
 }
 
 func (r *run) preparePairs(ctx context.Context) error {
-	r.prepared, r.registered = make([][]uint8, r.pairs.GetCount()), make([][]uint8, r.pairs.GetCount())
-	return r.updatePairs(ctx, func(index int) { r.prepared[index] = r.average.Prepare(r.pairs.GetPhoto(index)) })
+	r.prepared, r.registered = make([]compactPhoto, r.pairs.GetCount()), make([][]uint8, r.pairs.GetCount())
+	return r.updatePairs(ctx, func(index int) {
+		r.prepared[index] = compressPhoto(r.average.Prepare(r.pairs.GetPhoto(index)), r.pairs.Size)
+	})
 }
 
 // refineWarps registers each sketch again, onto the teacher's sketch of its photo.
@@ -56,9 +53,12 @@ func (r *run) refineWarps(ctx context.Context) error {
 		return nil
 	}
 	return r.updatePairs(ctx, func(index int) {
-		drawn := plane.DecodeBytes(r.average.Draw(r.prepared[index], uint64(index)), r.pairs.Size)[0]
-		r.warps[index].Refine(r.decodeSketch(index), drawn)
+		r.warps[index].Refine(r.decodeSketch(index), r.drawPair(index))
 	})
+}
+
+func (r *run) drawPair(index int) plane.Plane {
+	return plane.DecodeBytes(r.average.drawSketch(r.prepared[index].expandPhoto(), uint64(index), true), r.pairs.Size)[0]
 }
 
 // updatePairs calls update for each pair, and then applies the pair's warp to its sketch.
@@ -80,11 +80,6 @@ func (r *run) updatePairs(ctx context.Context, update func(index int)) error {
 // is placed by the outline that was drawn. Under the photo's planes such marks scatter, and the teacher omits them.
 func (r *run) adoptSketchLayout(index int) {
 	region := registration.FindRegion(r.decodeSketch(index)).Resize(r.pairs.Size, r.pairs.Size).SelectAbove(0.5)
-	planes := plane.EncodeBytes(r.warps[index].Apply(layout.ComputePlanes(region)...)...)
-	for pixel := range region.Values {
-		channels := r.prepared[index][pixel*(finder.ChannelCount+layout.PlaneCount)+finder.ChannelCount:][:layout.PlaneCount]
-		depth := channels[layout.Depth] // The outline must follow the photo, and a sketch's region can miss its concave parts.
-		copy(channels, planes[pixel*layout.PlaneCount:])
-		channels[layout.Depth] = depth
-	}
+	// The depth stays that of the photo. The outline must follow it, and a sketch's region can miss its concave parts.
+	copy(r.prepared[index].planes, plane.EncodeBytes(r.warps[index].ApplyWithStride(2, layout.ComputePositions(region)...)...))
 }

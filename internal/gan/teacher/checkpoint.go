@@ -21,8 +21,11 @@ import (
 func (r *run) computeDigest(body []byte) []byte {
 	digest := sha256.New()
 	fmt.Fprintln(digest, r.live.getVersion(), r.options.Seed, r.plan, r.pairs.Size, r.pairs.GetCount())
-	digest.Write(r.pairs.Photos)
-	digest.Write(r.pairs.Sketches)
+	for _, getImage := range []func(int) []uint8{r.pairs.GetPhoto, r.pairs.GetSketch} {
+		for index := range r.pairs.GetCount() {
+			digest.Write(getImage(index))
+		}
+	}
 	digest.Write(r.startDigest[:])
 	digest.Write(body)
 	return digest.Sum(nil)

@@ -33,7 +33,7 @@ func (r *run) measureTracing() (tracingShare, thinLineShare float64) {
 	var inks, edges []float64
 	var test tracingTest
 	for _, index := range spreadIndices(r.pairs.GetCount(), alignmentSampleCount) {
-		sketch, photo := r.decodeSketch(index), plane.DecodeBytes(r.prepared[index], size)
+		sketch, photo := r.decodeSketch(index), plane.DecodeBytes(r.prepared[index].pixels, size)
 		blurred := sketch.Blur(1)
 		energy += float64(sketch.MultiplyValues(sketch).ComputeMean())
 		blurredEnergy += float64(blurred.MultiplyValues(blurred).ComputeMean())

@@ -43,11 +43,27 @@ func TestFreehandPairTakesTheLayoutOfItsSketch(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, r.analyzePairs(t.Context()))
 	locateCenter := func() int {
-		row := plane.DecodeBytes(r.prepared[0], size)[finder.ChannelCount+layout.BoxX].GetRow(size / 2)
+		row := plane.DecodeBytes(r.prepared[0].expandPhoto(), size)[finder.ChannelCount+layout.BoxX].GetRow(size / 2)
 		return slices.IndexFunc(row, func(value float32) bool { return value > 0.5 })
 	}
 	initialCenter := locateCenter()
 	// This shifts the registered sketch to the left.
 	require.NoError(t, r.updatePairs(t.Context(), func(index int) { r.warps[index][0][2] += 0.15 }))
 	require.Less(t, locateCenter(), initialCenter-5)
+}
+
+func TestCompactPhotoGivesTheInputsOfThePreparedOne(t *testing.T) {
+	t.Parallel()
+	const size, side = 128, 64
+	pairs := phototest.DrawPairs(1, 1, size, 1, false)
+	r, err := newRun(pairs, Options{HasLayout: true})
+	require.NoError(t, err)
+	prepared := r.live.Prepare(pairs.GetPhoto(0))
+	for _, offset := range []int{0, 31, size - side} {
+		expected, actual := r.live.newInputs(&r.tape, 1, side), r.live.newInputs(&r.tape, 1, side)
+		expected.loadCrop(0, prepared, size, offset, offset)
+		actual.loadCrop(0, compressPhoto(prepared, size).expandCrop(nil, offset, offset, side), side, 0, 0)
+		require.Equal(t, expected.photos.Values, actual.photos.Values)
+		require.LessOrEqual(t, r.tape.AddSquaredError(actual.positions, expected.positions, 0), float32(offset%2)*0.05, "offset %d", offset)
+	}
 }

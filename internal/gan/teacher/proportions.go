@@ -3,7 +3,6 @@ package teacher
 import (
 	"context"
 
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/gan/proportion"
 	"github.com/sketchmix/sketchmix/internal/gan/registration"
 	"github.com/sketchmix/sketchmix/internal/training"
@@ -26,7 +25,7 @@ func (r *run) measureProportions(ctx context.Context) (parameters proportion.Par
 		return proportion.Estimate(pairs), err
 	}
 	parameters, err = estimateAfter(func(index int) {
-		pairs[index].Photo = proportion.MeasureProfile(r.decodeMask(r.prepared[index]))
+		pairs[index].Photo = proportion.MeasureProfile(r.prepared[index].decodeChannel(0))
 		pairs[index].Sketch = proportion.MeasureProfile(registration.FindRegion(r.decodeSketch(index)))
 	})
 	if err != nil || parameters.IsIdentity() {
@@ -34,7 +33,6 @@ func (r *run) measureProportions(ctx context.Context) (parameters proportion.Par
 	}
 	// A cast shadow or an offset outline also changes a sketch's region, but the teacher draws it. Its sketches take longer than masks.
 	return estimateAfter(func(index int) {
-		drawn := plane.DecodeBytes(r.average.Draw(r.prepared[index], uint64(index)), r.pairs.Size)[0]
-		pairs[index].Photo = proportion.MeasureProfile(registration.FindRegion(drawn))
+		pairs[index].Photo = proportion.MeasureProfile(registration.FindRegion(r.drawPair(index)))
 	})
 }

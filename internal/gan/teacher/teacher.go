@@ -55,15 +55,22 @@ func New(size int, hasLayout bool) (*Teacher, error) {
 	if size <= 0 || size > maxSize || size%sizeStep != 0 {
 		return nil, fmt.Errorf("teacher's image size is %d; expected a multiple of %d up to %d", size, sizeStep, maxSize)
 	}
+	t := newTeacher(size, hasLayout)
+	t.Finder = finder.New()
+	return t, nil
+}
+
+// newTeacher leaves Finder nil.
+func newTeacher(size int, hasLayout bool) *Teacher {
 	t := &Teacher{
-		Finder: finder.New(), size: size, hasLayout: hasLayout,
+		size: size, hasLayout: hasLayout,
 		network: unet.New("teacher", finder.ChannelCount*blockArea+noiseCount+tileChannelCount, 32, 32, 48, 48),
 		tile:    nn.NewParameter("teacher.tile", nn.NewShape(1, tileSize, tileSize, tileChannelCount)),
 	}
 	if hasLayout {
 		t.position = nn.NewLayer("teacher.position", 1, layout.FeatureCount, 32)
 	}
-	return t, nil
+	return t
 }
 
 func (t *Teacher) getVersion() byte {
@@ -92,8 +99,14 @@ func (t *Teacher) ListParameters() nn.Parameters {
 
 // Draw returns the ink for the result of Prepare. seed selects the random texture.
 func (t *Teacher) Draw(prepared []uint8, seed uint64) []uint8 {
+	return t.drawSketch(prepared, seed, false)
+}
+
+// drawSketch sets nn.Tape.AllowsApproximation to isApproximate.
+func (t *Teacher) drawSketch(prepared []uint8, seed uint64, isApproximate bool) []uint8 {
 	tape := tapes.Get().(*nn.Tape)
 	defer tapes.Put(tape)
+	tape.AllowsApproximation = isApproximate
 	tape.ResetForInference()
 	photo := t.newInputs(tape, 1, t.size)
 	photo.loadCrop(0, prepared, t.size, 0, 0)

@@ -84,7 +84,7 @@ func TestSketchesDoNotChangeTheFinder(t *testing.T) {
 	r, err := newRun(pairs, Options{StepCount: 250})
 	require.NoError(t, err)
 	measureOtherShare := func() float32 {
-		share, _ := r.decodeMask(r.average.Finder.Prepare(pairs.GetPhoto(0))).ComputeWeightedMoments(other.DrawMask(testSize))
+		share, _ := plane.DecodeBytes(r.average.Finder.Prepare(pairs.GetPhoto(0)), testSize)[0].ComputeWeightedMoments(other.DrawMask(testSize))
 		return share
 	}
 	require.Greater(t, measureOtherShare(), float32(0.7))
@@ -116,7 +116,7 @@ func TestTestPairsAreHeldOutAsFarAsTheStyleAllows(t *testing.T) {
 		trainingPairs, testPairs := splitPairs(pairs, 200)
 		require.Equal(t, min(200, pairCount-expectedHeldOutCount), trainingPairs.GetCount())
 		require.Equal(t, testPairCount, testPairs.GetCount())
-		isTrainedOn := func(sketch uint8) bool { return slices.Contains(trainingPairs.Sketches, sketch) }
+		isTrainedOn := func(sketch uint8) bool { return slices.Contains(trainingPairs.indices, int(sketch)) }
 		require.Len(t, slices.DeleteFunc(testPairs.Sketches, isTrainedOn), expectedHeldOutCount)
 	}
 }

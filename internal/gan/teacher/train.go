@@ -40,6 +40,8 @@ type Result struct {
 	*Teacher
 	// TestPairs are from the hand that the teacher learned. As many as the style could spare were held out from the training.
 	TestPairs *dataset.Pairs
+	// HasGroups is set if the sketches of the style form several groups.
+	HasGroups bool
 	// Proportions is how the sketches differ in shape from the photos, whose shapes the teacher draws.
 	Proportions proportion.Parameters
 }
@@ -71,9 +73,10 @@ const reportInterval = 25
 
 // run is the state of one call of Train.
 type run struct {
-	options          Options
-	plan             plan
-	pairs, testPairs *dataset.Pairs
+	options   Options
+	plan      plan
+	pairs     selection
+	testPairs *dataset.Pairs
 	// startDigest identifies the weights from which the run started.
 	startDigest [sha256.Size]byte
 
@@ -87,7 +90,8 @@ type run struct {
 	inkMeans [2]float32
 
 	// prepared holds each pair's prepared photo, and registered its sketch in the frame of the photo.
-	prepared, registered [][]uint8
+	prepared   []compactPhoto
+	registered [][]uint8
 	// waves are the periodic patterns of the sketches.
 	waves []wave
 	// toneTaps blurs the tone loss. fineTaps minus ridgeTaps is a band-pass filter for lines, and coarseTaps blurs the mask.
@@ -97,11 +101,12 @@ type run struct {
 	getTracing  func() (tracingShare, thinLineShare float64)
 	sparseShare float32
 	tape        nn.Tape
+	shards      []*shard
 }
 
 // Train returns the teacher of a style with color photos. The result depends only on pairs and options, and not on the
 // checkpoint from which it resumes.
-func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (*Result, error) {
+func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (result *Result, err error) {
 	if !pairs.IsColor || pairs.GetCount() == 0 {
 		return nil, fmt.Errorf("teacher needs color pairs; got %d pairs with %d channels",
 			pairs.GetCount(), pairs.GetChannelCount())
@@ -112,18 +117,20 @@ func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (*Result,
 		return nil, err
 	}
 	isResumed := r.restoreCheckpoint(options.Checkpoint)
-	if oneHand.GetCount() == pairs.GetCount() {
-		return r.trainTeacher(ctx, isResumed)
-	}
 	// The groups may be one hand's rule, such as a fill for dark garments, which only a teacher of all pairs can show. A checkpoint
 	// of r means that this teacher has been rejected.
-	if !isResumed {
-		if trained, err := trainOnAllGroups(ctx, pairs, options.scaleProgress(0, 0.5)); trained != nil || err != nil {
-			return trained, err
+	if oneHand.GetCount() < pairs.GetCount() {
+		if r.options = options.scaleProgress(0.5, 1); !isResumed {
+			result, err = trainOnAllGroups(ctx, pairs, options.scaleProgress(0, 0.5))
 		}
 	}
-	r.options = options.scaleProgress(0.5, 1)
-	return r.trainTeacher(ctx, isResumed)
+	if result == nil && err == nil {
+		result, err = r.trainTeacher(ctx, isResumed)
+	}
+	if result != nil {
+		result.HasGroups = oneHand != pairs
+	}
+	return result, err
 }
 
 // scaleProgress returns options that report the fractions from start to end.
@@ -165,11 +172,21 @@ func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Result, err 
 	r.sharpenEdgeReward()
 	r.sparseShare = r.measureSparseShare()
 	nn.Parameters{r.live.tile}.SetTrainable(!r.hasFixedTile())
-	for r.stepIndex < r.plan.stepCount {
-		if err := r.prepareStep(ctx); err != nil {
-			return nil, err
+	r.createShards()
+	interval := r.plan.stepCount/refinementDivisor + 1
+	for refinement := 1; refinement <= r.plan.refinementCount; refinement++ {
+		// A checkpoint of the step at which a refinement is due follows that refinement.
+		if end := refinement * interval; r.stepIndex < end && end < r.plan.stepCount {
+			if err = r.trainSteps(ctx, end); err == nil {
+				err = r.refineWarps(ctx)
+			}
+			if err != nil {
+				return nil, err
+			}
 		}
-		r.trainStep()
+	}
+	if err := r.trainSteps(ctx, r.plan.stepCount); err != nil {
+		return nil, err
 	}
 	trained, err := Decode(r.average.Encode()) // Decode refuses weights that are not finite.
 	if err != nil {
@@ -179,22 +196,23 @@ func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Result, err 
 	if err != nil {
 		return nil, err
 	}
-	return &Result{trained, r.testPairs, proportions}, nil
+	return &Result{Teacher: trained, TestPairs: r.testPairs, Proportions: proportions}, nil
 }
 
-func (r *run) prepareStep(ctx context.Context) error {
-	if r.options.Report != nil && r.stepIndex%reportInterval == 0 {
-		if err := r.options.Report(float64(r.stepIndex)/float64(r.plan.stepCount), r.encodeCheckpoint); err != nil {
+// trainSteps runs the steps before end.
+func (r *run) trainSteps(ctx context.Context, end int) (err error) {
+	team := training.StartTeam(ctx)
+	defer func() { err = cmp.Or(err, team.Stop()) }()
+	for r.stepIndex < end {
+		if r.options.Report != nil && r.stepIndex%reportInterval == 0 {
+			err = r.options.Report(float64(r.stepIndex)/float64(r.plan.stepCount), r.encodeCheckpoint)
+		}
+		if err = cmp.Or(err, training.Yield(ctx)); err != nil {
 			return err
 		}
+		r.trainStep(team)
 	}
-	interval := r.plan.stepCount/refinementDivisor + 1
-	if r.stepIndex > 0 && r.stepIndex%interval == 0 && r.stepIndex <= r.plan.refinementCount*interval {
-		if err := r.refineWarps(ctx); err != nil {
-			return err
-		}
-	}
-	return training.Yield(ctx)
+	return nil
 }
 
 func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
@@ -235,7 +253,8 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 	if options.HasLayout {
 		r.optimizer.AddMuon(generatorRate, r.live.position.Kernel)
 	}
-	r.critic = newCritic(random, r.optimizer)
+	r.critic = newCritic()
+	r.critic.startTraining(random, r.optimizer)
 	return r, nil
 }
 
