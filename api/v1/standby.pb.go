@@ -24,9 +24,11 @@ const (
 type JoinStandbyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A DER-encoded SubjectPublicKeyInfo.
-	PublicKey     []byte `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PublicKey []byte `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// Derived from the private key. A repetition needs the same value, because the public key is no secret.
+	RepetitionSecret []byte `protobuf:"bytes,2,opt,name=repetition_secret,json=repetitionSecret,proto3" json:"repetition_secret,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JoinStandbyRequest) Reset() {
@@ -62,6 +64,13 @@ func (*JoinStandbyRequest) Descriptor() ([]byte, []int) {
 func (x *JoinStandbyRequest) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *JoinStandbyRequest) GetRepetitionSecret() []byte {
+	if x != nil {
+		return x.RepetitionSecret
 	}
 	return nil
 }
@@ -333,10 +342,11 @@ var File_api_v1_standby_proto protoreflect.FileDescriptor
 
 const file_api_v1_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/standby.proto\x12\fsketchmix.v1\x1a\x12api/v1/lease.proto\"3\n" +
+	"\x14api/v1/standby.proto\x12\fsketchmix.v1\x1a\x12api/v1/lease.proto\"`\n" +
 	"\x12JoinStandbyRequest\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x01 \x01(\fR\tpublicKey\"\xbf\x02\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12+\n" +
+	"\x11repetition_secret\x18\x02 \x01(\fR\x10repetitionSecret\"\xbf\x02\n" +
 	"\x13JoinStandbyResponse\x12.\n" +
 	"\x05lease\x18\x01 \x01(\v2\x18.sketchmix.v1.AgentLeaseR\x05lease\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x12%\n" +

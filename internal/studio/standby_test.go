@@ -2,6 +2,7 @@ package studio
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/rpc"
@@ -142,12 +144,27 @@ func TestStandbyTokenAdmitsOneHome(t *testing.T) {
 	token := laptop.addStandby()
 	_, err := standby.Join(laptop.ctx, standby.JoinRequest{Token: token, Home: laptop.config.Home, DataDirectory: t.TempDir()})
 	require.ErrorContains(t, err, "is not empty")
-	_, err = laptop.joinStandby(token)
+	desk, err := laptop.joinStandby(token)
 	require.NoError(t, err)
 	_, err = laptop.joinStandby(token)
 	require.ErrorContains(t, err, "was used")
+	require.ErrorContains(t, repeatJoinWithPublicKey(desk, token), "was used")
 	_, err = laptop.api.AddStandby(laptop.ctx, connect.NewRequest(&apiv1.StandbySelector{Name: "second"}))
 	require.ErrorContains(t, err, "can have only one")
+}
+
+// repeatJoinWithPublicKey sends what anyone who finds the used token could send.
+func repeatJoinWithPublicKey(joined *testHome, text string) error {
+	token, err := pki.ParseStandbyToken(text)
+	require.NoError(joined.t, err)
+	config, err := token.GetClientTLS()
+	require.NoError(joined.t, err)
+	credentials, err := pki.OpenCredentials(joined.config.Home)
+	require.NoError(joined.t, err)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
+	_, err = apiv1connect.NewStandbyServiceClient(httpClient, "https://"+token.GetAddresses()[0]).JoinStandby(joined.ctx,
+		connect.NewRequest(&apiv1.JoinStandbyRequest{PublicKey: credentials.GetIdentity().PublicKey}))
+	return err
 }
 
 func TestPromotedStandbyRemovesTheLostHome(t *testing.T) {

@@ -40,7 +40,7 @@ const (
 
 // StandbyServiceClient is a client for the sketchmix.v1.StandbyService service.
 type StandbyServiceClient interface {
-	// JoinStandby registers the caller's new key at the coordinator. It can be repeated with the same key.
+	// JoinStandby registers the caller's new key at the coordinator. It can be repeated by the same home.
 	JoinStandby(context.Context, *connect.Request[v1.JoinStandbyRequest]) (*connect.Response[v1.JoinStandbyResponse], error)
 }
 
@@ -76,7 +76,7 @@ func (c *standbyServiceClient) JoinStandby(ctx context.Context, req *connect.Req
 
 // StandbyServiceHandler is an implementation of the sketchmix.v1.StandbyService service.
 type StandbyServiceHandler interface {
-	// JoinStandby registers the caller's new key at the coordinator. It can be repeated with the same key.
+	// JoinStandby registers the caller's new key at the coordinator. It can be repeated by the same home.
 	JoinStandby(context.Context, *connect.Request[v1.JoinStandbyRequest]) (*connect.Response[v1.JoinStandbyResponse], error)
 }
 

@@ -3,11 +3,13 @@ package standby
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,8 +34,8 @@ type invitation struct {
 	Fingerprint []byte    `json:"fingerprint"`
 	ExpiryTime  time.Time `json:"expiry_time"`
 	DirectoryID uint64    `json:"directory_id"`
-	// KeyFingerprint is set by the first use, and is the only key for which the token can be used again.
-	KeyFingerprint []byte `json:"key_fingerprint,omitempty"`
+	// RequestDigest is set by the first use. Only that request can be repeated.
+	RequestDigest []byte `json:"request_digest,omitempty"`
 }
 
 // AddStandby returns a token for one standby, and ends any earlier token. It requires a running agent. h may be nil.
@@ -81,7 +83,7 @@ func (h *Home) RemoveStandby(ctx context.Context, name string) error {
 		invited := h.getFile().Invitation
 		isKnown := invited != nil && invited.Name == name
 		if isKnown {
-			if err := h.updateFile(func(file *leaseFile) { file.Invitation = nil }); err != nil || invited.KeyFingerprint == nil {
+			if err := h.updateFile(func(file *leaseFile) { file.Invitation = nil }); err != nil || invited.RequestDigest == nil {
 				return err
 			}
 		}
@@ -135,7 +137,7 @@ func (s joinService) JoinStandby(
 ) (*connect.Response[apiv1.JoinStandbyResponse], error) {
 	var response *apiv1.JoinStandbyResponse
 	err := s.runExclusively(ctx, func() (err error) {
-		response, err = s.registerStandby(ctx, request.Msg.GetPublicKey())
+		response, err = s.registerStandby(ctx, request.Msg)
 		return err
 	})
 	if refusal := apiv1.FindRefusal(err); refusal != nil {
@@ -147,19 +149,21 @@ func (s joinService) JoinStandby(
 }
 
 // registerStandby requires exchange.
-func (h *Home) registerStandby(ctx context.Context, publicKey []byte) (*apiv1.JoinStandbyResponse, error) {
+func (h *Home) registerStandby(ctx context.Context, request *apiv1.JoinStandbyRequest) (*apiv1.JoinStandbyResponse, error) {
+	publicKey := request.GetPublicKey()
 	if err := pki.ValidatePublicKey(publicKey); err != nil {
 		return nil, apiv1.NewInvalidRequest("%v", err)
 	}
 	invited, fingerprint := h.getFile().Invitation, pki.HashPublicKey(publicKey)
+	requestDigest := sha256.Sum256(slices.Concat(fingerprint, request.GetRepetitionSecret()))
 	usedErr := apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID,
 		"the token was used or replaced, or has expired; create a new one with `sketchmix studio standby add`")
 	if invited == nil || !bytes.Equal(invited.Fingerprint, ctx.Value(tokenKey{}).([]byte)) || time.Now().After(invited.ExpiryTime) ||
-		invited.KeyFingerprint != nil && !bytes.Equal(invited.KeyFingerprint, fingerprint) {
+		invited.RequestDigest != nil && !bytes.Equal(invited.RequestDigest, requestDigest[:]) {
 		return nil, usedErr
 	}
 	used, current := *invited, h.getTerm()
-	used.KeyFingerprint = fingerprint
+	used.RequestDigest = requestDigest[:]
 	if err := h.updateFile(func(file *leaseFile) { file.Invitation = &used }); err != nil {
 		return nil, err
 	}

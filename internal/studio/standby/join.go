@@ -3,6 +3,7 @@ package standby
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -45,11 +46,13 @@ func Join(ctx context.Context, request JoinRequest) (*apiv1.AgentLease, error) {
 	if err != nil {
 		return nil, err
 	}
-	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
-	if err != nil {
+	publicKey, publicErr := x509.MarshalPKIXPublicKey(key.Public())
+	privateKey, privateErr := x509.MarshalPKCS8PrivateKey(key)
+	if err := cmp.Or(publicErr, privateErr); err != nil {
 		return nil, err
 	}
-	response, err := redeemToken(ctx, token, publicKey)
+	secret := sha256.Sum256(privateKey)
+	response, err := redeemToken(ctx, token, &apiv1.JoinStandbyRequest{PublicKey: publicKey, RepetitionSecret: secret[:]})
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +95,7 @@ func checkJoinRequest(request JoinRequest) (string, error) {
 	return filepath.Abs(request.DataDirectory)
 }
 
-func redeemToken(ctx context.Context, token pki.StandbyToken, publicKey []byte) (*apiv1.JoinStandbyResponse, error) {
+func redeemToken(ctx context.Context, token pki.StandbyToken, request *apiv1.JoinStandbyRequest) (*apiv1.JoinStandbyResponse, error) {
 	config, err := token.GetClientTLS()
 	if err != nil {
 		return nil, err
@@ -102,8 +105,7 @@ func redeemToken(ctx context.Context, token pki.StandbyToken, publicKey []byte) 
 		return nil, err
 	}
 	defer httpClient.CloseIdleConnections()
-	response, err := apiv1connect.NewStandbyServiceClient(httpClient, baseURL).JoinStandby(ctx,
-		connect.NewRequest(&apiv1.JoinStandbyRequest{PublicKey: publicKey}))
+	response, err := apiv1connect.NewStandbyServiceClient(httpClient, baseURL).JoinStandby(ctx, connect.NewRequest(request))
 	if refusal := rpc.DecodeRefusal(err); refusal != nil {
 		return nil, refusal
 	} else if connect.CodeOf(err) == connect.CodeUnauthenticated {
@@ -118,8 +120,8 @@ func redeemToken(ctx context.Context, token pki.StandbyToken, publicKey []byte) 
 func storeJoinResponse(home string, keyFingerprint []byte, response *apiv1.JoinStandbyResponse) error {
 	lease, holder := response.Lease, response.Lease.GetHolder()
 	lease.Instance, lease.IsExpired = 0, false
-	workerAddress, workerErr := selectListenAddress(holder.GetWorkerAddresses())
-	lanAddress, lanErr := selectListenAddress(holder.GetPageAddresses())
+	workerAddress, workerErr := resolveListenAddress("", deriveListenAddress(holder.GetWorkerAddresses()), nil)
+	lanAddress, lanErr := resolveListenAddress("", deriveListenAddress(holder.GetPageAddresses()), nil)
 	if err := cmp.Or(workerErr, lanErr); err != nil {
 		return err
 	}
@@ -159,7 +161,7 @@ func (h *Home) Summarize(ctx context.Context) Summary {
 		listedID := summary.Lease.Homes[summary.OwnIndex].DirectoryId
 		summary.IsCopy = listedID != 0 && listedID != h.directoryID
 	}
-	if invited := file.Invitation; invited != nil && invited.KeyFingerprint == nil && time.Now().Before(invited.ExpiryTime) {
+	if invited := file.Invitation; invited != nil && invited.RequestDigest == nil && time.Now().Before(invited.ExpiryTime) {
 		summary.InvitedName = invited.Name
 	}
 	return summary

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/netip"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -64,18 +63,16 @@ func (h *Home) Connect(ctx context.Context, holder *apiv1.StudioHome) (_ *http.C
 	return connectToPeer(ctx, config, holder.GetWorkerAddresses())
 }
 
-// selectListenAddress returns this machine's counterpart of the addresses of one listener of the other home, or "" for none. It has
-// the same port if that is free, and is on loopback if they are.
-func selectListenAddress(peerAddresses []string) (string, error) {
-	if len(peerAddresses) == 0 {
-		return "", nil
+// deriveListenAddress returns an address with the port of published, which is on loopback if they are, or "" for none.
+func deriveListenAddress(published []string) string {
+	if len(published) == 0 {
+		return ""
 	}
-	_, port, _ := net.SplitHostPort(peerAddresses[0])
-	host := ""
-	if first, _ := netip.ParseAddrPort(peerAddresses[0]); first.Addr().IsLoopback() {
-		host = "127.0.0.1"
+	host, port, _ := net.SplitHostPort(published[0])
+	if !net.ParseIP(host).IsLoopback() {
+		host = ""
 	}
-	return findFreeAddress(host, port)
+	return net.JoinHostPort(host, port)
 }
 
 // ResolveListenAddresses returns the addresses for --worker-listen and --lan-listen. An empty one becomes the default of the join, and a
@@ -84,7 +81,8 @@ func (h *Home) ResolveListenAddresses(workerAddress, lanAddress string) (string,
 	file := h.getFile()
 	var own *apiv1.StudioHome
 	if index := file.Lease.FindHome(h.keyFingerprint); index >= 0 {
-		own, file.WorkerListenAddress = file.Lease.Homes[index], cmp.Or(file.WorkerListenAddress, ":0")
+		own = file.Lease.Homes[index]
+		file.WorkerListenAddress = cmp.Or(file.WorkerListenAddress, deriveListenAddress(own.WorkerAddresses), ":0")
 	}
 	workerAddress, workerErr := resolveListenAddress(workerAddress, file.WorkerListenAddress, own.GetWorkerAddresses())
 	lanAddress, lanErr := resolveListenAddress(lanAddress, file.LANListenAddress, own.GetPageAddresses())

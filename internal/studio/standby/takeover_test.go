@@ -1,8 +1,10 @@
 package standby
 
 import (
+	"context"
 	"flag"
 	"fmt"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -151,5 +153,25 @@ func TestRestartLeavesTheStandbyInSync(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 		require.Len(s.t, getLocked(s, func() []*apiv1.AgentLease { return s.history }), updateCount+1, "only the new agent's acquisition")
+	})
+}
+
+// A write can be confirmed without the follower between the round trip that finds it and its candidacy.
+func TestFollowerThatStopsAnsweringIsNotAdmitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, 0)
+		laptop, answers := s.machines[0], []string{"2", ""}
+		home := newHome(laptop.key, laptop.directoryID, laptop.file, laptop)
+		home.config.Logger, home.writeFile = slog.New(slog.DiscardHandler), func(leaseFile) error { return nil }
+		home.BeginTerm(t.Context(), Agent{
+			Instances: []uint64{1}, ListAddresses: listNoAddresses,
+			WaitForReplica: func(context.Context) (followerID string, _ error) {
+				followerID, answers = answers[0], answers[1:]
+				return followerID, nil
+			},
+		})
+		home.admitFollower(t.Context(), home.getTerm())
+		require.Empty(t, answers)
+		require.False(t, s.lease.IsSynchronized)
 	})
 }
