@@ -1,6 +1,9 @@
 package dataset
 
-import "io"
+import (
+	"context"
+	"io"
+)
 
 // PairRole says what an Import does with a pair.
 type PairRole uint8
@@ -66,6 +69,16 @@ func (s *selection) findPair(files filePair) selectedPair {
 }
 
 func (s *selection) isRetained(files filePair) bool { return s.findPair(files).role == RoleRetained }
+
+// HashPairs is Import with RoleRetained for every selected pair, and another isRetainedID.
+func (s *Style) HashPairs(ctx context.Context, isRetainedID func(entryID uint64) bool, options LoadOptions) (*Index, error) {
+	retained := *s
+	retained.selection = &selection{pairs: map[string]selectedPair{}, isRetainedID: isRetainedID, fingerprints: s.selection.fingerprints}
+	for photoPath, pair := range s.selection.pairs {
+		retained.selection.pairs[photoPath] = selectedPair{pair.contentID, RoleRetained}
+	}
+	return retained.Import(ctx, options)
+}
 
 // hashRetainedPair returns a pair whose images have only their digests. It reads a file only if its fingerprint lacks that.
 func (s *Style) hashRetainedPair(files filePair) (pair loadedPair) {

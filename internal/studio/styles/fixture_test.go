@@ -58,6 +58,8 @@ type fixture struct {
 	samplePairCount int
 	// decodedFileCount counts the files that the libraries have decoded.
 	decodedFileCount atomic.Int64
+	// beforeDecoding, if set, runs before each file is decoded.
+	beforeDecoding func()
 	// isPausedKind, if set, selects work that waits for the end of its context.
 	isPausedKind func(kind string) bool
 	logOutput    bytes.Buffer
@@ -203,7 +205,9 @@ func (f *fixture) restartLibrary() {
 				(*hook)()
 			}
 			return work(dataset.WithImporter(ctx, func(ctx context.Context, request []byte, content *io.SectionReader) ([]byte, error) {
-				f.decodedFileCount.Add(1)
+				if f.decodedFileCount.Add(1); f.beforeDecoding != nil {
+					f.beforeDecoding()
+				}
 				return dataset.ImportImage(ctx, request, content)
 			}))
 		},

@@ -18,7 +18,7 @@ func (i importer) reconcileImports(next *view) {
 	first := next.findFirstStyle()
 	for _, target := range next.listStyles() {
 		// The import of a decoded sample is short, and lets the style's first training run beside the decoding of others.
-		isDecoded := target.revision == nil && len(target.sampleFiles) == 0 && target.decodedContentSum != 0
+		isDecoded := !target.isImported() && len(target.sampleFiles) == 0 && target.decodedContentSum != 0
 		isAwaited := target == first || isDecoded || next.isStyleAwaited(target.name) ||
 			(len(target.sampleFiles) > 0 && target.sampleFiles[0].MayBeSketch() && next.blocksWaiter(target))
 		target.importing.isAwaited.Store(isAwaited)
@@ -62,6 +62,8 @@ func (i importer) reconcileImport(next *view, target *style) {
 	}
 	switch {
 	case target.snapshot == nil || !target.importing.canStart() || next.finishedScanCount < target.decodedScanNumber:
+	case len(target.sampleFiles) > 0 && target.revision == nil && target.historyPairCount >= dataset.MinPairCount && !target.hasHashedPairs:
+		i.startHashing(target)
 	case len(target.sampleFiles) > 0 && (target.decodedScanNumber == 0 || target.awaitsOtherStyle || target.snapshot.GetPairCount() == 0 ||
 		(target.unsampledPairCount > 0 && target.contentSum == target.decodedContentSum && !target.hasReadError)):
 		// Decoding and importing alternate, so that continuous additions do not postpone the import. A sample first replaces its held pairs.
@@ -80,6 +82,40 @@ func (i importer) startImportActivity(target *style, work func(context.Context) 
 		}
 		return &next.styles[name].importing
 	})
+}
+
+// startHashing confirms the history's latest revision without decoding, for a home that has bases but no caches: an upgraded or a
+// restored one, or a standby.
+func (i importer) startHashing(target *style) {
+	source := *target
+	var confirmed *revision
+	i.startImportActivity(target, func(ctx context.Context) error {
+		defer i.saveFingerprints()
+		selected, latestPairs := i.measureStyle(source.name, source.listed), source.history.listLatestPairs()
+		index, err := source.listed.HashPairs(ctx, func(id uint64) bool { return latestPairs[id] != nil },
+			i.buildLoadOptions(selected.ImageSize, source.importing.meter, StageImport))
+		if err == nil && ComputeRevision(dataset.ListIDs(index.Entries)) == source.history.getLatestChange().Revision {
+			index.DistinctSketchCount = len(latestPairs) // A training counts them again.
+			confirmed = newRevision(source.listed, index, source.history, selected.GetName())
+			confirmed.isProvisional = true
+		}
+		return err
+	}, func(target *style) {
+		target.revision, target.hasHashedPairs = confirmed, true
+		target.verifyRevision()
+	})
+}
+
+// newRevision takes the history that ends with index.
+func newRevision(snapshot StyleSnapshot, index *dataset.Index, content *history, defaultModel string) *revision {
+	created := &revision{
+		number: ComputeRevision(dataset.ListIDs(index.Entries)), snapshot: snapshot, index: index, defaultModel: defaultModel,
+		isIntact: content.listIntactRevisions(), entriesByID: map[uint64]dataset.Entry{}, importTime: time.Now(),
+	}
+	for _, entry := range index.Entries {
+		created.entriesByID[entry.ID] = entry
+	}
+	return created
 }
 
 func (i importer) startDecoding(target *style) {
@@ -105,7 +141,7 @@ func (i importer) startImport(target *style, unreadablePaths map[string]dataset.
 			target.minSamplePairCount, target.decodedScanNumber = 2*source.sampleLimit, i.requestScan()
 			return
 		}
-		if target.revision == nil || target.revision.number != imported.number {
+		if !target.isImported() || target.revision.number != imported.number {
 			i.config.Logger.Info("data set loaded", "style", target.name, "revision", imported.number,
 				"pair_count", len(imported.index.Entries), "problem_count", len(imported.index.Problems))
 			if problem := checkSketchCount(imported.index.DistinctSketchCount); problem != nil {
@@ -138,14 +174,8 @@ func (i importer) importRevision(ctx context.Context, source *style) (*revision,
 	}
 	findPredecessor := i.config.Decisions.GetPolicy().Membership.NewPredecessorFinder()
 	extended := source.history.addRevision(index.Entries, findPredecessor)
-	imported := &revision{
-		number: ComputeRevision(dataset.ListIDs(index.Entries)), snapshot: source.snapshot, fingerprint: source.fingerprint, index: index,
-		defaultModel: selected.GetName(), isIntact: extended.listIntactRevisions(), entriesByID: map[uint64]dataset.Entry{}, importTime: time.Now(),
-		isComplete: source.unsampledPairCount == 0,
-	}
-	for _, entry := range index.Entries {
-		imported.entriesByID[entry.ID] = entry
-	}
+	imported := newRevision(source.snapshot, index, extended, selected.GetName())
+	imported.fingerprint, imported.isComplete = source.fingerprint, source.unsampledPairCount == 0
 	if extended == source.history {
 		return imported, extended, nil
 	}

@@ -108,6 +108,7 @@ func Open(config Config) (*Library, error) {
 		importer{shared}.reconcileImports(next)
 		fingerprinter{shared}.reconcileFingerprints(next)
 		library.reconcilePreparations(next)
+		next.updateBatch()
 	}
 	return library, nil
 }

@@ -58,7 +58,7 @@ func (r *pairReader) FindPhotoPath(styleName string, id uint64) string {
 // ReadSamplePairs is ReadSample without the entries, and also serves a style whose import is pending.
 func (r *pairReader) ReadSamplePairs(ctx context.Context, styleName string, size, count int) (*dataset.Pairs, error) {
 	target := r.getView().findStyle(styleName)
-	if target.listed == nil || target.isUsable() || target.historyPairCount == 0 {
+	if target.listed == nil || (target.isUsable() && target.isImported()) || target.historyPairCount == 0 {
 		pairs, _, err := r.ReadSample(ctx, styleName, size, count)
 		return pairs, err
 	}

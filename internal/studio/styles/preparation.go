@@ -123,6 +123,7 @@ func (p *preparer) reconcilePreparation(next *view, target *style, prepared *pre
 		p.startStoreRead(prepared)
 	case prepared.base == nil && storedValidity == sourcesValid:
 		p.startRun(target, prepared, prepared.storedSources, p.loadBase)
+	case !target.isImported():
 	case prepared.base == nil:
 		if parent, mustWait := next.selectParent(prepared.baseKey); !mustWait && !next.yieldsToFingerprints(prepared.baseKey) {
 			p.startTraining(target, prepared, nil, parent)
@@ -149,7 +150,7 @@ func (v *view) yieldsToFingerprints(key baseKey) bool {
 
 func (p *preparer) startPreparationActivity(prepared *preparation, kind string, work func(context.Context) error, finish func(*preparation)) {
 	key := prepared.baseKey
-	p.startActivity(&prepared.activity, StageLoad, kind, work, func(next *view, hasSucceeded bool) *activity {
+	p.startActivity(&prepared.activity, StageTraining, kind, work, func(next *view, hasSucceeded bool) *activity {
 		prepared := next.styles[key.styleName].preparations[key.modelName]
 		if hasSucceeded {
 			finish(prepared)
@@ -227,7 +228,7 @@ func (v *view) selectParent(key baseKey) (parent *Base, mustWait bool) {
 		case !v.isTrainedEarlier(key.modelName, candidate, child):
 			// After a restart, the candidate may have a stored base.
 			mustWait = mustWait || (candidate.revision == nil && candidate.historyPairCount > 0 && candidate.isImportPending() && v.waiterCounts[key] == 0)
-		case candidate.revision == nil:
+		case !candidate.isImported():
 			mustWait = mustWait || (candidate.expectsTraining() && v.waiterCounts[key] == 0)
 		case candidate.isUsable() && candidate.revision.defaultModel == key.modelName && (pending == nil || pending.problem == ""):
 			mustWait = true

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -252,7 +253,13 @@ func TestRevisionOfAnEarlierReleaseIsNotDecodedAgain(t *testing.T) {
 		require.NoError(t, os.RemoveAll(getImageDirectory(f.home)))
 		f.samplePairCount = samplePairCount
 		f.decodedFileCount.Store(0)
+		decodingStarts := make(chan struct{})
+		f.beforeDecoding = func() { <-decodingStarts }
 		f.restartLibrary()
+		require.NoError(t, f.CheckSourcesOnDisk(t.Context(), "", f.FindBase(smallModel, "").Sources), "the stored base needs no decoding")
+		require.Empty(t, f.ListStyles()[0].Progress)
+		close(decodingStarts)
+		synctest.Wait()
 		require.EqualValues(t, 2*samplePairCount, f.decodedFileCount.Load())
 		require.Equal(t, base.Version, f.FindBase(smallModel, "").Version)
 		for _, side := range []string{"photos", "sketches"} {
@@ -262,6 +269,33 @@ func TestRevisionOfAnEarlierReleaseIsNotDecodedAgain(t *testing.T) {
 		}
 		f.restartLibrary()
 		require.Equal(t, base.Version, f.FindBase(smallModel, "").Version)
+	})
+}
+
+func TestHomeWithoutCachesNoticesAnEdit(t *testing.T) {
+	runWithArchive(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		readPaths, _ := f.listPhotos("", ".")
+		f.stopLibrary()
+		require.NoError(t, os.Remove(getFingerprintPath(f.home)))
+		f.resavePair(readPaths[0], readPaths[0])
+		decodingStarts := make(chan struct{})
+		defer close(decodingStarts)
+		f.beforeDecoding = func() { <-decodingStarts }
+		f.restartLibrary()
+		require.Nil(t, f.FindBase(smallModel, ""))
+	})
+}
+
+func TestWaitingStyleShowsTheTimeLeftForAll(t *testing.T) {
+	runWithArchive(t, func(t *testing.T, f *fixture) {
+		f.writePairs("styles/anna", pairCount)
+		f.shareStyles("", "anna")
+		defer f.blockPretraining()()
+		f.restartLibrary()
+		time.Sleep(time.Minute)
+		require.Equal(t, Progress{Stage: StageTraining, Remaining: time.Minute}, f.ListStyles()[1].Progress,
+			"two imports and half of the first training are half of the work")
 	})
 }
 

@@ -77,9 +77,14 @@ func (p Progress) Describe() string {
 // earlier process. If there are none, it returns the default style with the cause.
 func (c catalog) ListStyles() (statuses []Status) {
 	current := c.getView()
+	batchDuration := current.estimateBatchDuration()
 	for _, target := range current.listStyles() {
 		if target.isListed {
-			statuses = append(statuses, current.describeStyle(target))
+			status := current.describeStyle(target)
+			if target.isBeingPrepared() && status.Progress.CompletedFraction == 0 { // Its turn may be the last.
+				status.Progress.Remaining = batchDuration
+			}
+			statuses = append(statuses, status)
 		}
 	}
 	if len(statuses) == 0 {
@@ -112,7 +117,10 @@ func (v *view) describeStyle(target *style) Status {
 		}
 		status.FileProblems = slices.Concat(status.FileProblems, imported.index.Problems, imported.index.Warnings)
 	} else if target.snapshot != nil {
-		status.PairCount = cmp.Or(target.historyPairCount+target.sparePairCount, int(status.Progress.CompletedFraction*float64(target.countProposedPairs())))
+		status.PairCount = target.historyPairCount + target.sparePairCount
+		if target.historyPairCount == 0 {
+			status.PairCount = int(status.Progress.CompletedFraction * float64(target.countProposedPairs()))
+		}
 	}
 	for _, candidate := range v.config.Models {
 		if prepared := target.preparations[candidate.GetName()]; prepared != nil {
@@ -122,6 +130,9 @@ func (v *view) describeStyle(target *style) Status {
 			}
 			status.Problem, status.Progress = cmp.Or(status.Problem, prepared.problem), cmp.Or(status.Progress, progress)
 		}
+	}
+	if target.isUsable() && target.revision.isProvisional && status.Revision != 0 {
+		status.Progress = Progress{} // No mix waits for the import.
 	}
 	if (status.Progress.Stage == "" || target.awaitsOtherStyle) && v.isBlocked(target.name) {
 		status.Progress = v.blockerProgress

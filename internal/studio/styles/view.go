@@ -52,6 +52,7 @@ type view struct {
 	// blockingSketchCount is the number of sketches whose fingerprints any style awaits, and has been up to maxBlockingSketchCount.
 	blockingSketchCount, maxBlockingSketchCount int
 	blockerProgress                             Progress
+	batch                                       batch
 	// waiterCounts holds the number of calls that wait for a base, or, without a model's name, for a style's pairs.
 	waiterCounts map[baseKey]int
 }
@@ -84,6 +85,8 @@ type style struct {
 	importing  activity
 	// decodedScanNumber is that of the first scan after the latest decoding, or 0 if an import has started since.
 	decodedScanNumber uint64
+	// hasHashedPairs is set once this process has tried to make a provisional revision.
+	hasHashedPairs bool
 	// decodedContentSum is the contentSum at the start of that decoding.
 	decodedContentSum uint64
 	// fingerprinting is work of fingerprintKind. fingerprintedScanNumber is that of the first scan after it.
@@ -109,6 +112,8 @@ type revision struct {
 	importTime  time.Time
 	// isComplete is set if the sample had every pair of the style.
 	isComplete bool
+	// isProvisional marks the history's latest revision, whose files have only been hashed. It serves the stored bases until the import.
+	isProvisional bool
 }
 
 func (s *state) getView() *view { return s.latest.Load() }
@@ -230,6 +235,9 @@ func (s *style) setHistory(content *history) {
 		s.historyPairCount += len(paths)
 	}
 }
+
+// isImported reports whether the style has a revision that training can read.
+func (s *style) isImported() bool { return s.revision != nil && !s.revision.isProvisional }
 
 // isUsable reports whether the style has a current revision with enough pairs.
 func (s *style) isUsable() bool {
