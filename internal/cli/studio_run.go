@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sketchmix/sketchmix/internal/heapgrowth"
 	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -121,6 +122,7 @@ func runStudio(command *cobra.Command, options studioRunOptions) (err error) {
 		defer func() { err = errors.Join(err, recorder.Close()) }()
 		config.Observer = recorder
 	}
+	heapgrowth.Limit()
 	return studio.Run(command.Context(), config, options.simulation.RunAgent)
 }
 
