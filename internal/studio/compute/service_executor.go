@@ -187,7 +187,7 @@ func (s executorService) ReadBase(
 	}
 	loaded, err := base.LoadContent()
 	if err != nil {
-		return nil, err
+		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	return connect.NewResponse(loaded.Result), nil
 }

@@ -111,7 +111,7 @@ func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
 			return &current.result, nil
 		case current.buildErr != nil:
 			return nil, current.buildErr
-		case errors.Is(err, errDataChanged):
+		case errors.Is(err, errDataChanged) || errors.Is(err, styles.ErrBaseReplaced):
 			continue
 		}
 		if e.RemoveJob(request.Job); errors.Is(err, errWorkerFailed) {

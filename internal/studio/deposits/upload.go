@@ -44,7 +44,7 @@ func (p *Publisher) uploadDeposit(ctx context.Context, current *policy.Policy, n
 	}
 	loaded, err := base.LoadContent()
 	if err != nil {
-		return err
+		return nil //nolint:nilerr // The library has withdrawn the base, which the next plan has too.
 	}
 	header, payload, err := p.sealDeposit(current, next, loaded.Trainer.GetDeposit())
 	if err != nil {

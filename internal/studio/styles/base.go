@@ -1,20 +1,23 @@
 package styles
 
 import (
-	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/klauspost/compress/zstd"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lru"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-// maxLoadedBaseBytes admits three bases of 256 pixels. Loading another takes about 0.1 seconds.
-const maxLoadedBaseBytes = 112 << 20
+// maxLoadedBaseBytes admits two bases of 256 pixels. Loading another takes about 0.1 seconds.
+const maxLoadedBaseBytes = 80 << 20
 
-// Base is the one-time training of one model on one revision of a style. It is immutable, and holds its result compressed.
+// ErrBaseReplaced means that the caller must wait for the style's base again.
+var ErrBaseReplaced = errors.New("the one-time training has been replaced")
+
+// Base is the one-time training of one model on one revision of a style. It is immutable, and its content is in a file.
 type Base struct {
 	Model, Style string
 	// Version identifies this run of the one-time training, also across restarts.
@@ -24,11 +27,11 @@ type Base struct {
 	// PairIDs are the results of dataset.Pairs.ComputeID.
 	PairIDs []uint64
 
-	// compressed is as in StoredBase.result.
-	compressed *apiv1.PretrainResult
-	model      training.Model
-	// loadedBases is by Version, and common to a library's bases.
-	loadedBases *lru.Cache[string, *LoadedBase]
+	warnings []string
+	model    training.Model
+	state    *state
+	// unstored is nil unless the base could not be written. It is as in StoredBase.result.
+	unstored *apiv1.PretrainResult
 }
 
 // LoadedBase is the content of a Base. It is immutable.
@@ -40,27 +43,44 @@ type LoadedBase struct {
 // GetRevision returns the revision of the style's pairs on which the base was trained.
 func (b *Base) GetRevision() uint64 { return b.Sources[0].GetRevision() }
 
-// LoadContent has succeeded once for every base that a library hands out.
+// LoadContent returns ErrBaseReplaced if the base's file has been replaced, removed or damaged. The library then no longer hands it out.
 func (b *Base) LoadContent() (*LoadedBase, error) {
-	return b.loadedBases.LoadValue(b.Version, func() (_ *LoadedBase, cost int, err error) {
+	loaded, err := b.loadContent(b.unstored)
+	if err == nil {
+		return loaded, nil
+	}
+	b.state.updateView(func(next *view) {
+		if prepared := next.findStyle(b.Style).preparations[b.Model]; prepared != nil && prepared.base == b {
+			prepared.base, prepared.storedSources, prepared.hasReadStore = nil, nil, false
+		}
+	})
+	return nil, fmt.Errorf("%w: %w", ErrBaseReplaced, err)
+}
+
+// loadContent reads the file if compressed is nil.
+func (b *Base) loadContent(compressed *apiv1.PretrainResult) (*LoadedBase, error) {
+	return b.state.loadedBases.LoadValue(b.Version, func() (_ *LoadedBase, cost int, err error) {
+		if compressed == nil {
+			stored, err := b.state.config.readStoredBase(baseKey{b.Model, b.Style}, baseExtension)
+			if compressed = stored.GetResult(); stored.GetVersion() != b.Version {
+				return nil, 0, cmp.Or(err, fmt.Errorf("the stored version is %q, expected %q", stored.GetVersion(), b.Version))
+			}
+		}
 		loaded := &LoadedBase{}
-		if loaded.Result, err = DecompressResult(b.compressed); err == nil {
+		if loaded.Result, err = DecompressResult(compressed); err == nil {
 			loaded.Trainer, err = b.model.LoadTrainer(loaded.Result.GetBase())
 		}
-		if err != nil {
-			return nil, 0, fmt.Errorf("load the one-time training of model %s: %w", b.Model, err)
-		}
-		return loaded, len(loaded.Result.GetBase()), nil
+		return loaded, len(loaded.Result.GetBase()), err
 	})
 }
 
 // newBase fails unless the model can load stored.
 func (s *state) newBase(current run, stored *apiv1.StoredBase) (*Base, error) {
 	base := &Base{
-		Model: current.model.GetName(), Style: current.styleName, Version: stored.GetVersion(), Sources: stored.GetSources(),
-		PairIDs: stored.GetPairIds(), compressed: stored.GetResult(), model: current.model, loadedBases: s.loadedBases,
+		Model: current.modelName, Style: current.styleName, Version: stored.GetVersion(), Sources: stored.GetSources(),
+		PairIDs: stored.GetPairIds(), warnings: stored.GetResult().GetWarnings(), model: current.model, state: s,
 	}
-	if _, err := base.LoadContent(); err != nil {
+	if _, err := base.loadContent(stored.GetResult()); err != nil {
 		return nil, err
 	}
 	return base, nil
@@ -71,7 +91,7 @@ func compressResult(result *apiv1.PretrainResult) (*apiv1.PretrainResult, error)
 	if err != nil {
 		return nil, err
 	}
-	compressed := bytes.Clone(encoder.EncodeAll(result.GetBase(), nil)) // The copy has no spare capacity.
+	compressed := encoder.EncodeAll(result.GetBase(), make([]byte, 0, len(result.GetBase())/2))
 	return &apiv1.PretrainResult{Base: compressed, Warnings: result.GetWarnings()}, encoder.Close()
 }
 

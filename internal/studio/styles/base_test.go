@@ -1,8 +1,10 @@
 package styles
 
 import (
-	"bytes"
+	"context"
+	"os"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -10,7 +12,6 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/lru"
 	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 func TestUncompressedStoredBaseIsReused(t *testing.T) {
@@ -30,25 +31,26 @@ func TestUncompressedStoredBaseIsReused(t *testing.T) {
 	})
 }
 
-func TestEvictedBaseIsLoadedAgain(t *testing.T) {
-	t.Parallel()
-	loadCount, shared := 0, &state{loadedBases: lru.NewCache[string, *LoadedBase](1500)}
-	model := training.Model{NewTrainer: func([]byte) (training.StyleTrainer, error) {
-		loadCount++
-		return nil, nil
-	}}
-	bases := map[string]*Base{}
-	for _, version := range []string{"a", "b"} {
-		compressed, err := compressResult(&apiv1.PretrainResult{Base: bytes.Repeat([]byte(version), 1000)})
-		require.NoError(t, err)
-		require.Less(t, len(compressed.GetBase()), 100)
-		bases[version], err = shared.newBase(run{model: model}, &apiv1.StoredBase{Version: version, Result: compressed})
-		require.NoError(t, err)
-	}
-	for _, version := range []string{"b", "a", "a"} {
-		loaded, err := bases[version].LoadContent()
-		require.NoError(t, err)
-		require.Equal(t, bytes.Repeat([]byte(version), 1000), loaded.Result.GetBase())
-	}
-	require.Equal(t, 3, loadCount)
+func TestEvictedBaseIsReadOrTrainedAgain(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		f.state.loadedBases = lru.NewCache[string, *LoadedBase](0)
+		require.Equal(t, "base 1", f.getBaseText(smallModel, ""))
+		require.NoError(t, os.Truncate(f.state.config.getBasePath("", smallModel, baseExtension), 10))
+		_, err := f.FindBase(smallModel, "").LoadContent()
+		require.ErrorIs(t, err, ErrBaseReplaced)
+		synctest.Wait()
+		require.Equal(t, "base 2", f.getBaseText(smallModel, ""))
+	})
+}
+
+func TestBaseThatCannotBeStoredStaysInMemory(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.setPretrainHook(func(context.Context, func(*apiv1.PretrainProgress)) error {
+			return os.MkdirAll(f.state.config.getBasePath("", smallModel, baseExtension), 0o700)
+		})
+		f.restartLibrary()
+		f.state.loadedBases = lru.NewCache[string, *LoadedBase](0)
+		require.Equal(t, "base 1", f.getBaseText(smallModel, ""))
+	})
 }

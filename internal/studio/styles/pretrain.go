@@ -92,6 +92,7 @@ func (p *preparer) trainBase(ctx context.Context, current run, previous, parent 
 		return nil, err
 	}
 	if err := p.config.writeStoredBase(current.baseKey, baseExtension, stored); err != nil {
+		base.unstored = stored.GetResult()
 		p.config.Logger.Warn("cannot store the one-time training; it runs again after a restart", "error", err)
 	}
 	p.config.Logger.Info("one-time training finished", "style", base.Style, "model", base.Model, "revision", base.GetRevision())

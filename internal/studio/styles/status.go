@@ -112,7 +112,7 @@ func (v *view) describeStyle(target *style) Status {
 			imported.index.DistinctSketchCount
 		status.DefaultModel = imported.defaultModel
 		if base := v.findBase(imported.defaultModel, target.name); base != nil {
-			status.Revision, status.QualityProblem = base.GetRevision(), strings.Join(base.compressed.GetWarnings(), " ")
+			status.Revision, status.QualityProblem = base.GetRevision(), strings.Join(base.warnings, " ")
 			status.TrainedPairCount = len(base.PairIDs)
 		}
 		status.FileProblems = slices.Concat(status.FileProblems, imported.index.Problems, imported.index.Warnings)

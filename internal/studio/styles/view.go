@@ -17,8 +17,9 @@ import (
 
 // state is what the components of a Library share.
 type state struct {
-	config      *Config
-	cache       *dataset.Cache
+	config *Config
+	cache  *dataset.Cache
+	// loadedBases is by Base.Version.
 	loadedBases *lru.Cache[string, *LoadedBase]
 	// watcher and fingerprints are nil unless the pairs are in a directory.
 	watcher                    *dataset.Watcher
