@@ -57,7 +57,7 @@ type format struct {
 const signatureBytes = 48
 
 var formats = []format{
-	{"PNG", matchPrefix("\x89PNG"), wrapStream(png.DecodeConfig), wrapDecoder(png.Decode), wrapExif(findPNGExif)},
+	{"PNG", matchPrefix("\x89PNG"), wrapStream(png.DecodeConfig), decodePNG, wrapExif(findPNGExif)},
 	{"JPEG", matchPrefix("\xff\xd8"), decodeJPEGConfig, decodeJPEG, wrapExif(findJPEGExif)},
 	{"WebP", matchPrefix("RIFF"), wrapStream(webp.DecodeConfig), wrapDecoder(decodeWebP), wrapExif(findWebPExif)},
 	{"BMP", matchPrefix("BM"), decodeBMPConfig, decodeBMP, getUprightOrientation},
