@@ -218,3 +218,19 @@ func TestRemovedFileCanBeAddedAgain(t *testing.T) {
 	}
 	require.FileExists(t, standby.getFilePath("photo"))
 }
+
+func TestRepeatedRequestKeepsTheSuccessorsMix(t *testing.T) {
+	t.Parallel()
+	previous, successor := newTestHomes(t)
+	takeOver(previous, successor)
+	successor.createMix("coats", store.FirstLocalMix)
+	successor.completeMix("coats", "confirmed")
+	later := newMixRecord("coats", store.LastLocalMix) // A paused agent executes the first attempt when it resumes.
+	later.Mix.Spec.CreatedUnixMs += time.Minute.Milliseconds()
+	previous.putMix(later)
+	previous.completeMix("coats", "cut off")
+	returnAsStandby(previous, successor)
+	previous.restartHome(true)
+	require.Equal(t, "confirmed", previous.readGenerator("coats"))
+	require.NotContains(t, previous.readContents(), itemKey{mixCollection, store.FormatMixKey(store.LastLocalMix)})
+}
