@@ -66,6 +66,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [The keys of deposits in a large consortium](deposit-keys.md)
 - [Where a studio keeps its records](studio-records.md)
 - [Confining damage in the agent's store](agent-store.md)
+- [Replication between a studio's two homes](replication-between-homes.md)
 - [The decision log](decision-log.md)
 - [Commit points](commit-points.md)
 - [Explicit style membership](style-membership.md)
