@@ -187,8 +187,20 @@ func TestPromotedStandbyRemovesTheLostHome(t *testing.T) {
 
 	laptop.startRoles()
 	laptop.waitForAgent("its key is refused", func(status *apiv1.AgentStatus) bool { return status.GetStandby().GetIsCutOff() })
-	_, err := agentclient.New(laptop.agent.GetURL(), token).ListMixes(laptop.ctx, connect.NewRequest(&apiv1.ListLocalMixesRequest{}))
+	_, err := laptop.newDirectClient(token).ListMixes(laptop.ctx, connect.NewRequest(&apiv1.ListLocalMixesRequest{}))
 	requireNotActing(t, err)
+}
+
+// newDirectClient returns a client that, unlike agentclient's, does not wait for a takeover.
+func (h *testHome) newDirectClient(token string) apiv1connect.AgentServiceClient {
+	addToken := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			request.Header().Set("Authorization", "Bearer "+token)
+			return next(ctx, request)
+		}
+	})
+	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	return apiv1connect.NewAgentServiceClient(httpClient, h.agent.GetURL(), connect.WithInterceptors(addToken))
 }
 
 func requireNotActing(t *testing.T, err error) {
@@ -204,16 +216,19 @@ func TestCutOffAgentStoresOnlyRestrictions(t *testing.T) {
 	cluster.StopNode("node-1")
 	desk.stopAgent()
 
+	_, ownerToken, err := agentclient.ReadAddress(laptop.config.Home)
+	require.NoError(t, err)
+	owner := laptop.newDirectClient(ownerToken)
 	var calls sync.WaitGroup
 	var readErr, writeErr, restrictionErr error
 	calls.Go(func() {
-		_, readErr = agentclient.New(laptop.agent.GetURL(), token).ListMixes(laptop.ctx, connect.NewRequest(&apiv1.ListLocalMixesRequest{}))
+		_, readErr = laptop.newDirectClient(token).ListMixes(laptop.ctx, connect.NewRequest(&apiv1.ListLocalMixesRequest{}))
 	})
 	calls.Go(func() {
-		_, writeErr = laptop.api.AddAccount(laptop.ctx, connect.NewRequest(&apiv1.Account{Name: "dora"}))
+		_, writeErr = owner.AddAccount(laptop.ctx, connect.NewRequest(&apiv1.Account{Name: "dora"}))
 	})
 	calls.Go(func() {
-		_, restrictionErr = laptop.api.RemoveAccount(laptop.ctx, connect.NewRequest(&apiv1.Account{Name: "bert"}))
+		_, restrictionErr = owner.RemoveAccount(laptop.ctx, connect.NewRequest(&apiv1.Account{Name: "bert"}))
 	})
 	calls.Wait()
 	requireNotActing(t, readErr)
