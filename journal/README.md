@@ -68,6 +68,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Confining damage in the agent's store](agent-store.md)
 - [Replication between a studio's two homes](replication-between-homes.md)
 - [The decision log](decision-log.md)
+- [The standby's lease](standby-lease.md)
 - [Commit points](commit-points.md)
 - [Explicit style membership](style-membership.md)
 - [Revisions and one-time training](style-revisions.md)

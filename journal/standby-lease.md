@@ -1,0 +1,85 @@
+# The standby's lease
+
+While the agent's laptop was closed, its designers could not draw, and after its loss they all needed new tokens. A second home should take
+over within 30 s, lose nothing confirmed, and never act beside the first. [Replication between homes](replication-between-homes.md) covers the
+copying; this entry covers who may act. The code is `internal/studio/standby`, `api/v1/lease.go` and `coordinator/state/lease.go`.
+
+## The lease is the instance claim
+
+The coordinator already fenced every process but one per studio, by a random number in memory, and learned of its death from the batched
+presence reports. A separate lease with renewals would have been a second mechanism, and a log entry per heartbeat and studio. So a studio with a
+standby keeps that number as its fencing token, and only the rule for replacing it changes: from an implicit claim to `UpdateLease`, a
+compare-and-swap on (generation, counter). A studio without a standby sends and stores nothing new, and restarts and works offline as before.
+
+The standby polls with single calls. A session was no option, because its heartbeats would have renewed the agent's lease.
+
+## When a write is confirmed
+
+| Option | Problem |
+|---|---|
+| Copy asynchronously, and take over if the standby has the committed decisions | Accounts, generators and files are not in the commit point, and would be lost. |
+| Always wait for the standby | A workstation that is off stops the studio. |
+| Act for the lease's duration after a renewal | Depends on clocks. A closed laptop's monotonic clock stands still. |
+| **Wait for the standby, or record at the coordinator that it is out of sync** | An agent that dies while its standby is away needs the owner. |
+
+The last was built. Each answer follows one round trip, to the standby or else to the coordinator, so an agent works with either link. The
+standby's answer suffices because it stops answering before it starts its own agent. Expiry only decides when a takeover is attempted, never
+whether it is safe. Reads skip the round trip while the standby is out of sync, since only the owner's promotion can then replace the agent.
+
+A write waits 4 s for a missing standby, once per outage. Without that wait, each restart of either home would cost the in-sync state, and
+with it a takeover that follows soon.
+
+## Copies
+
+The predecessors of an instance claim are tied to the boot ID. With that test, neither home was eligible after a power loss of both. The
+lease instead names a **directory ID**, from the inode and change time of an empty file, which survives a reboot and a rename but no file-level
+copy. `chown -R` or a move to another file system changes it too; that home then resynchronizes, or needs `promote` if it was the holder.
+
+## The seeded test
+
+`go test ./internal/studio/standby -run Random -seeds 2000` runs the real loops on virtual time, with 100 faults per seed: kills, clean stops,
+pauses, either link cut, messages that are lost or 20 s late, early expiry, and either copied directories or rollbacks of the coordinator. Each confirmed write must
+have seen all earlier ones.
+
+Its first run failed 83 of 2,000 seeds. In one kind of failure, a copy of the standby had taken over, and the other home acknowledged the writes of both it and
+its outdated original, which have one key. A standby now names the holder's directory in the TLS handshake. The other kind was the test's: it had
+not restarted a copy that held the lease. Afterwards all seeds passed, with 9,165 takeovers.
+
+| Rule removed | Failing seeds of 300 |
+|---|---|
+| Only a synchronized standby takes over | 212 |
+| Out of sync is recorded before confirming alone | 221 |
+| The directory ID | 111 |
+| Only the synchronized directory's answer counts | 87 |
+| The higher counter wins after a rollback | 47 |
+| Only an own update, and no read, ends a candidacy, because an earlier update may still arrive | 18 |
+| The lease is read before confirming alone | 16 |
+| The candidacy is stored before the update is sent | 10 |
+| A second round trip follows the candidacy | 0; it has a test of its own |
+
+## On real processes
+
+The time from the signal to the successor's first confirmed write, in six runs each, with one node, 2,000 pairs of 16 pixels and 32 vCPUs at a load
+average of 200:
+
+| Signal | Seconds |
+|---|---|
+| SIGKILL | 9.6 to 10.6 |
+| SIGSTOP | 9.9 to 11.0 |
+| SIGTERM | 0.4 to 0.5 |
+
+These runs and a review found:
+
+- A clean stop once took 3.8 s, because a connection that had lasted under a second triggered no poll.
+- A restored backup took itself for a lone agent until it was fenced. The stored lease is now part of the backup.
+- A standby that had removed the lost home restarted without its default ports.
+- The removed home kept answering designers' reads, because its standby had been out of sync.
+- A used token with the standby's public key would have returned the studio's secrets again.
+
+## Limits
+
+- A block-level image or snapshot of a home has its original's directory ID. Commit points still protect the decisions.
+- An outdated copy that reports after a rollback in its original's place can name the wrong holder.
+- A promotion trusts the owner. An agent that is cut off while its standby is out of sync still serves reads until it connects.
+- Both homes have the LAN key and the sealing keys, and removal replaces neither. A removed home that is hostile can pose as the agent to workers.
+- Only the home of the enrolled key is a witness of the cluster's generation.
