@@ -1,6 +1,7 @@
 package dataset
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -34,7 +35,7 @@ type Entry struct {
 	FileDigests [2]uint64
 	// PixelDigests is in the same order.
 	PixelDigests [2]PixelDigest
-	// ContentID is that of IdentifiedPair, or 0 unless the style's pairs have been selected.
+	// ContentID is that of IdentifiedPair.
 	ContentID uint64
 	// IsRetained marks a pair of RoleRetained, which has no PixelDigests.
 	IsRetained bool
@@ -115,7 +116,12 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 				sketchDigests[position] = sha256.Sum256(pair.images[sketchSide].pixels)
 			}
 		}
-		pair.selectedPair = s.selection.findPair(files[position])
+		if pair.selectedPair = s.selection.findPair(files[position]); s.selection == nil {
+			for _, file := range files[position] {
+				digest, _ := file.computeContentDigest(s.directory) // An error changes only the order of SelectEntries.
+				pair.contentID += digest
+			}
+		}
 		for _, loaded := range pair.images {
 			if loaded != nil {
 				loaded.pixels = nil
@@ -217,14 +223,16 @@ func (s *Style) ReadPairs(ctx context.Context, entries []Entry, options LoadOpti
 	return pairs, kept, nil
 }
 
-// SelectEntries returns at most maxCount of the decoded entries, in their order. It selects by ID, so the sample is unbiased and changes
-// little when pairs are added.
+// SelectEntries returns at most maxCount of the decoded entries, in their order. It selects the lowest content IDs, as an agent does
+// before decoding, so the sample is unbiased and changes little when pairs are added.
 func (i *Index) SelectEntries(maxCount int) []Entry {
 	entries := slices.DeleteFunc(slices.Clone(i.Entries), func(entry Entry) bool { return entry.IsRetained })
 	if len(entries) <= maxCount {
 		return entries
 	}
-	ids := slices.Compact(slices.Sorted(slices.Values(ListIDs(entries))))
+	ids := slices.Compact(ListIDs(slices.SortedFunc(slices.Values(entries), func(first, second Entry) int {
+		return cmp.Or(cmp.Compare(first.ContentID, second.ContentID), cmp.Compare(first.ID, second.ID))
+	})))
 	isPending := map[uint64]bool{}
 	for _, id := range ids[:min(len(ids), maxCount)] {
 		isPending[id] = true

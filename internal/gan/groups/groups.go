@@ -16,8 +16,8 @@ import (
 )
 
 // ShownPairCount is the size of every sample whose groups are shown to a person, so that they have one order. It finds a group of a
-// tenth of the pairs, in about a second.
-const ShownPairCount = 512
+// tenth of the pairs, in about a second. An agent has decoded no more pairs than these.
+const ShownPairCount = dataset.ColorSamplePairCount
 
 const (
 	// maxSampleCount bounds the number of sketches that are clustered. The others join the group of their nearest sample.

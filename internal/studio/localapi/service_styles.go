@@ -156,8 +156,12 @@ func (s *agentService) ListStyles(ctx context.Context, _ *connect.Request[apiv1.
 		style := response.GetStyles()[i]
 		found, _ := s.findSampleGroups(ctx, style.GetName()) // An unreadable style shows as its problem.
 		s.groupOrders.recordGroups(style.GetName(), found)
+		sampleCount := 0
 		for _, group := range found {
-			pairCount := uint32(len(group.entries)) * style.GetPairCount() / max(1, min(style.GetPairCount(), groups.ShownPairCount))
+			sampleCount += len(group.entries)
+		}
+		for _, group := range found {
+			pairCount := uint32(len(group.entries) * int(style.GetPairCount()) / sampleCount)
 			style.Groups = append(style.Groups, &apiv1.StyleGroup{
 				PairCount: pairCount, SampleSketches: group.sampleSketches,
 				SamplePath: strings.ToValidUTF8(s.compute.Styles.FindPhotoPath(style.GetName(), group.entries[0].ID), "?"),

@@ -62,10 +62,12 @@ func (r *pairReader) ReadSamplePairs(ctx context.Context, styleName string, size
 		pairs, _, err := r.ReadSample(ctx, styleName, size, count)
 		return pairs, err
 	}
-	// The pairs with the lowest IDs are those that ReadSample selects.
+	// The pairs with the lowest content IDs are those that ReadSample selects.
 	var preferredPaths []string
 	pathsByID := target.history.listLatestPairs()
-	for _, id := range slices.Sorted(maps.Keys(pathsByID)) {
+	for _, id := range slices.SortedFunc(maps.Keys(pathsByID), func(first, second uint64) int {
+		return cmp.Or(cmp.Compare(target.pairIndex.contentIDsByID[first], target.pairIndex.contentIDsByID[second]), cmp.Compare(first, second))
+	}) {
 		preferredPaths = append(preferredPaths, pathsByID[id][0])
 	}
 	sample := target.listed.SelectSample(preferredPaths, count)

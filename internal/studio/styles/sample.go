@@ -14,17 +14,14 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 )
 
-// More pairs than these do not improve a teacher.
-const colorSamplePairCount, graySamplePairCount = 256, 2048
-
 // countSamplePairs returns the number of pairs that a one-time training of the image size reads.
 func (c *Config) countSamplePairs(imageSize int) int {
 	if c.SamplePairCount != 0 {
 		return c.SamplePairCount
 	} else if dataset.GetModelChannelCount(imageSize) == dataset.ColorChannelCount {
-		return colorSamplePairCount
+		return dataset.ColorSamplePairCount
 	}
-	return graySamplePairCount
+	return dataset.GraySamplePairCount
 }
 
 // getSampleLimit returns the number of distinct pairs that the next scan samples.
@@ -148,23 +145,24 @@ func putSketchesFirst(files []dataset.PendingFile) []dataset.PendingFile {
 // pairIndex holds the pairs that the revisions of one style have had. It is immutable once it is part of a view.
 type pairIndex struct {
 	ids, contentIDs map[uint64]bool
+	contentIDsByID  map[uint64]uint64
 	// unidentifiedPaths is the set of the photos of the pairs without a stored content ID, as those of an earlier release.
 	unidentifiedPaths map[string]bool
 }
 
 func (h *history) indexPairs() *pairIndex {
-	index, isIdentified := &pairIndex{map[uint64]bool{}, map[uint64]bool{}, map[string]bool{}}, map[uint64]bool{}
+	index := &pairIndex{map[uint64]bool{}, map[uint64]bool{}, map[uint64]uint64{}, map[string]bool{}}
 	for _, step := range h.changes {
 		for id := range maps.Keys(step.Added) {
 			index.ids[id] = true
 		}
 		for id, contentID := range step.ContentIDs {
-			isIdentified[id], index.contentIDs[contentID] = true, true
+			index.contentIDsByID[id], index.contentIDs[contentID] = contentID, true
 		}
 	}
 	for id, photoPaths := range h.listLatestPairs() {
 		for _, photoPath := range photoPaths {
-			if !isIdentified[id] {
+			if index.contentIDsByID[id] == 0 {
 				index.unidentifiedPaths[photoPath] = true
 			}
 		}
