@@ -147,6 +147,7 @@ func (b *Broker) CompleteLease(holder Holder, report *apiv1.CompleteTaskRequest)
 		}
 	}
 	sendUnlessEnded(held, held.outcomes, result)
+	<-held.ended // The executor's next poll must not count as a further slot.
 	return err
 }
 

@@ -132,6 +132,9 @@ func TestOnlyTheHolderCompletesALeaseAndReceivesARefusal(t *testing.T) {
 func TestSlotOfAWorkerStaysBetweenTwoPolls(t *testing.T) {
 	testWithLease(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.CompleteLease(holder, &apiv1.CompleteTaskRequest{LeaseId: f.leaseID, CpuSeconds: 2}))
+		interrupt := make(chan struct{})
+		close(interrupt)
+		require.Nil(t, f.AcquireLease(t.Context(), holder, interrupt, f.disconnected))
 		require.NoError(t, <-f.results)
 		require.InDelta(t, 2, f.GetActivity(holder).Tasks.GetCpuSeconds(), 0)
 		require.EqualValues(t, 1, f.slotCount.Load())

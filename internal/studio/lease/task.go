@@ -165,8 +165,8 @@ func (b *Broker) endLease(held *lease, result outcome) {
 		tasks.FailedCount++
 	}
 	b.mutex.Unlock()
-	close(held.ended)
 	b.removeSlot(held.holder, held.disconnected != nil && result.err == nil)
+	close(held.ended)
 }
 
 func sendUnlessEnded[T any](held *lease, channel chan<- T, value T) (isSent bool) {
