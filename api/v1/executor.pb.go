@@ -343,13 +343,16 @@ func (x *Lease) GetPreparation() *PreparationTask {
 // PreparationTask is work on real sketches. It holds import_request, or model and pretrain.
 type PreparationTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The size of what ReadInput returns: an image file, or all photos of the pairs and then all their sketches.
-	InputBytes    uint64        `protobuf:"varint,1,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
-	ImportRequest []byte        `protobuf:"bytes,2,opt,name=import_request,json=importRequest,proto3" json:"import_request,omitempty"`
-	Model         string        `protobuf:"bytes,3,opt,name=model,proto3" json:"model,omitempty"`
-	Pretrain      *PretrainTask `protobuf:"bytes,4,opt,name=pretrain,proto3" json:"pretrain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The size of what ReadInput returns: an image file, or the photos of the pairs, their sketches and the two bases of pretrain.
+	InputBytes    uint64 `protobuf:"varint,1,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
+	ImportRequest []byte `protobuf:"bytes,2,opt,name=import_request,json=importRequest,proto3" json:"import_request,omitempty"`
+	Model         string `protobuf:"bytes,3,opt,name=model,proto3" json:"model,omitempty"`
+	// Without previous_base and parent_base.
+	Pretrain          *PretrainTask `protobuf:"bytes,4,opt,name=pretrain,proto3" json:"pretrain,omitempty"`
+	PreviousBaseBytes uint64        `protobuf:"varint,5,opt,name=previous_base_bytes,json=previousBaseBytes,proto3" json:"previous_base_bytes,omitempty"`
+	ParentBaseBytes   uint64        `protobuf:"varint,6,opt,name=parent_base_bytes,json=parentBaseBytes,proto3" json:"parent_base_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PreparationTask) Reset() {
@@ -410,27 +413,41 @@ func (x *PreparationTask) GetPretrain() *PretrainTask {
 	return nil
 }
 
-type ReadInputRequest struct {
+func (x *PreparationTask) GetPreviousBaseBytes() uint64 {
+	if x != nil {
+		return x.PreviousBaseBytes
+	}
+	return 0
+}
+
+func (x *PreparationTask) GetParentBaseBytes() uint64 {
+	if x != nil {
+		return x.ParentBaseBytes
+	}
+	return 0
+}
+
+type LeaseSelector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LeaseId       string                 `protobuf:"bytes,1,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadInputRequest) Reset() {
-	*x = ReadInputRequest{}
+func (x *LeaseSelector) Reset() {
+	*x = LeaseSelector{}
 	mi := &file_api_v1_executor_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadInputRequest) String() string {
+func (x *LeaseSelector) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadInputRequest) ProtoMessage() {}
+func (*LeaseSelector) ProtoMessage() {}
 
-func (x *ReadInputRequest) ProtoReflect() protoreflect.Message {
+func (x *LeaseSelector) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_executor_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -442,16 +459,52 @@ func (x *ReadInputRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadInputRequest.ProtoReflect.Descriptor instead.
-func (*ReadInputRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use LeaseSelector.ProtoReflect.Descriptor instead.
+func (*LeaseSelector) Descriptor() ([]byte, []int) {
 	return file_api_v1_executor_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *ReadInputRequest) GetLeaseId() string {
+func (x *LeaseSelector) GetLeaseId() string {
 	if x != nil {
 		return x.LeaseId
 	}
 	return ""
+}
+
+type ReserveResultResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveResultResponse) Reset() {
+	*x = ReserveResultResponse{}
+	mi := &file_api_v1_executor_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveResultResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveResultResponse) ProtoMessage() {}
+
+func (x *ReserveResultResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_executor_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveResultResponse.ProtoReflect.Descriptor instead.
+func (*ReserveResultResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{6}
 }
 
 type ReadInputResponse struct {
@@ -463,7 +516,7 @@ type ReadInputResponse struct {
 
 func (x *ReadInputResponse) Reset() {
 	*x = ReadInputResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[6]
+	mi := &file_api_v1_executor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +528,7 @@ func (x *ReadInputResponse) String() string {
 func (*ReadInputResponse) ProtoMessage() {}
 
 func (x *ReadInputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[6]
+	mi := &file_api_v1_executor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +541,7 @@ func (x *ReadInputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadInputResponse.ProtoReflect.Descriptor instead.
 func (*ReadInputResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadInputResponse) GetChunk() []byte {
@@ -515,7 +568,7 @@ type DrawTask struct {
 
 func (x *DrawTask) Reset() {
 	*x = DrawTask{}
-	mi := &file_api_v1_executor_proto_msgTypes[7]
+	mi := &file_api_v1_executor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +580,7 @@ func (x *DrawTask) String() string {
 func (*DrawTask) ProtoMessage() {}
 
 func (x *DrawTask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[7]
+	mi := &file_api_v1_executor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +593,7 @@ func (x *DrawTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawTask.ProtoReflect.Descriptor instead.
 func (*DrawTask) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DrawTask) GetGenerator() []byte {
@@ -597,7 +650,7 @@ type RenewLeaseRequest struct {
 
 func (x *RenewLeaseRequest) Reset() {
 	*x = RenewLeaseRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[8]
+	mi := &file_api_v1_executor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +662,7 @@ func (x *RenewLeaseRequest) String() string {
 func (*RenewLeaseRequest) ProtoMessage() {}
 
 func (x *RenewLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[8]
+	mi := &file_api_v1_executor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +675,7 @@ func (x *RenewLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeaseRequest.ProtoReflect.Descriptor instead.
 func (*RenewLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RenewLeaseRequest) GetLeaseId() string {
@@ -651,7 +704,7 @@ type RenewLeaseResponse struct {
 
 func (x *RenewLeaseResponse) Reset() {
 	*x = RenewLeaseResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[9]
+	mi := &file_api_v1_executor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +716,7 @@ func (x *RenewLeaseResponse) String() string {
 func (*RenewLeaseResponse) ProtoMessage() {}
 
 func (x *RenewLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[9]
+	mi := &file_api_v1_executor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +729,7 @@ func (x *RenewLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeaseResponse.ProtoReflect.Descriptor instead.
 func (*RenewLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RenewLeaseResponse) GetIsCancelled() bool {
@@ -715,7 +768,7 @@ type CompleteTaskRequest struct {
 
 func (x *CompleteTaskRequest) Reset() {
 	*x = CompleteTaskRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[10]
+	mi := &file_api_v1_executor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +780,7 @@ func (x *CompleteTaskRequest) String() string {
 func (*CompleteTaskRequest) ProtoMessage() {}
 
 func (x *CompleteTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[10]
+	mi := &file_api_v1_executor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +793,7 @@ func (x *CompleteTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteTaskRequest.ProtoReflect.Descriptor instead.
 func (*CompleteTaskRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CompleteTaskRequest) GetLeaseId() string {
@@ -814,7 +867,7 @@ type CompleteTaskResponse struct {
 
 func (x *CompleteTaskResponse) Reset() {
 	*x = CompleteTaskResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[11]
+	mi := &file_api_v1_executor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +879,7 @@ func (x *CompleteTaskResponse) String() string {
 func (*CompleteTaskResponse) ProtoMessage() {}
 
 func (x *CompleteTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[11]
+	mi := &file_api_v1_executor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +892,7 @@ func (x *CompleteTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteTaskResponse.ProtoReflect.Descriptor instead.
 func (*CompleteTaskResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{12}
 }
 
 type ReadPairsRequest struct {
@@ -859,7 +912,7 @@ type ReadPairsRequest struct {
 
 func (x *ReadPairsRequest) Reset() {
 	*x = ReadPairsRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[12]
+	mi := &file_api_v1_executor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +924,7 @@ func (x *ReadPairsRequest) String() string {
 func (*ReadPairsRequest) ProtoMessage() {}
 
 func (x *ReadPairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[12]
+	mi := &file_api_v1_executor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +937,7 @@ func (x *ReadPairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPairsRequest.ProtoReflect.Descriptor instead.
 func (*ReadPairsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadPairsRequest) GetImageSize() uint32 {
@@ -938,7 +991,7 @@ type ReadPairsResponse struct {
 
 func (x *ReadPairsResponse) Reset() {
 	*x = ReadPairsResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[13]
+	mi := &file_api_v1_executor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1003,7 @@ func (x *ReadPairsResponse) String() string {
 func (*ReadPairsResponse) ProtoMessage() {}
 
 func (x *ReadPairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[13]
+	mi := &file_api_v1_executor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1016,7 @@ func (x *ReadPairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPairsResponse.ProtoReflect.Descriptor instead.
 func (*ReadPairsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadPairsResponse) GetDataVersion() string {
@@ -1003,7 +1056,7 @@ type ModelSelector struct {
 
 func (x *ModelSelector) Reset() {
 	*x = ModelSelector{}
-	mi := &file_api_v1_executor_proto_msgTypes[14]
+	mi := &file_api_v1_executor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1068,7 @@ func (x *ModelSelector) String() string {
 func (*ModelSelector) ProtoMessage() {}
 
 func (x *ModelSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[14]
+	mi := &file_api_v1_executor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1081,7 @@ func (x *ModelSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelSelector.ProtoReflect.Descriptor instead.
 func (*ModelSelector) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ModelSelector) GetName() string {
@@ -1052,7 +1105,7 @@ type LocalModel struct {
 
 func (x *LocalModel) Reset() {
 	*x = LocalModel{}
-	mi := &file_api_v1_executor_proto_msgTypes[15]
+	mi := &file_api_v1_executor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1117,7 @@ func (x *LocalModel) String() string {
 func (*LocalModel) ProtoMessage() {}
 
 func (x *LocalModel) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[15]
+	mi := &file_api_v1_executor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1130,7 @@ func (x *LocalModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalModel.ProtoReflect.Descriptor instead.
 func (*LocalModel) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LocalModel) GetManifest() *Manifest {
@@ -1116,7 +1169,7 @@ type ListLocalModelsRequest struct {
 
 func (x *ListLocalModelsRequest) Reset() {
 	*x = ListLocalModelsRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[16]
+	mi := &file_api_v1_executor_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1181,7 @@ func (x *ListLocalModelsRequest) String() string {
 func (*ListLocalModelsRequest) ProtoMessage() {}
 
 func (x *ListLocalModelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[16]
+	mi := &file_api_v1_executor_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1194,7 @@ func (x *ListLocalModelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocalModelsRequest.ProtoReflect.Descriptor instead.
 func (*ListLocalModelsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{17}
 }
 
 type ListLocalModelsResponse struct {
@@ -1153,7 +1206,7 @@ type ListLocalModelsResponse struct {
 
 func (x *ListLocalModelsResponse) Reset() {
 	*x = ListLocalModelsResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[17]
+	mi := &file_api_v1_executor_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1218,7 @@ func (x *ListLocalModelsResponse) String() string {
 func (*ListLocalModelsResponse) ProtoMessage() {}
 
 func (x *ListLocalModelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[17]
+	mi := &file_api_v1_executor_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1231,7 @@ func (x *ListLocalModelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocalModelsResponse.ProtoReflect.Descriptor instead.
 func (*ListLocalModelsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListLocalModelsResponse) GetModels() []*LocalModel {
@@ -1203,7 +1256,7 @@ type TaskCounts struct {
 
 func (x *TaskCounts) Reset() {
 	*x = TaskCounts{}
-	mi := &file_api_v1_executor_proto_msgTypes[18]
+	mi := &file_api_v1_executor_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1268,7 @@ func (x *TaskCounts) String() string {
 func (*TaskCounts) ProtoMessage() {}
 
 func (x *TaskCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[18]
+	mi := &file_api_v1_executor_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1281,7 @@ func (x *TaskCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskCounts.ProtoReflect.Descriptor instead.
 func (*TaskCounts) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TaskCounts) GetCompletedCount() uint64 {
@@ -1268,7 +1321,7 @@ type WorkerSelector struct {
 
 func (x *WorkerSelector) Reset() {
 	*x = WorkerSelector{}
-	mi := &file_api_v1_executor_proto_msgTypes[19]
+	mi := &file_api_v1_executor_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1333,7 @@ func (x *WorkerSelector) String() string {
 func (*WorkerSelector) ProtoMessage() {}
 
 func (x *WorkerSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[19]
+	mi := &file_api_v1_executor_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1346,7 @@ func (x *WorkerSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerSelector.ProtoReflect.Descriptor instead.
 func (*WorkerSelector) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WorkerSelector) GetName() string {
@@ -1313,7 +1366,7 @@ type AddWorkerResponse struct {
 
 func (x *AddWorkerResponse) Reset() {
 	*x = AddWorkerResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[20]
+	mi := &file_api_v1_executor_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1378,7 @@ func (x *AddWorkerResponse) String() string {
 func (*AddWorkerResponse) ProtoMessage() {}
 
 func (x *AddWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[20]
+	mi := &file_api_v1_executor_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1391,7 @@ func (x *AddWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorkerResponse.ProtoReflect.Descriptor instead.
 func (*AddWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddWorkerResponse) GetToken() string {
@@ -1363,7 +1416,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_api_v1_executor_proto_msgTypes[21]
+	mi := &file_api_v1_executor_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1428,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[21]
+	mi := &file_api_v1_executor_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1441,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Worker) GetName() string {
@@ -1429,7 +1482,7 @@ type WorkerPermission struct {
 
 func (x *WorkerPermission) Reset() {
 	*x = WorkerPermission{}
-	mi := &file_api_v1_executor_proto_msgTypes[22]
+	mi := &file_api_v1_executor_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1494,7 @@ func (x *WorkerPermission) String() string {
 func (*WorkerPermission) ProtoMessage() {}
 
 func (x *WorkerPermission) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[22]
+	mi := &file_api_v1_executor_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1507,7 @@ func (x *WorkerPermission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPermission.ProtoReflect.Descriptor instead.
 func (*WorkerPermission) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WorkerPermission) GetName() string {
@@ -1479,7 +1532,7 @@ type ListWorkersRequest struct {
 
 func (x *ListWorkersRequest) Reset() {
 	*x = ListWorkersRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[23]
+	mi := &file_api_v1_executor_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1544,7 @@ func (x *ListWorkersRequest) String() string {
 func (*ListWorkersRequest) ProtoMessage() {}
 
 func (x *ListWorkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[23]
+	mi := &file_api_v1_executor_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1557,7 @@ func (x *ListWorkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkersRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkersRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{24}
 }
 
 type ListWorkersResponse struct {
@@ -1516,7 +1569,7 @@ type ListWorkersResponse struct {
 
 func (x *ListWorkersResponse) Reset() {
 	*x = ListWorkersResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[24]
+	mi := &file_api_v1_executor_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1581,7 @@ func (x *ListWorkersResponse) String() string {
 func (*ListWorkersResponse) ProtoMessage() {}
 
 func (x *ListWorkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[24]
+	mi := &file_api_v1_executor_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1594,7 @@ func (x *ListWorkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkersResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkersResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListWorkersResponse) GetWorkers() []*Worker {
@@ -1584,15 +1637,18 @@ const file_api_v1_executor_proto_rawDesc = "" +
 	"\atensors\x18\x04 \x01(\fR\atensors\x12+\n" +
 	"\x11trainable_tensors\x18\x05 \x03(\tR\x10trainableTensors\x12!\n" +
 	"\fbase_version\x18\x06 \x01(\tR\vbaseVersion\x12?\n" +
-	"\vpreparation\x18\a \x01(\v2\x1d.sketchmix.v1.PreparationTaskR\vpreparation\"\xa7\x01\n" +
+	"\vpreparation\x18\a \x01(\v2\x1d.sketchmix.v1.PreparationTaskR\vpreparation\"\x83\x02\n" +
 	"\x0fPreparationTask\x12\x1f\n" +
 	"\vinput_bytes\x18\x01 \x01(\x04R\n" +
 	"inputBytes\x12%\n" +
 	"\x0eimport_request\x18\x02 \x01(\fR\rimportRequest\x12\x14\n" +
 	"\x05model\x18\x03 \x01(\tR\x05model\x126\n" +
-	"\bpretrain\x18\x04 \x01(\v2\x1a.sketchmix.v1.PretrainTaskR\bpretrain\"-\n" +
-	"\x10ReadInputRequest\x12\x19\n" +
-	"\blease_id\x18\x01 \x01(\tR\aleaseId\")\n" +
+	"\bpretrain\x18\x04 \x01(\v2\x1a.sketchmix.v1.PretrainTaskR\bpretrain\x12.\n" +
+	"\x13previous_base_bytes\x18\x05 \x01(\x04R\x11previousBaseBytes\x12*\n" +
+	"\x11parent_base_bytes\x18\x06 \x01(\x04R\x0fparentBaseBytes\"*\n" +
+	"\rLeaseSelector\x12\x19\n" +
+	"\blease_id\x18\x01 \x01(\tR\aleaseId\"\x17\n" +
+	"\x15ReserveResultResponse\")\n" +
 	"\x11ReadInputResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\xcd\x01\n" +
 	"\bDrawTask\x12\x1c\n" +
@@ -1669,15 +1725,16 @@ const file_api_v1_executor_proto_rawDesc = "" +
 	"\x0fallows_sketches\x18\x02 \x01(\bR\x0eallowsSketches\"\x14\n" +
 	"\x12ListWorkersRequest\"E\n" +
 	"\x13ListWorkersResponse\x12.\n" +
-	"\aworkers\x18\x01 \x03(\v2\x14.sketchmix.v1.WorkerR\aworkers2\xf1\x03\n" +
+	"\aworkers\x18\x01 \x03(\v2\x14.sketchmix.v1.WorkerR\aworkers2\xc1\x04\n" +
 	"\x0fExecutorService\x12R\n" +
 	"\vAcquireTask\x12 .sketchmix.v1.AcquireTaskRequest\x1a!.sketchmix.v1.AcquireTaskResponse\x12O\n" +
 	"\n" +
 	"RenewLease\x12\x1f.sketchmix.v1.RenewLeaseRequest\x1a .sketchmix.v1.RenewLeaseResponse\x12U\n" +
 	"\fCompleteTask\x12!.sketchmix.v1.CompleteTaskRequest\x1a\".sketchmix.v1.CompleteTaskResponse\x12L\n" +
 	"\tReadPairs\x12\x1e.sketchmix.v1.ReadPairsRequest\x1a\x1f.sketchmix.v1.ReadPairsResponse\x12D\n" +
-	"\bReadBase\x12\x1a.sketchmix.v1.BaseSelector\x1a\x1c.sketchmix.v1.PretrainResult\x12N\n" +
-	"\tReadInput\x12\x1e.sketchmix.v1.ReadInputRequest\x1a\x1f.sketchmix.v1.ReadInputResponse0\x01B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\bReadBase\x12\x1a.sketchmix.v1.BaseSelector\x1a\x1c.sketchmix.v1.PretrainResult\x12K\n" +
+	"\tReadInput\x12\x1b.sketchmix.v1.LeaseSelector\x1a\x1f.sketchmix.v1.ReadInputResponse0\x01\x12Q\n" +
+	"\rReserveResult\x12\x1b.sketchmix.v1.LeaseSelector\x1a#.sketchmix.v1.ReserveResultResponseB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_executor_proto_rawDescOnce sync.Once
@@ -1691,73 +1748,76 @@ func file_api_v1_executor_proto_rawDescGZIP() []byte {
 	return file_api_v1_executor_proto_rawDescData
 }
 
-var file_api_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_v1_executor_proto_goTypes = []any{
 	(*AcquireTaskRequest)(nil),      // 0: sketchmix.v1.AcquireTaskRequest
 	(*AcquireTaskResponse)(nil),     // 1: sketchmix.v1.AcquireTaskResponse
 	(*BaseSelector)(nil),            // 2: sketchmix.v1.BaseSelector
 	(*Lease)(nil),                   // 3: sketchmix.v1.Lease
 	(*PreparationTask)(nil),         // 4: sketchmix.v1.PreparationTask
-	(*ReadInputRequest)(nil),        // 5: sketchmix.v1.ReadInputRequest
-	(*ReadInputResponse)(nil),       // 6: sketchmix.v1.ReadInputResponse
-	(*DrawTask)(nil),                // 7: sketchmix.v1.DrawTask
-	(*RenewLeaseRequest)(nil),       // 8: sketchmix.v1.RenewLeaseRequest
-	(*RenewLeaseResponse)(nil),      // 9: sketchmix.v1.RenewLeaseResponse
-	(*CompleteTaskRequest)(nil),     // 10: sketchmix.v1.CompleteTaskRequest
-	(*CompleteTaskResponse)(nil),    // 11: sketchmix.v1.CompleteTaskResponse
-	(*ReadPairsRequest)(nil),        // 12: sketchmix.v1.ReadPairsRequest
-	(*ReadPairsResponse)(nil),       // 13: sketchmix.v1.ReadPairsResponse
-	(*ModelSelector)(nil),           // 14: sketchmix.v1.ModelSelector
-	(*LocalModel)(nil),              // 15: sketchmix.v1.LocalModel
-	(*ListLocalModelsRequest)(nil),  // 16: sketchmix.v1.ListLocalModelsRequest
-	(*ListLocalModelsResponse)(nil), // 17: sketchmix.v1.ListLocalModelsResponse
-	(*TaskCounts)(nil),              // 18: sketchmix.v1.TaskCounts
-	(*WorkerSelector)(nil),          // 19: sketchmix.v1.WorkerSelector
-	(*AddWorkerResponse)(nil),       // 20: sketchmix.v1.AddWorkerResponse
-	(*Worker)(nil),                  // 21: sketchmix.v1.Worker
-	(*WorkerPermission)(nil),        // 22: sketchmix.v1.WorkerPermission
-	(*ListWorkersRequest)(nil),      // 23: sketchmix.v1.ListWorkersRequest
-	(*ListWorkersResponse)(nil),     // 24: sketchmix.v1.ListWorkersResponse
-	nil,                             // 25: sketchmix.v1.AcquireTaskRequest.ModelDigestsEntry
-	(*TrainingTask)(nil),            // 26: sketchmix.v1.TrainingTask
-	(*PretrainTask)(nil),            // 27: sketchmix.v1.PretrainTask
-	(*MemberStyle)(nil),             // 28: sketchmix.v1.MemberStyle
-	(*GeneratorResult)(nil),         // 29: sketchmix.v1.GeneratorResult
-	(*TrainingResult)(nil),          // 30: sketchmix.v1.TrainingResult
-	(*PretrainResult)(nil),          // 31: sketchmix.v1.PretrainResult
-	(*Manifest)(nil),                // 32: sketchmix.v1.Manifest
+	(*LeaseSelector)(nil),           // 5: sketchmix.v1.LeaseSelector
+	(*ReserveResultResponse)(nil),   // 6: sketchmix.v1.ReserveResultResponse
+	(*ReadInputResponse)(nil),       // 7: sketchmix.v1.ReadInputResponse
+	(*DrawTask)(nil),                // 8: sketchmix.v1.DrawTask
+	(*RenewLeaseRequest)(nil),       // 9: sketchmix.v1.RenewLeaseRequest
+	(*RenewLeaseResponse)(nil),      // 10: sketchmix.v1.RenewLeaseResponse
+	(*CompleteTaskRequest)(nil),     // 11: sketchmix.v1.CompleteTaskRequest
+	(*CompleteTaskResponse)(nil),    // 12: sketchmix.v1.CompleteTaskResponse
+	(*ReadPairsRequest)(nil),        // 13: sketchmix.v1.ReadPairsRequest
+	(*ReadPairsResponse)(nil),       // 14: sketchmix.v1.ReadPairsResponse
+	(*ModelSelector)(nil),           // 15: sketchmix.v1.ModelSelector
+	(*LocalModel)(nil),              // 16: sketchmix.v1.LocalModel
+	(*ListLocalModelsRequest)(nil),  // 17: sketchmix.v1.ListLocalModelsRequest
+	(*ListLocalModelsResponse)(nil), // 18: sketchmix.v1.ListLocalModelsResponse
+	(*TaskCounts)(nil),              // 19: sketchmix.v1.TaskCounts
+	(*WorkerSelector)(nil),          // 20: sketchmix.v1.WorkerSelector
+	(*AddWorkerResponse)(nil),       // 21: sketchmix.v1.AddWorkerResponse
+	(*Worker)(nil),                  // 22: sketchmix.v1.Worker
+	(*WorkerPermission)(nil),        // 23: sketchmix.v1.WorkerPermission
+	(*ListWorkersRequest)(nil),      // 24: sketchmix.v1.ListWorkersRequest
+	(*ListWorkersResponse)(nil),     // 25: sketchmix.v1.ListWorkersResponse
+	nil,                             // 26: sketchmix.v1.AcquireTaskRequest.ModelDigestsEntry
+	(*TrainingTask)(nil),            // 27: sketchmix.v1.TrainingTask
+	(*PretrainTask)(nil),            // 28: sketchmix.v1.PretrainTask
+	(*MemberStyle)(nil),             // 29: sketchmix.v1.MemberStyle
+	(*GeneratorResult)(nil),         // 30: sketchmix.v1.GeneratorResult
+	(*TrainingResult)(nil),          // 31: sketchmix.v1.TrainingResult
+	(*PretrainResult)(nil),          // 32: sketchmix.v1.PretrainResult
+	(*Manifest)(nil),                // 33: sketchmix.v1.Manifest
 }
 var file_api_v1_executor_proto_depIdxs = []int32{
-	25, // 0: sketchmix.v1.AcquireTaskRequest.model_digests:type_name -> sketchmix.v1.AcquireTaskRequest.ModelDigestsEntry
+	26, // 0: sketchmix.v1.AcquireTaskRequest.model_digests:type_name -> sketchmix.v1.AcquireTaskRequest.ModelDigestsEntry
 	3,  // 1: sketchmix.v1.AcquireTaskResponse.lease:type_name -> sketchmix.v1.Lease
 	2,  // 2: sketchmix.v1.AcquireTaskResponse.bases:type_name -> sketchmix.v1.BaseSelector
-	26, // 3: sketchmix.v1.Lease.task:type_name -> sketchmix.v1.TrainingTask
-	7,  // 4: sketchmix.v1.Lease.draw:type_name -> sketchmix.v1.DrawTask
+	27, // 3: sketchmix.v1.Lease.task:type_name -> sketchmix.v1.TrainingTask
+	8,  // 4: sketchmix.v1.Lease.draw:type_name -> sketchmix.v1.DrawTask
 	4,  // 5: sketchmix.v1.Lease.preparation:type_name -> sketchmix.v1.PreparationTask
-	27, // 6: sketchmix.v1.PreparationTask.pretrain:type_name -> sketchmix.v1.PretrainTask
-	28, // 7: sketchmix.v1.DrawTask.members:type_name -> sketchmix.v1.MemberStyle
-	29, // 8: sketchmix.v1.RenewLeaseRequest.progress:type_name -> sketchmix.v1.GeneratorResult
-	30, // 9: sketchmix.v1.CompleteTaskRequest.result:type_name -> sketchmix.v1.TrainingResult
-	31, // 10: sketchmix.v1.CompleteTaskRequest.pretrain_result:type_name -> sketchmix.v1.PretrainResult
-	32, // 11: sketchmix.v1.LocalModel.manifest:type_name -> sketchmix.v1.Manifest
-	18, // 12: sketchmix.v1.LocalModel.trainer_tasks:type_name -> sketchmix.v1.TaskCounts
-	15, // 13: sketchmix.v1.ListLocalModelsResponse.models:type_name -> sketchmix.v1.LocalModel
-	18, // 14: sketchmix.v1.Worker.tasks:type_name -> sketchmix.v1.TaskCounts
-	21, // 15: sketchmix.v1.ListWorkersResponse.workers:type_name -> sketchmix.v1.Worker
+	28, // 6: sketchmix.v1.PreparationTask.pretrain:type_name -> sketchmix.v1.PretrainTask
+	29, // 7: sketchmix.v1.DrawTask.members:type_name -> sketchmix.v1.MemberStyle
+	30, // 8: sketchmix.v1.RenewLeaseRequest.progress:type_name -> sketchmix.v1.GeneratorResult
+	31, // 9: sketchmix.v1.CompleteTaskRequest.result:type_name -> sketchmix.v1.TrainingResult
+	32, // 10: sketchmix.v1.CompleteTaskRequest.pretrain_result:type_name -> sketchmix.v1.PretrainResult
+	33, // 11: sketchmix.v1.LocalModel.manifest:type_name -> sketchmix.v1.Manifest
+	19, // 12: sketchmix.v1.LocalModel.trainer_tasks:type_name -> sketchmix.v1.TaskCounts
+	16, // 13: sketchmix.v1.ListLocalModelsResponse.models:type_name -> sketchmix.v1.LocalModel
+	19, // 14: sketchmix.v1.Worker.tasks:type_name -> sketchmix.v1.TaskCounts
+	22, // 15: sketchmix.v1.ListWorkersResponse.workers:type_name -> sketchmix.v1.Worker
 	0,  // 16: sketchmix.v1.ExecutorService.AcquireTask:input_type -> sketchmix.v1.AcquireTaskRequest
-	8,  // 17: sketchmix.v1.ExecutorService.RenewLease:input_type -> sketchmix.v1.RenewLeaseRequest
-	10, // 18: sketchmix.v1.ExecutorService.CompleteTask:input_type -> sketchmix.v1.CompleteTaskRequest
-	12, // 19: sketchmix.v1.ExecutorService.ReadPairs:input_type -> sketchmix.v1.ReadPairsRequest
+	9,  // 17: sketchmix.v1.ExecutorService.RenewLease:input_type -> sketchmix.v1.RenewLeaseRequest
+	11, // 18: sketchmix.v1.ExecutorService.CompleteTask:input_type -> sketchmix.v1.CompleteTaskRequest
+	13, // 19: sketchmix.v1.ExecutorService.ReadPairs:input_type -> sketchmix.v1.ReadPairsRequest
 	2,  // 20: sketchmix.v1.ExecutorService.ReadBase:input_type -> sketchmix.v1.BaseSelector
-	5,  // 21: sketchmix.v1.ExecutorService.ReadInput:input_type -> sketchmix.v1.ReadInputRequest
-	1,  // 22: sketchmix.v1.ExecutorService.AcquireTask:output_type -> sketchmix.v1.AcquireTaskResponse
-	9,  // 23: sketchmix.v1.ExecutorService.RenewLease:output_type -> sketchmix.v1.RenewLeaseResponse
-	11, // 24: sketchmix.v1.ExecutorService.CompleteTask:output_type -> sketchmix.v1.CompleteTaskResponse
-	13, // 25: sketchmix.v1.ExecutorService.ReadPairs:output_type -> sketchmix.v1.ReadPairsResponse
-	31, // 26: sketchmix.v1.ExecutorService.ReadBase:output_type -> sketchmix.v1.PretrainResult
-	6,  // 27: sketchmix.v1.ExecutorService.ReadInput:output_type -> sketchmix.v1.ReadInputResponse
-	22, // [22:28] is the sub-list for method output_type
-	16, // [16:22] is the sub-list for method input_type
+	5,  // 21: sketchmix.v1.ExecutorService.ReadInput:input_type -> sketchmix.v1.LeaseSelector
+	5,  // 22: sketchmix.v1.ExecutorService.ReserveResult:input_type -> sketchmix.v1.LeaseSelector
+	1,  // 23: sketchmix.v1.ExecutorService.AcquireTask:output_type -> sketchmix.v1.AcquireTaskResponse
+	10, // 24: sketchmix.v1.ExecutorService.RenewLease:output_type -> sketchmix.v1.RenewLeaseResponse
+	12, // 25: sketchmix.v1.ExecutorService.CompleteTask:output_type -> sketchmix.v1.CompleteTaskResponse
+	14, // 26: sketchmix.v1.ExecutorService.ReadPairs:output_type -> sketchmix.v1.ReadPairsResponse
+	32, // 27: sketchmix.v1.ExecutorService.ReadBase:output_type -> sketchmix.v1.PretrainResult
+	7,  // 28: sketchmix.v1.ExecutorService.ReadInput:output_type -> sketchmix.v1.ReadInputResponse
+	6,  // 29: sketchmix.v1.ExecutorService.ReserveResult:output_type -> sketchmix.v1.ReserveResultResponse
+	23, // [23:30] is the sub-list for method output_type
+	16, // [16:23] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -1776,7 +1836,7 @@ func file_api_v1_executor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_executor_proto_rawDesc), len(file_api_v1_executor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -122,7 +122,7 @@ func runStudio(command *cobra.Command, options studioRunOptions) (err error) {
 		defer func() { err = errors.Join(err, recorder.Close()) }()
 		config.Observer = recorder
 	}
-	heapgrowth.Limit()
+	heapgrowth.Limit(96 << 20)
 	return studio.Run(command.Context(), config, options.simulation.RunAgent)
 }
 

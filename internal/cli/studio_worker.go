@@ -7,12 +7,12 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
-	"runtime/debug"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/heapgrowth"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
@@ -57,9 +57,7 @@ func newStudioWorkerCommand() *cobra.Command {
 				return executor.AddSlowdown(run, slowdown, command.Context().Done())
 			}
 		}
-		// The heap is mostly pixels, which a collection does not scan. The default of 100 would double a one-time training's memory.
-		const gcPercent = 15
-		debug.SetGCPercent(gcPercent)
+		heapgrowth.Limit(48 << 20)
 		return worker.Run(command.Context(), config)
 	}
 	flags := command.Flags()

@@ -89,6 +89,10 @@ func (p *pretraining) loadStart() {
 	} else if parent, err := p.decodeBase(p.task.GetParentBase()); err == nil {
 		p.start = parent
 	}
+	if p.start != nil {
+		p.start.samples = nil // With the task's bases, they are a tenth of the training's memory.
+	}
+	p.task = &apiv1.PretrainTask{Seed: p.task.GetSeed(), Checkpoint: p.task.GetCheckpoint()}
 }
 
 // getWorkDivisor halves the stages after the teacher for a gray style that has a parent. They would be most of its cost.
@@ -129,7 +133,7 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.preparer, p.teacher, p.Proportions = trained.Finder, trained.Teacher, trained.Proportions
+	p.preparer, p.teacher, p.Proportions = trained.Finder, trained.Approximate(), trained.Proportions
 	if p.tests, err = p.newTestSet(ctx, trained); err != nil {
 		return err
 	}

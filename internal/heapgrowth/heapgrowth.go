@@ -9,27 +9,28 @@ import (
 	"runtime/metrics"
 )
 
-// A heap grows by growthBytes between two collections, within these percentages of its live size.
-const growthBytes, minPercent, maxPercent = 96 << 20, 15, 100
+const minPercent, maxPercent = 15, 100
 
-// Limit adjusts the process's collector after each collection from now on, unless GOGC is set. Call it once.
-func Limit() {
+// Limit lets the heap grow by growthBytes between two collections, within minPercent and maxPercent of its live size, unless GOGC is
+// set. Call it once.
+func Limit(growthBytes uint64) {
 	if os.Getenv("GOGC") == "" {
-		adjustCollector(maxPercent)
+		adjustCollector(growthBytes, maxPercent)
 	}
 }
 
 // computePercent returns a multiple of 5, because each change stops the world briefly.
-func computePercent(liveBytes uint64) int {
+func computePercent(growthBytes, liveBytes uint64) int {
 	return int(min(max(20*growthBytes/(liveBytes+1)*5, minPercent), maxPercent))
 }
 
-func adjustCollector(previousPercent int) {
+func adjustCollector(growthBytes uint64, previousPercent int) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
-	percent := computePercent(samples[0].Value.Uint64())
+	percent := computePercent(growthBytes, samples[0].Value.Uint64())
 	if percent != previousPercent {
 		debug.SetGCPercent(percent)
 	}
-	runtime.AddCleanup(new(*byte), adjustCollector, percent) // The next collection finds the value unreachable.
+	// The next collection finds the value unreachable.
+	runtime.AddCleanup(new(*byte), func(percent int) { adjustCollector(growthBytes, percent) }, percent)
 }

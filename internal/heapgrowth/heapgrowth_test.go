@@ -11,7 +11,8 @@ import (
 
 func TestPercentFollowsTheLiveHeap(t *testing.T) {
 	t.Setenv("GOGC", "")
-	Limit()
+	const growthBytes = 96 << 20
+	Limit(growthBytes)
 	requirePercent := func(expected uint64) {
 		require.Eventually(t, func() bool {
 			runtime.GC()

@@ -47,6 +47,9 @@ func setPretrain(model *training.Model, machine string, hook func(context.Contex
 		if hook != nil {
 			err = hook(ctx, reportProgress)
 		}
+		if previous := task.GetPreviousBase(); (len(previous) > 0) != (len(task.GetPreviousPairIds()) > 0) || len(task.GetParentBase()) > 0 {
+			err = fmt.Errorf("the task has the previous base %q and the parent %q", previous, task.GetParentBase())
+		}
 		return &apiv1.PretrainResult{Base: fmt.Appendf(nil, "%s %s%s", describePairs(pairs), machine, task.GetCheckpoint())}, err
 	}
 }
@@ -96,7 +99,7 @@ func (w *testWorker) setPermission(allowsSketches bool) {
 
 // readInput requests the input of a lease with the worker's token.
 func (w *testWorker) readInput(leaseID string) ([]byte, error) {
-	stream, err := w.newClient().ReadInput(w.studio.ctx, connect.NewRequest(&apiv1.ReadInputRequest{LeaseId: leaseID}))
+	stream, err := w.newClient().ReadInput(w.studio.ctx, connect.NewRequest(&apiv1.LeaseSelector{LeaseId: leaseID}))
 	require.NoError(w.studio.t, err)
 	var input []byte
 	for stream.Receive() {

@@ -51,6 +51,9 @@ const (
 	// ExecutorServiceReadInputProcedure is the fully-qualified name of the ExecutorService's ReadInput
 	// RPC.
 	ExecutorServiceReadInputProcedure = "/sketchmix.v1.ExecutorService/ReadInput"
+	// ExecutorServiceReserveResultProcedure is the fully-qualified name of the ExecutorService's
+	// ReserveResult RPC.
+	ExecutorServiceReserveResultProcedure = "/sketchmix.v1.ExecutorService/ReserveResult"
 )
 
 // ExecutorServiceClient is a client for the sketchmix.v1.ExecutorService service.
@@ -68,7 +71,9 @@ type ExecutorServiceClient interface {
 	// ReadBase returns a style's one-time training, which is all that a worker needs of it.
 	ReadBase(context.Context, *connect.Request[v1.BaseSelector]) (*connect.Response[v1.PretrainResult], error)
 	// ReadInput streams the input of a lease's PreparationTask, once. It refuses a worker that may not receive sketches.
-	ReadInput(context.Context, *connect.Request[v1.ReadInputRequest]) (*connect.ServerStreamForClient[v1.ReadInputResponse], error)
+	ReadInput(context.Context, *connect.Request[v1.LeaseSelector]) (*connect.ServerStreamForClient[v1.ReadInputResponse], error)
+	// ReserveResult precedes the CompleteTask of a one-time training. It returns once the agent has memory for the result.
+	ReserveResult(context.Context, *connect.Request[v1.LeaseSelector]) (*connect.Response[v1.ReserveResultResponse], error)
 }
 
 // NewExecutorServiceClient constructs a client for the sketchmix.v1.ExecutorService service. By
@@ -112,10 +117,16 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("ReadBase")),
 			connect.WithClientOptions(opts...),
 		),
-		readInput: connect.NewClient[v1.ReadInputRequest, v1.ReadInputResponse](
+		readInput: connect.NewClient[v1.LeaseSelector, v1.ReadInputResponse](
 			httpClient,
 			baseURL+ExecutorServiceReadInputProcedure,
 			connect.WithSchema(executorServiceMethods.ByName("ReadInput")),
+			connect.WithClientOptions(opts...),
+		),
+		reserveResult: connect.NewClient[v1.LeaseSelector, v1.ReserveResultResponse](
+			httpClient,
+			baseURL+ExecutorServiceReserveResultProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("ReserveResult")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -123,12 +134,13 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // executorServiceClient implements ExecutorServiceClient.
 type executorServiceClient struct {
-	acquireTask  *connect.Client[v1.AcquireTaskRequest, v1.AcquireTaskResponse]
-	renewLease   *connect.Client[v1.RenewLeaseRequest, v1.RenewLeaseResponse]
-	completeTask *connect.Client[v1.CompleteTaskRequest, v1.CompleteTaskResponse]
-	readPairs    *connect.Client[v1.ReadPairsRequest, v1.ReadPairsResponse]
-	readBase     *connect.Client[v1.BaseSelector, v1.PretrainResult]
-	readInput    *connect.Client[v1.ReadInputRequest, v1.ReadInputResponse]
+	acquireTask   *connect.Client[v1.AcquireTaskRequest, v1.AcquireTaskResponse]
+	renewLease    *connect.Client[v1.RenewLeaseRequest, v1.RenewLeaseResponse]
+	completeTask  *connect.Client[v1.CompleteTaskRequest, v1.CompleteTaskResponse]
+	readPairs     *connect.Client[v1.ReadPairsRequest, v1.ReadPairsResponse]
+	readBase      *connect.Client[v1.BaseSelector, v1.PretrainResult]
+	readInput     *connect.Client[v1.LeaseSelector, v1.ReadInputResponse]
+	reserveResult *connect.Client[v1.LeaseSelector, v1.ReserveResultResponse]
 }
 
 // AcquireTask calls sketchmix.v1.ExecutorService.AcquireTask.
@@ -157,8 +169,13 @@ func (c *executorServiceClient) ReadBase(ctx context.Context, req *connect.Reque
 }
 
 // ReadInput calls sketchmix.v1.ExecutorService.ReadInput.
-func (c *executorServiceClient) ReadInput(ctx context.Context, req *connect.Request[v1.ReadInputRequest]) (*connect.ServerStreamForClient[v1.ReadInputResponse], error) {
+func (c *executorServiceClient) ReadInput(ctx context.Context, req *connect.Request[v1.LeaseSelector]) (*connect.ServerStreamForClient[v1.ReadInputResponse], error) {
 	return c.readInput.CallServerStream(ctx, req)
+}
+
+// ReserveResult calls sketchmix.v1.ExecutorService.ReserveResult.
+func (c *executorServiceClient) ReserveResult(ctx context.Context, req *connect.Request[v1.LeaseSelector]) (*connect.Response[v1.ReserveResultResponse], error) {
+	return c.reserveResult.CallUnary(ctx, req)
 }
 
 // ExecutorServiceHandler is an implementation of the sketchmix.v1.ExecutorService service.
@@ -176,7 +193,9 @@ type ExecutorServiceHandler interface {
 	// ReadBase returns a style's one-time training, which is all that a worker needs of it.
 	ReadBase(context.Context, *connect.Request[v1.BaseSelector]) (*connect.Response[v1.PretrainResult], error)
 	// ReadInput streams the input of a lease's PreparationTask, once. It refuses a worker that may not receive sketches.
-	ReadInput(context.Context, *connect.Request[v1.ReadInputRequest], *connect.ServerStream[v1.ReadInputResponse]) error
+	ReadInput(context.Context, *connect.Request[v1.LeaseSelector], *connect.ServerStream[v1.ReadInputResponse]) error
+	// ReserveResult precedes the CompleteTask of a one-time training. It returns once the agent has memory for the result.
+	ReserveResult(context.Context, *connect.Request[v1.LeaseSelector]) (*connect.Response[v1.ReserveResultResponse], error)
 }
 
 // NewExecutorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -222,6 +241,12 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("ReadInput")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceReserveResultHandler := connect.NewUnaryHandler(
+		ExecutorServiceReserveResultProcedure,
+		svc.ReserveResult,
+		connect.WithSchema(executorServiceMethods.ByName("ReserveResult")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sketchmix.v1.ExecutorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ExecutorServiceAcquireTaskProcedure:
@@ -236,6 +261,8 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceReadBaseHandler.ServeHTTP(w, r)
 		case ExecutorServiceReadInputProcedure:
 			executorServiceReadInputHandler.ServeHTTP(w, r)
+		case ExecutorServiceReserveResultProcedure:
+			executorServiceReserveResultHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -265,6 +292,10 @@ func (UnimplementedExecutorServiceHandler) ReadBase(context.Context, *connect.Re
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.ExecutorService.ReadBase is not implemented"))
 }
 
-func (UnimplementedExecutorServiceHandler) ReadInput(context.Context, *connect.Request[v1.ReadInputRequest], *connect.ServerStream[v1.ReadInputResponse]) error {
+func (UnimplementedExecutorServiceHandler) ReadInput(context.Context, *connect.Request[v1.LeaseSelector], *connect.ServerStream[v1.ReadInputResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.ExecutorService.ReadInput is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) ReserveResult(context.Context, *connect.Request[v1.LeaseSelector]) (*connect.Response[v1.ReserveResultResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.ExecutorService.ReserveResult is not implemented"))
 }

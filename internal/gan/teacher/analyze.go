@@ -58,7 +58,7 @@ func (r *run) refineWarps(ctx context.Context) error {
 }
 
 func (r *run) drawPair(index int) plane.Plane {
-	return plane.DecodeBytes(r.average.drawSketch(r.prepared[index].expandPhoto(), uint64(index), true), r.pairs.Size)[0]
+	return plane.DecodeBytes(r.average.Approximate().Draw(r.prepared[index].expandPhoto(), uint64(index)), r.pairs.Size)[0]
 }
 
 // updatePairs calls update for each pair, and then applies the pair's warp to its sketch.

@@ -43,8 +43,10 @@ type Teacher struct {
 
 	size      int
 	hasLayout bool
-	network   *unet.Network
-	tile      *nn.Parameter
+	// isApproximate is the nn.Tape.AllowsApproximation of Draw.
+	isApproximate bool
+	network       *unet.Network
+	tile          *nn.Parameter
 	// position maps the features of the layout planes to the network's first layer, if hasLayout is set.
 	position nn.Layer
 }
@@ -97,16 +99,18 @@ func (t *Teacher) ListParameters() nn.Parameters {
 	return parameters
 }
 
-// Draw returns the ink for the result of Prepare. seed selects the random texture.
-func (t *Teacher) Draw(prepared []uint8, seed uint64) []uint8 {
-	return t.drawSketch(prepared, seed, false)
+// Approximate returns a teacher with the same weights for training. It draws 37% faster, and its pixels depend on the processor.
+func (t *Teacher) Approximate() *Teacher {
+	approximate := *t
+	approximate.isApproximate = true
+	return &approximate
 }
 
-// drawSketch sets nn.Tape.AllowsApproximation to isApproximate.
-func (t *Teacher) drawSketch(prepared []uint8, seed uint64, isApproximate bool) []uint8 {
+// Draw returns the ink for the result of Prepare. seed selects the random texture.
+func (t *Teacher) Draw(prepared []uint8, seed uint64) []uint8 {
 	tape := tapes.Get().(*nn.Tape)
 	defer tapes.Put(tape)
-	tape.AllowsApproximation = isApproximate
+	tape.AllowsApproximation = t.isApproximate
 	tape.ResetForInference()
 	photo := t.newInputs(tape, 1, t.size)
 	photo.loadCrop(0, prepared, t.size, 0, 0)

@@ -100,8 +100,8 @@ type Engine struct {
 	workerListener *workerport.Listener
 	limits         limitsState
 	failures       failureSet
-	// transfers bounds the one-time trainings whose pairs are in the agent's memory on their way to a worker, and fallbacks the files
-	// that the agent decodes without a slot of its own, because their worker has failed.
+	// transfers bounds the one-time trainings whose pairs or results are in the agent's memory on their way to or from a worker, and
+	// fallbacks the files that the agent decodes without a slot of its own, because their worker has failed.
 	transfers, fallbacks *semaphore.Weighted
 	// modelMutex orders the changes of the enabled models.
 	modelMutex sync.Mutex

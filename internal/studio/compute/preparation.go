@@ -41,8 +41,32 @@ type preparationKey struct{}
 // preparationRun is one attempt of an import or a one-time training.
 type preparationRun struct {
 	taskRun
-	// endTransfer releases the run's part of Engine.transfers, if it has one. It may be called repeatedly.
-	endTransfer func()
+	mutex sync.Mutex // guards the fields below
+	// isTransferring is set while the run holds a part of Engine.transfers.
+	isTransferring, hasEnded bool
+}
+
+// beginTransfer may be called during a transfer, and by a worker's late call after the run has ended.
+func (r *preparationRun) beginTransfer(ctx context.Context) error {
+	if err := r.engine.transfers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isTransferring || r.hasEnded {
+		r.engine.transfers.Release(1)
+	}
+	r.isTransferring = !r.hasEnded
+	return nil
+}
+
+func (r *preparationRun) endTransfer(hasEnded bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isTransferring {
+		r.engine.transfers.Release(1)
+	}
+	r.isTransferring, r.hasEnded = false, hasEnded
 }
 
 // runBackgroundWork implements styles.Config.RunInSlot. After a worker's failure it calls work again, which resumes from its checkpoint.
@@ -76,13 +100,12 @@ func (e *Engine) excludeWorkers(job *scheduler.Job, workerErr error) {
 }
 
 func (e *Engine) runPreparation(ctx context.Context, job *scheduler.Job, work func(context.Context) error) (time.Duration, error) {
-	run := &preparationRun{taskRun: taskRun{engine: e, job: job}, endTransfer: func() {}}
+	run := &preparationRun{taskRun: taskRun{engine: e, job: job}}
+	defer run.endTransfer(true)
 	if job.Kind == scheduler.KindPretrain && job.GetSlotClass() == scheduler.SlotTrusted {
-		if err := e.transfers.Acquire(ctx, 1); err != nil {
+		if err := run.beginTransfer(ctx); err != nil {
 			return 0, err
 		}
-		run.endTransfer = sync.OnceFunc(func() { e.transfers.Release(1) })
-		defer run.endTransfer()
 	}
 	return run.runOnThread(context.WithValue(ctx, preparationKey{}, run), scheduler.SlotTrusted, work)
 }
@@ -98,22 +121,27 @@ func wrapModels(models []training.Model) []training.Model {
 			if run.job.GetSlotClass() == scheduler.SlotTrusted {
 				return run.pretrainOnWorker(ctx, original, pairs, task, reportProgress)
 			}
-			run.endTransfer()
+			run.endTransfer(false)
 			return original.Pretrain(run.withHelpers(ctx, scheduler.SlotLocal), pairs, task, reportProgress)
 		}
 	}
 	return wrapped
 }
 
-// pretrainOnWorker keeps no reference to pairs once the worker has them.
+// pretrainOnWorker keeps no reference to pairs and the bases once the worker has them.
 func (r *preparationRun) pretrainOnWorker(
 	ctx context.Context, model training.Model, pairs *dataset.Pairs, task *apiv1.PretrainTask, reportProgress func(*apiv1.PretrainProgress),
 ) (*apiv1.PretrainResult, error) {
-	report, err := r.leasePreparation(ctx, io.MultiReader(bytes.NewReader(pairs.Photos), bytes.NewReader(pairs.Sketches)), r.endTransfer, lease.Task{
-		Lease: &apiv1.Lease{Preparation: &apiv1.PreparationTask{
-			Model: model.GetName(), Pretrain: task, InputBytes: uint64(len(pairs.Photos) + len(pairs.Sketches)),
-		}},
-		ProgressTimeout: pretrainProgressTimeout,
+	prepared := &apiv1.PreparationTask{
+		Model: model.GetName(), PreviousBaseBytes: uint64(len(task.GetPreviousBase())), ParentBaseBytes: uint64(len(task.GetParentBase())),
+		Pretrain: &apiv1.PretrainTask{Seed: task.GetSeed(), PreviousPairIds: task.GetPreviousPairIds(), Checkpoint: task.GetCheckpoint()},
+	}
+	var parts []io.Reader
+	for _, part := range [][]byte{pairs.Photos, pairs.Sketches, task.GetPreviousBase(), task.GetParentBase()} {
+		parts, prepared.InputBytes = append(parts, bytes.NewReader(part)), prepared.GetInputBytes()+uint64(len(part))
+	}
+	report, err := r.leasePreparation(ctx, io.MultiReader(parts...), func() { r.endTransfer(false) }, lease.Task{
+		Lease: &apiv1.Lease{Preparation: prepared}, ProgressTimeout: pretrainProgressTimeout, ReserveResult: r.beginTransfer,
 		ReportProgress: func(progress *apiv1.GeneratorResult) {
 			reportProgress(&apiv1.PretrainProgress{CompletedFraction: progress.GetCompletedFraction(), Checkpoint: progress.GetCheckpoint()})
 		},
@@ -157,8 +185,8 @@ func (r *taskRun) leasePreparation(ctx context.Context, input io.Reader, onInput
 	defer func() { _ = reader.Close() }()
 	copier.Go(func() {
 		_, err := io.Copy(writer, input)
-		writer.CloseWithError(err)
 		onInputEnd()
+		writer.CloseWithError(err)
 	})
 	task.Queue, task.Input = workerQueues[scheduler.SlotTrusted], reader
 	report, err := r.engine.leaseToWorker(ctx, task, offerTimeout)

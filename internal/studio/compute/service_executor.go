@@ -193,9 +193,9 @@ func (s executorService) ReadBase(
 }
 
 func (s executorService) ReadInput(
-	ctx context.Context, request *connect.Request[apiv1.ReadInputRequest], stream *connect.ServerStream[apiv1.ReadInputResponse],
+	ctx context.Context, request *connect.Request[apiv1.LeaseSelector], stream *connect.ServerStream[apiv1.ReadInputResponse],
 ) error {
-	input := s.broker.FindInput(s.getHolder(ctx), request.Msg.GetLeaseId())
+	input := s.broker.FindTask(s.getHolder(ctx), request.Msg.GetLeaseId()).Input
 	buffer := inputBuffers.Get().(*[inputChunkBytes]byte)
 	defer inputBuffers.Put(buffer)
 	for input != nil && s.maySendSketches(ctx) {
@@ -208,6 +208,15 @@ func (s executorService) ReadInput(
 		}
 	}
 	return connect.NewError(connect.CodePermissionDenied, errors.New("the caller has no lease with real sketches, or no permission for them"))
+}
+
+func (s executorService) ReserveResult(
+	ctx context.Context, request *connect.Request[apiv1.LeaseSelector],
+) (_ *connect.Response[apiv1.ReserveResultResponse], err error) {
+	if reserveResult := s.broker.FindTask(s.getHolder(ctx), request.Msg.GetLeaseId()).ReserveResult; reserveResult != nil {
+		err = reserveResult(ctx)
+	}
+	return connect.NewResponse(&apiv1.ReserveResultResponse{}), err
 }
 
 var inputBuffers = sync.Pool{New: func() any { return new([inputChunkBytes]byte) }}

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"time"
 
@@ -151,12 +150,12 @@ func (b *Broker) CompleteLease(holder Holder, report *apiv1.CompleteTaskRequest)
 	return err
 }
 
-// FindInput returns the Task.Input of one of the holder's leases, or nil.
-func (b *Broker) FindInput(holder Holder, leaseID string) io.Reader {
+// FindTask returns the task of one of the holder's leases, or the zero value.
+func (b *Broker) FindTask(holder Holder, leaseID string) Task {
 	if held := b.findLease(holder, leaseID); held != nil {
-		return held.task.Input
+		return held.task
 	}
-	return nil
+	return Task{}
 }
 
 // GetActivity returns the state of a holder, which may never have connected.

@@ -24,8 +24,9 @@ type Task struct {
 	Queue string
 	// Lease is what the executor receives. RunTask sets its ID.
 	Lease *apiv1.Lease
-	// Input, if not nil, is what Broker.FindInput returns.
-	Input io.Reader
+	// Input and ReserveResult serve the executor's calls of the same names. Each may be nil.
+	Input         io.Reader
+	ReserveResult func(context.Context) error
 	// ProgressTimeout is how long the task may run without a growing completed_fraction.
 	ProgressTimeout time.Duration
 	// ProgressGracePeriod is the time from the lease's start in which every heartbeat counts as progress, unless the task

@@ -67,6 +67,7 @@ func (p *preparer) trainBase(ctx context.Context, current run, previous, parent 
 		task.Seed, task.Checkpoint = checkpoint.GetSeed(), checkpoint.GetCheckpoint()
 	}
 	current.meter.reportProgress(StageTraining, 0)
+	seed := task.GetSeed() // A reference to task would keep its bases in memory.
 	stored.Result, err = current.model.Pretrain(ctx, pairs, task, func(progress *apiv1.PretrainProgress) {
 		current.meter.reportProgress(StageTraining, progress.GetCompletedFraction())
 		if len(progress.GetCheckpoint()) == 0 || ctx.Err() != nil {
@@ -74,7 +75,7 @@ func (p *preparer) trainBase(ctx context.Context, current run, previous, parent 
 		}
 		err := p.config.writeStoredBase(current.baseKey, checkpointExtension, &apiv1.StoredBase{
 			Sources: current.sources, PairIds: ids, OriginVersion: stored.GetOriginVersion(),
-			Seed: task.GetSeed(), Checkpoint: progress.GetCheckpoint(),
+			Seed: seed, Checkpoint: progress.GetCheckpoint(),
 		})
 		if err != nil {
 			p.config.Logger.Warn("cannot store a checkpoint of the one-time training", "error", err)
