@@ -113,7 +113,9 @@ type AgentLease struct {
 	// Set only in a response: the process that acts as the studio, or 0.
 	Instance uint64 `protobuf:"fixed64,7,opt,name=instance,proto3" json:"instance,omitempty"`
 	// Set only in a response: no process acts, or it has been silent for the lease's duration.
-	IsExpired     bool `protobuf:"varint,8,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
+	IsExpired bool `protobuf:"varint,8,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
+	// Set only by GetLease: the client addresses of all nodes, which a standby learns from no session.
+	NodeAddresses []string `protobuf:"bytes,9,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +204,13 @@ func (x *AgentLease) GetIsExpired() bool {
 		return x.IsExpired
 	}
 	return false
+}
+
+func (x *AgentLease) GetNodeAddresses() []string {
+	if x != nil {
+		return x.NodeAddresses
+	}
+	return nil
 }
 
 // StudioHome is one of a studio's two homes.
@@ -482,7 +491,7 @@ var File_api_v1_lease_proto protoreflect.FileDescriptor
 
 const file_api_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/lease.proto\x12\fsketchmix.v1\"\xa4\x02\n" +
+	"\x12api/v1/lease.proto\x12\fsketchmix.v1\"\xcb\x02\n" +
 	"\n" +
 	"AgentLease\x12\x1e\n" +
 	"\n" +
@@ -495,7 +504,8 @@ const file_api_v1_lease_proto_rawDesc = "" +
 	"\x0eawaits_reports\x18\x06 \x01(\bR\rawaitsReports\x12\x1a\n" +
 	"\binstance\x18\a \x01(\x06R\binstance\x12\x1d\n" +
 	"\n" +
-	"is_expired\x18\b \x01(\bR\tisExpired\"\xf1\x01\n" +
+	"is_expired\x18\b \x01(\bR\tisExpired\x12%\n" +
+	"\x0enode_addresses\x18\t \x03(\tR\rnodeAddresses\"\xf1\x01\n" +
 	"\n" +
 	"StudioHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -239,6 +240,34 @@ func TestCutOffAgentStoresOnlyRestrictions(t *testing.T) {
 		names = append(names, account.GetName())
 	}
 	require.Equal(t, []string{"owner", "anna"}, names)
+}
+
+func TestStandbyWithALostStateDoesNotTakeOver(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	laptop, desk := startHomes(studios[0])
+	desk.stopAgent()
+	laptop.stopAgent()
+	_, before := desk.inspectLease()
+	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(desk.config.Home)))
+	_, after := desk.inspectLease()
+	require.False(t, before.IsCopy)
+	require.False(t, after.IsComplete)
+	require.True(t, after.IsCopy || !before.IsComplete)
+}
+
+func TestCoordinatorRepairsAStandbysFiles(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	laptop := startLaptop(studios[0])
+	desk, err := laptop.joinStandby(laptop.addStandby())
+	require.NoError(t, err)
+	credentials, err := pki.OpenCredentials(desk.config.Home)
+	require.NoError(t, err)
+	addresses := credentials.GetAddresses()
+	require.NoError(t, credentials.SetAddresses(append(addresses, addresses...)))
+	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(desk.config.Home), "lease.json"), []byte("{"), 0o600))
+	home, _ := desk.inspectLease()
+	require.Equal(t, standby.RoleStandby, home.GetRole())
+	require.Equal(t, addresses, credentials.GetAddresses())
 }
 
 func TestCopyOfTheAgentsHomeIsNoAgent(t *testing.T) {

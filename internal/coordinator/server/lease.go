@@ -16,6 +16,7 @@ func (s *service) GetLease(ctx context.Context, _ *connect.Request[apiv1.GetLeas
 	return serveRead(ctx, s, func(machine *state.Machine, _ kv.Reader, caller string, response *apiv1.AgentLease) error {
 		lease, err := machine.GetLease(caller)
 		proto.Merge(response, lease)
+		response.NodeAddresses = *s.addresses.Load()
 		return err
 	})
 }

@@ -256,11 +256,11 @@ func (h *Home) confirmWrites(ctx context.Context, current *term, candidateID uin
 	return h.checkLease(current, lease, err)
 }
 
-// Replicate is Confirm, but does nothing while no standby can take over by itself, or is known to have. It suffices for a read, and before a call of the
+// Replicate is Confirm without the round trip while no standby can take over by itself. It suffices for a read, and before a call of the
 // coordinator, which checks the lease too. h may be nil.
 func (h *Home) Replicate(ctx context.Context) error {
 	if h.getFile().CandidateID == 0 && !h.isKeyRefused() {
-		return nil
+		return h.CheckRole()
 	}
 	return h.Confirm(ctx)
 }

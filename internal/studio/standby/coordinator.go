@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,10 +31,14 @@ type coordinator interface {
 }
 
 // pooledCoordinator opens no session, whose heartbeats would renew the lease.
-type pooledCoordinator struct{ *nodepool.Pool }
+type pooledCoordinator struct {
+	*nodepool.Pool
+	credentials *pki.Credentials
+}
 
 func newCoordinator(credentials *pki.Credentials, dial client.DialFunc) coordinator {
-	return pooledCoordinator{nodepool.New(credentials.GetClientTLS(), enrollment.NewSessionDialer(credentials, dial), credentials.GetAddresses)}
+	pool := nodepool.New(credentials.GetClientTLS(), enrollment.NewSessionDialer(credentials, dial), credentials.GetAddresses)
+	return pooledCoordinator{pool, credentials}
 }
 
 // protocolClient adds the header without which the coordinator refuses a studio that keeps a decision log.
@@ -49,7 +54,12 @@ func newService(httpClient connect.HTTPClient, url string, options ...connect.Cl
 }
 
 func (c pooledCoordinator) GetLease(ctx context.Context) (*apiv1.AgentLease, error) {
-	return nodepool.CallUnary(ctx, c.Pool, newService, apiv1connect.CoordinatorServiceClient.GetLease, &apiv1.GetLeaseRequest{})
+	lease, err := nodepool.CallUnary(ctx, c.Pool, newService, apiv1connect.CoordinatorServiceClient.GetLease, &apiv1.GetLeaseRequest{})
+	if len(lease.GetNodeAddresses()) > 0 {
+		_ = c.credentials.SetAddresses(slices.Sorted(slices.Values(lease.NodeAddresses))) // The next call tries again.
+		lease.NodeAddresses = nil
+	}
+	return lease, err
 }
 
 func (c pooledCoordinator) UpdateLease(ctx context.Context, request *apiv1.UpdateLeaseRequest) (*apiv1.AgentLease, error) {

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"errors"
 	"hash/fnv"
 	"io/fs"
@@ -8,15 +9,16 @@ import (
 	"path/filepath"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // identifyDirectory returns a number that is never 0, survives a reboot and a rename of home, and differs in every file-level copy. It
-// comes from those attributes of an empty file that no program can set.
+// comes from those attributes of an empty file that no program can set, and is lost with the state directory.
 func identifyDirectory(home string) (uint64, error) {
-	path := filepath.Join(home, "directory-id")
+	path := filepath.Join(pki.GetStateDirectory(home), "directory-id")
 	_, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = atomicfile.WriteFile(path, nil)
+		err = cmp.Or(atomicfile.CreateDirectory(filepath.Dir(path), 0o700), atomicfile.WriteFile(path, nil))
 	}
 	if err != nil {
 		return 0, err

@@ -106,7 +106,7 @@ func Open(config Config) (*Home, error) {
 	return home, nil
 }
 
-// Inspect reads the home's part of the lease, for Summarize and Promote. It makes no connection.
+// Inspect reads the home's part of the lease, for Summarize and Promote. It connects only to replace a damaged file.
 func Inspect(config Config) (*Home, error) {
 	directoryID, err := identifyDirectory(config.Home)
 	if err != nil {
@@ -114,11 +114,20 @@ func Inspect(config Config) (*Home, error) {
 	}
 	var file leaseFile
 	path := getLeasePath(config.Home)
-	if err := jsonfile.ReadFile(path, leaseFormatVersion, &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w\ndelete that file: the coordinator then tells this home its role", err)
+	readErr := jsonfile.ReadFile(path, leaseFormatVersion, &file)
+	if errors.Is(readErr, jsonfile.ErrNewerFormat) {
+		return nil, readErr
+	} else if readErr != nil {
+		file = leaseFile{}
 	}
 	home := newHome(config.Credentials.GetIdentity().KeyFingerprint, directoryID, file, newCoordinator(config.Credentials, config.Dial))
 	home.config, home.writeFile = config, func(next leaseFile) error { return jsonfile.WriteFile(path, next) }
+	if readErr != nil && !errors.Is(readErr, fs.ErrNotExist) { // The home must not take itself for a lone agent.
+		if _, err := home.updateLease(context.Background(), decideNothing); err != nil {
+			home.Close()
+			return nil, fmt.Errorf("%w\nonly the coordinator can tell this home its role: %w", readErr, err)
+		}
+	}
 	return home, nil
 }
 
