@@ -730,7 +730,11 @@ type MixStyle struct {
 	// The opaque revision of the style's pairs that the mix uses, or 0 if it is unknown.
 	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The style has another revision now.
-	IsOutdated    bool `protobuf:"varint,5,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	IsOutdated bool `protobuf:"varint,5,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	// The partner's terms, which bind this mix.
+	Terms *Terms `protobuf:"bytes,6,opt,name=terms,proto3" json:"terms,omitempty"`
+	// Its use has ended with a withdrawal, so the generator does not draw it.
+	IsWithdrawn   bool `protobuf:"varint,7,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +800,20 @@ func (x *MixStyle) GetRevision() uint64 {
 func (x *MixStyle) GetIsOutdated() bool {
 	if x != nil {
 		return x.IsOutdated
+	}
+	return false
+}
+
+func (x *MixStyle) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *MixStyle) GetIsWithdrawn() bool {
+	if x != nil {
+		return x.IsWithdrawn
 	}
 	return false
 }
@@ -1375,7 +1393,8 @@ type DrawRequest struct {
 	Mix   string                 `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
 	// Contents of image files: at most 1,024 files and 128 MiB.
 	Photos [][]byte `protobuf:"bytes,2,rep,name=photos,proto3" json:"photos,omitempty"`
-	// Relative weights; a member that is absent gets 0. Empty selects the mix's weights.
+	// Relative weights; a member that is absent gets 0. A blend against a style's terms is refused. Empty selects the mix's weights, of
+	// which the first style takes whatever exceeds the terms.
 	Weights []*StudioWeight `protobuf:"bytes,3,rep,name=weights,proto3" json:"weights,omitempty"`
 	Seed    uint64          `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
 	// Use the latest intermediate generator if the mix has no finished one.
@@ -1858,7 +1877,7 @@ var File_api_v1_agent_mix_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/v1/agent_mix.proto\x12\fsketchmix.v1\x1a\x1dapi/v1/agent_correction.proto\x1a\x10api/v1/mix.proto\"G\n" +
+	"\x16api/v1/agent_mix.proto\x12\fsketchmix.v1\x1a\x1dapi/v1/agent_correction.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/terms.proto\"G\n" +
 	"\vMixSelector\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\tR\x03mix\x12&\n" +
 	"\x0faccepts_new_key\x18\x02 \x01(\bR\racceptsNewKey\"\xf0\x01\n" +
@@ -1913,14 +1932,16 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x13is_blend_unverified\x18\x15 \x01(\bR\x11isBlendUnverified\x12&\n" +
 	"\x0fhas_key_changed\x18\x16 \x01(\bR\rhasKeyChanged\x12<\n" +
 	"\x1ais_generator_unrecoverable\x18\x17 \x01(\bR\x18isGeneratorUnrecoverableB\t\n" +
-	"\a_eta_ms\"\x8d\x01\n" +
+	"\a_eta_ms\"\xdb\x01\n" +
 	"\bMixStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vis_outdated\x18\x05 \x01(\bR\n" +
-	"isOutdated\"\xaa\x01\n" +
+	"isOutdated\x12)\n" +
+	"\x05terms\x18\x06 \x01(\v2\x13.sketchmix.v1.TermsR\x05terms\x12!\n" +
+	"\fis_withdrawn\x18\a \x01(\bR\visWithdrawn\"\xaa\x01\n" +
 	"\rGeneratorInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\x06styles\x18\x02 \x03(\v2\x1c.sketchmix.v1.GeneratorStyleR\x06styles\x12!\n" +
@@ -2055,8 +2076,9 @@ var file_api_v1_agent_mix_proto_goTypes = []any{
 	(*ListSamplePhotosRequest)(nil),  // 22: sketchmix.v1.ListSamplePhotosRequest
 	(*ListSamplePhotosResponse)(nil), // 23: sketchmix.v1.ListSamplePhotosResponse
 	(*Mix)(nil),                      // 24: sketchmix.v1.Mix
-	(MixState)(0),                    // 25: sketchmix.v1.MixState
-	(*CorrectionFiles)(nil),          // 26: sketchmix.v1.CorrectionFiles
+	(*Terms)(nil),                    // 25: sketchmix.v1.Terms
+	(MixState)(0),                    // 26: sketchmix.v1.MixState
+	(*CorrectionFiles)(nil),          // 27: sketchmix.v1.CorrectionFiles
 }
 var file_api_v1_agent_mix_proto_depIdxs = []int32{
 	6,  // 0: sketchmix.v1.CreateLocalMixRequest.weights:type_name -> sketchmix.v1.StudioWeight
@@ -2065,20 +2087,21 @@ var file_api_v1_agent_mix_proto_depIdxs = []int32{
 	9,  // 3: sketchmix.v1.LocalMix.generator:type_name -> sketchmix.v1.GeneratorInfo
 	8,  // 4: sketchmix.v1.LocalMix.styles:type_name -> sketchmix.v1.MixStyle
 	0,  // 5: sketchmix.v1.LocalMix.disclosure:type_name -> sketchmix.v1.Disclosure
-	10, // 6: sketchmix.v1.GeneratorInfo.styles:type_name -> sketchmix.v1.GeneratorStyle
-	1,  // 7: sketchmix.v1.ListLocalMixesRequest.scope:type_name -> sketchmix.v1.MixScope
-	25, // 8: sketchmix.v1.ListLocalMixesRequest.states:type_name -> sketchmix.v1.MixState
-	7,  // 9: sketchmix.v1.ListLocalMixesResponse.mixes:type_name -> sketchmix.v1.LocalMix
-	6,  // 10: sketchmix.v1.ExportGeneratorRequest.weights:type_name -> sketchmix.v1.StudioWeight
-	6,  // 11: sketchmix.v1.DrawRequest.weights:type_name -> sketchmix.v1.StudioWeight
-	19, // 12: sketchmix.v1.DrawRequest.format:type_name -> sketchmix.v1.SketchFormat
-	26, // 13: sketchmix.v1.DrawRequest.correction:type_name -> sketchmix.v1.CorrectionFiles
-	21, // 14: sketchmix.v1.DrawResponse.sketches:type_name -> sketchmix.v1.Sketch
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	25, // 6: sketchmix.v1.MixStyle.terms:type_name -> sketchmix.v1.Terms
+	10, // 7: sketchmix.v1.GeneratorInfo.styles:type_name -> sketchmix.v1.GeneratorStyle
+	1,  // 8: sketchmix.v1.ListLocalMixesRequest.scope:type_name -> sketchmix.v1.MixScope
+	26, // 9: sketchmix.v1.ListLocalMixesRequest.states:type_name -> sketchmix.v1.MixState
+	7,  // 10: sketchmix.v1.ListLocalMixesResponse.mixes:type_name -> sketchmix.v1.LocalMix
+	6,  // 11: sketchmix.v1.ExportGeneratorRequest.weights:type_name -> sketchmix.v1.StudioWeight
+	6,  // 12: sketchmix.v1.DrawRequest.weights:type_name -> sketchmix.v1.StudioWeight
+	19, // 13: sketchmix.v1.DrawRequest.format:type_name -> sketchmix.v1.SketchFormat
+	27, // 14: sketchmix.v1.DrawRequest.correction:type_name -> sketchmix.v1.CorrectionFiles
+	21, // 15: sketchmix.v1.DrawResponse.sketches:type_name -> sketchmix.v1.Sketch
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_agent_mix_proto_init() }
@@ -2088,6 +2111,7 @@ func file_api_v1_agent_mix_proto_init() {
 	}
 	file_api_v1_agent_correction_proto_init()
 	file_api_v1_mix_proto_init()
+	file_api_v1_terms_proto_init()
 	file_api_v1_agent_mix_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_v1_agent_mix_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_v1_agent_mix_proto_msgTypes[17].OneofWrappers = []any{}

@@ -74,6 +74,8 @@ const (
 	RefusalCode_REFUSAL_CODE_COMMIT_POINT_OUTDATED RefusalCode = 28
 	// The deposit was withdrawn or has expired.
 	RefusalCode_REFUSAL_CODE_DEPOSIT_ENDED RefusalCode = 29
+	// A partner's Terms forbid the request.
+	RefusalCode_REFUSAL_CODE_TERMS RefusalCode = 60
 )
 
 // Enum value maps for RefusalCode.
@@ -109,6 +111,7 @@ var (
 		27: "REFUSAL_CODE_MODEL_RETIRED",
 		28: "REFUSAL_CODE_COMMIT_POINT_OUTDATED",
 		29: "REFUSAL_CODE_DEPOSIT_ENDED",
+		60: "REFUSAL_CODE_TERMS",
 	}
 	RefusalCode_value = map[string]int32{
 		"REFUSAL_CODE_UNSPECIFIED":           0,
@@ -141,6 +144,7 @@ var (
 		"REFUSAL_CODE_MODEL_RETIRED":         27,
 		"REFUSAL_CODE_COMMIT_POINT_OUTDATED": 28,
 		"REFUSAL_CODE_DEPOSIT_ENDED":         29,
+		"REFUSAL_CODE_TERMS":                 60,
 	}
 )
 
@@ -251,7 +255,7 @@ const file_api_v1_refusal_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.sketchmix.v1.RefusalCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\"\n" +
-	"\rlast_heard_ms\x18\x04 \x01(\x04R\vlastHeardMs*\xe0\a\n" +
+	"\rlast_heard_ms\x18\x04 \x01(\x04R\vlastHeardMs*\xf8\a\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_CODE_INVALID_REQUEST\x10\x01\x12\x1c\n" +
@@ -283,7 +287,8 @@ const file_api_v1_refusal_proto_rawDesc = "" +
 	"\x1cREFUSAL_CODE_INSTANCE_FENCED\x10\x1a\x12\x1e\n" +
 	"\x1aREFUSAL_CODE_MODEL_RETIRED\x10\x1b\x12&\n" +
 	"\"REFUSAL_CODE_COMMIT_POINT_OUTDATED\x10\x1c\x12\x1e\n" +
-	"\x1aREFUSAL_CODE_DEPOSIT_ENDED\x10\x1dB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\x1aREFUSAL_CODE_DEPOSIT_ENDED\x10\x1d\x12\x16\n" +
+	"\x12REFUSAL_CODE_TERMS\x10<B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_refusal_proto_rawDescOnce sync.Once

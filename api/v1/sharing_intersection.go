@@ -3,7 +3,7 @@ package apiv1
 import "slices"
 
 // IntersectSharing returns what both consents allow, in a canonical form: the lists are sorted, and a named style that is private
-// and needs no approval is omitted.
+// and has no safeguards is omitted.
 func IntersectSharing(first, second *Sharing) *Sharing {
 	common := intersectStyleSharing(first, second)
 	common.ForbidsPrivateRequests = first.GetForbidsPrivateRequests() || second.GetForbidsPrivateRequests()
@@ -14,7 +14,7 @@ func IntersectSharing(first, second *Sharing) *Sharing {
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		sharing := intersectStyleSharing(first.FindStyle(name), second.FindStyle(name))
-		if name != "" && (sharing.IsSharedWithAll || len(sharing.Studios) > 0 || sharing.RequiresApproval) {
+		if name != "" && (sharing.IsShared() || sharing.HasSafeguards()) {
 			common.Styles = append(common.Styles, &StyleSharing{Style: name, Sharing: sharing})
 		}
 	}
@@ -25,6 +25,7 @@ func intersectStyleSharing(first, second *Sharing) *Sharing {
 	common := &Sharing{
 		IsSharedWithAll:  first.GetIsSharedWithAll() && second.GetIsSharedWithAll(),
 		RequiresApproval: first.GetRequiresApproval() || second.GetRequiresApproval(),
+		Terms:            CombineTerms(first.GetTerms(), second.GetTerms()),
 	}
 	if !common.IsSharedWithAll {
 		isExcluded := func(studio string) bool { return !first.IsSharedWith(studio) || !second.IsSharedWith(studio) }

@@ -9,5 +9,5 @@ func (x *Sharing) IsShared() bool { return x.GetIsSharedWithAll() || len(x.GetSt
 func (x *Sharing) IsWiderThan(other *Sharing) bool {
 	isExcluded := func(studio string) bool { return !other.IsSharedWith(studio) }
 	return (x.GetIsSharedWithAll() && !other.GetIsSharedWithAll()) || slices.ContainsFunc(x.GetStudios(), isExcluded) ||
-		(x.IsShared() && other.GetRequiresApproval() && !x.GetRequiresApproval())
+		(x.IsShared() && (other.GetRequiresApproval() && !x.GetRequiresApproval() || other.GetTerms().IsStricterThan(x.GetTerms())))
 }

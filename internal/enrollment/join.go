@@ -188,7 +188,7 @@ func enrollKey(
 	return credentials, response, err
 }
 
-// DescribeSharing returns a consent in the syntax of --share-with, followed by any need for approval.
+// DescribeSharing returns a consent in the syntax of --share-with, followed by any need for approval and any terms.
 func DescribeSharing(sharing *apiv1.Sharing) string {
 	description := cmp.Or(strings.Join(sharing.GetStudios(), ","), "none")
 	if sharing.GetIsSharedWithAll() {
@@ -196,6 +196,9 @@ func DescribeSharing(sharing *apiv1.Sharing) string {
 	}
 	if sharing.GetRequiresApproval() {
 		description += " (after approval)"
+	}
+	if terms := sharing.GetTerms(); !terms.IsEmpty() {
+		description += " (" + terms.Describe() + ")"
 	}
 	return description
 }

@@ -43,6 +43,9 @@ func (t *transaction) createMix(caller *studio, received *apiv1.MixRequest, resu
 	if err := t.checkAdmission(caller, request, layout); err != nil {
 		return err
 	}
+	if err := t.checkTerms(request, received.EnforcesTerms); err != nil {
+		return err
+	}
 	mix := t.addMix(request, layout)
 	t.batch.Set(idKey, key{}.addNumber(mix.Spec.Number))
 	// Earlier queued mixes start first, on a tick.
@@ -223,6 +226,7 @@ func (t *transaction) addMix(request *apiv1.MixRequest, layout *model.Layout) *m
 		Status: &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_QUEUED},
 		Hash:   hash,
 	}
+	record.Spec.MemberTerms = t.listMemberTerms(request)
 	record.Status.Members = allocateMessages[apiv1.MemberStatus](len(request.Cohort))
 	record.Slots = allocateMessages[statepb.Slot](len(request.Cohort))
 	for index, share := range request.Cohort {

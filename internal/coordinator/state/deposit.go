@@ -114,7 +114,7 @@ func (t *transaction) deleteRestrictedDeposits(owner *studio, previous *apiv1.Sh
 	isRestricted := func(style string) bool {
 		before, after := previous.FindStyle(style), owner.Studio.Sharing.FindStyle(style)
 		return slices.Contains(withdrawnStyles, style) || before.GetIsSharedWithAll() && !after.GetIsSharedWithAll() ||
-			after.GetRequiresApproval() && !before.GetRequiresApproval() ||
+			after.GetRequiresApproval() && !before.GetRequiresApproval() || after.GetTerms().IsStricterThan(before.GetTerms()) ||
 			slices.ContainsFunc(before.GetStudios(), func(partner string) bool { return !after.IsSharedWith(partner) })
 	}
 	t.deleteDeposits(owner, func(stored *depositRecord) bool {

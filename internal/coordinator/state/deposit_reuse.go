@@ -17,10 +17,10 @@ const (
 
 // reuseMember is a partner in a mix's version.
 type reuseMember struct {
-	studio, style  string
-	revision       uint64
-	ancestryDigest uint32
-	isActive       bool
+	studio, style      string
+	revision           uint64
+	ancestryDigest     uint32
+	isActive, hasTerms bool
 	// isDepositStored is set while its deposit, and the key for the requester, exist. isStanding is set if that deposit serves any mix.
 	isDepositStored, isStanding bool
 }
@@ -38,7 +38,7 @@ func allowsReuse(origin, later []reuseMember, target reuseMember) bool {
 		isInLaterMix := slices.ContainsFunc(later, func(member reuseMember) bool {
 			return member.studio == shaper.studio && member.style == shaper.style && member.isActive
 		})
-		return shaper.hasEnded() || !shaper.isStanding && !isInLaterMix
+		return shaper.hasEnded() || (!shaper.isStanding || shaper.hasTerms) && !isInLaterMix
 	})
 }
 
@@ -46,6 +46,7 @@ func (mix *mixEntry) describeReuseMember(index int) reuseMember {
 	share, member := mix.Spec.Request.Cohort[index], mix.Status.Members[index]
 	return reuseMember{
 		studio: share.Studio, style: share.Style, revision: member.StyleRevision, ancestryDigest: member.AncestryDigest, isActive: member.IsActive(),
+		hasTerms: mix.Spec.GetTerms(index) != nil,
 	}
 }
 

@@ -128,7 +128,7 @@ func listSharedStyles(profile *apiv1.StudioProfile, sharing *apiv1.Sharing, view
 			continue
 		}
 		style := cmp.Or(described[named.Style], &apiv1.StyleProfile{Style: named.Style})
-		style.RequiresApproval = named.Sharing.RequiresApproval
+		style.RequiresApproval, style.Terms = named.Sharing.RequiresApproval, named.Sharing.Terms
 		shared = append(shared, style)
 	}
 	return shared

@@ -218,6 +218,7 @@ func mergeForkedStudio(latest, stored *apiv1.Studio) {
 		latest.Sharing = &apiv1.Sharing{
 			RequiresApproval:       latest.Sharing.GetRequiresApproval() || stored.Sharing.GetRequiresApproval(),
 			ForbidsPrivateRequests: latest.Sharing.GetForbidsPrivateRequests() || stored.Sharing.GetForbidsPrivateRequests(),
+			Terms:                  apiv1.CombineTerms(latest.Sharing.GetTerms(), stored.Sharing.GetTerms()),
 		}
 		latest.SharingRevision++
 	}

@@ -49,9 +49,9 @@ func (m *Machine) mergeEnrolledSharing(owner *studio, received *apiv1.Sharing) *
 
 // setSharing also drops the studio from the live mixes that the new consent forbids. In its own mixes it becomes private.
 func (t *transaction) setSharing(owner *studio, received *apiv1.Sharing, withdrawnStyles ...string) error {
-	sharing, err := copyStyleSharing(received)
+	sharing, err := t.copyStyleSharing(received)
 	if err == nil && t.hasLevel2() {
-		err = copyNamedStyles(sharing, received)
+		err = t.copyNamedStyles(sharing, received)
 	}
 	if err != nil {
 		return err
@@ -77,11 +77,12 @@ func (t *transaction) setSharing(owner *studio, received *apiv1.Sharing, withdra
 
 func (mix *mixEntry) isSharedWithCohort(index int) bool {
 	owner, cohort := mix.studios[index].Studio, mix.Spec.Request.Cohort
-	return owner.Sharing.FindStyle(cohort[index].Style).FindForbiddenStudio(owner.Id, cohort) == ""
+	style := owner.Sharing.FindStyle(cohort[index].Style)
+	return style.FindForbiddenStudio(owner.Id, cohort) == "" && !mix.Spec.LacksTerms(index, style.GetTerms())
 }
 
 // copyStyleSharing validates the consent for one style, and returns it without any other field.
-func copyStyleSharing(received *apiv1.Sharing) (*apiv1.Sharing, error) {
+func (m *Machine) copyStyleSharing(received *apiv1.Sharing) (*apiv1.Sharing, error) {
 	if length := len(received.GetStudios()); length > maxSharingLength {
 		return nil, apiv1.NewInvalidRequest("the sharing list has %d studios and must have at most %d", length, maxSharingLength)
 	}
@@ -90,17 +91,22 @@ func copyStyleSharing(received *apiv1.Sharing) (*apiv1.Sharing, error) {
 			return nil, err
 		}
 	}
-	return &apiv1.Sharing{
+	copied := &apiv1.Sharing{
 		IsSharedWithAll: received.GetIsSharedWithAll(), Studios: received.GetStudios(),
 		RequiresApproval: received.GetRequiresApproval(),
-	}, nil
+	}
+	if !m.HasLevel4() {
+		return copied, nil
+	}
+	copied.Terms = apiv1.CombineTerms(received.GetTerms(), nil)
+	return copied, received.GetTerms().Validate()
 }
 
-func copyNamedStyles(sharing, received *apiv1.Sharing) error {
+func (m *Machine) copyNamedStyles(sharing, received *apiv1.Sharing) error {
 	sharing.ForbidsPrivateRequests = received.GetForbidsPrivateRequests()
 	isListed := map[string]bool{}
 	for _, named := range received.GetStyles() {
-		copied, err := copyStyleSharing(named.Sharing)
+		copied, err := m.copyStyleSharing(named.Sharing)
 		if err = cmp.Or(apiv1.CheckStyleName(named.Style), err); err != nil {
 			return err
 		}

@@ -145,6 +145,7 @@ func withdrawsStyle(commit *event, style string) bool {
 	before, after := commit.PreviousSharing.FindStyle(style), commit.Sharing.FindStyle(style)
 	// No list holds the empty ID, which stands for every other studio.
 	return slices.Contains(commit.WithdrawnStyles, style) || after.GetRequiresApproval() && !before.GetRequiresApproval() ||
+		after.GetTerms().IsStricterThan(before.GetTerms()) ||
 		slices.ContainsFunc(append([]string{""}, before.GetStudios()...), func(partner string) bool {
 			return before.IsSharedWith(partner) && !after.IsSharedWith(partner)
 		})

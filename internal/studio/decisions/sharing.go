@@ -51,11 +51,21 @@ func describeSharing(style string, stated *apiv1.Sharing) string {
 // SharingCommand is the owner's statement of one style's consent.
 type SharingCommand struct {
 	Author, Style string
-	Sharing       *apiv1.Sharing
+	// Sharing keeps the present terms if it has none. Empty ones remove them.
+	Sharing *apiv1.Sharing
 	// BaseTag, if set, is the policy.ComputeTag of the consent that the owner has seen.
 	BaseTag string
 	// MayConfirm lets the command confirm the style in a stale home.
 	MayConfirm bool
+}
+
+// Resolve returns the style's consent after the command, given the studio's present one.
+func (c SharingCommand) Resolve(sharing *apiv1.Sharing) *apiv1.Sharing {
+	stated := policy.ExtractStyle(c.Sharing, "")
+	if c.Sharing.GetTerms() == nil {
+		stated.Terms = policy.ExtractStyle(sharing, c.Style).GetTerms()
+	}
+	return stated
 }
 
 // CheckBase fails if sharing has changed since the owner saw it.
@@ -70,10 +80,13 @@ func (c SharingCommand) CheckBase(sharing *apiv1.Sharing) error {
 // SetSharing replaces the consent of a style. It first restricts the consent to the stated one, even if that seems redundant, because
 // a widening may be committed without the home's knowledge.
 func (l *Log) SetSharing(ctx context.Context, command SharingCommand) error {
-	author, style, stated := command.Author, command.Style, policy.ExtractStyle(command.Sharing, "")
+	author, style, stated := command.Author, command.Style, command.Resolve(l.GetPolicy().Sharing)
 	previous := policy.ExtractStyle(l.GetPolicy().Sharing, style)
-	sharing := []*apiv1.StyleSharing{{Style: style, Sharing: stated}}
-	restriction := &policypb.Record{Author: author, Sharing: sharing}
+	if point := l.GetPolicy().Point; point != nil && point.GetToken() == 0 && stated.GetTerms().IsStricterThan(previous.GetTerms()) {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED,
+			"nothing was saved, because terms need the upgrade of every coordinator node; until then, allow the export or do not share")
+	}
+	restriction := &policypb.Record{Author: author, Sharing: []*apiv1.StyleSharing{{Style: style, Sharing: stated}}}
 	if policy.AllowsMore(stated, previous) {
 		restriction.Summary = describeSharing(style, apiv1.IntersectSharing(previous, stated))
 	}
@@ -81,6 +94,8 @@ func (l *Log) SetSharing(ctx context.Context, command SharingCommand) error {
 		return err
 	}
 	build := func(current *policy.Policy) *policypb.Record {
+		stated := command.Resolve(current.Sharing) // The coordinator may have terms that the home had missed.
+		sharing := []*apiv1.StyleSharing{{Style: style, Sharing: stated}}
 		widening := &policypb.Record{Author: author, Sharing: sharing, Summary: describeSharing(style, stated)}
 		if command.MayConfirm {
 			widening.Confirmation = current.BuildConfirmation(style, previous, stated)

@@ -60,6 +60,7 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 	request.Mix.HeadKey, request.Mix.IsRefresh = r.config.Keyring.GetPublicKey(), request.RepeatedMix != 0
 	request.Mix.RefreshedMix, request.Mix.AllowsPrivateRequester = request.RepeatedMix, r.compute.GetImageSize(request.Mix.GetModel()) != 0
 	hideOwnStyle(&request, r.getPolicy().Sharing)
+	request.Mix.EnforcesTerms = true
 	if request.Mix.SealedOwnStyles, err = r.config.Keyring.SealOwnStyles(request.Mix.GetId(), request.OwnStyles); err != nil {
 		return nil, err
 	}

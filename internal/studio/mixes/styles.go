@@ -17,7 +17,7 @@ func HasSucceeded(status *apiv1.MixStatus) bool {
 }
 
 // ListStyles returns the requested blend: the cohort's styles in its order, and then the requester's further ones. It does not
-// set is_outdated.
+// set is_outdated and is_withdrawn.
 func ListStyles(record *storepb.MixRecord) (styles []*apiv1.MixStyle) {
 	cohort, totalPpm := RevealOwnStyle(record).GetSpec().GetRequest().GetCohort(), 0.0
 	for _, share := range cohort {
@@ -26,7 +26,7 @@ func ListStyles(record *storepb.MixRecord) (styles []*apiv1.MixStyle) {
 	for i, share := range cohort {
 		styles = append(styles, &apiv1.MixStyle{
 			Studio: share.GetStudio(), Style: share.GetStyle(), Weight: float64(share.GetWeightPpm()) / totalPpm,
-			Revision: record.GetMix().GetStatus().GetMembers()[i].GetStyleRevision(),
+			Revision: record.GetMix().GetStatus().GetMembers()[i].GetStyleRevision(), Terms: record.GetMix().GetSpec().GetTerms(i),
 		})
 	}
 	requesterWeight := styles[0].GetWeight()

@@ -9,7 +9,8 @@ import (
 
 const (
 	// reasonNotShared names no studio, which would tell the cohort whom the owner shares with.
-	reasonNotShared = "it does not share its style with every studio in this mix"
+	reasonNotShared     = "it does not share its style with every studio in this mix"
+	reasonStricterTerms = "its style has stricter terms than this mix; request the mix again"
 	// conflictingPin equals no public key.
 	conflictingPin = "\x00"
 )
@@ -81,6 +82,8 @@ func (p *Policy) DecideMixUnder(sharing *apiv1.Sharing, spec *apiv1.MixSpec) Dec
 		return Decision{Refusal: recorded.departure}
 	case !isShared && (!isRequester || sharing.GetForbidsPrivateRequests()):
 		return Decision{Refusal: reasonNotShared}
+	case spec.LacksTerms(spec.FindMember(p.Studio), style.GetTerms()):
+		return Decision{Refusal: reasonStricterTerms}
 	}
 	return Decision{IsApprovalPending: !isRequester && style.GetRequiresApproval() && !recorded.isApproved, IsPrivate: !isShared}
 }

@@ -16,7 +16,10 @@ import (
 // ExtractStyle returns a copy of the consent for one style, without the fields that concern the whole studio.
 func ExtractStyle(sharing *apiv1.Sharing, style string) *apiv1.Sharing {
 	found := sharing.FindStyle(style)
-	extracted := &apiv1.Sharing{IsSharedWithAll: found.GetIsSharedWithAll(), RequiresApproval: found.GetRequiresApproval()}
+	extracted := &apiv1.Sharing{
+		IsSharedWithAll: found.GetIsSharedWithAll(), RequiresApproval: found.GetRequiresApproval(),
+		Terms: apiv1.CombineTerms(found.GetTerms(), nil),
+	}
 	if !extracted.GetIsSharedWithAll() {
 		extracted.Studios = slices.Compact(slices.Sorted(slices.Values(found.GetStudios())))
 	}
@@ -49,11 +52,11 @@ func ReplaceStyle(sharing *apiv1.Sharing, style string, replacement *apiv1.Shari
 	replacement = ExtractStyle(replacement, "")
 	if style == "" {
 		sharing.IsSharedWithAll, sharing.Studios = replacement.GetIsSharedWithAll(), replacement.GetStudios()
-		sharing.RequiresApproval = replacement.GetRequiresApproval()
+		sharing.RequiresApproval, sharing.Terms = replacement.GetRequiresApproval(), replacement.GetTerms()
 		return
 	}
 	sharing.Styles = slices.DeleteFunc(sharing.Styles, func(named *apiv1.StyleSharing) bool { return named.GetStyle() == style })
-	if !IsPrivate(replacement, "") || replacement.GetRequiresApproval() {
+	if !IsPrivate(replacement, "") || replacement.HasSafeguards() {
 		sharing.Styles = append(sharing.Styles, &apiv1.StyleSharing{Style: style, Sharing: replacement})
 	}
 	slices.SortFunc(sharing.Styles, func(first, second *apiv1.StyleSharing) int {
@@ -73,11 +76,12 @@ func ListStyleNames(sharing *apiv1.Sharing) []string {
 // ComputeTag returns a short text that changes whenever the consent for style does.
 func ComputeTag(sharing *apiv1.Sharing, style string) string {
 	extracted := ExtractStyle(sharing, style)
-	hash := sha256.Sum256(fmt.Append(nil, extracted.GetIsSharedWithAll(), extracted.GetRequiresApproval(), extracted.GetStudios()))
+	hash := sha256.Sum256(fmt.Append(nil, extracted.GetIsSharedWithAll(), extracted.GetRequiresApproval(), extracted.GetStudios(),
+		extracted.GetTerms().Describe()))
 	return hex.EncodeToString(hash[:8])
 }
 
-// AllowsMore reports whether next, a consent for one style, has a studio that previous lacks, or ends its need for approval.
+// AllowsMore reports whether next, a consent for one style, has a studio that previous lacks, or relaxes a safeguard.
 func AllowsMore(previous, next *apiv1.Sharing) bool {
 	return !isEqualSharing(next, apiv1.IntersectSharing(previous, next))
 }
@@ -87,7 +91,7 @@ func isEqualSharing(first, second *apiv1.Sharing) bool {
 }
 
 // ListStyleSharing returns the consent of each of styles, as a record holds it. With a nil sharing, a restriction makes them
-// private and keeps their need for approval.
+// private and keeps their safeguards.
 func ListStyleSharing(sharing *apiv1.Sharing, styles ...string) (listed []*apiv1.StyleSharing) {
 	for _, style := range styles {
 		listed = append(listed, &apiv1.StyleSharing{Style: style, Sharing: ExtractStyle(sharing, style)})
@@ -104,7 +108,7 @@ func ApplySharing(sharing *apiv1.Sharing, record *policypb.Record) *apiv1.Sharin
 	for _, style := range ListStyleNames(sharing) {
 		isStated := func(stated *apiv1.StyleSharing) bool { return stated.GetStyle() == style }
 		if record.GetWithdrawsOtherStyles() && !slices.ContainsFunc(record.GetSharing(), isStated) {
-			ReplaceStyle(next, style, &apiv1.Sharing{RequiresApproval: sharing.FindStyle(style).GetRequiresApproval()})
+			ReplaceStyle(next, style, apiv1.IntersectSharing(ExtractStyle(sharing, style), nil))
 		}
 	}
 	for _, stated := range record.GetSharing() {
@@ -124,6 +128,6 @@ func ApplySharing(sharing *apiv1.Sharing, record *policypb.Record) *apiv1.Sharin
 func applyRepeatedJoin(sharing *apiv1.Sharing, join *policypb.Record) *apiv1.Sharing {
 	next, stated := proto.CloneOf(sharing), join.GetSharing()[0].GetSharing()
 	ReplaceStyle(next, "", stated)
-	next.RequiresApproval = stated.GetRequiresApproval() || sharing.GetRequiresApproval()
+	next.RequiresApproval, next.Terms = stated.GetRequiresApproval() || sharing.GetRequiresApproval(), sharing.GetTerms()
 	return next
 }
