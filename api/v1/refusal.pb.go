@@ -75,7 +75,7 @@ const (
 	// The deposit was withdrawn or has expired.
 	RefusalCode_REFUSAL_CODE_DEPOSIT_ENDED RefusalCode = 29
 	// A partner's Terms forbid the request.
-	RefusalCode_REFUSAL_CODE_TERMS RefusalCode = 60
+	RefusalCode_REFUSAL_CODE_TERMS RefusalCode = 40
 )
 
 // Enum value maps for RefusalCode.
@@ -111,7 +111,7 @@ var (
 		27: "REFUSAL_CODE_MODEL_RETIRED",
 		28: "REFUSAL_CODE_COMMIT_POINT_OUTDATED",
 		29: "REFUSAL_CODE_DEPOSIT_ENDED",
-		60: "REFUSAL_CODE_TERMS",
+		40: "REFUSAL_CODE_TERMS",
 	}
 	RefusalCode_value = map[string]int32{
 		"REFUSAL_CODE_UNSPECIFIED":           0,
@@ -144,7 +144,7 @@ var (
 		"REFUSAL_CODE_MODEL_RETIRED":         27,
 		"REFUSAL_CODE_COMMIT_POINT_OUTDATED": 28,
 		"REFUSAL_CODE_DEPOSIT_ENDED":         29,
-		"REFUSAL_CODE_TERMS":                 60,
+		"REFUSAL_CODE_TERMS":                 40,
 	}
 )
 
@@ -288,7 +288,7 @@ const file_api_v1_refusal_proto_rawDesc = "" +
 	"\x1aREFUSAL_CODE_MODEL_RETIRED\x10\x1b\x12&\n" +
 	"\"REFUSAL_CODE_COMMIT_POINT_OUTDATED\x10\x1c\x12\x1e\n" +
 	"\x1aREFUSAL_CODE_DEPOSIT_ENDED\x10\x1d\x12\x16\n" +
-	"\x12REFUSAL_CODE_TERMS\x10<B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\x12REFUSAL_CODE_TERMS\x10(B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_refusal_proto_rawDescOnce sync.Once
