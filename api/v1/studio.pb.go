@@ -96,8 +96,10 @@ type Sharing struct {
 	// The owner forbids the studio's designers to request mixes with a style that is not shared with the cohort. The
 	// coordinator only stores it. This field, styles and a set requires_approval survive a new enrollment.
 	ForbidsPrivateRequests bool `protobuf:"varint,5,opt,name=forbids_private_requests,json=forbidsPrivateRequests,proto3" json:"forbids_private_requests,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// For one style, like the first three fields. They survive a new enrollment.
+	Terms         *Terms `protobuf:"bytes,6,opt,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sharing) Reset() {
@@ -163,6 +165,13 @@ func (x *Sharing) GetForbidsPrivateRequests() bool {
 		return x.ForbidsPrivateRequests
 	}
 	return false
+}
+
+func (x *Sharing) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
 }
 
 // StyleSharing is the consent for one named style.
@@ -322,7 +331,9 @@ type StyleProfile struct {
 	// The coordinator keeps it from feature level 4.
 	State StyleState `protobuf:"varint,7,opt,name=state,proto3,enum=sketchmix.v1.StyleState" json:"state,omitempty"`
 	// The coordinator sets it in a Partner: the caller has the key of a deposit, so a mix need not wait for the studio's agent.
-	HasDeposit    bool `protobuf:"varint,8,opt,name=has_deposit,json=hasDeposit,proto3" json:"has_deposit,omitempty"`
+	HasDeposit bool `protobuf:"varint,8,opt,name=has_deposit,json=hasDeposit,proto3" json:"has_deposit,omitempty"`
+	// The coordinator sets them from the studio's consent.
+	Terms         *Terms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +422,13 @@ func (x *StyleProfile) GetHasDeposit() bool {
 		return x.HasDeposit
 	}
 	return false
+}
+
+func (x *StyleProfile) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
 }
 
 // HeldStyle says that a requester has received a head of one of a studio's styles.
@@ -717,13 +735,14 @@ var File_api_v1_studio_proto protoreflect.FileDescriptor
 
 const file_api_v1_studio_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/v1/studio.proto\x12\fsketchmix.v1\"\xeb\x01\n" +
+	"\x13api/v1/studio.proto\x12\fsketchmix.v1\x1a\x12api/v1/terms.proto\"\x96\x02\n" +
 	"\aSharing\x12+\n" +
 	"\x12is_shared_with_all\x18\x01 \x01(\bR\x0fisSharedWithAll\x12\x18\n" +
 	"\astudios\x18\x02 \x03(\tR\astudios\x12+\n" +
 	"\x11requires_approval\x18\x03 \x01(\bR\x10requiresApproval\x122\n" +
 	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleSharingR\x06styles\x128\n" +
-	"\x18forbids_private_requests\x18\x05 \x01(\bR\x16forbidsPrivateRequests\"U\n" +
+	"\x18forbids_private_requests\x18\x05 \x01(\bR\x16forbidsPrivateRequests\x12)\n" +
+	"\x05terms\x18\x06 \x01(\v2\x13.sketchmix.v1.TermsR\x05terms\"U\n" +
 	"\fStyleSharing\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"\xc3\x01\n" +
@@ -732,7 +751,7 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x06models\x18\x02 \x03(\tR\x06models\x12\x19\n" +
 	"\bhead_key\x18\x03 \x01(\fR\aheadKey\x122\n" +
 	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\x12)\n" +
-	"\x10predates_restore\x18\x05 \x01(\bR\x0fpredatesRestore\"\xb0\x02\n" +
+	"\x10predates_restore\x18\x05 \x01(\bR\x0fpredatesRestore\"\xdb\x02\n" +
 	"\fStyleProfile\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1a\n" +
@@ -743,7 +762,8 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x13undersized_revision\x18\x06 \x01(\x04R\x12undersizedRevision\x12.\n" +
 	"\x05state\x18\a \x01(\x0e2\x18.sketchmix.v1.StyleStateR\x05state\x12\x1f\n" +
 	"\vhas_deposit\x18\b \x01(\bR\n" +
-	"hasDeposit\"K\n" +
+	"hasDeposit\x12)\n" +
+	"\x05terms\x18\x14 \x01(\v2\x13.sketchmix.v1.TermsR\x05terms\"K\n" +
 	"\tHeldStyle\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x10\n" +
@@ -805,18 +825,21 @@ var file_api_v1_studio_proto_goTypes = []any{
 	(*HeldStyle)(nil),     // 5: sketchmix.v1.HeldStyle
 	(*Studio)(nil),        // 6: sketchmix.v1.Studio
 	(*Settings)(nil),      // 7: sketchmix.v1.Settings
+	(*Terms)(nil),         // 8: sketchmix.v1.Terms
 }
 var file_api_v1_studio_proto_depIdxs = []int32{
 	2, // 0: sketchmix.v1.Sharing.styles:type_name -> sketchmix.v1.StyleSharing
-	1, // 1: sketchmix.v1.StyleSharing.sharing:type_name -> sketchmix.v1.Sharing
-	4, // 2: sketchmix.v1.StudioProfile.styles:type_name -> sketchmix.v1.StyleProfile
-	0, // 3: sketchmix.v1.StyleProfile.state:type_name -> sketchmix.v1.StyleState
-	1, // 4: sketchmix.v1.Studio.sharing:type_name -> sketchmix.v1.Sharing
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 1: sketchmix.v1.Sharing.terms:type_name -> sketchmix.v1.Terms
+	1, // 2: sketchmix.v1.StyleSharing.sharing:type_name -> sketchmix.v1.Sharing
+	4, // 3: sketchmix.v1.StudioProfile.styles:type_name -> sketchmix.v1.StyleProfile
+	0, // 4: sketchmix.v1.StyleProfile.state:type_name -> sketchmix.v1.StyleState
+	8, // 5: sketchmix.v1.StyleProfile.terms:type_name -> sketchmix.v1.Terms
+	1, // 6: sketchmix.v1.Studio.sharing:type_name -> sketchmix.v1.Sharing
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_studio_proto_init() }
@@ -824,6 +847,7 @@ func file_api_v1_studio_proto_init() {
 	if File_api_v1_studio_proto != nil {
 		return
 	}
+	file_api_v1_terms_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
