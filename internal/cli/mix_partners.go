@@ -38,9 +38,10 @@ func printPartners(output io.Writer, response *apiv1.ListPartnersResponse) error
 			rows = append(rows, []any{
 				apiv1.FormatLabel(&apiv1.Share{Studio: partner.GetStudio(), Style: style.GetStyle()}), partner.GetIsOnline(),
 				style.GetStyle() != "" || (hasDefault && partner.GetIsSharedWithCaller()), style.GetRequiresApproval(), style.GetHasDeposit(),
+				cmp.Or(style.GetTerms().Describe(), "-"),
 				strings.Join(profile.GetModels(), ","), cmp.Or(style.GetDescription(), profile.GetDescription()),
 			})
 		}
 	}
-	return writeTable(output, "STYLE\tONLINE\tSHARES WITH YOU\tREQUIRES APPROVAL\tUSABLE OFFLINE\tMODELS\tDESCRIPTION", rows)
+	return writeTable(output, "STYLE\tONLINE\tSHARES WITH YOU\tREQUIRES APPROVAL\tUSABLE OFFLINE\tTERMS\tMODELS\tDESCRIPTION", rows)
 }

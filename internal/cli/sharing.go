@@ -20,6 +20,7 @@ const sharingNotice = `Your photos, sketches and generators stay on your machine
 When you share a style with other studios, their designers can request mixes that include it. In each such mix your
 studio sends a learned summary of how you draw, sealed so that only the requesting studio can read it. With it, that
 studio can draw new sketches in your style, also unmixed, and it can keep doing so after you stop sharing or leave.
+The terms of "sketchmix studio share" limit that for its designers, but not for the owner of its machine.
 A mix includes a style only if you share it with every other studio in the mix.
 
 The agent leaves that summary at the coordinator as a deposit, so partners can use the style while your agent is off. Only

@@ -21,14 +21,16 @@ import (
 
 func newStudioShareCommand() *cobra.Command {
 	var style string
+	var terms termsOptions
 	var requiresApproval, allowsOfflineUse, isDryRun bool
 	command := attachAgentQuery(&cobra.Command{
 		Use:   "share all|none|STUDIO,...",
 		Short: "Replace the list of studios that may use one of this studio's styles",
 		Long: "Replace the list of studios that may use a style. The agent stops uploading at once, and leaves each unfinished\n" +
 			"mix that the new list forbids. Without a running agent, the command can only restrict.\n\n" + sharingNotice,
-		Example: "  sketchmix studio share studio-07,studio-19 --require-approval\n  sketchmix studio share none --style flats",
-		Args:    cobra.MinimumNArgs(1),
+		Example: "  sketchmix studio share studio-07,studio-19 --require-approval\n" +
+			"  sketchmix studio share all --max-share 30% --end-with-withdrawal\n  sketchmix studio share none --style flats",
+		Args: cobra.MinimumNArgs(1),
 	}, func(call agentCall) error {
 		sharing, err := parseSharing(strings.Join(call.arguments, ","))
 		if err != nil {
@@ -48,6 +50,16 @@ func newStudioShareCommand() *cobra.Command {
 			sharing.RequiresApproval = status.GetSharing().FindStyle(style).GetRequiresApproval()
 			request.BaseTag = policy.ComputeTag(status.GetSharing(), style)
 		}
+		present := status.GetSharing().FindStyle(style)
+		if sharing.Terms, err = terms.buildTerms(call.command, present.GetTerms()); sharing.Terms != nil {
+			request.BaseTag = policy.ComputeTag(status.GetSharing(), style)
+		} else if err == nil && present.GetTerms().IsEmpty() && sharing.IsWiderThan(present) && !isDryRun && !call.printsJSON() &&
+			isInteractive(call.command) {
+			sharing.Terms, err = askForTerms(call.command)
+		}
+		if err != nil {
+			return err
+		}
 		offlineUse := getOptionalFlag(call.command, "offline-use", &allowsOfflineUse)
 		setOfflineUse := func(isAllowed bool) (err error) {
 			if offlineUse != nil && *offlineUse == isAllowed && !isDryRun {
@@ -65,6 +77,7 @@ func newStudioShareCommand() *cobra.Command {
 			err = setOfflineUse(true)
 		}
 		err = printResponse(call, response, err, func(output io.Writer, response *apiv1.SetLocalSharingResponse) error {
+			request.Sharing.Terms = cmp.Or(request.GetSharing().GetTerms(), present.GetTerms())
 			return printSharingChange(output, request, response)
 		})
 		if err != nil || isDryRun {
@@ -90,7 +103,7 @@ func newStudioShareCommand() *cobra.Command {
 			store.CheckUnlocked(store.GetDirectory(getHome(command))) != nil {
 			return runWithAgent(command, arguments)
 		}
-		return restrictWithoutAgent(command, strings.Join(arguments, ","), style, requiresApproval,
+		return restrictWithoutAgent(command, strings.Join(arguments, ","), style, requiresApproval, &terms,
 			getOptionalFlag(command, "offline-use", &allowsOfflineUse))
 	}
 	flags := command.Flags()
@@ -99,21 +112,29 @@ func newStudioShareCommand() *cobra.Command {
 		"take part in another studio's mix only after approval; =false turns it off (default: unchanged)")
 	flags.BoolVar(&allowsOfflineUse, "offline-use", false,
 		"let partners use the style while the agent is off; =false sends it for each mix instead (default: unchanged)")
+	terms.addFlags(command)
 	flags.BoolVar(&isDryRun, "dry-run", false, "change nothing, and list the mixes that the change would end")
 	return command
 }
 
 // restrictWithoutAgent fails unless the coordinator now has the stated consent, because no agent is there to send it later.
-func restrictWithoutAgent(command *cobra.Command, list, style string, requiresApproval bool, offlineUse *bool) error {
+func restrictWithoutAgent(
+	command *cobra.Command, list, style string, requiresApproval bool, terms *termsOptions, offlineUse *bool,
+) error {
 	stated, err := parseSharing(list)
 	if err != nil {
 		return err
 	}
 	stated.RequiresApproval = requiresApproval
+	if stated.Terms, err = terms.buildTerms(command, nil); err != nil {
+		return err
+	}
 	result, isConfirmed, err := studio.RestrictSharing(command.Context(), getHome(command), style, stated, offlineUse != nil && !*offlineUse)
 	if !command.Flag("require-approval").Changed {
 		stated.RequiresApproval = result.GetRequiresApproval()
 	}
+	stated.Terms, _ = terms.buildTerms(command, result.GetTerms()) // The flags are valid.
+	stated.Terms = cmp.Or(stated.GetTerms(), result.GetTerms())
 	switch {
 	case err != nil:
 		return err
@@ -143,6 +164,9 @@ func printSharingChange(output io.Writer, request *apiv1.SetLocalSharingRequest,
 		lines = append(lines,
 			"The coordinator has not answered. The agent already enforces the change, and sends it when it reconnects.",
 			"Until then, the previous consent still applies to the style's deposits, and to any other home of this studio.")
+	}
+	if sharing := request.GetSharing(); sharing.IsShared() && !sharing.GetTerms().IsEmpty() && !request.GetIsDryRun() {
+		lines = append(lines, termsNotice)
 	}
 	for _, mix := range response.GetEndedMixes() {
 		lines = append(lines, fmt.Sprintf("%s mix %d (%s).", verb, mix.GetMix().GetSpec().GetNumber(), formatRequestedBlend(mix)))

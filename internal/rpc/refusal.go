@@ -18,6 +18,7 @@ var statusCodes = map[apiv1.RefusalCode]connect.Code{
 	apiv1.RefusalCode_REFUSAL_CODE_STUDIO_UNKNOWN:     connect.CodeNotFound,
 	apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED:        connect.CodeAlreadyExists,
 	apiv1.RefusalCode_REFUSAL_CODE_MODEL_EXISTS:       connect.CodeAlreadyExists,
+	apiv1.RefusalCode_REFUSAL_CODE_TERMS:              connect.CodePermissionDenied,
 	apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED:         connect.CodePermissionDenied,
 	apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED:      connect.CodePermissionDenied,
 	apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID: connect.CodePermissionDenied,

@@ -1,6 +1,7 @@
 package decisions
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -83,8 +84,10 @@ func (l *Log) SetSharing(ctx context.Context, command SharingCommand) error {
 	author, style, stated := command.Author, command.Style, command.Resolve(l.GetPolicy().Sharing)
 	previous := policy.ExtractStyle(l.GetPolicy().Sharing, style)
 	if point := l.GetPolicy().Point; point != nil && point.GetToken() == 0 && stated.GetTerms().IsStricterThan(previous.GetTerms()) {
-		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED,
-			"nothing was saved, because terms need the upgrade of every coordinator node; until then, allow the export or do not share")
+		command.Sharing, command.MayConfirm = apiv1.IntersectSharing(previous, stated), false
+		command.Sharing.Terms = nil
+		return cmp.Or(l.SetSharing(ctx, command), error(apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED,
+			"terms need the upgrade of every coordinator node, so neither they nor a wider list were saved; any narrower list is in force")))
 	}
 	restriction := &policypb.Record{Author: author, Sharing: []*apiv1.StyleSharing{{Style: style, Sharing: stated}}}
 	if policy.AllowsMore(stated, previous) {

@@ -1,6 +1,7 @@
 package drawing
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"strconv"
@@ -24,7 +25,7 @@ func IsBuiltIn(modelName string) bool {
 func ExportGenerator(spec *apiv1.MixSpec, stored *storepb.Generator, request *apiv1.ExportGeneratorRequest) ([][]byte, error) {
 	described := NewGenerator(nil, spec, stored.GetInfo())
 	weights, err := described.resolveWeights(request.GetWeights())
-	if err != nil {
+	if err := cmp.Or(described.checkExport(), err); err != nil {
 		return nil, err
 	}
 	metadata := described.buildMetadata(weights, request.GetSeed())

@@ -45,6 +45,9 @@ type Generator struct {
 	// labels names the styles, and provenance describes their default blend.
 	labels     []string
 	provenance map[string]string
+	// defaultWeights and limits are by label. An imported generator has neither.
+	defaultWeights map[string]float64
+	limits         map[string]styleLimit
 	// pureSketches lets another blend of a photo skip the networks.
 	pureSketches *lru.Cache[sketchKey, *gan.Sketches]
 	// photoProblems lets it skip the finder.
@@ -57,11 +60,13 @@ type sketchKey struct {
 }
 
 func newGenerator(drawer Drawer, labels []string, provenance map[string]string) *Generator {
-	return &Generator{drawer, labels, provenance, lru.NewCache[sketchKey, *gan.Sketches](sketchCacheBytes),
-		lru.NewCache[string, string](MaxPhotoCount)}
+	return &Generator{
+		drawer: drawer, labels: labels, provenance: provenance, limits: map[string]styleLimit{},
+		pureSketches: lru.NewCache[sketchKey, *gan.Sketches](sketchCacheBytes), photoProblems: lru.NewCache[string, string](MaxPhotoCount),
+	}
 }
 
-// NewGenerator returns the generator of a mix.
+// NewGenerator returns the generator of a mix, which enforces the terms in spec.
 func NewGenerator(drawer Drawer, spec *apiv1.MixSpec, info *apiv1.GeneratorInfo) *Generator {
 	var labels []string
 	weights, revisions := map[string]float64{}, map[string]uint64{}
@@ -80,7 +85,12 @@ func NewGenerator(drawer Drawer, spec *apiv1.MixSpec, info *apiv1.GeneratorInfo)
 	if info.GetDurableUnixMs() == 0 {
 		provenance[previewKey] = "true"
 	}
-	return newGenerator(drawer, labels, provenance)
+	generator := newGenerator(drawer, labels, provenance)
+	generator.defaultWeights = weights
+	for index, share := range spec.GetRequest().GetCohort() {
+		generator.limits[apiv1.FormatLabel(share)] = styleLimit{terms: spec.GetTerms(index)}
+	}
+	return generator
 }
 
 const weightFormat = "%s=%.6g"
@@ -98,10 +108,10 @@ func (g *Generator) GetSeed() (uint64, error) {
 	return strconv.ParseUint(cmp.Or(g.provenance[seedKey], "0"), 10, 64)
 }
 
-// resolveWeights returns weights that sum to 1, or nil for the default blend.
+// resolveWeights returns weights that sum to 1 and that the terms allow, or nil for the default blend.
 func (g *Generator) resolveWeights(requested []*apiv1.StudioWeight) (map[string]float64, error) {
 	if len(requested) == 0 {
-		return nil, nil
+		return g.limitDefaultWeights(), nil
 	}
 	weights, total := map[string]float64{}, 0.0
 	for _, entry := range requested {
@@ -122,8 +132,12 @@ func (g *Generator) resolveWeights(requested []*apiv1.StudioWeight) (map[string]
 	if total == 0 {
 		return nil, apiv1.NewInvalidRequest("all weights are 0, expected at least one positive weight")
 	}
-	for label := range weights {
+	for _, entry := range requested {
+		label, _ := apiv1.MatchName(g.labels, apiv1.FormatLabel(entry))
 		weights[label] /= total
+		if err := g.limits[label].checkShare(label, weights[label]); err != nil {
+			return nil, err
+		}
 	}
 	return weights, nil
 }

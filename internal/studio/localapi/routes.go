@@ -35,5 +35,7 @@ func (s *Server) Serve() {
 	group.StartLoop(s.hook.Run)
 	group.StartLoop(s.runEventLoop)
 	group.StartLoop(s.backups.Run)
+	group.StartLoop(s.watchHeldStyles)
+	group.StartLoop(s.withdrawals.Run)
 	s.gateway.serveBackend(group.GetContext(), s.newRouter())
 }

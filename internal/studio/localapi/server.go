@@ -27,6 +27,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/terms"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
@@ -76,6 +77,7 @@ type Server struct {
 	accounts    *account.Registry
 	workspaces  *workspace.Store
 	corrections *correction.Store
+	withdrawals *terms.Withdrawals
 	backups     *backup.Scheduler
 	events      *events.Log
 	hook        *events.Hook
@@ -101,6 +103,7 @@ func Listen(config Config) (_ *Server, err error) {
 		config: config, gateway: config.Gateway, studio: config.Studio, store: config.Store, client: config.Client,
 		compute: config.Compute, decisions: config.Decisions, mixes: config.Mixes,
 		events:      config.Events,
+		withdrawals: terms.NewWithdrawals(config.Records, config.Client.ListNamedPartners),
 		corrections: correction.NewStore(config.Records),
 		generators:  lru.NewCache[generatorKey, *drawing.Generator](maxCachedGeneratorCount),
 		photos:      lru.NewCache[drawing.PhotoKey, *drawing.Photo](photoCacheBytes),

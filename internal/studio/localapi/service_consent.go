@@ -74,7 +74,7 @@ func validateSharing(sharing *apiv1.Sharing) error {
 			return err
 		}
 	}
-	return nil
+	return sharing.GetTerms().Validate()
 }
 
 func (s *agentService) SetSharing(
@@ -91,7 +91,7 @@ func (s *agentService) SetSharing(
 		Author: getCaller(ctx).Name, Style: style, Sharing: change.GetSharing(), BaseTag: change.GetBaseTag(), MayConfirm: change.Description == nil,
 	}
 	next := proto.CloneOf(s.getSharing())
-	policy.ReplaceStyle(next, style, change.GetSharing())
+	policy.ReplaceStyle(next, style, command.Resolve(next))
 	response.EndedMixes, err = s.listForbiddenMixes(ctx, next)
 	if err = cmp.Or(command.CheckBase(s.getSharing()), err); err != nil || change.GetIsDryRun() {
 		return buildResponse(response, err)
@@ -111,7 +111,7 @@ func (s *agentService) SetSharing(
 	}
 	if response.IsConfirmed = s.decisions.WaitForConfirmation(ctx); !response.IsConfirmed {
 		response.IsStudioRemoved, err = s.checkMembership(ctx, recheckTimeout)
-	} else if actual := policy.ExtractStyle(s.getSharing(), style); policy.AllowsMore(actual, policy.ExtractStyle(change.GetSharing(), "")) {
+	} else if actual := policy.ExtractStyle(s.getSharing(), style); policy.AllowsMore(actual, command.Resolve(s.getSharing())) {
 		err = apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_SHARING_CHANGED, "another decision has narrowed this style's sharing, so "+
 			"the studio shares it with %s; repeat the change to widen that", enrollment.DescribeSharing(actual))
 	}

@@ -139,7 +139,7 @@ func (s *agentService) Draw(
 	}
 	response := &apiv1.DrawResponse{Mix: found.key.mix, IsPreview: found.preview != nil}
 	return buildResponse(response, s.visitGenerator(ctx, found, func(generator *drawing.Generator) (err error) {
-		response.Sketches, err = generator.DrawSketches(ctx, request.Msg, s.getPhotoSource(ctx))
+		response.Sketches, err = generator.WithoutStyles(s.listWithdrawnStyles(found.spec)...).DrawSketches(ctx, request.Msg, s.getPhotoSource(ctx))
 		return err
 	}))
 }

@@ -1,6 +1,7 @@
 package localapi
 
 import (
+	"slices"
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -58,6 +59,10 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 		view.CompletedFraction = 1
 		view.IsGeneratorUnrecoverable = s.mixes.NeedsRecovery(record) && s.isRecoveryImpossible(record)
 		s.markOutdatedStyles(view)
+	}
+	withdrawnLabels := s.listWithdrawnStyles(spec)
+	for _, style := range view.GetStyles() {
+		style.IsWithdrawn = slices.Contains(withdrawnLabels, apiv1.FormatLabel(style))
 	}
 	view.QualityProblem = describeQuality(view.GetGenerator())
 	view.Explanation = s.explainMix(record, view, progress)

@@ -3,6 +3,7 @@
 import { cloneTemplate, createElement } from "../modules/dom.js";
 import { showToast } from "./feedback.js";
 import { computeShares } from "./mix.js";
+import { describeTerms, limitShares } from "./terms.js";
 
 /** The number of .member-N classes. */
 const COLOR_COUNT = 6;
@@ -48,7 +49,7 @@ export function setShare(styles, target, share, minShare, getProportion = (style
 function computeWeights(styles, fixedStyles, target, share, minShare, proportions = styles.map((style) => style.weight)) {
   const copies = styles.map((style) => ({ ...style, isLocked: style.isLocked || fixedStyles.has(style) }));
   setShare(copies, copies[styles.indexOf(target)], share, minShare, (copy) => proportions[copies.indexOf(copy)]);
-  return copies.map((copy) => copy.weight);
+  return limitShares(copies).map((copy) => copy.weight);
 }
 
 /** Returns the number in text, which may have a decimal comma and a percent sign, or NaN. */
@@ -109,7 +110,7 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
   }
 
   function renderShares() {
-    const shares = computeShares(styles);
+    const shares = computeShares(limitShares(styles));
     styles.forEach((style, position) => {
       const slider = sliders[position];
       slider.input.value = shares[position];
@@ -161,6 +162,7 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
 
   const bar = createElement("div", "blend-bar large");
   const sliders = styles.map(createSlider);
-  container.replaceChildren(bar, ...sliders.map((slider) => slider.element));
+  const notes = styles.filter(describeTerms).map((style) => createElement("p", "muted small terms", `${style.label}: ${describeTerms(style)}`));
+  container.replaceChildren(bar, ...sliders.map((slider) => slider.element), ...notes);
   renderShares();
 }

@@ -24,7 +24,7 @@ const TILE_SIZE = 384;
 const WORKSPACE_INTERVAL_MS = 5000;
 
 const isDrawable = (mix, style) => mix.hasGenerator || mix.previewLabels.includes(formatLabel(style));
-const getStyleKey = (mix) => mix.activeStyles.map((style) => style.label).join();
+const getStyleKey = (mix) => mix.activeStyles.map((style) => `${style.label} ${style.isWithdrawn}`).join();
 
 function isInViewport(element) {
   const box = element?.getBoundingClientRect();

@@ -3,13 +3,14 @@
 import { callAgent } from "./api.js";
 import { formatLabel, parseMix } from "./mix.js";
 import { fetchSamplePhotos, selectPhotos } from "./photos.js";
+import { allowsUnmixedUse, describeTerms } from "./terms.js";
 
 /** The number of recent mixes that are searched for a generator of each style. */
 const SEARCHED_MIX_COUNT = 200;
 const SAMPLE_COUNT = 3;
 const SAMPLE_FORMAT = { size: 192 };
 
-// An entry is { studio, style, label, isAvailable, detail, description, models }.
+// An entry is { studio, style, label, isAvailable, detail, description, models, terms }.
 
 export function listOwnEntries({ studio, styles = [] }) {
   return styles.map(({ name: style, pairCount = 0, problem, activity, description }) => ({
@@ -28,9 +29,10 @@ export function listPartnerEntries({ studio, isOnline, isSharedWithCaller, requi
   const { description, models } = profile;
   if (styles.length === 0) return [{ studio, label: studio, isAvailable: false, detail: "Does not share with you", description }];
   return styles.map((style) => ({
-    studio, style: style.style, label: formatLabel({ studio, ...style }), isAvailable: true, models,
+    studio, style: style.style, label: formatLabel({ studio, ...style }), isAvailable: true, models, terms: style.terms,
     description: [description, style.description].filter(Boolean).join(" · "),
-    detail: describeAvailability(isOnline, style) + (style.requiresApproval ? " · asks its owner first" : ""),
+    detail: [describeAvailability(isOnline, style), style.requiresApproval && "asks its owner first", describeTerms(style)]
+      .filter(Boolean).join(" · "),
   }));
 }
 
@@ -42,7 +44,7 @@ export async function drawSamples(entries, signal, showSamples) {
     .sort((left, right) => Boolean(left.qualityProblem) - Boolean(right.qualityProblem));
   let photos = [];
   for (const { studio, style, label, isAvailable } of entries) {
-    const mix = candidates.find((candidate) => candidate.activeStyles.some((held) => held.label === label));
+    const mix = candidates.find((candidate) => candidate.activeStyles.some((held) => held.label === label && allowsUnmixedUse(held)));
     if (!mix || !isAvailable || signal.aborted) continue;
     if (photos.length === 0) photos = (await fetchSamplePhotos(mix.model, mix.styles[0].style)).slice(0, SAMPLE_COUNT);
     if (photos.length === 0) continue;

@@ -73,7 +73,7 @@ export function createMixView(session, signal, number) {
     view.rename.hidden = !mix.isChangeable;
     view.cancel.hidden = !mix.isChangeable || !mix.isLive;
     view.remove.hidden = !mix.isChangeable || mix.isLive;
-    view.exportGenerator.hidden = !mix.hasGenerator;
+    view.exportGenerator.hidden = !mix.hasGenerator || mix.activeStyles.some((style) => style.terms);
     const isFlawless = mix.state === "complete" && mix.hasGenerator && !mix.qualityProblem && !mix.isOutdated;
     view.repeat.hidden = mix.isLive || isFlawless;
     setText(view.repeat, mix.isOutdated ? "Refresh" : "Try again");

@@ -49,14 +49,15 @@ export function createNewMixView(session, signal) {
   const buildRequest = () => ({ model: view.model.value, style: styles[0].style, weights: listWeights(styles) });
 
   function toggleEntry({ studio, style, label }) {
+    const { terms } = listEntries().find((entry) => entry.label === label) ?? {};
     const sibling = styles.find((other) => other.studio === studio && studio !== ownStudio);
     if (isSelected({ label })) {
       styles = styles.filter((other) => other.label !== label);
       rebalanceShares(styles);
     } else if (sibling) {
-      Object.assign(sibling, { style, label }); // A mix takes one style from each other studio.
+      Object.assign(sibling, { style, label, terms }); // A mix takes one style from each other studio.
     } else {
-      styles.push({ studio, style, label });
+      styles.push({ studio, style, label, terms });
       rebalanceShares(styles, styles.at(-1));
     }
     renderForm();

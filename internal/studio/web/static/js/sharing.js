@@ -8,6 +8,7 @@ import { formatStyleName, parseMix } from "./mix.js";
 import { createStyleData } from "./style-data.js";
 import { createStyleUseList } from "./style-uses.js";
 import { startPolling } from "./tasks.js";
+import { describeTerms } from "./terms.js";
 
 const STATUS_INTERVAL_MS = 3000;
 /** For the partners and the styles' groups, which cost more to list. */
@@ -26,7 +27,15 @@ function addStudioChoices(container, studios) {
   }
 }
 
-function fillForm(view, { sharing: { isSharedWithAll, studios = [], requiresApproval = false }, description = "", offlineUse }) {
+function renderTermsFields(view) {
+  view.maxShare.disabled = view.endsWithWithdrawal.disabled = view.allowsExport.checked;
+}
+
+function fillForm(view, { sharing: { isSharedWithAll, studios = [], requiresApproval = false, terms }, description = "", offlineUse }) {
+  view.allowsExport.checked = !terms && Boolean(isSharedWithAll || studios.length); // A private style is proposed no export.
+  view.maxShare.value = terms?.maxSharePercent ?? 100;
+  view.endsWithWithdrawal.checked = terms?.endsWithWithdrawal ?? false;
+  renderTermsFields(view);
   view.form.elements.audience.value = isSharedWithAll ? "all" : studios.length ? "list" : "none";
   view.requiresApproval.checked = requiresApproval;
   view.allowsOfflineUse.checked = offlineUse === OFFLINE_USE_ALLOWED;
@@ -35,17 +44,25 @@ function fillForm(view, { sharing: { isSharedWithAll, studios = [], requiresAppr
   for (const checkbox of view.studios.querySelectorAll("input")) checkbox.checked = studios.includes(checkbox.value);
 }
 
-function readForm(view) {
+/** A form that leaves a style private changes no terms. */
+function readTerms(view, audience, presentTerms = {}) {
+  if (audience === "none") return presentTerms;
+  if (view.allowsExport.checked) return {};
+  return { forbidsExport: true, maxSharePercent: view.maxShare.valueAsNumber % 100, endsWithWithdrawal: view.endsWithWithdrawal.checked };
+}
+
+function readForm(view, presentTerms) {
   const fields = new FormData(view.form);
   const studios = fields.get("audience") === "list" ? fields.getAll("studio") : [];
   if (fields.get("audience") === "list" && studios.length === 0) {
     throw new Error("Choose at least one studio, or “No other studio”.");
   }
-  return { isSharedWithAll: fields.get("audience") === "all", studios, requiresApproval: view.requiresApproval.checked };
+  const terms = readTerms(view, fields.get("audience"), presentTerms);
+  return { isSharedWithAll: fields.get("audience") === "all", studios, requiresApproval: view.requiresApproval.checked, terms };
 }
 
-const encodeSharing = ({ isSharedWithAll = false, studios = [], requiresApproval = false }) =>
-  JSON.stringify([isSharedWithAll, studios.toSorted(), requiresApproval]);
+const encodeSharing = ({ isSharedWithAll = false, studios = [], requiresApproval = false, terms = {} }) =>
+  JSON.stringify([isSharedWithAll, studios.toSorted(), requiresApproval, terms.forbidsExport ? describeTerms({ terms }) : ""]);
 
 /** Resolves name as the agent does: to the only style that differs in case or Unicode normalization, unless one is equal. */
 function matchStyleName(styles, name) {
@@ -192,7 +209,7 @@ export function createSharingView(session, signal) {
   }
 
   async function saveForm() {
-    const request = { style: base.name, sharing: readForm(view) };
+    const request = { style: base.name, sharing: readForm(view, base.sharing.terms) };
     await runWithDisabledForm(async () => {
       if (sentSharing) await loadStatus();
       if (isDescriptionEdited) request.description = view.description.value;
@@ -219,6 +236,7 @@ export function createSharingView(session, signal) {
   view.form.inert = view.policy.inert = true;
   view.form.addEventListener("input", ({ target }) => {
     isEdited = true;
+    renderTermsFields(view);
     isDescriptionEdited ||= target === view.description;
     showToast(""); // An earlier "Saved" does not cover this edit.
   });
