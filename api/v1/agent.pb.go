@@ -458,7 +458,8 @@ func (x *TaskStatistics) GetCpuSeconds() float64 {
 
 type SetLocalSharingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Replaces the consent for one style. Only is_shared_with_all, studios and requires_approval are read.
+	// Replaces the consent for one style. Only is_shared_with_all, studios, requires_approval and terms are read. Absent terms
+	// stay as they are, and empty ones are removed.
 	Sharing *Sharing `protobuf:"bytes,1,opt,name=sharing,proto3" json:"sharing,omitempty"`
 	// Empty for the studio's default style.
 	Style string `protobuf:"bytes,2,opt,name=style,proto3" json:"style,omitempty"`

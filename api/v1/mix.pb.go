@@ -186,7 +186,9 @@ type MixRequest struct {
 	// cohort. Dropped without a head_key, and below feature level 4.
 	AllowsPrivateRequester bool `protobuf:"varint,12,opt,name=allows_private_requester,json=allowsPrivateRequester,proto3" json:"allows_private_requester,omitempty"`
 	// The mix has one version, the mean of its contributing members' deposits, which only the requester receives. Feature level 4.
-	UsesDeposits  bool `protobuf:"varint,13,opt,name=uses_deposits,json=usesDeposits,proto3" json:"uses_deposits,omitempty"`
+	UsesDeposits bool `protobuf:"varint,13,opt,name=uses_deposits,json=usesDeposits,proto3" json:"uses_deposits,omitempty"`
+	// The requester enforces MixSpec.member_terms. Otherwise a style with terms is refused. It is not stored.
+	EnforcesTerms bool `protobuf:"varint,20,opt,name=enforces_terms,json=enforcesTerms,proto3" json:"enforces_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +314,13 @@ func (x *MixRequest) GetUsesDeposits() bool {
 	return false
 }
 
+func (x *MixRequest) GetEnforcesTerms() bool {
+	if x != nil {
+		return x.EnforcesTerms
+	}
+	return false
+}
+
 // Share is one member's part of a blend.
 type Share struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -386,7 +395,9 @@ type MixSpec struct {
 	GenesisHash   []byte `protobuf:"bytes,3,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
 	CreatedUnixMs int64  `protobuf:"varint,4,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	// The cluster's feature level when the mix was created, which fixes its arithmetic. 0 means level 1.
-	FeatureLevel  uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	FeatureLevel uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// By member index: the partners' terms when the mix was created. Empty if none had any. Stricter terms drop a partner from a live mix.
+	MemberTerms   []*Terms `protobuf:"bytes,20,rep,name=member_terms,json=memberTerms,proto3" json:"member_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +465,13 @@ func (x *MixSpec) GetFeatureLevel() uint32 {
 		return x.FeatureLevel
 	}
 	return 0
+}
+
+func (x *MixSpec) GetMemberTerms() []*Terms {
+	if x != nil {
+		return x.MemberTerms
+	}
+	return nil
 }
 
 // MemberStatus is the state of one cohort member.
@@ -1456,7 +1474,7 @@ var File_api_v1_mix_proto protoreflect.FileDescriptor
 
 const file_api_v1_mix_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/v1/mix.proto\x12\fsketchmix.v1\x1a\x14api/v1/deposit.proto\"\xca\x03\n" +
+	"\x10api/v1/mix.proto\x12\fsketchmix.v1\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/terms.proto\"\xf1\x03\n" +
 	"\n" +
 	"MixRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -1475,18 +1493,20 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	" \x01(\bR\tisRefresh\x12#\n" +
 	"\rrefreshed_mix\x18\v \x01(\x04R\frefreshedMix\x128\n" +
 	"\x18allows_private_requester\x18\f \x01(\bR\x16allowsPrivateRequester\x12#\n" +
-	"\ruses_deposits\x18\r \x01(\bR\fusesDeposits\"T\n" +
+	"\ruses_deposits\x18\r \x01(\bR\fusesDeposits\x12%\n" +
+	"\x0eenforces_terms\x18\x14 \x01(\bR\renforcesTerms\"T\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1d\n" +
 	"\n" +
 	"weight_ppm\x18\x02 \x01(\rR\tweightPpm\x12\x14\n" +
-	"\x05style\x18\x03 \x01(\tR\x05style\"\xc5\x01\n" +
+	"\x05style\x18\x03 \x01(\tR\x05style\"\xfd\x01\n" +
 	"\aMixSpec\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\x12!\n" +
 	"\fgenesis_hash\x18\x03 \x01(\fR\vgenesisHash\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12#\n" +
-	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\xe7\x05\n" +
+	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x126\n" +
+	"\fmember_terms\x18\x14 \x03(\v2\x13.sketchmix.v1.TermsR\vmemberTerms\"\xe7\x05\n" +
 	"\fMemberStatus\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.sketchmix.v1.MemberRoleR\x04role\x12\x1f\n" +
 	"\vdrop_reason\x18\x02 \x01(\tR\n" +
@@ -1631,31 +1651,33 @@ var file_api_v1_mix_proto_goTypes = []any{
 	(*Row)(nil),             // 12: sketchmix.v1.Row
 	(*Version)(nil),         // 13: sketchmix.v1.Version
 	(*Checkpoint)(nil),      // 14: sketchmix.v1.Checkpoint
-	(DepositNeed)(0),        // 15: sketchmix.v1.DepositNeed
+	(*Terms)(nil),           // 15: sketchmix.v1.Terms
+	(DepositNeed)(0),        // 16: sketchmix.v1.DepositNeed
 }
 var file_api_v1_mix_proto_depIdxs = []int32{
 	3,  // 0: sketchmix.v1.MixRequest.cohort:type_name -> sketchmix.v1.Share
 	2,  // 1: sketchmix.v1.MixSpec.request:type_name -> sketchmix.v1.MixRequest
-	1,  // 2: sketchmix.v1.MemberStatus.role:type_name -> sketchmix.v1.MemberRole
-	15, // 3: sketchmix.v1.MemberStatus.deposit_need:type_name -> sketchmix.v1.DepositNeed
-	6,  // 4: sketchmix.v1.MemberStatus.replaced_deposits:type_name -> sketchmix.v1.ReplacedDeposit
-	0,  // 5: sketchmix.v1.MixStatus.state:type_name -> sketchmix.v1.MixState
-	5,  // 6: sketchmix.v1.MixStatus.members:type_name -> sketchmix.v1.MemberStatus
-	4,  // 7: sketchmix.v1.Mix.spec:type_name -> sketchmix.v1.MixSpec
-	7,  // 8: sketchmix.v1.Mix.status:type_name -> sketchmix.v1.MixStatus
-	9,  // 9: sketchmix.v1.Mix.usage:type_name -> sketchmix.v1.MixUsage
-	10, // 10: sketchmix.v1.Receipt.contributions:type_name -> sketchmix.v1.Contribution
-	10, // 11: sketchmix.v1.Receipt.previews:type_name -> sketchmix.v1.Contribution
-	11, // 12: sketchmix.v1.Version.receipt:type_name -> sketchmix.v1.Receipt
-	12, // 13: sketchmix.v1.Version.rows:type_name -> sketchmix.v1.Row
-	11, // 14: sketchmix.v1.Checkpoint.receipt:type_name -> sketchmix.v1.Receipt
-	12, // 15: sketchmix.v1.Checkpoint.rows:type_name -> sketchmix.v1.Row
-	11, // 16: sketchmix.v1.Checkpoint.skipped_receipts:type_name -> sketchmix.v1.Receipt
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 2: sketchmix.v1.MixSpec.member_terms:type_name -> sketchmix.v1.Terms
+	1,  // 3: sketchmix.v1.MemberStatus.role:type_name -> sketchmix.v1.MemberRole
+	16, // 4: sketchmix.v1.MemberStatus.deposit_need:type_name -> sketchmix.v1.DepositNeed
+	6,  // 5: sketchmix.v1.MemberStatus.replaced_deposits:type_name -> sketchmix.v1.ReplacedDeposit
+	0,  // 6: sketchmix.v1.MixStatus.state:type_name -> sketchmix.v1.MixState
+	5,  // 7: sketchmix.v1.MixStatus.members:type_name -> sketchmix.v1.MemberStatus
+	4,  // 8: sketchmix.v1.Mix.spec:type_name -> sketchmix.v1.MixSpec
+	7,  // 9: sketchmix.v1.Mix.status:type_name -> sketchmix.v1.MixStatus
+	9,  // 10: sketchmix.v1.Mix.usage:type_name -> sketchmix.v1.MixUsage
+	10, // 11: sketchmix.v1.Receipt.contributions:type_name -> sketchmix.v1.Contribution
+	10, // 12: sketchmix.v1.Receipt.previews:type_name -> sketchmix.v1.Contribution
+	11, // 13: sketchmix.v1.Version.receipt:type_name -> sketchmix.v1.Receipt
+	12, // 14: sketchmix.v1.Version.rows:type_name -> sketchmix.v1.Row
+	11, // 15: sketchmix.v1.Checkpoint.receipt:type_name -> sketchmix.v1.Receipt
+	12, // 16: sketchmix.v1.Checkpoint.rows:type_name -> sketchmix.v1.Row
+	11, // 17: sketchmix.v1.Checkpoint.skipped_receipts:type_name -> sketchmix.v1.Receipt
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_mix_proto_init() }
@@ -1664,6 +1686,7 @@ func file_api_v1_mix_proto_init() {
 		return
 	}
 	file_api_v1_deposit_proto_init()
+	file_api_v1_terms_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
