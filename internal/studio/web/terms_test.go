@@ -72,7 +72,11 @@ func TestTermsBindLaterMixesAlsoOffline(t *testing.T) {
 	coordinatortest.WaitUntil(t, "the use has ended again", func() bool { return paris.drawSample("later", listShares(0.3)) == nil })
 	cluster.StopNode("node-1")
 	paris.Stop()
-	paris.startAgent()
+	paris.Agent = studiotest.StartHome(t, paris.config)
+	coordinatortest.WaitUntil(t, "the pairs are imported", func() bool {
+		response, err := paris.ListSamplePhotos(t.Context(), connect.NewRequest(&apiv1.ListSamplePhotosRequest{}))
+		return err == nil && len(response.Msg.GetPhotos()) > 0
+	})
 	require.Equal(t, own, paris.drawSample("later", nil))
 	require.Nil(t, paris.drawSample("later", listShares(0.01)))
 	require.NotNil(t, paris.drawSample("earlier", listShares(1)))
