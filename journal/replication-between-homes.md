@@ -39,7 +39,10 @@ A union was wrong in three cases. Each rule has a test that fails without it.
 | A client repeats a local mix, an account or a worker at the successor | Two of them | The follower's is dropped. It leaves the follower first, or its ID would point to nothing. |
 | Both choose one number for different local mixes | One is lost | The follower's gets a new number |
 
-Eight components keep copies of their tables in memory. Instead of eight reload paths, the agent restarts in its process when a merge changes a
+A replaced agent must also not read the commit point. It would take its successor's revocation for a missed one, end all tokens, and merge that into
+the successor. This was found by reading; four attempts on real processes did not hit it. A changed point is now adopted only after a confirmation.
+
+Several components keep copies of their tables in memory. Instead of a reload path in each, the agent restarts in its process when a merge changes a
 table, which needs a write that was never replicated. At first every new standby caused that, because the migrations of its empty home
 added records. A follower now runs none.
 

@@ -17,6 +17,7 @@ func (a *Agent) openDecisions() (err error) {
 		Store: a.records, Coordinator: a.config.newCoordinator(a.client), Logger: a.logger,
 		ListLiveMixes: func() []policy.LiveMix { return a.mixes.ListActiveMixes() },
 		EndAccess:     func(kind policypb.AccessKind) error { return a.localAPI.EndAccess(kind) },
+		ConfirmLease:  a.config.Standby.Confirm,
 		OnChange: func() {
 			a.mixes.EnforceOwnerDecisions()
 			if _, err := a.compute.FollowPause(false); err != nil {

@@ -40,6 +40,8 @@ type Config struct {
 	ListLiveMixes func() []policy.LiveMix
 	// EndAccess ends all tokens, workers or models, in a home that has missed a revocation of that kind.
 	EndAccess func(policypb.AccessKind) error
+	// ConfirmLease fails unless the studio's standby had not taken over before the call.
+	ConfirmLease func(context.Context) error
 	// listForeignRevisions returns whether the studio has published a catalogue entry, and the styles whose revision in it this
 	// home has never had.
 	listForeignRevisions func(context.Context) (styles []string, isPublished bool, err error)

@@ -142,6 +142,19 @@ func TestMissedRevocationEndsOnlyItsKindOfAccess(t *testing.T) {
 	}
 }
 
+func TestReplacedAgentReactsToNoDecisionOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	coordinator, successor := startSharingHome(t)
+	replaced := coordinator.openLog(successor.copyRecords())
+	replaced.config.EndAccess = func(policypb.AccessKind) error { return nil }
+	replaced.config.ConfirmLease = func(context.Context) error { return policy.ErrOffline }
+	require.NoError(t, successor.Restrict(&policypb.Record{Revocations: []*policypb.Revocation{{Kind: policypb.AccessKind_ACCESS_KIND_TOKENS}}}))
+	require.NoError(t, successor.connectSession())
+	expected := replaced.config.Store.ListRecords()
+	require.Error(t, replaced.Synchronize(t.Context()))
+	require.Equal(t, expected, replaced.config.Store.ListRecords())
+}
+
 func TestFirstCommitHoldsAStyleThatAnotherHomePublished(t *testing.T) {
 	t.Parallel()
 	home := newFakeCoordinator(&apiv1.Sharing{Studios: []string{"a"}}).joinLog("first", nil)

@@ -125,6 +125,10 @@ func (l *Log) reportRestrictions(ctx context.Context) error {
 
 func (l *Log) readPoint(ctx context.Context) error {
 	point, err := l.config.Coordinator.GetCommitPoint(ctx, l.GetPolicy().Point)
+	// A replaced agent would take its successor's decisions for missed ones, and its reactions would merge into that successor.
+	if err == nil && l.config.ConfirmLease != nil && point.GetToken() != l.GetPolicy().Point.GetToken() {
+		err = l.config.ConfirmLease(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ func TestOpenPageFollowsATakeover(t *testing.T) {
 	t.Parallel()
 	for name, selectURL := range map[string]func(laptop, desk *studiotest.Agent) string{
 		"LAN port of the agent":        func(laptop, _ *studiotest.Agent) string { return laptop.WaitForStandby().GetPageUrls()[0] },
+		"LAN port of a sleeping agent": func(laptop, _ *studiotest.Agent) string { return laptop.WaitForStandby().GetPageUrls()[0] },
 		"loopback port of the standby": func(_, desk *studiotest.Agent) string { return desk.URL },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -34,6 +35,10 @@ func TestOpenPageFollowsATakeover(t *testing.T) {
 			page.Click("button", "Rename")
 			browsertest.Evaluate[any](page, "globalThis.isFirstLoad = true")
 
+			if name == "LAN port of a sleeping agent" {
+				browsertest.Evaluate[any](page, `((send) => globalThis.fetch = (url, init) => !url.startsWith(location.origin) ? send(url, init)
+					: new Promise((_, reject) => init.signal.addEventListener("abort", reject)))(fetch)`)
+			}
 			paris.Stop()
 			desk.WaitForStatus("the takeover", func(status *apiv1.AgentStatus) bool { return status.GetStandby().GetAgentName() == "desk" })
 			page.TypeInto("dialog input", "Spring coats"+kb.Enter)
