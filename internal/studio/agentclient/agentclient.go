@@ -87,11 +87,6 @@ func New(url, token string) apiv1connect.AgentServiceClient {
 	return target.newClient([]endpoint{{url, token, target.newTransport(nil)}})
 }
 
-// NewHTTPClient returns a client for any service at an agent's loopback URL.
-func NewHTTPClient(token string) *http.Client {
-	return &http.Client{Transport: bearerTransport{Target{Token: token}.newTransport(nil), "Bearer " + token}}
-}
-
 // Target selects an agent and an account.
 type Target struct {
 	// URL may list the URLs of both homes of a studio with a standby, separated by commas.
@@ -219,17 +214,6 @@ func (t Target) newTransport(config *tls.Config) *http.Transport {
 		}
 	}
 	return transport
-}
-
-type bearerTransport struct {
-	*http.Transport
-	authorization string
-}
-
-func (b bearerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	request = request.Clone(request.Context())
-	request.Header.Set("Authorization", b.authorization)
-	return b.Transport.RoundTrip(request)
 }
 
 // GenerateMixID returns a random mix ID of 50 bits. A caller that chooses the ID can repeat CreateMix safely.

@@ -1,11 +1,17 @@
 package mirror_test
 
 import (
+	"bytes"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -36,6 +42,24 @@ func countEntries(t *testing.T, agent *studiotest.Agent, isCounted func(*apiv1.L
 	return count
 }
 
+// localFilePattern matches what belongs to one home, is computed again, or is replicated by record.
+var localFilePattern = regexp.MustCompile(`^(agent-address|instances\.json|.*\.lock|.*\.tmp|(identity|state)/records|` +
+	`identity/(credentials\.pem|profile\.json|generation\.json|lease\.json|revocation.*)|state/(store|images|warm-starts)/.*|state/fingerprints.*)$`)
+
+// requireReplicatedFiles fails when the agent gains a kind of file that is neither replicated nor known to be local.
+func requireReplicatedFiles(t *testing.T, agentHome, standbyHome string) {
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.NoError(t, fs.WalkDir(os.DirFS(agentHome), ".", func(name string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() && !localFilePattern.MatchString(name) {
+				expected, _ := os.ReadFile(filepath.Join(agentHome, name))
+				actual, _ := os.ReadFile(filepath.Join(standbyHome, name))
+				assert.True(t, bytes.Equal(expected, actual), name)
+			}
+			return err
+		}))
+	}, time.Minute, 50*time.Millisecond)
+}
+
 func TestSuccessorWithoutPairsServesAndUploadsNothing(t *testing.T) {
 	t.Parallel()
 	models := slices.DeleteFunc(compute.ListBuiltInModels(), func(model studio.Model) bool { return model.GetName() != "sketch16-v3" })
@@ -44,7 +68,8 @@ func TestSuccessorWithoutPairsServesAndUploadsNothing(t *testing.T) {
 	config := studio.Config{Home: cluster.EnrollStudio("paris").Home, DataDirectory: directory, SlotCount: 1, Models: models}
 	laptop := studiotest.StartHome(t, config)
 	studiotest.StartAgent(t, studio.Config{Home: cluster.EnrollStudio("lagos").Home, Data: simdata.NewDrawnSource(1, 1, 2*dataset.MinPairCount), SlotCount: 1, Models: models})
-	desk := studiotest.StartHome(t, studio.Config{Home: laptop.JoinStandby(directory), DataDirectory: filepath.Join(directory, "absent"), SlotCount: 1, Models: models})
+	deskHome := laptop.JoinStandby(directory)
+	desk := studiotest.StartHome(t, studio.Config{Home: deskHome, DataDirectory: filepath.Join(directory, "absent"), SlotCount: 1, Models: models})
 	before := laptop.WaitForStandby()
 	token := studiotest.CallMethod(t, desk.AddAccount, &apiv1.Account{Name: "ana"}).GetToken() // The standby forwards it.
 	laptop.RequestMix("first", "", "lagos")
@@ -52,6 +77,7 @@ func TestSuccessorWithoutPairsServesAndUploadsNothing(t *testing.T) {
 	generator := studiotest.CallMethod(t, laptop.ExportGenerator, &apiv1.ExportGeneratorRequest{Mix: "first"})
 	uploadCount := countUploads(t, laptop)
 
+	requireReplicatedFiles(t, config.Home, deskHome)
 	laptop.Stop()
 	after := desk.WaitForStatus("the successor is ready", (*apiv1.AgentStatus).GetIsReady)
 	require.Equal(t, "desk", after.GetStandby().GetAgentName())

@@ -37,7 +37,7 @@ func TestOpenPageFollowsATakeover(t *testing.T) {
 
 			if name == "LAN port of a sleeping agent" {
 				browsertest.Evaluate[any](page, `((send) => globalThis.fetch = (url, init) => !url.startsWith(location.origin) ? send(url, init)
-					: new Promise((_, reject) => init.signal.addEventListener("abort", reject)))(fetch)`)
+					: new Promise((_, reject) => init.signal.addEventListener("abort", reject)))(fetch), true`)
 			}
 			paris.Stop()
 			desk.WaitForStatus("the takeover", func(status *apiv1.AgentStatus) bool { return status.GetStandby().GetAgentName() == "desk" })
