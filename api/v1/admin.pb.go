@@ -1268,7 +1268,9 @@ func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
 }
 
 type GetOverviewRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects Overview.studios.
+	Page          *StudioPage `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1303,6 +1305,13 @@ func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
+func (x *GetOverviewRequest) GetPage() *StudioPage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
 // Overview is the replicated state without its history.
 type Overview struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1321,8 +1330,14 @@ type Overview struct {
 	// The studios without a key whose invitation was revoked, has expired or has otherwise ended.
 	UninvitedStudios []string   `protobuf:"bytes,23,rep,name=uninvited_studios,json=uninvitedStudios,proto3" json:"uninvited_studios,omitempty"`
 	Pins             *PinReport `protobuf:"bytes,40,opt,name=pins,proto3" json:"pins,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Empty on the last page of studios.
+	NextAfter string `protobuf:"bytes,50,opt,name=next_after,json=nextAfter,proto3" json:"next_after,omitempty"`
+	// The studios outside the page that are in a live mix, or have had a conflict of agents.
+	RelatedStudios []*Studio `protobuf:"bytes,51,rep,name=related_studios,json=relatedStudios,proto3" json:"related_studios,omitempty"`
+	// Of the whole consortium; absent in release 88e3997.
+	StudioCounts  *StudioCounts `protobuf:"bytes,52,opt,name=studio_counts,json=studioCounts,proto3" json:"studio_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -1432,6 +1447,80 @@ func (x *Overview) GetPins() *PinReport {
 	return nil
 }
 
+func (x *Overview) GetNextAfter() string {
+	if x != nil {
+		return x.NextAfter
+	}
+	return ""
+}
+
+func (x *Overview) GetRelatedStudios() []*Studio {
+	if x != nil {
+		return x.RelatedStudios
+	}
+	return nil
+}
+
+func (x *Overview) GetStudioCounts() *StudioCounts {
+	if x != nil {
+		return x.StudioCounts
+	}
+	return nil
+}
+
+// StudioCounts counts the studios that have a key.
+type StudioCounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OnlineCount   uint32                 `protobuf:"varint,1,opt,name=online_count,json=onlineCount,proto3" json:"online_count,omitempty"`
+	OfflineCount  uint32                 `protobuf:"varint,2,opt,name=offline_count,json=offlineCount,proto3" json:"offline_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StudioCounts) Reset() {
+	*x = StudioCounts{}
+	mi := &file_api_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StudioCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StudioCounts) ProtoMessage() {}
+
+func (x *StudioCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StudioCounts.ProtoReflect.Descriptor instead.
+func (*StudioCounts) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *StudioCounts) GetOnlineCount() uint32 {
+	if x != nil {
+		return x.OnlineCount
+	}
+	return 0
+}
+
+func (x *StudioCounts) GetOfflineCount() uint32 {
+	if x != nil {
+		return x.OfflineCount
+	}
+	return 0
+}
+
 // ManifestList is the output of `sketchmix admin model list --json`.
 type ManifestList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1443,7 +1532,7 @@ type ManifestList struct {
 
 func (x *ManifestList) Reset() {
 	*x = ManifestList{}
-	mi := &file_api_v1_admin_proto_msgTypes[20]
+	mi := &file_api_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1544,7 @@ func (x *ManifestList) String() string {
 func (*ManifestList) ProtoMessage() {}
 
 func (x *ManifestList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[20]
+	mi := &file_api_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1557,7 @@ func (x *ManifestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestList.ProtoReflect.Descriptor instead.
 func (*ManifestList) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ManifestList) GetManifests() []*Manifest {
@@ -1494,7 +1583,7 @@ type ListReceiptsResponse struct {
 
 func (x *ListReceiptsResponse) Reset() {
 	*x = ListReceiptsResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[21]
+	mi := &file_api_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1595,7 @@ func (x *ListReceiptsResponse) String() string {
 func (*ListReceiptsResponse) ProtoMessage() {}
 
 func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[21]
+	mi := &file_api_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1608,7 @@ func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReceiptsResponse.ProtoReflect.Descriptor instead.
 func (*ListReceiptsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListReceiptsResponse) GetReceipts() []*Receipt {
@@ -1539,7 +1628,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[22]
+	mi := &file_api_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1640,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[22]
+	mi := &file_api_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1653,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetNodeStatusRequest) GetPin() *Pin {
@@ -1586,7 +1675,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_v1_admin_proto_msgTypes[23]
+	mi := &file_api_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1687,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[23]
+	mi := &file_api_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1700,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -1667,7 +1756,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_v1_admin_proto_msgTypes[24]
+	mi := &file_api_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1768,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[24]
+	mi := &file_api_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1781,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1822,7 +1911,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_v1_admin_proto_msgTypes[25]
+	mi := &file_api_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1923,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[25]
+	mi := &file_api_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1936,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplicaStatus) GetIncarnation() uint64 {
@@ -1922,7 +2011,7 @@ type ReplicaMember struct {
 
 func (x *ReplicaMember) Reset() {
 	*x = ReplicaMember{}
-	mi := &file_api_v1_admin_proto_msgTypes[26]
+	mi := &file_api_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2023,7 @@ func (x *ReplicaMember) String() string {
 func (*ReplicaMember) ProtoMessage() {}
 
 func (x *ReplicaMember) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[26]
+	mi := &file_api_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2036,7 @@ func (x *ReplicaMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMember.ProtoReflect.Descriptor instead.
 func (*ReplicaMember) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaMember) GetName() string {
@@ -1998,7 +2087,7 @@ type SealRecoveryRequest struct {
 
 func (x *SealRecoveryRequest) Reset() {
 	*x = SealRecoveryRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[27]
+	mi := &file_api_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2099,7 @@ func (x *SealRecoveryRequest) String() string {
 func (*SealRecoveryRequest) ProtoMessage() {}
 
 func (x *SealRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[27]
+	mi := &file_api_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2112,7 @@ func (x *SealRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*SealRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SealRecoveryRequest) GetPlan() []byte {
@@ -2050,7 +2139,7 @@ type SealRecoveryResponse struct {
 
 func (x *SealRecoveryResponse) Reset() {
 	*x = SealRecoveryResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[28]
+	mi := &file_api_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2151,7 @@ func (x *SealRecoveryResponse) String() string {
 func (*SealRecoveryResponse) ProtoMessage() {}
 
 func (x *SealRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[28]
+	mi := &file_api_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2164,7 @@ func (x *SealRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*SealRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SealRecoveryResponse) GetIsLogChanged() bool {
@@ -2108,7 +2197,7 @@ type StartRecoveryRequest struct {
 
 func (x *StartRecoveryRequest) Reset() {
 	*x = StartRecoveryRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[29]
+	mi := &file_api_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2209,7 @@ func (x *StartRecoveryRequest) String() string {
 func (*StartRecoveryRequest) ProtoMessage() {}
 
 func (x *StartRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[29]
+	mi := &file_api_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2222,7 @@ func (x *StartRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*StartRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StartRecoveryRequest) GetPlan() []byte {
@@ -2211,7 +2300,7 @@ type EndedAccess struct {
 
 func (x *EndedAccess) Reset() {
 	*x = EndedAccess{}
-	mi := &file_api_v1_admin_proto_msgTypes[30]
+	mi := &file_api_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2312,7 @@ func (x *EndedAccess) String() string {
 func (*EndedAccess) ProtoMessage() {}
 
 func (x *EndedAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[30]
+	mi := &file_api_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2325,7 @@ func (x *EndedAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedAccess.ProtoReflect.Descriptor instead.
 func (*EndedAccess) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EndedAccess) GetStudio() string {
@@ -2289,7 +2378,7 @@ type StartRecoveryResponse struct {
 
 func (x *StartRecoveryResponse) Reset() {
 	*x = StartRecoveryResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[31]
+	mi := &file_api_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2390,7 @@ func (x *StartRecoveryResponse) String() string {
 func (*StartRecoveryResponse) ProtoMessage() {}
 
 func (x *StartRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[31]
+	mi := &file_api_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2403,7 @@ func (x *StartRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*StartRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type AddNodeRequest struct {
@@ -2330,7 +2419,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[32]
+	mi := &file_api_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2431,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[32]
+	mi := &file_api_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2444,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -2397,7 +2486,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[33]
+	mi := &file_api_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2498,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[33]
+	mi := &file_api_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2511,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2448,7 +2537,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[34]
+	mi := &file_api_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2549,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[34]
+	mi := &file_api_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2562,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MembershipResponse) GetMembers() []*NodeAddress {
@@ -2493,7 +2582,7 @@ type InstallCertificateRequest struct {
 
 func (x *InstallCertificateRequest) Reset() {
 	*x = InstallCertificateRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[35]
+	mi := &file_api_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2594,7 @@ func (x *InstallCertificateRequest) String() string {
 func (*InstallCertificateRequest) ProtoMessage() {}
 
 func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[35]
+	mi := &file_api_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2607,7 @@ func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateRequest.ProtoReflect.Descriptor instead.
 func (*InstallCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *InstallCertificateRequest) GetChain() [][]byte {
@@ -2536,7 +2625,7 @@ type InstallCertificateResponse struct {
 
 func (x *InstallCertificateResponse) Reset() {
 	*x = InstallCertificateResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[36]
+	mi := &file_api_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2637,7 @@ func (x *InstallCertificateResponse) String() string {
 func (*InstallCertificateResponse) ProtoMessage() {}
 
 func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[36]
+	mi := &file_api_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2650,7 @@ func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateResponse.ProtoReflect.Descriptor instead.
 func (*InstallCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type GetBackupRequest struct {
@@ -2572,7 +2661,7 @@ type GetBackupRequest struct {
 
 func (x *GetBackupRequest) Reset() {
 	*x = GetBackupRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[37]
+	mi := &file_api_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2673,7 @@ func (x *GetBackupRequest) String() string {
 func (*GetBackupRequest) ProtoMessage() {}
 
 func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[37]
+	mi := &file_api_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2686,7 @@ func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 type GetBackupResponse struct {
@@ -2609,7 +2698,7 @@ type GetBackupResponse struct {
 
 func (x *GetBackupResponse) Reset() {
 	*x = GetBackupResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[38]
+	mi := &file_api_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2710,7 @@ func (x *GetBackupResponse) String() string {
 func (*GetBackupResponse) ProtoMessage() {}
 
 func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[38]
+	mi := &file_api_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2723,7 @@ func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupResponse.ProtoReflect.Descriptor instead.
 func (*GetBackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetBackupResponse) GetData() []byte {
@@ -2648,7 +2737,7 @@ var File_api_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x17api/v1/generation.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"3\n" +
+	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x17api/v1/generation.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x11api/v1/page.proto\x1a\x13api/v1/studio.proto\"3\n" +
 	"\x10GetRosterRequest\x12\x1f\n" +
 	"\vbase_digest\x18\x01 \x01(\fR\n" +
 	"baseDigest\"\xb3\a\n" +
@@ -2737,8 +2826,9 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x16ListAuditEventsRequest\x12!\n" +
 	"\fafter_number\x18\x01 \x01(\x04R\vafterNumber\"K\n" +
 	"\x17ListAuditEventsResponse\x120\n" +
-	"\x06events\x18\x01 \x03(\v2\x18.sketchmix.v1.AuditEventR\x06events\"\x14\n" +
-	"\x12GetOverviewRequest\"\xfe\x04\n" +
+	"\x06events\x18\x01 \x03(\v2\x18.sketchmix.v1.AuditEventR\x06events\"B\n" +
+	"\x12GetOverviewRequest\x12,\n" +
+	"\x04page\x18\x01 \x01(\v2\x18.sketchmix.v1.StudioPageR\x04page\"\x9d\x06\n" +
 	"\bOverview\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x120\n" +
 	"\n" +
@@ -2752,10 +2842,17 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\rfeature_level\x18\x15 \x01(\rR\ffeatureLevel\x12%\n" +
 	"\x0eretired_models\x18\x16 \x03(\tR\rretiredModels\x12+\n" +
 	"\x11uninvited_studios\x18\x17 \x03(\tR\x10uninvitedStudios\x12+\n" +
-	"\x04pins\x18( \x01(\v2\x17.sketchmix.v1.PinReportR\x04pins\x1aA\n" +
+	"\x04pins\x18( \x01(\v2\x17.sketchmix.v1.PinReportR\x04pins\x12\x1d\n" +
+	"\n" +
+	"next_after\x182 \x01(\tR\tnextAfter\x12=\n" +
+	"\x0frelated_studios\x183 \x03(\v2\x14.sketchmix.v1.StudioR\x0erelatedStudios\x12?\n" +
+	"\rstudio_counts\x184 \x01(\v2\x1a.sketchmix.v1.StudioCountsR\fstudioCounts\x1aA\n" +
 	"\x13EndedMixCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"k\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"V\n" +
+	"\fStudioCounts\x12!\n" +
+	"\fonline_count\x18\x01 \x01(\rR\vonlineCount\x12#\n" +
+	"\roffline_count\x18\x02 \x01(\rR\fofflineCount\"k\n" +
 	"\fManifestList\x124\n" +
 	"\tmanifests\x18\x01 \x03(\v2\x16.sketchmix.v1.ManifestR\tmanifests\x12%\n" +
 	"\x0eretired_models\x18\x02 \x03(\tR\rretiredModels\"I\n" +
@@ -2895,7 +2992,7 @@ func file_api_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_api_v1_admin_proto_goTypes = []any{
 	(AuditAction)(0),                   // 0: sketchmix.v1.AuditAction
 	(*GetRosterRequest)(nil),           // 1: sketchmix.v1.GetRosterRequest
@@ -2918,121 +3015,126 @@ var file_api_v1_admin_proto_goTypes = []any{
 	(*ListAuditEventsResponse)(nil),    // 18: sketchmix.v1.ListAuditEventsResponse
 	(*GetOverviewRequest)(nil),         // 19: sketchmix.v1.GetOverviewRequest
 	(*Overview)(nil),                   // 20: sketchmix.v1.Overview
-	(*ManifestList)(nil),               // 21: sketchmix.v1.ManifestList
-	(*ListReceiptsResponse)(nil),       // 22: sketchmix.v1.ListReceiptsResponse
-	(*GetNodeStatusRequest)(nil),       // 23: sketchmix.v1.GetNodeStatusRequest
-	(*NodeAddress)(nil),                // 24: sketchmix.v1.NodeAddress
-	(*NodeStatus)(nil),                 // 25: sketchmix.v1.NodeStatus
-	(*ReplicaStatus)(nil),              // 26: sketchmix.v1.ReplicaStatus
-	(*ReplicaMember)(nil),              // 27: sketchmix.v1.ReplicaMember
-	(*SealRecoveryRequest)(nil),        // 28: sketchmix.v1.SealRecoveryRequest
-	(*SealRecoveryResponse)(nil),       // 29: sketchmix.v1.SealRecoveryResponse
-	(*StartRecoveryRequest)(nil),       // 30: sketchmix.v1.StartRecoveryRequest
-	(*EndedAccess)(nil),                // 31: sketchmix.v1.EndedAccess
-	(*StartRecoveryResponse)(nil),      // 32: sketchmix.v1.StartRecoveryResponse
-	(*AddNodeRequest)(nil),             // 33: sketchmix.v1.AddNodeRequest
-	(*RemoveNodeRequest)(nil),          // 34: sketchmix.v1.RemoveNodeRequest
-	(*MembershipResponse)(nil),         // 35: sketchmix.v1.MembershipResponse
-	(*InstallCertificateRequest)(nil),  // 36: sketchmix.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil), // 37: sketchmix.v1.InstallCertificateResponse
-	(*GetBackupRequest)(nil),           // 38: sketchmix.v1.GetBackupRequest
-	(*GetBackupResponse)(nil),          // 39: sketchmix.v1.GetBackupResponse
-	nil,                                // 40: sketchmix.v1.Roster.HistoriesEntry
-	nil,                                // 41: sketchmix.v1.Overview.EndedMixCountsEntry
-	nil,                                // 42: sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry
-	(*Studio)(nil),                     // 43: sketchmix.v1.Studio
-	(*CommittedLog)(nil),               // 44: sketchmix.v1.CommittedLog
-	(*HeldStyle)(nil),                  // 45: sketchmix.v1.HeldStyle
-	(*Settings)(nil),                   // 46: sketchmix.v1.Settings
-	(*Mix)(nil),                        // 47: sketchmix.v1.Mix
-	(*Manifest)(nil),                   // 48: sketchmix.v1.Manifest
-	(*PinReport)(nil),                  // 49: sketchmix.v1.PinReport
-	(*Receipt)(nil),                    // 50: sketchmix.v1.Receipt
-	(*Pin)(nil),                        // 51: sketchmix.v1.Pin
-	(*Model)(nil),                      // 52: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 53: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 54: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 55: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 56: sketchmix.v1.ListMixesResponse
+	(*StudioCounts)(nil),               // 21: sketchmix.v1.StudioCounts
+	(*ManifestList)(nil),               // 22: sketchmix.v1.ManifestList
+	(*ListReceiptsResponse)(nil),       // 23: sketchmix.v1.ListReceiptsResponse
+	(*GetNodeStatusRequest)(nil),       // 24: sketchmix.v1.GetNodeStatusRequest
+	(*NodeAddress)(nil),                // 25: sketchmix.v1.NodeAddress
+	(*NodeStatus)(nil),                 // 26: sketchmix.v1.NodeStatus
+	(*ReplicaStatus)(nil),              // 27: sketchmix.v1.ReplicaStatus
+	(*ReplicaMember)(nil),              // 28: sketchmix.v1.ReplicaMember
+	(*SealRecoveryRequest)(nil),        // 29: sketchmix.v1.SealRecoveryRequest
+	(*SealRecoveryResponse)(nil),       // 30: sketchmix.v1.SealRecoveryResponse
+	(*StartRecoveryRequest)(nil),       // 31: sketchmix.v1.StartRecoveryRequest
+	(*EndedAccess)(nil),                // 32: sketchmix.v1.EndedAccess
+	(*StartRecoveryResponse)(nil),      // 33: sketchmix.v1.StartRecoveryResponse
+	(*AddNodeRequest)(nil),             // 34: sketchmix.v1.AddNodeRequest
+	(*RemoveNodeRequest)(nil),          // 35: sketchmix.v1.RemoveNodeRequest
+	(*MembershipResponse)(nil),         // 36: sketchmix.v1.MembershipResponse
+	(*InstallCertificateRequest)(nil),  // 37: sketchmix.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil), // 38: sketchmix.v1.InstallCertificateResponse
+	(*GetBackupRequest)(nil),           // 39: sketchmix.v1.GetBackupRequest
+	(*GetBackupResponse)(nil),          // 40: sketchmix.v1.GetBackupResponse
+	nil,                                // 41: sketchmix.v1.Roster.HistoriesEntry
+	nil,                                // 42: sketchmix.v1.Overview.EndedMixCountsEntry
+	nil,                                // 43: sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry
+	(*Studio)(nil),                     // 44: sketchmix.v1.Studio
+	(*CommittedLog)(nil),               // 45: sketchmix.v1.CommittedLog
+	(*HeldStyle)(nil),                  // 46: sketchmix.v1.HeldStyle
+	(*Settings)(nil),                   // 47: sketchmix.v1.Settings
+	(*StudioPage)(nil),                 // 48: sketchmix.v1.StudioPage
+	(*Mix)(nil),                        // 49: sketchmix.v1.Mix
+	(*Manifest)(nil),                   // 50: sketchmix.v1.Manifest
+	(*PinReport)(nil),                  // 51: sketchmix.v1.PinReport
+	(*Receipt)(nil),                    // 52: sketchmix.v1.Receipt
+	(*Pin)(nil),                        // 53: sketchmix.v1.Pin
+	(*Model)(nil),                      // 54: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 55: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 56: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 57: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 58: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
-	43, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
+	44, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
 	3,  // 1: sketchmix.v1.Roster.merged_rosters:type_name -> sketchmix.v1.RosterPosition
-	40, // 2: sketchmix.v1.Roster.histories:type_name -> sketchmix.v1.Roster.HistoriesEntry
-	24, // 3: sketchmix.v1.Roster.members:type_name -> sketchmix.v1.NodeAddress
+	41, // 2: sketchmix.v1.Roster.histories:type_name -> sketchmix.v1.Roster.HistoriesEntry
+	25, // 3: sketchmix.v1.Roster.members:type_name -> sketchmix.v1.NodeAddress
 	5,  // 4: sketchmix.v1.Roster.address_changes:type_name -> sketchmix.v1.NodeAddressChange
-	44, // 5: sketchmix.v1.StudioHistory.committed_log:type_name -> sketchmix.v1.CommittedLog
-	45, // 6: sketchmix.v1.StudioHistory.held_styles:type_name -> sketchmix.v1.HeldStyle
-	24, // 7: sketchmix.v1.NodeAddressChange.from:type_name -> sketchmix.v1.NodeAddress
-	24, // 8: sketchmix.v1.NodeAddressChange.to:type_name -> sketchmix.v1.NodeAddress
-	46, // 9: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
+	45, // 5: sketchmix.v1.StudioHistory.committed_log:type_name -> sketchmix.v1.CommittedLog
+	46, // 6: sketchmix.v1.StudioHistory.held_styles:type_name -> sketchmix.v1.HeldStyle
+	25, // 7: sketchmix.v1.NodeAddressChange.from:type_name -> sketchmix.v1.NodeAddress
+	25, // 8: sketchmix.v1.NodeAddressChange.to:type_name -> sketchmix.v1.NodeAddress
+	47, // 9: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
 	0,  // 10: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
-	46, // 11: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
+	47, // 11: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
 	16, // 12: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
-	43, // 13: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
-	47, // 14: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
-	41, // 15: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
-	46, // 16: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
-	48, // 17: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
-	24, // 18: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	47, // 19: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
-	49, // 20: sketchmix.v1.Overview.pins:type_name -> sketchmix.v1.PinReport
-	48, // 21: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	50, // 22: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
-	51, // 23: sketchmix.v1.GetNodeStatusRequest.pin:type_name -> sketchmix.v1.Pin
-	24, // 24: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
-	26, // 25: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
-	27, // 26: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
-	31, // 27: sketchmix.v1.StartRecoveryRequest.ended_accesses:type_name -> sketchmix.v1.EndedAccess
-	2,  // 28: sketchmix.v1.StartRecoveryRequest.version1_rosters:type_name -> sketchmix.v1.Roster
-	42, // 29: sketchmix.v1.StartRecoveryRequest.style_holders:type_name -> sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry
-	2,  // 30: sketchmix.v1.StartRecoveryRequest.standby_rosters:type_name -> sketchmix.v1.Roster
-	24, // 31: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	4,  // 32: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
-	4,  // 33: sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry.value:type_name -> sketchmix.v1.StudioHistory
-	8,  // 34: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
-	11, // 35: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	13, // 36: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	13, // 37: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	10, // 38: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	52, // 39: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	19, // 40: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	53, // 41: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	54, // 42: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	17, // 43: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
-	23, // 44: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	33, // 45: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	34, // 46: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	28, // 47: sketchmix.v1.AdminService.SealRecovery:input_type -> sketchmix.v1.SealRecoveryRequest
-	30, // 48: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
-	36, // 49: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	38, // 50: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 51: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
-	6,  // 52: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
-	9,  // 53: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
-	12, // 54: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	14, // 55: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	55, // 56: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	46, // 57: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	15, // 58: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	20, // 59: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	56, // 60: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	22, // 61: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	18, // 62: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	25, // 63: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	35, // 64: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	35, // 65: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	29, // 66: sketchmix.v1.AdminService.SealRecovery:output_type -> sketchmix.v1.SealRecoveryResponse
-	32, // 67: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.StartRecoveryResponse
-	37, // 68: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	39, // 69: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	2,  // 70: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
-	7,  // 71: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
-	53, // [53:72] is the sub-list for method output_type
-	34, // [34:53] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	48, // 13: sketchmix.v1.GetOverviewRequest.page:type_name -> sketchmix.v1.StudioPage
+	44, // 14: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
+	49, // 15: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
+	42, // 16: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
+	47, // 17: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
+	50, // 18: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
+	25, // 19: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
+	49, // 20: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
+	51, // 21: sketchmix.v1.Overview.pins:type_name -> sketchmix.v1.PinReport
+	44, // 22: sketchmix.v1.Overview.related_studios:type_name -> sketchmix.v1.Studio
+	21, // 23: sketchmix.v1.Overview.studio_counts:type_name -> sketchmix.v1.StudioCounts
+	50, // 24: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	52, // 25: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	53, // 26: sketchmix.v1.GetNodeStatusRequest.pin:type_name -> sketchmix.v1.Pin
+	25, // 27: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
+	27, // 28: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
+	28, // 29: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
+	32, // 30: sketchmix.v1.StartRecoveryRequest.ended_accesses:type_name -> sketchmix.v1.EndedAccess
+	2,  // 31: sketchmix.v1.StartRecoveryRequest.version1_rosters:type_name -> sketchmix.v1.Roster
+	43, // 32: sketchmix.v1.StartRecoveryRequest.style_holders:type_name -> sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry
+	2,  // 33: sketchmix.v1.StartRecoveryRequest.standby_rosters:type_name -> sketchmix.v1.Roster
+	25, // 34: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	4,  // 35: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
+	4,  // 36: sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry.value:type_name -> sketchmix.v1.StudioHistory
+	8,  // 37: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
+	11, // 38: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	13, // 39: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	13, // 40: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	10, // 41: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
+	54, // 42: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	19, // 43: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	55, // 44: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	56, // 45: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	17, // 46: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	24, // 47: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	34, // 48: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	35, // 49: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	29, // 50: sketchmix.v1.AdminService.SealRecovery:input_type -> sketchmix.v1.SealRecoveryRequest
+	31, // 51: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
+	37, // 52: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	39, // 53: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 54: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
+	6,  // 55: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
+	9,  // 56: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	12, // 57: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	14, // 58: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	57, // 59: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	47, // 60: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	15, // 61: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	20, // 62: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	58, // 63: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	23, // 64: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	18, // 65: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	26, // 66: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	36, // 67: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	36, // 68: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	30, // 69: sketchmix.v1.AdminService.SealRecovery:output_type -> sketchmix.v1.SealRecoveryResponse
+	33, // 70: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.StartRecoveryResponse
+	38, // 71: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	40, // 72: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	2,  // 73: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
+	7,  // 74: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
+	56, // [56:75] is the sub-list for method output_type
+	37, // [37:56] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }
@@ -3045,16 +3147,17 @@ func file_api_v1_admin_proto_init() {
 	file_api_v1_generation_proto_init()
 	file_api_v1_mix_proto_init()
 	file_api_v1_model_proto_init()
+	file_api_v1_page_proto_init()
 	file_api_v1_studio_proto_init()
 	file_api_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
-	file_api_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_admin_proto_rawDesc), len(file_api_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -143,7 +143,17 @@ func (c *Client) RegisterModel(ctx context.Context, model *apiv1.Model) error {
 
 // GetOverview returns the studios, the live mixes, the settings and the models.
 func (c *Client) GetOverview(ctx context.Context) (*apiv1.Overview, error) {
-	return callAdmin(ctx, c, apiv1connect.AdminServiceClient.GetOverview, &apiv1.GetOverviewRequest{})
+	return c.GetOverviewPage(ctx, nil)
+}
+
+// GetOverviewPage is GetOverview for the studios that page selects. An older node returns all.
+func (c *Client) GetOverviewPage(ctx context.Context, page *apiv1.StudioPage) (*apiv1.Overview, error) {
+	return callAdmin(ctx, c, apiv1connect.AdminServiceClient.GetOverview, &apiv1.GetOverviewRequest{Page: page})
+}
+
+// GetShortOverview is GetOverview for a caller that needs no studio.
+func (c *Client) GetShortOverview(ctx context.Context) (*apiv1.Overview, error) {
+	return c.GetOverviewPage(ctx, &apiv1.StudioPage{Size: 1})
 }
 
 // ListMixes returns one page of mixes with numbers above afterMix, and none after the last page.

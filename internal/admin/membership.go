@@ -132,7 +132,7 @@ func (c *Client) renewNodeCertificate(
 
 // refreshMembers returns the current members and stores them in the administrator's home.
 func (c *Client) refreshMembers(ctx context.Context) ([]pki.Node, error) {
-	overview, err := c.GetOverview(ctx)
+	overview, err := c.GetShortOverview(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -95,7 +95,7 @@ func (c *Client) findLeaderlessSurvivors(ctx context.Context) ([]survivor, error
 		}
 		c.reportProgress("Checking that the leader has a quorum.")
 		readCtx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
-		_, err := c.GetOverview(readCtx)
+		_, err := c.GetShortOverview(readCtx)
 		cancel()
 		if err == nil {
 			return nil, ErrRecoveryNotNeeded

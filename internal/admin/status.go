@@ -31,11 +31,15 @@ const (
 type ClusterStatus struct {
 	// IsAvailable reports that a majority of the nodes answers. Otherwise only Nodes and Warnings are filled, and the
 	// first warning is the cause.
-	IsAvailable  bool             `json:"is_available"`
-	FeatureLevel uint32           `json:"feature_level"`
-	Nodes        []NodeReport     `json:"nodes"`
-	Studios      []StudioReport   `json:"studios"`
-	Generation   GenerationReport `json:"generation,omitzero"`
+	IsAvailable  bool           `json:"is_available"`
+	FeatureLevel uint32         `json:"feature_level"`
+	Nodes        []NodeReport   `json:"nodes"`
+	Studios      []StudioReport `json:"studios"`
+	// NextAfter selects the next page of Studios, if there is one. The two counts are of all pages.
+	NextAfter          string           `json:"next_after,omitempty"`
+	OnlineStudioCount  uint32           `json:"online_studio_count"`
+	OfflineStudioCount uint32           `json:"offline_studio_count"`
+	Generation         GenerationReport `json:"generation,omitzero"`
 	// MixCounts has an entry for every state.
 	MixCounts map[string]uint32 `json:"mix_counts"`
 	// LiveMixes lists the waiting mixes, then the running ones, then the queue, each oldest first.
@@ -108,9 +112,14 @@ func (s *ClusterStatus) IsHealthy() bool {
 
 // GetClusterStatus asks every node for its status, and any node for the replicated state. A failure is part of the result.
 func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
+	return c.GetClusterStatusPage(ctx, nil)
+}
+
+// GetClusterStatusPage is GetClusterStatus for the studios that page selects.
+func (c *Client) GetClusterStatusPage(ctx context.Context, page *apiv1.StudioPage) *ClusterStatus {
 	nodes := c.credentials.GetProfile().Nodes
 	reports := c.inspectNodes(ctx, nodes)
-	overview, err := c.getOverviewFromHealthyNode(ctx, reports)
+	overview, err := c.getOverviewFromHealthyNode(ctx, reports, page)
 	status := SummarizeOverview(overview)
 	if status.IsAvailable = err == nil; status.IsAvailable {
 		err = c.storeMembers(overview.GetMembers())
@@ -188,7 +197,7 @@ func (s *ClusterStatus) checkExpiry(owner string, expiry time.Time) {
 }
 
 // getOverviewFromHealthyNode begins with a healthy node, so that a silent one does not use up the timeout.
-func (c *Client) getOverviewFromHealthyNode(ctx context.Context, reports []NodeReport) (*apiv1.Overview, error) {
+func (c *Client) getOverviewFromHealthyNode(ctx context.Context, reports []NodeReport, page *apiv1.StudioPage) (*apiv1.Overview, error) {
 	if err := cmp.Or(c.credentials.CheckOwnRevocation(), c.checkOwnExpiry(), checkAnyNodeHasState(reports)); err != nil {
 		return nil, err
 	}
@@ -202,7 +211,7 @@ func (c *Client) getOverviewFromHealthyNode(ctx context.Context, reports []NodeR
 	if !c.hasRecentRoster() {
 		_, _ = c.refreshRoster(ctx) // GetOverview reports the same failure.
 	}
-	return c.GetOverview(ctx)
+	return c.GetOverviewPage(ctx, page)
 }
 
 func (c *Client) inspectNodes(ctx context.Context, nodes []pki.Node) []NodeReport {

@@ -17,13 +17,13 @@ import (
 func SummarizeOverview(overview *apiv1.Overview) *ClusterStatus {
 	status := &ClusterStatus{
 		Studios: []StudioReport{}, LiveMixes: []MixReport{}, EndedMixes: []AuditRecord{}, Warnings: []string{},
-		MixCounts: map[string]uint32{},
+		MixCounts: map[string]uint32{}, NextAfter: overview.GetNextAfter(),
 	}
 	for state := apiv1.MixState_MIX_STATE_QUEUED; state <= apiv1.MixState_MIX_STATE_CANCELLED; state++ {
 		status.MixCounts[state.GetName()] = overview.GetEndedMixCounts()[state.GetName()]
 	}
 	studios, manifests := map[string]*StudioReport{}, map[string]*apiv1.Manifest{}
-	for _, studio := range overview.GetStudios() {
+	for _, studio := range slices.Concat(overview.GetStudios(), overview.GetRelatedStudios()) {
 		if time.Since(time.UnixMilli(studio.GetInstanceConflictUnixMs())) < conflictWarningPeriod {
 			status.addWarning("two agents have tried to act as studio %s: ask its owner to stop one", studio.GetId())
 		}
@@ -55,10 +55,27 @@ func SummarizeOverview(overview *apiv1.Overview) *ClusterStatus {
 		status.EndedMixes = append(status.EndedMixes, newAuditRecord(mix, nil))
 	}
 	status.checkOutliers(slices.Concat(mixes, overview.GetEndedMixes()))
-	for _, id := range slices.Sorted(maps.Keys(studios)) {
-		status.Studios = append(status.Studios, *studios[id])
+	for _, studio := range overview.GetStudios() {
+		status.Studios = append(status.Studios, *studios[studio.GetId()])
 	}
+	slices.SortFunc(status.Studios, func(left, right StudioReport) int { return cmp.Compare(left.ID, right.ID) })
+	status.countStudios(overview.GetStudioCounts())
 	return status
+}
+
+// countStudios takes nil from an older node, which lists all studios.
+func (s *ClusterStatus) countStudios(counts *apiv1.StudioCounts) {
+	if s.OnlineStudioCount, s.OfflineStudioCount = counts.GetOnlineCount(), counts.GetOfflineCount(); counts != nil {
+		return
+	}
+	for _, studio := range s.Studios {
+		switch studio.State {
+		case "online", "stalled":
+			s.OnlineStudioCount++
+		case "offline":
+			s.OfflineStudioCount++
+		}
+	}
 }
 
 func (s *ClusterStatus) checkOutliers(mixes []*apiv1.Mix) {

@@ -81,7 +81,7 @@ func newAdminModelListCommand() *cobra.Command {
 	isJSON := command.Flags().Bool("json", false, "print the whole manifests as JSON")
 	return runWithAdminClient(command, defaultAdminTimeout,
 		func(ctx context.Context, adminClient *admin.Client, _ []string) error {
-			overview, err := adminClient.GetOverview(ctx)
+			overview, err := adminClient.GetShortOverview(ctx)
 			if err != nil {
 				return err
 			}

@@ -24,12 +24,14 @@ func newAdminStudioListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	isJSON := command.Flags().Bool("json", false, "print JSON")
+	page := addStudioPageFlags(command, "the studios whose ID")
 	return runWithAdminClient(command, defaultAdminTimeout,
 		func(ctx context.Context, adminClient *admin.Client, _ []string) error {
-			overview, err := adminClient.GetOverview(ctx)
+			overview, err := adminClient.GetOverviewPage(ctx, page)
 			if err != nil {
 				return err
 			}
+			defer printNextPageNotice(command, overview.GetNextAfter())
 			studios := admin.SummarizeOverview(overview).Studios
 			if *isJSON {
 				return writeJSON(command.OutOrStdout(), studios)

@@ -30,7 +30,7 @@ Unlike the nodes' scheduled backups it is not encrypted, so keep it private. It 
 		func(ctx context.Context, client *admin.Client, arguments []string) error {
 			checkCtx, cancel := context.WithTimeout(ctx, defaultAdminTimeout)
 			defer cancel()
-			if _, err := client.GetOverview(checkCtx); err != nil { // report an unavailable cluster before the long timeout
+			if _, err := client.GetShortOverview(checkCtx); err != nil { // report an unavailable cluster before the long timeout
 				return err
 			}
 			if err := client.WriteBackup(ctx, arguments[0]); err != nil {

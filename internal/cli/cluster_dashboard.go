@@ -21,7 +21,7 @@ This process holds the administrator's certificate, so the browser needs none.`,
 	}
 	port := command.Flags().Uint16("port", 0, "loopback `port` to listen on (default: any free port)")
 	return runWithAdminClient(command, 0, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
-		return dashboard.Serve(ctx, *port, adminClient.GetClusterStatus,
+		return dashboard.Serve(ctx, *port, adminClient.GetClusterStatusPage,
 			func(link string) { fmt.Fprintln(command.OutOrStdout(), link) })
 	})
 }

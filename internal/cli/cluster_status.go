@@ -32,13 +32,15 @@ func newClusterStatusCommand() *cobra.Command {
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	waitDuration := command.Flags().Duration("wait", 0,
 		"wait up to this long for every node to be a healthy voter, and exit with 1 otherwise")
+	page := addStudioPageFlags(command, "the studios whose ID")
 	return runWithAdminClient(command, 0, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
 		deadline := time.Now().Add(*waitDuration)
-		status := adminClient.GetClusterStatus(ctx)
+		status := adminClient.GetClusterStatusPage(ctx, page)
 		for !status.IsHealthy() && time.Now().Before(deadline) && ctx.Err() == nil {
 			time.Sleep(statusPollInterval)
-			status = adminClient.GetClusterStatus(ctx)
+			status = adminClient.GetClusterStatusPage(ctx, page)
 		}
+		defer printNextPageNotice(command, status.NextAfter)
 		var err error
 		if *isJSON {
 			err = writeJSON(command.OutOrStdout(), status)

@@ -95,5 +95,6 @@ func newMixCreateCommand() *cobra.Command {
 	flags.Uint32Var(&request.BudgetBytes, "budget-bytes", 0, "each delta must be smaller than this (default 400000)")
 	options.addFlags(command)
 	markFlagsRequired(command, "with")
+	_ = command.RegisterFlagCompletionFunc("with", completeStyles) // cannot fail: the flag exists
 	return command
 }

@@ -203,7 +203,7 @@ func printSharedStyles(output io.Writer, sharing *apiv1.Sharing) {
 
 // warnOfUnknownStudios names the studios that are misspelled or have not joined yet.
 func warnOfUnknownStudios(call agentCall, studios []string) error {
-	response, err := call.agent.ListPartners(call.ctx, connect.NewRequest(&apiv1.ListPartnersRequest{}))
+	response, err := call.agent.ListPartners(call.ctx, connect.NewRequest(&apiv1.ListPartnersRequest{ListsOnlyNamed: true, Studios: studios}))
 	if err != nil {
 		return err
 	}

@@ -19,12 +19,11 @@ func TestMixDoesNotDownloadUnrelatedPartners(t *testing.T) {
 		require.NoError(t, cluster.EnrollStudio(fmt.Sprint("unrelated-", index)).NewClient(t).SetProfile(requester.ctx, profile))
 	}
 	startAgents(studios...)
-	for _, id := range []string{"first", "second"} {
-		startBytes := requester.agent.byteCounts.Received.Load()
-		requester.createMix(id, "b")
-		require.False(t, requester.watchUntilComplete(id).GetIsOutdated())
-		if id == "second" {
-			require.Less(t, requester.agent.byteCounts.Received.Load()-startBytes, uint64(unrelatedCount*profileBytes/2))
-		}
-	}
+	requester.createMix("coats", "b")
+	require.False(t, requester.watchUntilComplete("coats").GetIsOutdated())
+	require.Len(t, callAgent(requester, requester.api.ListMixes, &apiv1.ListLocalMixesRequest{}).GetMixes(), 1)
+	page := callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{Page: &apiv1.StudioPage{Search: "RELATED", Size: 1}})
+	require.Equal(t, "unrelated-0", page.GetPartners()[0].GetStudio())
+	require.Equal(t, "unrelated-0", page.GetNextAfter())
+	require.Less(t, requester.agent.byteCounts.Received.Load(), uint64(unrelatedCount*profileBytes/2))
 }

@@ -34,14 +34,15 @@ func TestDashboardNamesWhoBlocksAMix(t *testing.T) {
 	links := make(chan string, 1)
 	var isPaused atomic.Bool
 	resumed := make(chan struct{})
-	getStatus := func(ctx context.Context) *admin.ClusterStatus {
+	getStatus := func(ctx context.Context, studioPage *apiv1.StudioPage) *admin.ClusterStatus {
 		if isPaused.Load() {
 			select {
 			case <-resumed:
 			case <-ctx.Done():
 			}
 		}
-		return cluster.Admin.GetClusterStatus(ctx)
+		studioPage.Size = 2
+		return cluster.Admin.GetClusterStatusPage(ctx, studioPage)
 	}
 	var server sync.WaitGroup
 	defer server.Wait()
@@ -63,6 +64,13 @@ func TestDashboardNamesWhoBlocksAMix(t *testing.T) {
 	page.WaitForCount("img", "", 0)
 	page.WaitForText("main > :first-child li", "lagos (offline)")
 	page.WaitForText("#blocked li", "requested by paris")
+	page.Click("#next-studios", "")
+	page.WaitForText("#studios tr", "seoulinvited")
+	page.WaitForText("#mixes tr", "lagos (offline)")
+	page.TypeInto("#studio-search", "PAR")
+	page.WaitForText("#studios tr", "paris")
+	page.WaitForCount("#studios tr", "", 1)
+	page.WaitForText("#studio-count", "of 2 online")
 	page.CheckLayout("dashboard")
 	page.SetWidth(browsertest.PhoneWidth)
 	page.WaitUntil(`innerWidth < 500 &&

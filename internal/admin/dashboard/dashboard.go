@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/webpage"
 )
@@ -25,10 +26,15 @@ import (
 //go:embed static
 var staticFiles embed.FS
 
+const studioPageSize = 100
+
+// StatusFunc is admin.Client.GetClusterStatusPage.
+type StatusFunc = func(context.Context, *apiv1.StudioPage) *admin.ClusterStatus
+
 // Serve serves the dashboard on a loopback port, or on any for 0, until ctx ends. It first calls reportLink with the
 // link that opens the dashboard once.
 func Serve(
-	ctx context.Context, port uint16, getStatus func(context.Context) *admin.ClusterStatus, reportLink func(string),
+	ctx context.Context, port uint16, getStatus StatusFunc, reportLink func(string),
 ) error {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 	if err != nil {
@@ -45,7 +51,7 @@ func Serve(
 }
 
 // newHandler returns the dashboard's handler, and the path of the link that opens it once.
-func newHandler(getStatus func(context.Context) *admin.ClusterStatus) (handler http.Handler, linkPath string) {
+func newHandler(getStatus StatusFunc) (handler http.Handler, linkPath string) {
 	linkToken, sessionToken := rand.Text(), rand.Text()
 	var isLinkUsed atomic.Bool
 	mux := webpage.NewServeMux(staticFiles)
@@ -62,7 +68,8 @@ func newHandler(getStatus func(context.Context) *admin.ClusterStatus) (handler h
 			return
 		}
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(getStatus(request.Context()))
+		page := &apiv1.StudioPage{Search: request.FormValue("search"), After: request.FormValue("after"), Size: studioPageSize}
+		_ = json.NewEncoder(writer).Encode(getStatus(request.Context(), page))
 	})
 	return webpage.AddSecurityHeaders(mux), "/#" + linkToken
 }

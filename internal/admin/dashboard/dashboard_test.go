@@ -9,11 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 )
 
 func TestStatusNeedsTheSessionOfASingleUseLink(t *testing.T) {
-	handler, linkPath := newHandler(func(context.Context) *admin.ClusterStatus {
+	handler, linkPath := newHandler(func(context.Context, *apiv1.StudioPage) *admin.ClusterStatus {
 		return &admin.ClusterStatus{Warnings: []string{"example"}}
 	})
 	sendRequest := func(method, path, token string) *httptest.ResponseRecorder {

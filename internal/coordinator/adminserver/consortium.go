@@ -2,6 +2,7 @@ package adminserver
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -107,14 +108,11 @@ func (s *Server) RegisterModel(
 
 // GetOverview implements AdminService.
 func (s *Server) GetOverview(
-	ctx context.Context, _ *connect.Request[apiv1.GetOverviewRequest],
+	ctx context.Context, request *connect.Request[apiv1.GetOverviewRequest],
 ) (*connect.Response[apiv1.Overview], error) {
 	overview := &apiv1.Overview{}
 	err := s.readListing(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
-		if overview.Studios, _, err = machine.ListStudioPage(store, nil); err != nil {
-			return err
-		}
-		if overview.LiveMixes, err = machine.ListAllLiveMixes(store); err != nil {
+		if err := machine.FillOverview(store, request.Msg.GetPage(), overview); err != nil {
 			return err
 		}
 		overview.Settings, overview.Manifests = machine.GetSettings(), machine.ListManifests()
@@ -124,7 +122,8 @@ func (s *Server) GetOverview(
 				overview.RetiredModels = append(overview.RetiredModels, manifest.GetName())
 			}
 		}
-		overview.UninvitedStudios, err = s.auditIndex.ListUninvitedStudios(machine, store, s.config.Proposer.GetClusterTime().UnixMilli())
+		overview.UninvitedStudios, err = s.auditIndex.ListUninvitedStudios(machine, store,
+			slices.Concat(overview.Studios, overview.RelatedStudios), s.config.Proposer.GetClusterTime().UnixMilli())
 		return err
 	})
 	if err == nil {

@@ -88,14 +88,17 @@ func (x *AuditIndex) CheckInviter(machine *Machine, store kv.Reader, studioID st
 		"the invitation for studio %q has ended with the revocation of an administrator; ask for a new one", studioID)
 }
 
-// ListUninvitedStudios returns the studios that have neither a key nor an invitation that is valid at unixMs.
-func (x *AuditIndex) ListUninvitedStudios(machine *Machine, store kv.Reader, unixMs int64) (studioIDs []string, err error) {
+// ListUninvitedStudios returns those of studios that have neither a key nor an invitation that is valid at unixMs.
+func (x *AuditIndex) ListUninvitedStudios(
+	machine *Machine, store kv.Reader, studios []*apiv1.Studio, unixMs int64,
+) (studioIDs []string, err error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	err = x.addNewEventsLocked(machine, store)
-	for studioID, member := range machine.studios {
-		if !member.isEnrolled() && (member.Invitation.GetExpiresUnixMs() <= unixMs || x.studios[studioID].isInviterRevoked) {
-			studioIDs = append(studioIDs, studioID)
+	for _, listed := range studios {
+		if len(listed.KeyFingerprint) == 0 &&
+			(machine.studios[listed.Id].Invitation.GetExpiresUnixMs() <= unixMs || x.studios[listed.Id].isInviterRevoked) {
+			studioIDs = append(studioIDs, listed.Id)
 		}
 	}
 	slices.Sort(studioIDs)

@@ -72,6 +72,44 @@ func (m *Machine) ListStudioPage(store kv.Reader, page *apiv1.StudioPage) (studi
 	return studios, nextAfter, err
 }
 
+// FillOverview sets the studios and the live mixes.
+func (m *Machine) FillOverview(store kv.Reader, page *apiv1.StudioPage, overview *apiv1.Overview) (err error) {
+	if overview.LiveMixes, err = m.ListAllLiveMixes(store); err != nil { // The studios follow, so that they include all members.
+		return err
+	}
+	if overview.Studios, overview.NextAfter, err = m.ListStudioPage(store, page); err != nil {
+		return err
+	}
+	isMember, isListed := map[string]bool{}, map[string]bool{}
+	for _, mix := range overview.LiveMixes {
+		for _, share := range mix.Spec.Request.Cohort {
+			isMember[share.Studio] = true
+		}
+		if err := YieldLock(store); err != nil {
+			return err
+		}
+	}
+	for _, listed := range overview.Studios {
+		isListed[listed.Id] = true
+		if err := YieldLock(store); err != nil {
+			return err
+		}
+	}
+	overview.StudioCounts = new(apiv1.StudioCounts)
+	_, err = m.visitStudios(store, m.studioIDs, nil, func(counted *studio, _ bool) (bool, error) {
+		if record := counted.Studio; !isListed[record.Id] && (isMember[record.Id] || record.InstanceConflictUnixMs != 0) {
+			overview.RelatedStudios = append(overview.RelatedStudios, record.CloneVT())
+		}
+		if counted.isEnrolled() && counted.Studio.IsOnline {
+			overview.StudioCounts.OnlineCount++
+		} else if counted.isEnrolled() {
+			overview.StudioCounts.OfflineCount++
+		}
+		return false, nil
+	})
+	return err
+}
+
 // ListAllLiveMixes is ListLiveMixes for the administrator that yields the lock.
 func (m *Machine) ListAllLiveMixes(store kv.Reader) (snapshots []*apiv1.Mix, err error) {
 	for _, mix := range sortMixes(m.liveMixes) {

@@ -4,131 +4,23 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 const (
-	// viewTimeout is how long a view of mixes waits for the coordinator before it uses what the agent has.
-	viewTimeout = time.Second
-	// catalogTimePerByte is how long a catalogue is reused per byte of its size. It keeps refreshes below 1% of a 1 Mbit/s link.
+	// catalogTimePerByte is how long a refresh's entries are reused per byte of their size. It keeps refreshes below 1% of a 1 Mbit/s link.
 	catalogTimePerByte = time.Millisecond
+	// maxFetchedPartnerCount keeps each call far below its timeout on such a link.
+	maxFetchedPartnerCount = 200
 )
-
-// partnerCatalog is the latest list of partners, from which views learn the current revisions of their styles.
-type partnerCatalog struct {
-	profiles  atomic.Pointer[map[string]*apiv1.StudioProfile]
-	revisions atomic.Pointer[partnerRevisions]
-	// expiry is used only by the refresh in progress.
-	expiry     time.Time
-	fetchCount atomic.Uint64
-
-	mutex sync.Mutex // guards the fields below
-	// refreshDone is nil unless a refresh is in progress. It is closed when that ends, or has lasted for viewTimeout.
-	refreshDone <-chan struct{}
-	// storedFetchOrdinal is the value of fetchCount with which profiles and revisions were requested.
-	storedFetchOrdinal uint64
-}
-
-// startRefresh runs refresh in a goroutine unless one is in progress. It returns the refreshDone of either.
-func (c *partnerCatalog) startRefresh(refresh func()) (done <-chan struct{}, isStarted bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.refreshDone != nil {
-		return c.refreshDone, false
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), viewTimeout)
-	c.refreshDone = ctx.Done()
-	go func() {
-		defer cancel()
-		refresh()
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.refreshDone = nil
-	}()
-	return ctx.Done(), true
-}
-
-// waitForRefresh waits for a refresh that starts after its call, because one in progress may precede what the caller has seen.
-// It waits for none that has lasted for viewTimeout, so an unresponsive coordinator does not delay every view.
-func (c *partnerCatalog) waitForRefresh(ctx context.Context, refresh func()) {
-	done, isStarted := c.startRefresh(refresh)
-	if lifecycle.WaitForTrigger(ctx, done) == nil && !isStarted {
-		done, _ = c.startRefresh(refresh)
-		_ = lifecycle.WaitForTrigger(ctx, done)
-	}
-}
-
-// storeFetch ignores a catalogue that was requested before the stored one.
-func (c *partnerCatalog) storeFetch(fetchOrdinal uint64, profiles map[string]*apiv1.StudioProfile, revisions *partnerRevisions) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if fetchOrdinal > c.storedFetchOrdinal {
-		c.storedFetchOrdinal = fetchOrdinal
-		c.revisions.Store(revisions)
-		c.profiles.Store(&profiles)
-	}
-}
-
-// storeNamedFetch completes profiles and revisions with the stored entries of all but studios, which is sorted, and stores them. It does
-// nothing if another catalogue has replaced base meanwhile.
-func (c *partnerCatalog) storeNamedFetch(
-	base *partnerRevisions, studios []string, profiles map[string]*apiv1.StudioProfile, revisions *partnerRevisions,
-) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.revisions.Load() != base {
-		return
-	}
-	isKept := func(studio string) bool {
-		_, isNamed := slices.BinarySearch(studios, studio)
-		_, isFetched := profiles[studio]
-		return !isNamed && !isFetched
-	}
-	for label, style := range base.byLabel {
-		if studio, _, _ := strings.Cut(label, "/"); isKept(studio) {
-			revisions.byLabel[label] = style
-		}
-	}
-	for studio, profile := range *c.profiles.Load() {
-		if isKept(studio) {
-			profiles[studio], revisions.hasOlderAgent[studio] = profile, base.hasOlderAgent[studio]
-		}
-	}
-	c.revisions.Store(revisions)
-	c.profiles.Store(&profiles)
-}
-
-// partnerRevisions holds the revisions of one catalogue. Revisions are hashes, so only successCount tells whether those of a mix
-// can be newer.
-type partnerRevisions struct {
-	// byLabel also covers the styles that removeUnusableStyles has removed from the profiles. It is nil before the first catalogue.
-	byLabel map[string]*apiv1.StyleProfile
-	// hasOlderAgent is by studio.
-	hasOlderAgent map[string]bool
-	// successCount is the result of Runner.GetSuccessCount before the catalogue was requested.
-	successCount int
-}
-
-func (c *partnerCatalog) getRevisions() *partnerRevisions {
-	return cmp.Or(c.revisions.Load(), &partnerRevisions{})
-}
-
-func (c *partnerCatalog) listStyles(studio string) []*apiv1.StyleProfile {
-	if profiles := c.profiles.Load(); profiles != nil {
-		return (*profiles)[studio].GetStyles()
-	}
-	return nil
-}
 
 // inferStyleStates supplies the states that an agent of the previous release, or a cluster below feature level 4, omits. If no style has
 // a revision, the partner may not have scanned them.
@@ -157,69 +49,99 @@ func removeUnusableStyles(partner *apiv1.Partner) {
 	}
 }
 
-// indexPartners also removes the unusable styles from partners.
-func indexPartners(partners []*apiv1.Partner, successCount int) (map[string]*apiv1.StudioProfile, *partnerRevisions) {
-	profiles := map[string]*apiv1.StudioProfile{}
-	revisions := &partnerRevisions{byLabel: map[string]*apiv1.StyleProfile{}, hasOlderAgent: map[string]bool{}, successCount: successCount}
-	for _, partner := range partners {
-		revisions.hasOlderAgent[partner.GetStudio()] = partner.GetHasOlderAgent()
-		inferStyleStates(partner.GetProfile().GetStyles())
-		for _, style := range partner.GetProfile().GetStyles() {
-			revisions.byLabel[apiv1.FormatLabel(&apiv1.Share{Studio: partner.GetStudio(), Style: style.GetStyle()})] = style
-		}
-		removeUnusableStyles(partner)
-		profiles[partner.GetStudio()] = partner.GetProfile()
+// newPartnerEntry also removes the unusable styles from partner.
+func newPartnerEntry(partner *apiv1.Partner, fetch partnerFetch, expiry time.Time) partnerEntry {
+	entry := partnerEntry{partnerFetch: fetch, published: map[string]*apiv1.StyleProfile{}, hasOlderAgent: partner.GetHasOlderAgent(), expiry: expiry}
+	inferStyleStates(partner.GetProfile().GetStyles())
+	for _, style := range partner.GetProfile().GetStyles() {
+		entry.published[style.GetStyle()] = style
 	}
-	return profiles, revisions
+	removeUnusableStyles(partner)
+	entry.offered = partner.GetProfile().GetStyles()
+	return entry
 }
 
-// fetchMembersOfSuccesses updates the entries of the studios whose mixes have succeeded since the stored catalogue was requested.
-func (s *Server) fetchMembersOfSuccesses(ctx context.Context) {
-	base := s.catalog.getRevisions()
-	studios, successCount := s.mixes.ListStudiosOfSuccessesSince(base.successCount)
-	if len(studios) == 0 {
-		return
-	}
+// fetchPage stores the entries that it returns, and an empty one for each other studio that request names.
+func (s *Server) fetchPage(ctx context.Context, request *apiv1.ListPartnersRequest) (*apiv1.ListPartnersResponse, error) {
+	fetch := s.catalog.beginFetch(s.mixes.GetSuccessCount())
 	response, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable,
 		func(ctx context.Context) (*apiv1.ListPartnersResponse, error) {
-			return s.client.ListNamedPartners(ctx, studios...)
+			return s.client.ListPartnerPage(ctx, request)
 		})
-	if err == nil {
-		profiles, revisions := indexPartners(response.GetPartners(), successCount)
-		s.catalog.storeNamedFetch(base, studios, profiles, revisions)
+	if err != nil {
+		return nil, err
+	}
+	var expiry time.Time // An entry of a listing serves only while the coordinator does not answer.
+	if request.GetListsOnlyNamed() && request.GetPage() == nil {
+		expiry = time.Now().Add(time.Duration(proto.Size(response)) * catalogTimePerByte)
+	}
+	for _, partner := range response.GetPartners() {
+		s.catalog.storeEntry(partner.GetStudio(), newPartnerEntry(partner, fetch, expiry))
+	}
+	if !expiry.IsZero() {
+		for _, studio := range request.GetStudios() {
+			s.catalog.storeEntry(studio, partnerEntry{partnerFetch: fetch, expiry: expiry})
+		}
+	}
+	return response, nil
+}
+
+// fetchPartners fetches the entries of studios. Without any, it only checks the connection.
+func (s *Server) fetchPartners(ctx context.Context, studios []string) error {
+	for {
+		count := min(len(studios), maxFetchedPartnerCount)
+		_, err := s.fetchPage(ctx, &apiv1.ListPartnersRequest{ListsOnlyNamed: true, Studios: studios[:count]})
+		if studios = studios[count:]; err != nil || len(studios) == 0 {
+			return err
+		}
 	}
 }
 
-func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse, error) {
-	fetchOrdinal, successCount := s.catalog.fetchCount.Add(1), s.mixes.GetSuccessCount()
-	response, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable, s.client.ListPartners)
-	if err == nil {
-		profiles, revisions := indexPartners(response.GetPartners(), successCount)
-		s.catalog.storeFetch(fetchOrdinal, profiles, revisions)
-	}
-	return response, err
+// listStalePartners returns the other studios among studios whose entries have expired, or precede the success of one of their mixes.
+func (s *Server) listStalePartners(studios []string) []string {
+	return slices.DeleteFunc(slices.Clone(studios), func(studio string) bool {
+		entry := s.catalog.getEntry(studio)
+		return studio == s.studio || time.Now().Before(entry.expiry) && !s.mixes.HasStudioSucceededSince(studio, entry.successCount)
+	})
 }
 
-// refreshCatalog fetches a catalogue that has expired, or else the entries that precede the success of a mix. It waits
-// up to twice viewTimeout.
-func (s *Server) refreshCatalog(ctx context.Context) {
-	if !s.mixes.GetSessionStatus().IsConnected {
+// refreshPartners fetches the stale entries of studios. It waits up to twice viewTimeout, and keeps the previous ones after a failure.
+func (s *Server) refreshPartners(ctx context.Context, studios []string) {
+	if studios = s.listStalePartners(studios); len(studios) == 0 || !s.mixes.GetSessionStatus().IsConnected {
 		return
 	}
-	s.catalog.waitForRefresh(ctx, func() { // It ends with the agent's context, and uses nothing that closing the agent invalidates.
-		if time.Now().After(s.catalog.expiry) {
-			response, _ := s.fetchCatalog(s.config.Group.GetContext()) // The previous catalogue stays.
-			s.catalog.expiry = time.Now().Add(time.Duration(proto.Size(response)) * catalogTimePerByte)
-		} else {
-			s.fetchMembersOfSuccesses(s.config.Group.GetContext())
+	// The refresh ends with the agent's context, and uses nothing that closing the agent invalidates.
+	s.catalog.waitForRefresh(ctx, studios, func(studios []string) {
+		if studios = s.listStalePartners(studios); len(studios) > 0 {
+			_ = s.fetchPartners(s.config.Group.GetContext(), studios)
 		}
 	})
+}
+
+// listStudiosToCompare returns the studios whose revisions tell whether the mix is outdated.
+func listStudiosToCompare(record *storepb.MixRecord) []string {
+	if !mixes.HasSucceeded(record.GetMix().GetStatus()) {
+		return nil
+	}
+	return listStudios(record.GetMix().GetSpec().GetRequest().GetCohort())
+}
+
+func listStudios[Reference apiv1.StyleReference](references []Reference) (studios []string) {
+	for _, reference := range references {
+		studios = append(studios, reference.GetStudio())
+	}
+	return studios
+}
+
+// findPublishedStyle returns nil for a style that the cached entries lack.
+func (s *Server) findPublishedStyle(reference apiv1.StyleReference) *apiv1.StyleProfile {
+	return s.catalog.getEntry(reference.GetStudio()).published[reference.GetStyle()]
 }
 
 // matchPartnerStyle returns the catalogue's spelling of a partner's style, if it has one.
 func (s *Server) matchPartnerStyle(reference apiv1.StyleReference) string {
 	var names []string
-	for _, style := range s.catalog.listStyles(reference.GetStudio()) {
+	for _, style := range s.catalog.getEntry(reference.GetStudio()).offered {
 		names = append(names, style.GetStyle())
 	}
 	name, _ := apiv1.MatchName(names, reference.GetStyle())
@@ -229,13 +151,13 @@ func (s *Server) matchPartnerStyle(reference apiv1.StyleReference) string {
 // checkPartnerStyles refuses a style with which the mix could never complete.
 func (s *Server) checkPartnerStyles(weights []*apiv1.StudioWeight) error {
 	for _, entry := range weights {
-		offered := s.catalog.listStyles(entry.GetStudio())
+		offered := s.catalog.getEntry(entry.GetStudio()).offered
 		isDefault := func(style *apiv1.StyleProfile) bool { return style.GetStyle() == "" }
 		if entry.GetStyle() == "" && len(offered) > 0 && !slices.ContainsFunc(offered, isDefault) {
 			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
 				"%s offers this studio no default style at present; name a style, such as %[1]s/%s", entry.GetStudio(), offered[0].GetStyle())
 		}
-		if err := s.catalog.getRevisions().byLabel[apiv1.FormatLabel(entry)].CheckUsable(entry.GetStudio()); err != nil {
+		if err := s.findPublishedStyle(entry).CheckUsable(entry.GetStudio()); err != nil {
 			return err
 		}
 	}
@@ -247,8 +169,8 @@ func (s *Server) hasStyleChanged(mixNumber uint64, used *apiv1.MixStyle) bool {
 	var current uint64
 	if used.GetStudio() == s.studio {
 		current = s.compute.Styles.GetLastKnownRevision(used.GetStyle())
-	} else if catalog := s.catalog.getRevisions(); catalog.byLabel != nil && !s.mixes.HasSucceededSince(mixNumber, catalog.successCount) {
-		published := catalog.byLabel[apiv1.FormatLabel(used)]
+	} else if entry := s.catalog.getEntry(used.GetStudio()); entry.ordinal > 0 && !s.mixes.HasSucceededSince(mixNumber, entry.successCount) {
+		published := entry.published[used.GetStyle()]
 		if published == nil {
 			return true
 		}
@@ -257,8 +179,28 @@ func (s *Server) hasStyleChanged(mixNumber uint64, used *apiv1.MixStyle) bool {
 	return current != 0 && current != used.GetRevision()
 }
 
+// ListPartners fetches a long list in several calls.
 func (s *agentService) ListPartners(
-	ctx context.Context, _ *connect.Request[apiv1.ListPartnersRequest],
+	ctx context.Context, request *connect.Request[apiv1.ListPartnersRequest],
 ) (*connect.Response[apiv1.ListPartnersResponse], error) {
-	return buildResponse(s.fetchCatalog(ctx))
+	query, requested := proto.CloneOf(request.Msg), request.Msg.GetPage()
+	query.Page = &apiv1.StudioPage{Search: requested.GetSearch(), After: requested.GetAfter()}
+	var partners []*apiv1.Partner
+	for search := apiv1.NewSearch(requested.GetSearch()); ; {
+		if query.Page.Size = maxFetchedPartnerCount; requested.GetSize() > 0 {
+			query.Page.Size = min(query.Page.Size, requested.GetSize()-uint32(len(partners)))
+		}
+		response, err := s.fetchPage(ctx, query)
+		if err != nil {
+			return nil, err
+		}
+		// An older node ignores the page, and the only style that matches may be unusable.
+		partners = append(partners, slices.DeleteFunc(response.Partners, func(partner *apiv1.Partner) bool {
+			return partner.GetStudio() <= requested.GetAfter() || !search.MatchesPartner(partner)
+		})...)
+		if query.Page.After = response.GetNextAfter(); query.Page.After == "" || requested.GetSize() > 0 && len(partners) >= int(requested.GetSize()) {
+			response.Partners = partners
+			return connect.NewResponse(response), nil
+		}
+	}
 }

@@ -18,11 +18,11 @@ func needsLiveRounds(request *apiv1.CreateLocalMixRequest) bool {
 func (s *Server) selectMethod(ctx context.Context, request *apiv1.CreateLocalMixRequest, plan *apiv1.MixPlan) string {
 	hasOlderAgent := func() bool {
 		return slices.ContainsFunc(plan.GetWeights(), func(entry *apiv1.StudioWeight) bool {
-			return s.catalog.getRevisions().hasOlderAgent[entry.GetStudio()]
+			return s.catalog.getEntry(entry.GetStudio()).hasOlderAgent
 		})
 	}
 	if hasOlderAgent() {
-		s.refreshCatalog(ctx)
+		s.refreshPartners(ctx, listStudios(plan.GetWeights()))
 	}
 	return s.compute.Styles.SelectMethod(plan.GetModel(), !needsLiveRounds(request) && !hasOlderAgent())
 }

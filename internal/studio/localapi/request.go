@@ -89,12 +89,13 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 // limitModel returns the largest model, up to that of plan, for which every partner's files have enough pixels.
 // A larger one would learn a blurred style, after a further one-time training.
 func (s *Server) limitModel(ctx context.Context, plan *apiv1.MixPlan) string {
-	if s.catalog.profiles.Load() == nil {
-		s.refreshCatalog(ctx)
+	isUnknown := func(studio string) bool { return studio != s.studio && s.catalog.getEntry(studio).ordinal == 0 }
+	if studios := listStudios(plan.GetWeights()); slices.ContainsFunc(studios, isUnknown) {
+		s.refreshPartners(ctx, studios)
 	}
-	name, published := plan.GetModel(), s.catalog.getRevisions().byLabel
+	name := plan.GetModel()
 	for _, entry := range plan.GetWeights() {
-		name = s.compute.Styles.LimitModel(name, int(published[apiv1.FormatLabel(entry)].GetImageSize()))
+		name = s.compute.Styles.LimitModel(name, int(s.findPublishedStyle(entry).GetImageSize()))
 	}
 	return name
 }

@@ -83,7 +83,7 @@ type Server struct {
 	hook        *events.Hook
 	calls       callRegistry
 	gateway     *Gateway
-	catalog     partnerCatalog
+	catalog     partnerCache
 	generators  *lru.Cache[generatorKey, *drawing.Generator]
 	photos      *lru.Cache[drawing.PhotoKey, *drawing.Photo]
 	groups      *lru.Cache[uint64, []styleGroup]

@@ -21,7 +21,7 @@ func (s *agentService) EnableModel(
 ) (*connect.Response[apiv1.LocalModel], error) {
 	enabled, err := s.compute.EnableModel(request.Msg.GetName(), func() (*apiv1.Model, error) {
 		// The initial weights can take minutes to download, so only the check of the connection has a timeout.
-		if _, err := s.fetchCatalog(ctx); err != nil {
+		if err := s.fetchPartners(ctx, nil); err != nil {
 			return nil, err
 		}
 		return s.client.GetModel(ctx, request.Msg.GetName())

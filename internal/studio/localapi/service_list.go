@@ -32,10 +32,11 @@ func (s *agentService) ListMixes(
 	visitMixes, hasReachedPage, scope := s.store.VisitMixes, query.GetBeforeMix() == 0, query.GetScope()
 	if hasReachedPage && (scope == apiv1.MixScope_MIX_SCOPE_LIVE || scope == apiv1.MixScope_MIX_SCOPE_NEEDS_APPROVAL) {
 		visitMixes = s.visitLiveRecords
-	} else {
-		s.refreshCatalog(ctx)
+	} else if scope == apiv1.MixScope_MIX_SCOPE_OUTDATED {
+		if err := s.refreshAllPartners(ctx); err != nil {
+			return nil, err
+		}
 	}
-	response := &apiv1.ListLocalMixesResponse{}
 	var records []*storepb.MixRecord
 	err := visitMixes(func(record *storepb.MixRecord) error {
 		// Local mixes and the coordinator's are numbered separately.
@@ -44,33 +45,44 @@ func (s *agentService) ListMixes(
 		if !hasReachedPage || number == cursor || !s.matchesQuery(caller, record, query) || !matchesWords(record, words) {
 			return nil
 		}
-		view := s.buildView(caller, record)
-		if (scope == apiv1.MixScope_MIX_SCOPE_NEEDS_APPROVAL && !view.GetNeedsApproval()) ||
-			(scope == apiv1.MixScope_MIX_SCOPE_OUTDATED && !view.GetIsOutdated()) {
+		if (scope == apiv1.MixScope_MIX_SCOPE_NEEDS_APPROVAL && !s.buildView(caller, record).GetNeedsApproval()) ||
+			(scope == apiv1.MixScope_MIX_SCOPE_OUTDATED && !s.buildView(caller, record).GetIsOutdated()) {
 			return nil
 		}
-		records = append(records, record)
-		if response.Mixes = append(response.Mixes, view); len(response.Mixes) == int(query.GetLimit()) {
+		if records = append(records, record); len(records) == int(query.GetLimit()) {
 			return store.ErrStop
 		}
 		return nil
 	})
-	s.refreshViews(ctx, records, response.GetMixes())
-	return buildResponse(response, err)
+	return buildResponse(&apiv1.ListLocalMixesResponse{Mixes: s.buildCurrentViews(ctx, records)}, err)
 }
 
-// refreshViews applies refreshRoles to records concurrently, and rebuilds their views.
-func (s *Server) refreshViews(ctx context.Context, records []*storepb.MixRecord, views []*apiv1.LocalMix) {
+// buildCurrentViews first fetches the roles of the open rounds, and the revisions that tell whether a mix is outdated.
+func (s *Server) buildCurrentViews(ctx context.Context, records []*storepb.MixRecord) (views []*apiv1.LocalMix) {
 	var group sync.WaitGroup
-	for index, record := range records {
-		if hasOpenRound(record.GetMix().GetStatus()) {
-			group.Go(func() {
-				s.refreshRoles(ctx, record.GetMix())
-				views[index] = s.buildView(getCaller(ctx), record)
-			})
+	var studios []string
+	for _, record := range records {
+		if studios = append(studios, listStudiosToCompare(record)...); hasOpenRound(record.GetMix().GetStatus()) {
+			group.Go(func() { s.refreshRoles(ctx, record.GetMix()) })
 		}
 	}
+	s.refreshPartners(ctx, studios)
 	group.Wait()
+	for _, record := range records {
+		views = append(views, s.buildView(getCaller(ctx), record))
+	}
+	return views
+}
+
+// refreshAllPartners refreshes the members of every mix that may be outdated.
+func (s *Server) refreshAllPartners(ctx context.Context) error {
+	var studios []string
+	err := s.store.VisitMixes(func(record *storepb.MixRecord) error {
+		studios = append(studios, listStudiosToCompare(record)...)
+		return nil
+	})
+	s.refreshPartners(ctx, studios)
+	return err
 }
 
 // visitLiveRecords is store.VisitMixes for the mixes that have not ended. Its cost does not grow with the others.
@@ -213,9 +225,7 @@ func (v *viewSender) sendView(ctx context.Context, number uint64) (hasEnded bool
 		if v.polledStatus != nil && v.polledStatus.GetRound() == v.lastStatus.GetRound() {
 			v.server.refreshRoles(ctx, record.GetMix())
 		}
-		if mixes.HasSucceeded(v.lastStatus) {
-			v.server.refreshCatalog(ctx)
-		}
+		v.server.refreshPartners(ctx, listStudiosToCompare(record))
 		err = v.stream.Send(v.server.buildView(getCaller(ctx), record))
 	}
 	return v.lastStatus.GetState().IsFinal(), err

@@ -79,13 +79,13 @@ func (s *agentService) PlanMix(
 
 // planMixWithCatalog is planMix that also checks the partners' styles, unless the request's ID already has a mix.
 func (s *Server) planMixWithCatalog(ctx context.Context, request *apiv1.CreateLocalMixRequest, isRepetition bool) (*apiv1.MixPlan, error) {
-	s.refreshCatalog(ctx)
+	s.refreshPartners(ctx, listStudios(request.GetWeights()))
 	number, err := s.store.FindMix(request.GetId())
 	if err != nil {
 		return nil, err
 	}
 	if weights := request.GetWeights(); number == 0 && s.checkPartnerStyles(weights) != nil {
-		_, err := s.fetchCatalog(ctx) // A reused catalogue is no reason to refuse.
+		err := s.fetchPartners(ctx, listStudios(weights)) // A reused entry is no reason to refuse.
 		if err := cmp.Or(err, s.checkPartnerStyles(weights)); err != nil {
 			return nil, err
 		}
@@ -162,9 +162,7 @@ func (s *agentService) GetMix(ctx context.Context, request *selectorRequest) (*l
 	if err != nil {
 		return nil, err
 	}
-	if mixes.HasSucceeded(record.GetMix().GetStatus()) {
-		s.refreshCatalog(ctx)
-	}
+	s.refreshPartners(ctx, listStudiosToCompare(record))
 	s.refreshRoles(ctx, record.GetMix())
 	view := s.buildView(getCaller(ctx), record)
 	view.Timing = s.describeTiming(ctx, record.GetMix())

@@ -3,7 +3,6 @@ package mixes
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -76,17 +75,11 @@ func (k *recordKeeper) GetSuccessCount() int {
 	return len(k.successOrdinals)
 }
 
-// ListStudiosOfSuccessesSince returns the members of the mixes for which HasSucceededSince holds, and the present GetSuccessCount.
-func (k *recordKeeper) ListStudiosOfSuccessesSince(successCount int) (studios []string, latestCount int) {
+// HasStudioSucceededSince reports whether HasSucceededSince holds for any mix that includes studio.
+func (k *recordKeeper) HasStudioSucceededSince(studio string, successCount int) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	for studio, ordinal := range k.lastSuccessOrdinals {
-		if ordinal > successCount {
-			studios = append(studios, studio)
-		}
-	}
-	slices.Sort(studios)
-	return studios, len(k.successOrdinals)
+	return k.lastSuccessOrdinals[studio] > successCount
 }
 
 // HasSucceededSince reports whether the success of a mix was recorded after GetSuccessCount returned successCount.

@@ -18,6 +18,12 @@ const MIX_STATES = ["running", "waiting", "queued", "complete", "partial", "fail
 const uplinkSamples = [];
 // When the displayed status arrived, or null if none is displayed. The wall clock also advances while a laptop sleeps.
 let statusUnixMs = null;
+// The cursor of each page of studios up to the selected one, and that of the next.
+let cursors = [""];
+let nextCursor;
+let refreshTimer;
+let isRefreshing = false;
+const [searchInput, previousButton, nextButton] = ["studio-search", "previous-studios", "next-studios"].map((id) => document.getElementById(id));
 
 const setChildren = (id, children) => document.getElementById(id).replaceChildren(...children);
 const createState = (state) => createElement("span", `state ${state}`, state);
@@ -141,9 +147,10 @@ function renderStatus(status) {
   setChildren("mix-counts", MIX_STATES.map((state) =>
     createElement("div", "card", createElement("strong", "", status.mix_counts[state]), createState(state))));
   recordUplinkSample(status.studios);
-  const onlineCount = status.studios.filter((studio) => ["online", "stalled"].includes(studio.state)).length;
-  const offlineCount = status.studios.filter((studio) => studio.state === "offline").length;
-  setChildren("studio-count", [`${onlineCount} of ${onlineCount + offlineCount} online`]);
+  setChildren("studio-count", [`${status.online_studio_count} of ${status.online_studio_count + status.offline_studio_count} online`]);
+  nextCursor = status.next_after;
+  [previousButton.disabled, nextButton.disabled] = [cursors.length === 1, !nextCursor];
+  previousButton.hidden = nextButton.hidden = previousButton.disabled && nextButton.disabled;
   setRows("studios",
     status.studios.toSorted((left, right) => right.blocked_mixes.length - left.blocked_mixes.length).map(createStudioRow));
   const mixCount = status.live_mixes.length;
@@ -160,13 +167,17 @@ async function sendRequest(method, path, token) {
 }
 
 async function refreshStatus() {
+  const requested = cursors;
+  isRefreshing = true;
   try {
     if (location.hash) {
       const linkToken = location.hash.slice(1);
       history.replaceState(null, "", "/");
       sessionStorage.setItem("token", await (await sendRequest("POST", "/session", linkToken)).text());
     }
-    renderStatus(await (await sendRequest("GET", "/status", sessionStorage.getItem("token"))).json());
+    const query = new URLSearchParams({ search: searchInput.value, after: requested.at(-1) });
+    const status = await (await sendRequest("GET", `/status?${query}`, sessionStorage.getItem("token"))).json();
+    if (requested === cursors) renderStatus(status);
   } catch (error) {
     statusUnixMs = null;
     document.querySelector("main").hidden = true;
@@ -175,8 +186,18 @@ async function refreshStatus() {
     setChildren("warnings", [createElement("li", "", `${error.message}. ${remedy}`)]);
   }
   renderStaleness();
-  setTimeout(refreshStatus, REFRESH_INTERVAL_MS);
+  isRefreshing = false;
+  refreshTimer = setTimeout(refreshStatus, requested === cursors ? REFRESH_INTERVAL_MS : 0);
 }
 
+function selectPage(selected) {
+  [cursors, nextCursor] = [selected, undefined];
+  clearTimeout(refreshTimer);
+  if (!isRefreshing) refreshStatus();
+}
+
+searchInput.addEventListener("input", () => selectPage([""]));
+previousButton.addEventListener("click", () => cursors.length > 1 && selectPage(cursors.slice(0, -1)));
+nextButton.addEventListener("click", () => nextCursor && selectPage([...cursors, nextCursor]));
 setInterval(renderStaleness, AGE_CHECK_INTERVAL_MS);
 refreshStatus();

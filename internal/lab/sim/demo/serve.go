@@ -48,7 +48,7 @@ func servePages(ctx context.Context, config Config, simulation *sim.Simulation, 
 		text += line
 		startSupervisor(&studio.Member, func() (string, error) { return describePage(studio) })
 	}
-	return dashboard.Serve(ctx, 0, simulation.Consortium.Admin.GetClusterStatus, func(link string) {
+	return dashboard.Serve(ctx, 0, simulation.Consortium.Admin.GetClusterStatusPage, func(link string) {
 		fmt.Fprintf(config.Output, "%s\n  administrator's dashboard  %s\nKill a process to watch the recovery: %s\n"+
 			"Open a mix on a page, and drop any garment photo on it; %s has examples.\nPress Ctrl-C to stop, which deletes the demo's mixes.\n",
 			text, link, strings.Join(processes, " "), photoDirectory)

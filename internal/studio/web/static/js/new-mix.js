@@ -7,7 +7,8 @@ import { drawSamples, listOwnEntries, listPartnerEntries } from "./catalog.js";
 import { handleSubmit } from "./feedback.js";
 import { createPngImage } from "./files.js";
 import { formatLabel, formatStyleName, generateMixId, validateName } from "./mix.js";
-import { createCoalescedTask, startPolling } from "./tasks.js";
+import { startPartnerPages } from "./partner-pages.js";
+import { createCoalescedTask } from "./tasks.js";
 
 const MAX_PARTNER_COUNT = 5;
 /** A request needs a positive weight for each style. */
@@ -38,7 +39,10 @@ export function createNewMixView(session, signal) {
   const { studio: ownStudio, models = [], styles: ownStyles = [], account } = session.status;
   // The blend. The first style is the one that the mix starts from.
   let styles = [{ studio: ownStudio, weight: 1 }];
+  // The selected page, and any other partners with a style in the blend.
   let partners;
+  let hasOtherPages = false;
+  const sampledLabels = new Set();
   const samplesByLabel = new Map();
   // Repeating a request whose response was lost reuses its ID, and so creates one mix.
   let attempt = {};
@@ -96,7 +100,7 @@ export function createNewMixView(session, signal) {
     const matches =
       entries.filter((entry) => foldText(`${entry.label} ${entry.description ?? ""}`).includes(filter) || isSelected(entry));
     updateEntryRows(matches.toSorted((left, right) => right.isAvailable - left.isAvailable));
-    view.filter.hidden = entries.length <= MAX_UNFILTERED_ENTRY_COUNT;
+    view.filter.hidden &&= entries.length <= MAX_UNFILTERED_ENTRY_COUNT && !hasOtherPages;
     const emptyText = filter ? `No style matches “${view.filter.value.trim()}”.`
       : "No other studio has joined the consortium yet.";
     if (partners) setMessage(view.message, matches.length ? "" : emptyText);
@@ -128,12 +132,20 @@ export function createNewMixView(session, signal) {
     refreshPlan();
   }
 
-  async function loadPartners() {
-    const isFirstLoad = !partners;
-    ({ partners = [] } = await callAgent("ListPartners"));
+  function showPartners(listed, isPaged) {
+    const isRetained = ({ studio }) => styles.some((style) => style.studio === studio) && !listed.some((other) => other.studio === studio);
+    [partners, hasOtherPages] = [[...(partners ?? []).filter(isRetained), ...listed], isPaged];
     renderEntries();
-    if (!isFirstLoad) return;
-    await drawSamples(listEntries(), signal, (label, pngs) => {
+    runSampleTask();
+  }
+
+  const runSampleTask = createCoalescedTask(() => drawNewSamples().catch(() => {}));
+
+  async function drawNewSamples() {
+    const entries = listEntries().filter((entry) => !sampledLabels.has(entry.label));
+    if (entries.length === 0) return;
+    for (const { label } of entries) sampledLabels.add(label);
+    await drawSamples(entries, signal, (label, pngs) => {
       samplesByLabel.set(label, pngs);
       renderEntries();
     });
@@ -168,7 +180,10 @@ export function createNewMixView(session, signal) {
   });
   handleSubmit(view.element, view.submit, view.error, createMix);
   selectOwnStyle();
-  startPolling(signal, () => PARTNER_INTERVAL_MS, loadPartners, () => partners ||
-    setMessage(view.message, "The other studios cannot be listed while the consortium is out of reach. This page keeps trying."));
+  startPartnerPages({
+    signal, intervalMs: PARTNER_INTERVAL_MS, searchInput: view.filter, pager: view.pager, showPartners,
+    reportError: () => partners ||
+      setMessage(view.message, "The other studios cannot be listed while the consortium is out of reach. This page keeps trying."),
+  });
   return view.element;
 }

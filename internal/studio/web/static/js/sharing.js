@@ -7,6 +7,7 @@ import { handleChange, handleSubmit, openDialog, runAction, showToast } from "./
 import { formatStyleName, parseMix } from "./mix.js";
 import { createStyleData } from "./style-data.js";
 import { createStyleUseList } from "./style-uses.js";
+import { startPartnerPages } from "./partner-pages.js";
 import { startPolling } from "./tasks.js";
 import { describeTerms } from "./terms.js";
 
@@ -167,9 +168,13 @@ export function createSharingView(session, signal) {
     renderStyles();
   }
 
-  async function loadPartners() {
-    const { partners = [] } = await callAgent("ListPartners");
-    addStudioChoices(view.studios, partners.map((partner) => partner.studio));
+  function showPartners(partners, hasOtherPages) {
+    const studios = partners.map((partner) => partner.studio);
+    for (const checkbox of view.studios.querySelectorAll("input:not(:checked)")) {
+      if (!studios.includes(checkbox.value)) checkbox.parentElement.remove();
+    }
+    addStudioChoices(view.studios, studios);
+    view.studioFilter.hidden &&= !hasOtherPages;
     setMessage(view.partnerError, "");
   }
 
@@ -255,7 +260,12 @@ export function createSharingView(session, signal) {
   startPolling(signal, () => STATUS_INTERVAL_MS, loadStatus, reportLoadError);
   startPolling(signal, () => SLOW_INTERVAL_MS, loadGroups, () => {});
   // Withdrawing needs no partner list, so it works while the coordinator is unreachable.
-  startPolling(signal, () => SLOW_INTERVAL_MS, loadPartners,
-    () => setMessage(view.partnerError, "The other studios cannot be listed at the moment. You can still withdraw your style."));
+  startPartnerPages({
+    signal, intervalMs: SLOW_INTERVAL_MS, searchInput: view.studioFilter, pager: view.studioPager, showPartners,
+    reportError: () => setMessage(view.partnerError, "The other studios cannot be listed at the moment. You can still withdraw your style."),
+  });
+  // A search is no edit of the form, and Enter must not save it.
+  for (const type of ["input", "change"]) view.studioFilter.addEventListener(type, (event) => event.stopPropagation());
+  view.studioFilter.addEventListener("keypress", (event) => event.key === "Enter" && event.preventDefault());
   return view.element;
 }
