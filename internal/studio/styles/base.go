@@ -45,7 +45,7 @@ func (b *Base) GetRevision() uint64 { return b.Sources[0].GetRevision() }
 
 // LoadContent returns ErrBaseReplaced if the base's file has been replaced, removed or damaged. The library then no longer hands it out.
 func (b *Base) LoadContent() (*LoadedBase, error) {
-	loaded, err := b.loadContent(b.unstored)
+	loaded, err := b.loadContent(b.readResult)
 	if err == nil {
 		return loaded, nil
 	}
@@ -57,30 +57,35 @@ func (b *Base) LoadContent() (*LoadedBase, error) {
 	return nil, fmt.Errorf("%w: %w", ErrBaseReplaced, err)
 }
 
-// loadContent reads the file if compressed is nil.
-func (b *Base) loadContent(compressed *apiv1.PretrainResult) (*LoadedBase, error) {
-	return b.state.loadedBases.LoadValue(b.Version, func() (_ *LoadedBase, cost int, err error) {
-		if compressed == nil {
-			stored, err := b.state.config.readStoredBase(baseKey{b.Model, b.Style}, baseExtension)
-			if compressed = stored.GetResult(); stored.GetVersion() != b.Version {
-				return nil, 0, cmp.Or(err, fmt.Errorf("the stored version is %q, expected %q", stored.GetVersion(), b.Version))
-			}
-		}
-		loaded := &LoadedBase{}
-		if loaded.Result, err = DecompressResult(compressed); err == nil {
+// loadContent calls readResult unless the content is in memory.
+func (b *Base) loadContent(readResult func() (*apiv1.PretrainResult, error)) (*LoadedBase, error) {
+	return b.state.loadedBases.LoadValue(b.Version, func() (loaded *LoadedBase, cost int, err error) {
+		loaded = &LoadedBase{}
+		if loaded.Result, err = readResult(); err == nil {
 			loaded.Trainer, err = b.model.LoadTrainer(loaded.Result.GetBase())
 		}
 		return loaded, len(loaded.Result.GetBase()), err
 	})
 }
 
-// newBase fails unless the model can load stored.
-func (s *state) newBase(current run, stored *apiv1.StoredBase) (*Base, error) {
+func (b *Base) readResult() (*apiv1.PretrainResult, error) {
+	if b.unstored != nil {
+		return DecompressResult(b.unstored)
+	}
+	stored, err := b.state.config.readStoredBase(baseKey{b.Model, b.Style}, baseExtension)
+	if stored.GetVersion() != b.Version {
+		return nil, cmp.Or(err, fmt.Errorf("the stored version is %q, expected %q", stored.GetVersion(), b.Version))
+	}
+	return DecompressResult(stored.GetResult())
+}
+
+// newBase fails unless the model can load result, which is that of stored without the compression.
+func (s *state) newBase(current run, stored *apiv1.StoredBase, result *apiv1.PretrainResult) (*Base, error) {
 	base := &Base{
 		Model: current.modelName, Style: current.styleName, Version: stored.GetVersion(), Sources: stored.GetSources(),
-		PairIDs: stored.GetPairIds(), warnings: stored.GetResult().GetWarnings(), model: current.model, state: s,
+		PairIDs: stored.GetPairIds(), warnings: result.GetWarnings(), model: current.model, state: s,
 	}
-	if _, err := base.loadContent(stored.GetResult()); err != nil {
+	if _, err := base.loadContent(func() (*apiv1.PretrainResult, error) { return result, nil }); err != nil {
 		return nil, err
 	}
 	return base, nil

@@ -36,7 +36,11 @@ func (p *preparer) loadBase(_ context.Context, current run) (*Base, error) {
 	if stored == nil {
 		return nil, err
 	}
-	base, err := p.newBase(current, stored)
+	var base *Base
+	result, err := DecompressResult(stored.GetResult())
+	if err == nil {
+		base, err = p.newBase(current, stored, result)
+	}
 	if err != nil {
 		p.config.Logger.Warn("a stored one-time training is unusable and runs again", "style", current.styleName, "error", err)
 	}
@@ -68,7 +72,7 @@ func (p *preparer) trainBase(ctx context.Context, current run, previous, parent 
 	}
 	current.meter.reportProgress(StageTraining, 0)
 	seed := task.GetSeed() // A reference to task would keep its bases in memory.
-	stored.Result, err = current.model.Pretrain(ctx, pairs, task, func(progress *apiv1.PretrainProgress) {
+	result, err := current.model.Pretrain(ctx, pairs, task, func(progress *apiv1.PretrainProgress) {
 		current.meter.reportProgress(StageTraining, progress.GetCompletedFraction())
 		if len(progress.GetCheckpoint()) == 0 || ctx.Err() != nil {
 			return
@@ -85,10 +89,10 @@ func (p *preparer) trainBase(ctx context.Context, current run, previous, parent 
 		return nil, fmt.Errorf("one-time training of model %s: %w", current.model.GetName(), err)
 	}
 	stored.Version = cryptorand.Text()
-	if stored.Result, err = compressResult(stored.GetResult()); err != nil {
+	if stored.Result, err = compressResult(result); err != nil {
 		return nil, err
 	}
-	base, err := p.newBase(current, stored)
+	base, err := p.newBase(current, stored, result)
 	if err != nil {
 		return nil, err
 	}
