@@ -122,6 +122,19 @@ func (a *admission) decidePhoto(index int) (isAdmitted bool) {
 	return verdict.Outcome == Assigned
 }
 
+// ListContentIDs returns, by the path of a photo, the content IDs of the pairs that are there or were there last.
+func (s *State) ListContentIDs() map[string][]uint64 {
+	contentIDs := map[string][]uint64{}
+	for _, assignments := range s.assignments {
+		for _, assignment := range assignments {
+			for _, location := range assignment.GetLocations() {
+				contentIDs[location.GetPhotoPath()] = append(contentIDs[location.GetPhotoPath()], location.GetContentId())
+			}
+		}
+	}
+	return contentIDs
+}
+
 // ListDecodedContent returns the set of the content IDs of the assigned pairs whose files were both decoded.
 func (s *State) ListDecodedContent() map[uint64]bool {
 	isDecoded := map[uint64]bool{}

@@ -99,6 +99,7 @@ func TestDeletionTrainsOnlyWhatReadThePair(t *testing.T) {
 		withdrawn, count := deletePair(sparePaths[0])
 		require.Empty(t, withdrawn)
 		require.Zero(t, count)
+		require.Empty(t, f.listRevisions(sparePaths[0], sparePaths[1]))
 		annaPaths, _ := f.listPhotos("anna", "styles/anna")
 		withdrawn, count = deletePair(annaPaths[0])
 		require.Equal(t, []string{"anna"}, withdrawn)

@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -40,10 +41,14 @@ func (l lineage) ListRevisionsWithPairs(ctx context.Context, paths []string) (ma
 			}
 		}
 	}
+	for photoPath, ids := range l.listScannedPairs() {
+		idsByPath[photoPath] = append(idsByPath[photoPath], ids...)
+	}
 	// A pair that is held back, or that was moved during a pause, has not been imported at its present path.
 	if listing := l.getView().getListing(); listing != nil {
 		computed, err := listing.ComputeEntryIDs(ctx, func(photoPath string) bool {
-			return idsByPath[photoPath] == nil && len(set.FindContaining(photoPath)) > 0
+			_, isKnown := idsByPath[photoPath]
+			return !isKnown && len(set.FindContaining(photoPath)) > 0
 		})
 		if err != nil {
 			return nil, err
@@ -56,7 +61,7 @@ func (l lineage) ListRevisionsWithPairs(ctx context.Context, paths []string) (ma
 	isMatched := make([]bool, len(paths))
 	for photoPath, ids := range idsByPath {
 		for _, index := range slices.Concat(set.FindContaining(photoPath)...) {
-			selectedIDs, isMatched[index] = append(selectedIDs, ids...), isMatched[index] || len(ids) > 0
+			selectedIDs, isMatched[index] = append(selectedIDs, ids...), true
 		}
 	}
 	if index := slices.Index(isMatched, false); index >= 0 {
@@ -71,6 +76,28 @@ func (l lineage) ListRevisionsWithPairs(ctx context.Context, paths []string) (ma
 		}
 	}
 	return revisions, nil
+}
+
+// listScannedPairs returns, for every photo that a scan has found, the IDs under which a revision has had its pair. Most have none,
+// because training reads a sample. It returns nil while a history lacks the content IDs that show this.
+func (l lineage) listScannedPairs() map[string][]uint64 {
+	current, idsByContentID, idsByPath := l.getView(), map[uint64][]uint64{}, map[string][]uint64{}
+	if current.hasReadPair(func(read *pairIndex) bool { return len(read.unidentifiedPaths) > 0 }) {
+		return nil
+	}
+	for _, target := range current.styles {
+		for id, contentID := range cmp.Or(target.pairIndex, &pairIndex{}).contentIDsByID {
+			idsByContentID[contentID] = append(idsByContentID[contentID], id)
+		}
+	}
+	for photoPath, contentIDs := range l.config.Decisions.GetPolicy().Membership.ListContentIDs() {
+		for _, contentID := range contentIDs {
+			if contentID != 0 { // Otherwise the path may be that of a sketch.
+				idsByPath[photoPath] = append(idsByPath[photoPath], idsByContentID[contentID]...)
+			}
+		}
+	}
+	return idsByPath
 }
 
 type revisionKey struct {

@@ -1,0 +1,56 @@
+package membership
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runLazyScan decodes a deferred pair only by chance, and every other pair in a second scan.
+func (s *studio) runLazyScan(random *rand.Rand) (deferredCount int) {
+	setSampleSize := func(scan *Scan) {
+		for index := range scan.Styles {
+			scan.Styles[index].SamplePairCount = 1
+		}
+	}
+	s.isPaused = true
+	s.runScan(setSampleSize)
+	for _, photoPath := range slices.Sorted(maps.Keys(s.files)) {
+		if !s.verdicts[photoPath].IsDeferred || IsRestricted(s.sharing[s.findStyleName(photoPath)]) || random.IntN(8) == 0 {
+			s.isDecoded[s.files[photoPath]] = true
+		} else {
+			deferredCount++
+		}
+	}
+	s.runScan(setSampleSize)
+	return deferredCount
+}
+
+// The first pairs of a style that is shared with all include copies of restricted drawings.
+func TestLateDecodingSharesNoRestrictedDrawing(t *testing.T) {
+	t.Parallel()
+	deferredCount := 0
+	for seed := range uint64(sequenceCount / 4) {
+		s, isRestricted := newSimulation(seed), map[string]bool{}
+		for _, root := range []string{"styles/closed/photos", "styles/partner/photos"} {
+			s.copyPairs(root+"/a", "styles/open/photos/"+root, changeMetadata)
+		}
+		for _, root := range testRoots[2:] {
+			isRestricted[s.files[root+"/a/0.png"].drawing], isRestricted[s.files[root+"/a/x/0.png"].drawing] = true, true
+		}
+		for step := range stepCount {
+			deferredCount += s.runLazyScan(s.random)
+			for photoPath, pair := range s.files {
+				isWidelyUsed := s.isUsed(photoPath) && !IsRestricted(s.sharing[s.findStyleName(photoPath)])
+				require.False(t, isWidelyUsed && isRestricted[pair.drawing], "seed %d, step %d: %s", seed, step, photoPath)
+			}
+			source := s.selectDirectory()
+			s.applyRandomChange()
+			s.copyPairs(source, s.selectDirectory(), changeMetadata)
+		}
+	}
+	require.Greater(t, deferredCount, 5*sequenceCount)
+}
