@@ -10,8 +10,11 @@ const (
 	// MinPairCount is the number of distinct sketches below which an agent uploads nothing. journal/leakage.md has the
 	// measurement behind it.
 	MinPairCount = 64
-	// ColorSamplePairCount and GraySamplePairCount are the numbers of a style's pairs that a one-time training reads. More do not improve it.
-	ColorSamplePairCount, GraySamplePairCount = 256, 2048
+	// ColorSamplePairCount is the number of a style's pairs that the one-time training of a color model reads. journal/lazy-import.md
+	// has the measurement behind it.
+	ColorSamplePairCount = 256
+	// GraySamplePairCount is that of a gray model.
+	GraySamplePairCount = 2048
 	// ColorChannelCount is the number of values of a color pixel: red, green and blue.
 	ColorChannelCount = 3
 	// minColorSize is the smallest image size at which a built-in model takes color photos. Smaller ones are stand-ins.
