@@ -67,11 +67,16 @@ func (s *Server) buildRosterResponse(baseDigest []byte) (*apiv1.Roster, error) {
 // ReadAppliedRoster returns the roster of the state that this node has applied, which may be stale.
 func (s *Server) ReadAppliedRoster() (roster *apiv1.Roster, err error) {
 	var appliedStore kv.Reader
-	err = s.config.StateMachine.View(func(machine *state.Machine, store kv.Reader) (err error) {
-		appliedStore = store
+	stateMachine, isConsistent := s.config.StateMachine, false
+	read := func(machine *state.Machine, store kv.Reader) (err error) {
+		revision := stateMachine.GetAccessRevision()
 		roster, err = s.auditIndex.GetRoster(machine, store)
+		appliedStore, isConsistent = store, revision == stateMachine.GetAccessRevision()
 		return err
-	})
+	}
+	if err = stateMachine.ViewYielding(read); err == nil && !isConsistent {
+		err = stateMachine.View(read)
+	}
 	if err == nil {
 		err = state.AddStyleHolders(roster, appliedStore)
 	}

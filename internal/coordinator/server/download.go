@@ -54,7 +54,7 @@ func (s *Server) readDownload(
 		return nil, refusal
 	}
 	// A reload since the linearizable wait has cancelled ctx, and invalidates the result.
-	if err := cmp.Or(s.stateMachine.View(read), ctx.Err()); err != nil {
+	if err := cmp.Or(s.stateMachine.ViewYielding(read), ctx.Err()); err != nil {
 		return nil, err
 	}
 	sizeBytes := proto.Size(response)
@@ -72,15 +72,21 @@ func (s *service) GetModel(
 	}
 	response, err := new(apiv1.GetModelResponse), s.waitLinearizable(ctx)
 	if err == nil {
-		getCall(ctx).onFinish, err = s.readDownload(ctx, response, func(machine *state.Machine, store kv.Reader) (err error) {
-			readModel := func() (*apiv1.Model, error) { return machine.GetModel(store, request.Msg.GetName()) }
-			if held := request.Msg.GetResume(); held != nil {
-				response.Chunk, err = s.modelChunks.getNextChunk(request.Msg.GetName(), s.stateMachine.GetLoadCount(), held, readModel)
-			} else {
-				response.Model, err = readModel()
-				getCall(ctx).studio.rates.reads.chargeCost(response.Model.SizeVT() / modelChunkBytes * callCostBytes)
+		getCall(ctx).onFinish, err = s.readDownload(ctx, response, func(machine *state.Machine, store kv.Reader) error {
+			name, loadCount := request.Msg.GetName(), s.stateMachine.GetLoadCount()
+			if _, err := machine.GetLayout(name); err != nil {
+				return err
 			}
-			return err
+			readModel := func() (*apiv1.Model, error) { return state.ReadModel(store, name) }
+			return store.(*yieldingStore).runUnlocked(func() (err error) {
+				if held := request.Msg.GetResume(); held != nil {
+					response.Chunk, err = s.modelChunks.getNextChunk(name, loadCount, held, readModel)
+				} else {
+					response.Model, err = readModel()
+					getCall(ctx).studio.rates.reads.chargeCost(response.Model.SizeVT() / modelChunkBytes * callCostBytes)
+				}
+				return err
+			})
 		})
 	}
 	if err != nil {

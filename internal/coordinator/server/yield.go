@@ -40,11 +40,18 @@ func (s *yieldingStore) YieldLock() error {
 	if time.Since(s.startTime) < s.slice {
 		return nil
 	}
+	return s.runUnlocked(func() error { return nil })
+}
+
+// runUnlocked releases the lock during read, which may use the store but not the machine.
+func (s *yieldingStore) runUnlocked(read func() error) (err error) {
 	s.releaseLock()
-	if s.acquireLock(); s.owner.machine != s.machine {
-		return newReloadError()
-	}
-	return nil
+	defer func() {
+		if s.acquireLock(); s.owner.machine != s.machine {
+			err = newReloadError()
+		}
+	}()
+	return read()
 }
 
 // ViewYielding is View for a read of any length. Apply can run wherever read calls state.YieldLock, so the items of a listing are from

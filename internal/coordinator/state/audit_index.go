@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -105,21 +106,32 @@ func (x *AuditIndex) ListUninvitedStudios(
 	return studioIDs, err
 }
 
-// GetRoster is Machine.GetRoster with the times of the studios' histories. AddStyleHolders completes it.
+// copyStudios lets its caller yield the state's lock, which would deadlock under the mutex.
+func (x *AuditIndex) copyStudios(machine *Machine, store kv.Reader) (map[string]auditedStudio, error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	err := x.addNewEventsLocked(machine, store)
+	return maps.Clone(x.studios), err
+}
+
+// GetRoster is Machine.GetRoster with the times of the studios' histories. AddStyleHolders completes it. If it has yielded the
+// lock to a command for which IsMixTraffic is false, the result is of no single state and must be discarded.
 func (x *AuditIndex) GetRoster(machine *Machine, store kv.Reader) (*apiv1.Roster, error) {
 	roster, err := machine.GetRoster(store)
 	if err != nil {
 		return nil, err
 	}
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if err := x.addNewEventsLocked(machine, store); err != nil {
+	studios, err := x.copyStudios(machine, store)
+	if err != nil {
 		return nil, err
 	}
 	if roster.FormatVersion = apiv1.RosterFormatVersion; !machine.HasLevel4() {
 		roster.FormatVersion = 2 // The previous release can still read it.
 	}
-	for studioID, audited := range x.studios {
+	for studioID, audited := range studios {
+		if err := YieldLock(store); err != nil {
+			return nil, err
+		}
 		history := roster.GetOrAddHistory(studioID)
 		history.RemovalUnixMs, history.JoinUnixMs = audited.removalUnixMs, audited.joinUnixMs
 		history.KeyFingerprints = slices.Clone(audited.keyFingerprints)

@@ -144,7 +144,11 @@ func (t *transaction) beginGeneration() {
 
 // addCommittedLogs completes a roster of this state.
 func (m *Machine) addCommittedLogs(store kv.Reader, roster *apiv1.Roster) error {
-	for studioID, member := range m.studios {
+	for _, studioID := range m.studioIDs {
+		if err := YieldLock(store); err != nil {
+			return err
+		}
+		member := m.studios[studioID]
 		if log, err := member.readCommittedLog(store); err != nil {
 			return err
 		} else if log != nil {

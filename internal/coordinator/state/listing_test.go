@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
@@ -62,4 +64,18 @@ func TestListingSurvivesInvitationsBetweenItsItems(t *testing.T) {
 	}}
 	require.Equal(t, expected, listPartnerPages(t, f, store, new(apiv1.StudioPage)))
 	require.NotNil(t, f.machine.GetStudio(invitedID))
+}
+
+func TestRosterYieldsTheLockWithoutHoldingItsIndex(t *testing.T) {
+	f, index, yieldCount := newFixture(t, 1, 1), new(state.AuditIndex), 0
+	f.requireApplied(newRaiseLevel(2))
+	expected, err := index.GetRoster(f.machine, f.store)
+	require.NoError(t, err)
+	roster, err := index.GetRoster(f.machine, interruptedStore{Reader: f.store, interrupt: func() {
+		yieldCount++
+		require.NoError(t, index.CheckInviter(f.machine, f.store, "a"))
+	}})
+	require.NoError(t, err)
+	require.True(t, proto.Equal(expected, roster))
+	require.GreaterOrEqual(t, yieldCount, 2*len(roster.Studios))
 }

@@ -195,6 +195,11 @@ func (m *Machine) GetModel(store kv.Reader, name string) (*apiv1.Model, error) {
 	if _, err := m.GetLayout(name); err != nil {
 		return nil, err
 	}
+	return ReadModel(store, name)
+}
+
+// ReadModel is GetModel for a name that is registered. It need not exclude Apply, because a model never changes.
+func ReadModel(store kv.Reader, name string) (*apiv1.Model, error) {
 	if stored, err := readRecord[apiv1.Model](store, newKey(modelPrefix).addName(name)); stored != nil || err != nil {
 		return interpretModel(stored, modelPrefix), err
 	}

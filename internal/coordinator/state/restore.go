@@ -25,7 +25,10 @@ func (m *Machine) GetRoster(store kv.Reader) (*apiv1.Roster, error) {
 		LastMixNumber: m.globals.LastMixNumber, AuditEventCount: m.globals.AuditEventCount,
 		UnixMs: m.globals.LastTick.GetUnixMs(), RevocationList: list.GetSignedList(), RestoreCount: lastRestore.GetRestoreCount(),
 	}
-	for _, studioID := range slices.Sorted(maps.Keys(m.studios)) {
+	for _, studioID := range m.studioIDs {
+		if err := YieldLock(store); err != nil {
+			return nil, err
+		}
 		member := m.studios[studioID].Studio
 		roster.Studios = append(roster.Studios, &apiv1.Studio{
 			Id: studioID, Sharing: member.Sharing, SharingRevision: member.SharingRevision,
