@@ -58,6 +58,8 @@ func newStudioWorkerCommand() *cobra.Command {
 			}
 		}
 		heapgrowth.Limit(48 << 20)
+		// The collector runs at normal priority, so it keeps to the slots too. The further thread sends the heartbeats.
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(1, config.SlotCount)+1))
 		return worker.Run(command.Context(), config)
 	}
 	flags := command.Flags()
