@@ -79,6 +79,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [A move and a rename between two scans break no promise](move-and-rename-between-scans.md)
 - [Scheduling across mixes](scheduling.md)
 - [Remote executors](remote-executors.md)
+- [Imports and one-time training on workers and several cores](onboarding-on-workers.md)
 - [External trainers and large deltas](external-trainers.md)
 - [The local API](local-api.md)
 - [The designer's page](designer-page.md)

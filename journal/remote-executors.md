@@ -37,8 +37,7 @@ trainer makes each call on a new connection, so it keeps the gap: 10 seconds, ag
 
 On any free slot was the obvious rule. But a task has three attempts, so three workers with a faulty build, or one that fails fast, would make the
 studio leave the mix. A lost or failed worker task now runs again in the agent's own slots, of which there is always one, and so does each later attempt.
-The retry holds its scheduler slot while it waits, which can idle one worker for the length of one task. Pretraining never goes to a worker,
-because nothing checks its result and every later mix starts from it.
+[One-time training](onboarding-on-workers.md) goes only to a worker that the owner trusts with real sketches.
 
 An external model has no such fallback. Its task is leased again, up to 3 times per attempt, because the task may be what ends the trainers.
 

@@ -138,6 +138,32 @@ On real processes, with one run each on a heavily loaded host, and a partner tha
 The wrong guess was that order suffices. Each round of the short mix still waited behind 64 KB of the backlog's small uploads. Now a
 requester that exceeds its share keeps only one round trip of bytes in flight while another requester's mix is running.
 
+## The own mixes' share
+
+From six requesters on, a studio's own mix waited for a whole backlog of 300 mixes: 51 s instead of 0.6. Decay caps the total usage at
+14.4 s, so no single account exceeded the tolerance. The own mixes are now weighed against the sum of all other accounts, onboarding included.
+
+| Policy, p99 on the model with 5 seeds | 16 | 32 | 128 |
+|---|---|---|---|
+| Before | 4.59 | 15.8 | 125 |
+| Half for the own mixes, with a tolerance of 2 s both ways | 4.55 | 15.4 | 140 |
+| Half, and first while below it | 4.59 | 16.3 | 143 |
+| Half, and first until 2 s above it | 5.75 | 17.3 | 146 |
+| A third, first while below it (kept) | 4.53 | 15.3 | 133 |
+| A quarter | 4.51 | 15.4 | 128 |
+
+A quarter is too close to the limit of 5 times the idle time for a long mix. The cost falls only on live rounds. On real processes with 15
+requesters, one run each:
+
+| Change | Own mix, 0.6 to 0.7 s alone | The backlog ends after |
+|---|---|---|
+| The share, and a window of 8 KB for all others while an own mix runs | 5.3 to 5.6 s | 52 s |
+| That window is one round trip, and two whenever others keep the link busy | 1.2 s | 57 s |
+
+Again order did not suffice: the request itself took 2.5 s behind 64 KB of uploads before any mix ran, and each acknowledgement waited on the
+downlink. Own mixes also get a download slot at once. With an external model behind 45 mixes, the own one took 4.6 s against 2.4 when the
+trainer was the limit, and 17.8 against 9.2 when the link was.
+
 ## With the faster GAN
 
 On the model with the measured costs, 10 seeds, p99 is 4.77 s at 16 pixels and 15.8 s at 32. The order has little left to give. No fair
