@@ -65,7 +65,8 @@ withdraw or readmit pairs. So each scan that differs from the previous one first
 Another home's directory counts only once it has that digest. Until then its styles are the recorded revisions, which need no file.
 
 - Comparing with the membership log was the first idea. It misses an old version of a file until that is decoded.
-- Remembering a match for ever would trust a copy that was emptied while its home was the standby. A match ends when the other home acts.
+- Remembering a match for ever would trust a copy that was emptied while its home was the standby. A match ends when the other home acts, or when a merge
+  brings a later scan of a cut-off agent, whose deletion the successor would otherwise undo. If both homes have changed their own copies, the successor's counts.
 - The log can withdraw a pair before the history has the next revision. A successor would then deposit the old training again, so a recorded
   revision is valid only while the log assigns all of its pairs.
 

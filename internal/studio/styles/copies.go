@@ -58,7 +58,7 @@ func (c *Config) openDirectory() (isEvidence bool, err error) {
 			last.Home = c.Identity.Enrollment
 		}
 		isOwn := slices.Equal(verified.Home, c.Identity.Own)
-		if isEvidence = (isVerified && isOwn) || slices.Equal(last.Home, c.Identity.Own); isVerified && !isOwn {
+		if isEvidence = (isVerified && isOwn && slices.Equal(verified.Digest, last.Digest)) || slices.Equal(last.Home, c.Identity.Own); isVerified && !isOwn {
 			directoryTable.Delete(batch, c.Identity.formatKey(verifiedKey))
 		}
 		return errors.Join(lastErr, err)
@@ -75,12 +75,16 @@ func computeScanDigest(identified []dataset.IdentifiedStyle) []byte {
 	return hash.Sum(nil)
 }
 
+func (s *scanner) getLastChange() directoryRecord {
+	last, _, _ := directoryTable.Get(s.config.Records, s.config.Identity.formatKey(lastChangeKey)) // Open has decoded it.
+	return last
+}
+
 // recordScan precedes the decisions of a scan, so that no earlier copy of the directory matches a log that has them.
 func (s *scanner) recordScan(identified []dataset.IdentifiedStyle) {
-	key, digest := s.config.Identity.formatKey(lastChangeKey), computeScanDigest(identified)
-	if last, _, _ := directoryTable.Get(s.config.Records, key); !slices.Equal(last.Digest, digest) {
+	if digest := computeScanDigest(identified); !slices.Equal(s.getLastChange().Digest, digest) {
 		_ = s.config.Records.Update(func(batch *records.Batch) error { // A full disk must not block a withdrawal, and the store logs it.
-			directoryTable.Put(batch, key, directoryRecord{s.config.Identity.Own, digest})
+			directoryTable.Put(batch, s.config.Identity.formatKey(lastChangeKey), directoryRecord{s.config.Identity.Own, digest})
 			return nil
 		})
 	}
@@ -91,8 +95,7 @@ func (s *scanner) runComparisonLoop(ctx context.Context) {
 	for isReported := false; !s.isEvidence.Load(); {
 		startTime := time.Now()
 		_, identified, err := s.identifyPairs(ctx, s.listDefinitions(), nil)
-		last, _, _ := directoryTable.Get(s.config.Records, s.config.Identity.formatKey(lastChangeKey))
-		if err == nil && slices.Equal(last.Digest, computeScanDigest(identified)) && s.acceptDirectory() == nil {
+		if last := s.getLastChange(); err == nil && slices.Equal(last.Digest, computeScanDigest(identified)) && s.acceptDirectory(last) == nil {
 			return
 		}
 		if !isReported && ctx.Err() == nil {
@@ -105,9 +108,10 @@ func (s *scanner) runComparisonLoop(ctx context.Context) {
 	}
 }
 
-func (s *scanner) acceptDirectory() error {
+// acceptDirectory lets the directory count until a merge replaces last, as the scan of a cut-off agent does.
+func (s *scanner) acceptDirectory(last directoryRecord) error {
 	return s.config.Records.Update(func(batch *records.Batch) error {
-		directoryTable.Put(batch, s.config.Identity.formatKey(verifiedKey), directoryRecord{Home: s.config.Identity.Own})
+		directoryTable.Put(batch, s.config.Identity.formatKey(verifiedKey), directoryRecord{s.config.Identity.Own, last.Digest})
 		batch.OnCommit(func() {
 			s.isEvidence.Store(true)
 			s.requestScan()
@@ -125,7 +129,7 @@ func (s *scanner) AdoptPairs(ctx context.Context) error {
 		}
 		if err != nil {
 			return apiv1.NewInvalidRequest("the data directory is not adopted: %v", err)
-		} else if err := s.acceptDirectory(); err != nil {
+		} else if err := s.acceptDirectory(s.getLastChange()); err != nil {
 			return err
 		}
 	}

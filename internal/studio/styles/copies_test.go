@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
 // otherHome is the part of the fixture that differs between a studio's homes.
@@ -146,5 +148,30 @@ func TestOwnerCanAdoptADifferentCopy(t *testing.T) {
 		synctest.Wait()
 		require.ErrorIs(t, f.checkSources("", base.Sources), ErrInvalidSources)
 		require.Equal(t, "base 2", f.getBaseText(smallModel, ""))
+	})
+}
+
+func TestMergedDeletionOfACutOffAgentStays(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		other, base, cutOff := f.copyHome(), f.FindBase(smallModel, ""), f.records.CopyToMemory()
+		f.takeOver(other)
+		successor, desk := f.records, otherHome{f.home, f.directory, f.identity}
+		f.openHome(cutOff)
+		f.home, f.directory, f.identity = other.home, other.directory, other.identity
+		removeFirstPair(t, f.directory)
+		f.restartLibrary()
+		f.stopLibrary()
+		require.NoError(t, successor.Update(func(batch *records.Batch) error {
+			batch.Merge(cutOff.ListRecords()...)
+			return nil
+		}))
+		f.openHome(successor)
+		token := f.decisions.GetPolicy().Point.GetToken()
+		f.home, f.directory, f.identity = desk.home, desk.directory, desk.identity
+		f.restartLibrary()
+		f.advanceToNextScan()
+		require.Equal(t, token, f.decisions.GetPolicy().Point.GetToken())
+		require.Error(t, f.checkSources("", base.Sources))
 	})
 }

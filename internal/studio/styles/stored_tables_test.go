@@ -15,7 +15,7 @@ func TestStoredDirectoriesOutlastAKill(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, homes, 2)
 		identity := HomeIdentity{Own: []byte("third"), Enrollment: homes[0].Home}
-		for own, expected := range map[string]bool{string(homes[0].Home): true, string(homes[1].Home): true, "third": false} {
+		for own, expected := range map[string]bool{string(homes[0].Home): true, "third": false} {
 			identity.Own = []byte(own)
 			isEvidence, err := (&Config{Records: stored.CopyToMemory(), Identity: identity}).openDirectory()
 			require.NoError(t, err)
