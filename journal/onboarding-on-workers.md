@@ -23,7 +23,7 @@ would have come back with an older copy of the home. The input is a separate str
 ## Slots have classes
 
 The scheduler counted slots, and a second semaphore bounded the agent's own. A job that could not use the free worker held its grant while it
-waited for a training of minutes. Now the scheduler assigns a class (remote, trusted, local), and the semaphore is gone. Further slots of a
+waited for a training of minutes. Now the scheduler assigns a class (remote, trusted, training, local), and the semaphore is gone. Further slots of a
 parallel loop are jobs with a rank; before, they were only idle slots, so 14 other imports kept the awaited one on one core.
 
 Two wrong guesses:
@@ -45,7 +45,7 @@ bit-identical on 1, 2 and 5 threads.
 | Shards | CPU ms per step on one thread, mean of 6 on a loaded host |
 |---|---|
 | 1 | 12.7 |
-| **2** | 12.5 |
+| **2** | 12.4 |
 | 4 | 14.4 |
 
 Four shards would use a fourth core, but cost 15% on the laptops and one-slot workers, which are the usual case. The deposit's steps, 7% of a
@@ -74,6 +74,7 @@ shared generator 0.54 and 0.54.
 | Layout planes stored at half resolution, and interpolated for odd crops. Only even crops would be exact, but would show each pair in one phase. | 35% of the prepared photos |
 | The training pairs are indices instead of a copy | 256 KB per pair |
 | The pairs and the parent's samples are released when no stage needs them | 100 MB in the last stage |
+| Only one slot of a worker takes trainings, by default, and borrows two more | The peak does not grow with the slots |
 | A worker keeps three bases instead of all | 36 MB per style |
 | At most two remote trainings have their pairs or result in the agent | 14 children start and end together |
 | The collector's growth is 48 MB | A fixed GOGC of 15 had the same peak, and took 143 CPU-seconds for imports of 60 |

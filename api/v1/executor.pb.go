@@ -32,9 +32,11 @@ type AcquireTaskRequest struct {
 	// From an external trainer: the channels of the photos that it draws, 1 or 3. 0 means 1.
 	ChannelCount uint32 `protobuf:"varint,5,opt,name=channel_count,json=channelCount,proto3" json:"channel_count,omitempty"`
 	// From an external trainer: this slot takes only DrawTasks, so that a drawing does not wait for training.
-	IsDrawOnly    bool `protobuf:"varint,6,opt,name=is_draw_only,json=isDrawOnly,proto3" json:"is_draw_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDrawOnly bool `protobuf:"varint,6,opt,name=is_draw_only,json=isDrawOnly,proto3" json:"is_draw_only,omitempty"`
+	// From a worker: this slot also takes one-time trainings, each of which needs about 0.5 GB.
+	TakesPretraining bool `protobuf:"varint,7,opt,name=takes_pretraining,json=takesPretraining,proto3" json:"takes_pretraining,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AcquireTaskRequest) Reset() {
@@ -105,6 +107,13 @@ func (x *AcquireTaskRequest) GetChannelCount() uint32 {
 func (x *AcquireTaskRequest) GetIsDrawOnly() bool {
 	if x != nil {
 		return x.IsDrawOnly
+	}
+	return false
+}
+
+func (x *AcquireTaskRequest) GetTakesPretraining() bool {
+	if x != nil {
+		return x.TakesPretraining
 	}
 	return false
 }
@@ -1608,7 +1617,7 @@ var File_api_v1_executor_proto protoreflect.FileDescriptor
 
 const file_api_v1_executor_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/executor.proto\x12\fsketchmix.v1\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xcd\x02\n" +
+	"\x15api/v1/executor.proto\x12\fsketchmix.v1\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xfa\x02\n" +
 	"\x12AcquireTaskRequest\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x1d\n" +
 	"\n" +
@@ -1617,7 +1626,8 @@ const file_api_v1_executor_proto_rawDesc = "" +
 	"\fdata_version\x18\x04 \x01(\tR\vdataVersion\x12#\n" +
 	"\rchannel_count\x18\x05 \x01(\rR\fchannelCount\x12 \n" +
 	"\fis_draw_only\x18\x06 \x01(\bR\n" +
-	"isDrawOnly\x1a?\n" +
+	"isDrawOnly\x12+\n" +
+	"\x11takes_pretraining\x18\a \x01(\bR\x10takesPretraining\x1a?\n" +
 	"\x11ModelDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc8\x01\n" +

@@ -67,6 +67,7 @@ func newStudioWorkerCommand() *cobra.Command {
 	flags.StringVar(&address, "agent-address", "", "`HOST:PORT` of the agent's worker port (default: the addresses in the token)")
 	flags.IntVar(&config.SlotCount, "slots", max(1, runtime.GOMAXPROCS(0)/2),
 		"training tasks that run at once, each on one thread")
+	flags.IntVar(&config.TrainingCount, "trainings", 1, "one-time trainings that run at once, each in 0.5 GB and on up to 3 slots")
 	flags.StringVar(&activeHours, "active-hours", "",
 		"local `times`, such as 19:00-07:00, in which the worker takes tasks (default: always)")
 	flags.Float64Var(&slowdown, "compute-slowdown", 0, "simulation: a task holds its slot for this multiple of its CPU time")

@@ -243,3 +243,16 @@ func TestEarlierCopyOfTheHomeHonorsADenial(t *testing.T) {
 	}
 	require.Nil(t, desk.getStatus(), "the copy has revoked all workers")
 }
+
+func TestWorkerWithoutATrainingSlotOnlyImports(t *testing.T) {
+	studio := startOnboardingStudio(t)
+	desk := studio.addWorker("desk")
+	setPretrain(&desk.config.Models[0], "desk", nil)
+	desk.config.TrainingCount = 0
+	desk.setPermission(true)
+	desk.startWorker()
+	desk.waitUntilOnline()
+	studio.writePairs(2 * dataset.MinPairCount)
+	studio.requireTraining("agent")
+	require.NotZero(t, desk.getStatus().GetTasks().GetCompletedCount())
+}

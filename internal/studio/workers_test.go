@@ -68,7 +68,7 @@ func (s *testStudio) addWorker(name string) *testWorker {
 		return added.trainer, nil
 	}
 	added.config = worker.Config{
-		Token: token, Addresses: token.GetAddresses(), Models: []Model{trained}, SlotCount: 1, Logger: s.config.Logger,
+		Token: token, Addresses: token.GetAddresses(), Models: []Model{trained}, SlotCount: 1, TrainingCount: 1, Logger: s.config.Logger,
 	}
 	return added
 }

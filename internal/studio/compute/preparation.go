@@ -74,7 +74,7 @@ func (e *Engine) runBackgroundWork(ctx context.Context, kind string, isAwaited f
 	job := &scheduler.Job{Kind: scheduler.KindImport, RequestTime: time.Now(), IsAwaited: isAwaited, MinSlotClass: scheduler.SlotTrusted}
 	job.IsFingerprinting = kind == apiv1.TaskFingerprint
 	if kind == apiv1.TaskPretrain {
-		job.Kind = scheduler.KindPretrain
+		job.Kind, job.MinSlotClass = scheduler.KindPretrain, scheduler.SlotTraining
 		class := e.selectTrainingClass()
 		e.updateScheduler(func(time.Time) { e.scheduler.SetTrainingClass(class) })
 	}
@@ -102,7 +102,7 @@ func (e *Engine) excludeWorkers(job *scheduler.Job, workerErr error) {
 func (e *Engine) runPreparation(ctx context.Context, job *scheduler.Job, work func(context.Context) error) (time.Duration, error) {
 	run := &preparationRun{taskRun: taskRun{engine: e, job: job}}
 	defer run.endTransfer(true)
-	if job.Kind == scheduler.KindPretrain && job.GetSlotClass() == scheduler.SlotTrusted {
+	if job.Kind == scheduler.KindPretrain && job.GetSlotClass() != scheduler.SlotLocal {
 		if err := run.beginTransfer(ctx); err != nil {
 			return 0, err
 		}
@@ -118,7 +118,7 @@ func wrapModels(models []training.Model) []training.Model {
 			ctx context.Context, pairs *dataset.Pairs, task *apiv1.PretrainTask, reportProgress func(*apiv1.PretrainProgress),
 		) (*apiv1.PretrainResult, error) {
 			run := ctx.Value(preparationKey{}).(*preparationRun)
-			if run.job.GetSlotClass() == scheduler.SlotTrusted {
+			if run.job.GetSlotClass() != scheduler.SlotLocal {
 				return run.pretrainOnWorker(ctx, original, pairs, task, reportProgress)
 			}
 			run.endTransfer(false)
@@ -140,7 +140,7 @@ func (r *preparationRun) pretrainOnWorker(
 	for _, part := range [][]byte{pairs.Photos, pairs.Sketches, task.GetPreviousBase(), task.GetParentBase()} {
 		parts, prepared.InputBytes = append(parts, bytes.NewReader(part)), prepared.GetInputBytes()+uint64(len(part))
 	}
-	report, err := r.leasePreparation(ctx, io.MultiReader(parts...), func() { r.endTransfer(false) }, lease.Task{
+	report, err := r.leasePreparation(ctx, r.job, io.MultiReader(parts...), func() { r.endTransfer(false) }, lease.Task{
 		Lease: &apiv1.Lease{Preparation: prepared}, ProgressTimeout: pretrainProgressTimeout, ReserveResult: r.beginTransfer,
 		ReportProgress: func(progress *apiv1.GeneratorResult) {
 			reportProgress(&apiv1.PretrainProgress{CompletedFraction: progress.GetCompletedFraction(), Checkpoint: progress.GetCheckpoint()})
@@ -160,7 +160,7 @@ func (r *taskRun) withImporter(ctx context.Context, holder *scheduler.Job) conte
 			return dataset.ImportImage(ctx, request, content)
 		}
 		if content.Size() <= maxRemoteFileBytes {
-			report, err := r.leasePreparation(ctx, io.NewSectionReader(content, 0, content.Size()), func() {}, lease.Task{
+			report, err := r.leasePreparation(ctx, holder, io.NewSectionReader(content, 0, content.Size()), func() {}, lease.Task{
 				Lease:           &apiv1.Lease{Preparation: &apiv1.PreparationTask{ImportRequest: request, InputBytes: uint64(content.Size())}},
 				ProgressTimeout: importProgressTimeout,
 			})
@@ -177,8 +177,10 @@ func (r *taskRun) withImporter(ctx context.Context, holder *scheduler.Job) conte
 	})
 }
 
-// leasePreparation runs task on a trusted worker. It reads input only before it returns, and calls onInputEnd when it stops that.
-func (r *taskRun) leasePreparation(ctx context.Context, input io.Reader, onInputEnd func(), task lease.Task) (*apiv1.CompleteTaskRequest, error) {
+// leasePreparation runs task in the slot of holder. It reads input only before it returns, and calls onInputEnd when it stops that.
+func (r *taskRun) leasePreparation(
+	ctx context.Context, holder *scheduler.Job, input io.Reader, onInputEnd func(), task lease.Task,
+) (*apiv1.CompleteTaskRequest, error) {
 	reader, writer := io.Pipe()
 	var copier sync.WaitGroup
 	defer copier.Wait()
@@ -188,7 +190,7 @@ func (r *taskRun) leasePreparation(ctx context.Context, input io.Reader, onInput
 		onInputEnd()
 		writer.CloseWithError(err)
 	})
-	task.Queue, task.Input = workerQueues[scheduler.SlotTrusted], reader
+	task.Queue, task.Input = workerQueues[holder.GetSlotClass()], reader
 	report, err := r.engine.leaseToWorker(ctx, task, offerTimeout)
 	r.extraCPUTime.Add(int64(lease.GetCPUTime(report)))
 	return report, err

@@ -47,15 +47,22 @@ func (e *Engine) NewExecutorHandler() (path string, handler http.Handler) {
 		connect.WithInterceptors(rpc.RefusalEncoder{}))
 }
 
-// getHolder returns the caller. A worker's queue follows its permission.
-func (s executorService) getHolder(ctx context.Context) lease.Holder {
-	switch name := workerport.GetWorkerName(ctx); {
-	case name == "":
-		return lease.Holder{Name: external.HolderName}
-	case s.maySendSketches(ctx):
-		return getWorkerHolder(workerQueues[scheduler.SlotTrusted], name)
+// getHolder returns the caller, without its queue.
+func getHolder(ctx context.Context) lease.Holder {
+	if name := workerport.GetWorkerName(ctx); name != "" {
+		return getWorkerHolder("", name)
+	}
+	return lease.Holder{Name: external.HolderName}
+}
+
+func (s executorService) selectSlotClass(ctx context.Context, request *apiv1.AcquireTaskRequest) scheduler.SlotClass {
+	switch {
+	case !s.maySendSketches(ctx):
+		return scheduler.SlotRemote
+	case request.GetTakesPretraining():
+		return scheduler.SlotTraining
 	default:
-		return getWorkerHolder(workerQueues[scheduler.SlotRemote], name)
+		return scheduler.SlotTrusted
 	}
 }
 
@@ -108,10 +115,11 @@ func (s executorService) acquireWorkerTask(
 	// Most changes of the styles leave the bases as they are. If those ended the poll, the worker would miss tasks until its next one.
 	pollCtx, endPoll := context.WithCancel(ctx)
 	defer endPoll()
-	holder := s.getHolder(ctx)
+	class := s.selectSlotClass(ctx, request)
+	holder := getWorkerHolder(workerQueues[class], workerport.GetWorkerName(ctx))
 	go func() {
 		defer endPoll()
-		_, _ = s.config.Decisions.WaitUntil(pollCtx, func(*policy.Policy) bool { return s.getHolder(ctx) != holder })
+		_, _ = s.config.Decisions.WaitUntil(pollCtx, func(*policy.Policy) bool { return s.selectSlotClass(ctx, request) != class })
 	}()
 	go func() {
 		defer endPoll()
@@ -142,13 +150,13 @@ func (s executorService) describeBases() (*apiv1.AcquireTaskResponse, <-chan str
 func (s executorService) RenewLease(
 	ctx context.Context, request *connect.Request[apiv1.RenewLeaseRequest],
 ) (*connect.Response[apiv1.RenewLeaseResponse], error) {
-	return connect.NewResponse(s.broker.RenewLease(ctx, s.getHolder(ctx), request.Msg)), nil
+	return connect.NewResponse(s.broker.RenewLease(ctx, getHolder(ctx), request.Msg)), nil
 }
 
 func (s executorService) CompleteTask(
 	ctx context.Context, request *connect.Request[apiv1.CompleteTaskRequest],
 ) (*connect.Response[apiv1.CompleteTaskResponse], error) {
-	if err := s.broker.CompleteLease(s.getHolder(ctx), request.Msg); err != nil {
+	if err := s.broker.CompleteLease(getHolder(ctx), request.Msg); err != nil {
 		return nil, apiv1.NewInvalidRequest("%v", err)
 	}
 	return connect.NewResponse(&apiv1.CompleteTaskResponse{}), nil
@@ -195,7 +203,7 @@ func (s executorService) ReadBase(
 func (s executorService) ReadInput(
 	ctx context.Context, request *connect.Request[apiv1.LeaseSelector], stream *connect.ServerStream[apiv1.ReadInputResponse],
 ) error {
-	input := s.broker.FindTask(s.getHolder(ctx), request.Msg.GetLeaseId()).Input
+	input := s.broker.FindTask(getHolder(ctx), request.Msg.GetLeaseId()).Input
 	buffer := inputBuffers.Get().(*[inputChunkBytes]byte)
 	defer inputBuffers.Put(buffer)
 	for input != nil && s.maySendSketches(ctx) {
@@ -213,7 +221,7 @@ func (s executorService) ReadInput(
 func (s executorService) ReserveResult(
 	ctx context.Context, request *connect.Request[apiv1.LeaseSelector],
 ) (_ *connect.Response[apiv1.ReserveResultResponse], err error) {
-	if reserveResult := s.broker.FindTask(s.getHolder(ctx), request.Msg.GetLeaseId()).ReserveResult; reserveResult != nil {
+	if reserveResult := s.broker.FindTask(getHolder(ctx), request.Msg.GetLeaseId()).ReserveResult; reserveResult != nil {
 		err = reserveResult(ctx)
 	}
 	return connect.NewResponse(&apiv1.ReserveResultResponse{}), err

@@ -15,7 +15,9 @@ import (
 )
 
 // workerQueues holds the lease queue of each class of worker. An external model's queue is its name, which has no space.
-var workerQueues = [...]string{scheduler.SlotRemote: " workers", scheduler.SlotTrusted: " trusted workers"}
+var workerQueues = [...]string{
+	scheduler.SlotRemote: " workers", scheduler.SlotTrusted: " trusted workers", scheduler.SlotTraining: " training workers",
+}
 
 func getWorkerHolder(queue, name string) lease.Holder {
 	return lease.Holder{Queue: queue, Name: "worker " + name}
@@ -65,9 +67,10 @@ func (e *Engine) ListWorkers() (workers []*apiv1.Worker) {
 		worker := &apiv1.Worker{
 			Name: registered.Name, Tasks: &apiv1.TaskCounts{}, AllowsSketches: e.config.Decisions.GetPolicy().AllowsSketches(registered.KeyFingerprint),
 		}
+		// After a change of the permission, a slot is in two queues for a moment.
+		worker.SlotCount = uint32(max(e.countSlots(registered.Name, scheduler.SlotRemote), e.countTrustedSlots(registered.Name)))
 		for _, queue := range workerQueues {
 			activity := e.broker.GetActivity(getWorkerHolder(queue, registered.Name))
-			worker.SlotCount = max(worker.SlotCount, uint32(activity.SlotCount))
 			worker.Tasks.CompletedCount += activity.Tasks.GetCompletedCount()
 			worker.Tasks.FailedCount += activity.Tasks.GetFailedCount()
 			worker.Tasks.LostCount += activity.Tasks.GetLostCount()
@@ -76,6 +79,14 @@ func (e *Engine) ListWorkers() (workers []*apiv1.Worker) {
 		workers = append(workers, worker)
 	}
 	return workers
+}
+
+func (e *Engine) countSlots(name string, class scheduler.SlotClass) int {
+	return e.broker.GetActivity(getWorkerHolder(workerQueues[class], name)).SlotCount
+}
+
+func (e *Engine) countTrustedSlots(name string) int {
+	return e.countSlots(name, scheduler.SlotTrusted) + e.countSlots(name, scheduler.SlotTraining)
 }
 
 // SetWorkerPermission records the decision of author. A denial needs no coordinator, and ends the worker's tasks before it returns.
@@ -97,8 +108,8 @@ func (e *Engine) SetWorkerPermission(ctx context.Context, author string, permiss
 func (e *Engine) selectTrainingClass() scheduler.SlotClass {
 	localCount := min(int(e.GetLimits().GetSlotCount()), training.MaxTeamSize)
 	for _, worker := range e.workers.ListWorkers() {
-		if e.broker.GetActivity(getWorkerHolder(workerQueues[scheduler.SlotTrusted], worker.Name)).SlotCount >= localCount {
-			return scheduler.SlotTrusted
+		if e.countTrustedSlots(worker.Name) >= localCount {
+			return scheduler.SlotTraining
 		}
 	}
 	return scheduler.SlotLocal

@@ -35,8 +35,14 @@ func (s *Slots) RunTask(ctx context.Context, hasHelpers bool, work Work) (time.D
 	defer s.changeIdleCount(1, func(int) bool { return true })
 	var helperCPUTime atomic.Int64
 	if hasHelpers {
+		helpers := make(chan struct{}, training.MaxTeamSize-1) // Each thread that draws needs 35 MB.
 		ctx = training.WithSlotLender(ctx, func(ctx context.Context, cancelWait <-chan struct{}, work func(context.Context, func() bool)) {
-			helperCPUTime.Add(int64(s.lendSlot(ctx, cancelWait, work)))
+			select {
+			case helpers <- struct{}{}:
+				helperCPUTime.Add(int64(s.lendSlot(ctx, cancelWait, work)))
+				<-helpers
+			case <-cancelWait:
+			}
 		})
 	}
 	cpuTime, err := s.run(ctx, work)

@@ -214,8 +214,8 @@ func (s *Scheduler) Dispatch(now time.Time) (computeJobs, uploadJobs []*Job) {
 	}
 	for pool := range s.slotCounts {
 		// The trusted slots come last, so that they remain for the jobs that need them.
-		// The local ones come again because a one-time training may now have filled the trusted ones.
-		for _, class := range [...]SlotClass{SlotLocal, SlotRemote, SlotTrusted, SlotLocal} {
+		// The local ones come again because a one-time training may now have filled those of the workers.
+		for _, class := range [...]SlotClass{SlotLocal, SlotRemote, SlotTrusted, SlotTraining, SlotLocal} {
 			for range s.countIdleSlots(pool, class) {
 				job := s.selectFirst(s.buildStartPredicate(pool, class))
 				if job == nil {

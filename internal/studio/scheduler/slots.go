@@ -8,6 +8,8 @@ const (
 	SlotRemote SlotClass = iota
 	// SlotTrusted is in a worker that may receive real sketches.
 	SlotTrusted
+	// SlotTraining is a SlotTrusted with the memory for a one-time training.
+	SlotTraining
 	// SlotLocal is in the agent's process.
 	SlotLocal
 )
@@ -22,7 +24,7 @@ func (s *Scheduler) AddSlots(pool string, class SlotClass, count int) {
 	s.slotCounts[pool] = counts
 }
 
-// SetTrainingClass selects the class, SlotLocal or SlotTrusted, whose slots one-time trainings fill first.
+// SetTrainingClass selects the class, SlotLocal or SlotTraining, whose slots one-time trainings fill first.
 func (s *Scheduler) SetTrainingClass(class SlotClass) { s.trainingClass = class }
 
 // GetSlotClass returns the class of the slot that Dispatch has last given to the job.

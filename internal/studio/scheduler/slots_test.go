@@ -55,10 +55,10 @@ func TestAwaitedImportTakesTheSlotsOfEarlierPreparations(t *testing.T) {
 }
 
 func TestTrainingWaitsForTheClassWithMoreCores(t *testing.T) {
-	for _, class := range []SlotClass{SlotLocal, SlotTrusted} {
+	for _, class := range []SlotClass{SlotLocal, SlotTraining} {
 		scheduler, round := New(1), &Job{Kind: KindRound}
 		scheduler.SetTrainingClass(class)
-		scheduler.AddSlots("", SlotTrusted, 1)
+		scheduler.AddSlots("", SlotTraining, 1)
 		rounds := dispatchJobs(scheduler, round, &Job{Kind: KindRound})
 		var blocking *Job
 		for job, held := range rounds {
@@ -71,7 +71,7 @@ func TestTrainingWaitsForTheClassWithMoreCores(t *testing.T) {
 		first, second := newPreparation(KindPretrain, false, time.Second), newPreparation(KindPretrain, false, 0)
 		require.Empty(t, dispatchJobs(scheduler, first, second))
 		scheduler.Remove(blocking)
-		require.Equal(t, map[*Job]SlotClass{first: class, second: SlotLocal + SlotTrusted - class}, dispatchJobs(scheduler))
+		require.Equal(t, map[*Job]SlotClass{first: class, second: SlotLocal + SlotTraining - class}, dispatchJobs(scheduler))
 	}
 }
 
@@ -80,7 +80,7 @@ func TestPreemptedTrainingResumesOnlyInTheAgent(t *testing.T) {
 	dispatchJobs(scheduler, training)
 	queueJobs(scheduler, &Job{Kind: KindRound})
 	require.True(t, scheduler.Preempt(training, startTime))
-	scheduler.AddSlots("", SlotTrusted, 2)
-	scheduler.SetTrainingClass(SlotTrusted)
+	scheduler.AddSlots("", SlotTraining, 2)
+	scheduler.SetTrainingClass(SlotTraining)
 	require.NotContains(t, dispatchJobs(scheduler), training)
 }

@@ -40,6 +40,8 @@ type Config struct {
 	// Models are all models that the worker can train. The agent selects among them.
 	Models    []training.Model
 	SlotCount int
+	// TrainingCount is the number of slots that take one-time trainings. Those borrow the idle slots.
+	TrainingCount int
 	// WrapRunner, if set, wraps every task.
 	WrapRunner func(executor.Runner) executor.Runner
 	Logger     *slog.Logger
@@ -77,15 +79,15 @@ func Run(ctx context.Context, config Config) error {
 		runOnThread = config.WrapRunner(runOnThread)
 	}
 	w.slots = executor.NewSlots(config.SlotCount, runOnThread)
-	for range config.SlotCount {
-		group.Go(func() error { return w.runSlot(ctx) })
+	for index := range config.SlotCount {
+		group.Go(func() error { return w.runSlot(ctx, index < config.TrainingCount) })
 	}
 	return group.Wait()
 }
 
-func (w *worker) runSlot(ctx context.Context) error {
+func (w *worker) runSlot(ctx context.Context, takesPretraining bool) error {
 	for {
-		err := w.runNextTask(ctx)
+		err := w.runNextTask(ctx, takesPretraining)
 		agentErr, _ := errors.AsType[*connect.Error](err)
 		switch {
 		case ctx.Err() != nil:
@@ -103,11 +105,12 @@ func (w *worker) runSlot(ctx context.Context) error {
 	}
 }
 
-func (w *worker) runNextTask(ctx context.Context) error {
+func (w *worker) runNextTask(ctx context.Context, takesPretraining bool) error {
 	if !w.config.ActiveHours.Contains(time.Now()) {
 		return clock.Sleep(ctx, retryInterval)
 	}
 	request := w.data.buildRequest()
+	request.TakesPretraining = takesPretraining
 	response, err := w.agent.AcquireTask(ctx, connect.NewRequest(request))
 	if err != nil {
 		return err
