@@ -234,7 +234,9 @@ func (h *Home) confirmWrites(ctx context.Context, current *term, candidateID uin
 	for deadline := time.Now().Add(reconnectTimeout); ; {
 		if followerID := current.findFollower(ctx); followerID != 0 && (candidateID == 0 || candidateID == followerID) {
 			return nil
-		} else if h.getFile().CandidateID == 0 || current.isCutOff.Load() || time.Now().After(deadline) || clock.Sleep(ctx, reconnectInterval/5) != nil {
+		} else if current.isCutOff.Load() { // RunAgentLoop keeps trying, so that a client can turn to the other home at once.
+			return errors.New("it has no contact with the standby, and the coordinator has not confirmed its lease")
+		} else if h.getFile().CandidateID == 0 || time.Now().After(deadline) || clock.Sleep(ctx, reconnectInterval/5) != nil {
 			break
 		}
 	}

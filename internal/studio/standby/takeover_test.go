@@ -175,3 +175,15 @@ func TestFollowerThatStopsAnsweringIsNotAdmitted(t *testing.T) {
 		require.False(t, s.lease.IsSynchronized)
 	})
 }
+
+func TestCutOffAgentRefusesWithoutWaiting(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		desk.stop(false)
+		s.runLocked(func() { laptop.isOffline = true })
+		time.Sleep(time.Minute)
+		attemptCount := getLocked(s, func() uint64 { return s.lastNumber })
+		time.Sleep(callTimeout)
+		require.Greater(s.t, getLocked(s, func() uint64 { return s.lastNumber }), attemptCount+8)
+		s.healMachines()
+	})
+}
