@@ -75,10 +75,13 @@ These runs and a review found:
 - A standby that had removed the lost home restarted without its default ports.
 - The removed home kept answering designers' reads, because its standby had been out of sync.
 - A used token with the standby's public key would have returned the studio's secrets again.
+- An independent check found that a promoted home accepted a revoked token for half a second, until it had compared its decisions. It now serves
+  neither tokens nor workers before that.
 
 ## Limits
 
-- A block-level image or snapshot of a home has its original's directory ID. Commit points still protect the decisions.
+- A block-level image or snapshot of a home has its original's directory ID. Commit points still protect the decisions, and the
+  rest returns with the other home. Detecting it would need a log entry per confirmed write.
 - An outdated copy that reports after a rollback in its original's place can name the wrong holder.
 - A promotion trusts the owner. An agent that is cut off while its standby is out of sync still serves reads until it connects.
 - Both homes have the LAN key and the sealing keys, and removal replaces neither. A removed home that is hostile can pose as the agent to workers.

@@ -215,7 +215,7 @@ func checkPromotion(summary standby.Summary, acceptsLoss bool) error {
 	case summary.IsComplete || acceptsLoss:
 		return nil
 	}
-	since := "that this home has never received, which may be all"
+	since := "of any time, because it has never seen itself in sync"
 	if !summary.CompleteTime.IsZero() {
 		since = "from after " + summary.CompleteTime.Local().Format(time.DateTime)
 	}

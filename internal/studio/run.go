@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/migrate"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"
 	"github.com/sketchmix/sketchmix/internal/witness"
@@ -159,8 +160,8 @@ func refuseConnections(listener net.Listener) {
 func (r *roleRunner) reportToNewGeneration(ctx context.Context) {
 	attemptCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	var err error
-	if r.home.HasCopy() {
+	hasCopy, err := r.hasDecisionLog()
+	if hasCopy && err == nil {
 		err = useDecisionLog(r.config.Home, r.credentials, r.dial, func(log *decisions.Log, _ *client.Client) error {
 			log.BeginSession()
 			return log.Synchronize(attemptCtx)
@@ -176,10 +177,20 @@ func (r *roleRunner) reportToNewGeneration(ctx context.Context) {
 	}
 }
 
+func (r *roleRunner) hasDecisionLog() (bool, error) {
+	tables, err := migrate.OpenHome(r.config.Home, r.logger)
+	if err != nil {
+		return false, err
+	}
+	isImported, err := decisions.HasEnrollment(tables, r.credentials.GetEnrollmentFingerprint())
+	return isImported, errors.Join(err, tables.Close())
+}
+
 // beginTerm precedes the agent's loops.
 func (a *Agent) beginTerm() {
 	a.config.Standby.BeginTerm(a.group.GetContext(), standby.Agent{
 		Instances: a.instance.Numbers, WaitForReplica: a.mirror.WaitForReplica, ReportEvent: a.detector.ReportEvent,
+		HasComparedDecisions: func() bool { return a.decisions.GetPolicy().WasSynchronized },
 		MayBeFenced: func() bool {
 			return !a.mixes.GetSessionStatus().IsConnected && (a.config.Standby.HasStandby() || a.mixes.IsFenced() || a.mixes.IsTentativelyFenced())
 		},

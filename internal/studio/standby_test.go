@@ -14,10 +14,12 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"
 )
 
@@ -202,6 +204,46 @@ func (h *testHome) newDirectClient(token string) apiv1connect.AgentServiceClient
 	})
 	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	return apiv1connect.NewAgentServiceClient(httpClient, h.agent.GetURL(), connect.WithInterceptors(addToken))
+}
+
+// blockedCoordinator delays the comparison of decisions.
+type blockedCoordinator struct {
+	decisions.Coordinator
+	*barrier
+}
+
+func (c blockedCoordinator) GetCommitPoint(ctx context.Context, known *apiv1.CommitPoint) (*apiv1.CommitPoint, error) {
+	if err := c.waitUntilOpen(ctx); err != nil {
+		return nil, err
+	}
+	return c.Coordinator.GetCommitPoint(ctx, known)
+}
+
+func TestPromotedStandbyAcceptsNoRevokedToken(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	laptop, desk := startHomes(studios[0])
+	token := callAgent(laptop.testStudio, laptop.api.AddAccount, &apiv1.Account{Name: "anna"}).GetToken()
+	desk.stopAgent()
+	callAgent(laptop.testStudio, laptop.api.RemoveAccount, &apiv1.Account{Name: "anna"})
+	laptop.waitForAgent("the removal is confirmed", func(status *apiv1.AgentStatus) bool { return !status.GetHasUnconfirmedRestriction() })
+	laptop.stopAgent()
+	home, summary := desk.inspectLease()
+	require.NoError(t, home.Promote(desk.ctx, summary.Lease))
+
+	comparison := newBarrier()
+	desk.config.newCoordinator = func(cluster *client.Client) decisions.Coordinator {
+		return blockedCoordinator{decisions.NewCoordinator(cluster), comparison}
+	}
+	desk.startRoles()
+	desk.waitForAgent("it has a session", (*apiv1.AgentStatus).GetIsConnected)
+	listMixes := func() error {
+		_, err := desk.newDirectClient(token).ListMixes(desk.ctx, connect.NewRequest(&apiv1.ListLocalMixesRequest{}))
+		return err
+	}
+	requireNotActing(t, listMixes())
+	close(comparison.opened)
+	desk.waitUntilReady()
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(listMixes()))
 }
 
 func requireNotActing(t *testing.T, err error) {

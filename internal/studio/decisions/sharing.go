@@ -22,10 +22,16 @@ func MarkEnrollmentImported(batch *records.Batch, keyFingerprint []byte) {
 	enrollmentTable.Put(batch, fmt.Sprintf("%x", keyFingerprint), true)
 }
 
+// HasEnrollment reports whether tables have the log of the join with keyFingerprint. A standby's lack it before its first copy.
+func HasEnrollment(tables *records.Store, keyFingerprint []byte) (bool, error) {
+	_, isImported, err := enrollmentTable.Get(tables, fmt.Sprintf("%x", keyFingerprint))
+	return isImported, err
+}
+
 // ImportEnrollment records, once for each key, the consent with which the studio has joined. All copies of a home derive the
 // record's ID and order alike, so a copy that starts later cannot place the join after a withdrawal.
 func (l *Log) ImportEnrollment(keyFingerprint []byte, enrolled *apiv1.Sharing, joinTime time.Time) error {
-	if _, isImported, err := enrollmentTable.Get(l.config.Store, fmt.Sprintf("%x", keyFingerprint)); isImported || err != nil {
+	if isImported, err := HasEnrollment(l.config.Store, keyFingerprint); isImported || err != nil {
 		return err
 	}
 	join := policy.BuildJoin(enrolled)

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
@@ -50,6 +51,11 @@ func (s *Server) confirmRead(ctx context.Context) error {
 // confirmRequest precedes the handler, so that a cut-off agent stores no write other than a restriction.
 func (s *Server) confirmRequest(request *http.Request) error {
 	ctx, procedure := request.Context(), request.URL.Path
+	if !isLocalOwner(ctx) || getCaller(ctx).Name != account.OwnerName { // That account's token is on this disk.
+		if err := s.config.Standby.CheckTokens(ctx); err != nil {
+			return newNotActingError(err)
+		}
+	}
 	isStream := strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+") // A later error has no header.
 	switch {
 	case request.Method == http.MethodGet || (isStream && agentclient.IsReadProcedure(procedure)) || strings.HasPrefix(procedure, "/"+apiv1connect.ExecutorServiceName):

@@ -102,7 +102,7 @@ func (h *Home) RemoveStandby(ctx context.Context, name string) error {
 }
 
 // NewPeerRouter returns the function that selects the handler of a request on the worker port by its key: mirror for the other home,
-// the StandbyService for a standby's token, and otherwise nil. h may be nil.
+// the StandbyService for a standby's token, and otherwise nil while the agent may serve workers. h may be nil.
 func (h *Home) NewPeerRouter(mirror http.Handler) func(*tls.ConnectionState) http.Handler {
 	_, joinHandler := apiv1connect.NewStandbyServiceHandler(joinService{h}, connect.WithReadMaxBytes(maxJoinRequestBytes))
 	return func(state *tls.ConnectionState) http.Handler {
@@ -113,7 +113,7 @@ func (h *Home) NewPeerRouter(mirror http.Handler) func(*tls.ConnectionState) htt
 				joinHandler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), tokenKey{}, identity.KeyFingerprint)))
 			})
 		} else if !isPeer() {
-			return nil
+			return h.selectWorkerRefusal()
 		}
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			ctx, cancel := context.WithCancel(request.Context())
@@ -126,6 +126,18 @@ func (h *Home) NewPeerRouter(mirror http.Handler) func(*tls.ConnectionState) htt
 			mirror.ServeHTTP(writer, request.WithContext(ctx))
 		})
 	}
+}
+
+// selectWorkerRefusal returns nil, or the handler that makes a worker try the other home.
+func (h *Home) selectWorkerRefusal() http.Handler {
+	ctx, cancel := context.WithTimeout(context.Background(), reconnectInterval)
+	defer cancel()
+	if !h.IsCutOff() && h.CheckTokens(ctx) == nil {
+		return nil
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnavailable, ErrUnconfirmed)) // The worker may have left.
+	})
 }
 
 type tokenKey struct{}

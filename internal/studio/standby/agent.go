@@ -44,6 +44,8 @@ type Agent struct {
 	WaitForReplica func(ctx context.Context) (followerID string, err error)
 	// MayBeFenced reports whether the agent may lack its session because another process acts.
 	MayBeFenced func() bool
+	// HasComparedDecisions reports whether the agent has ended the tokens and workers whose revocation its home has missed.
+	HasComparedDecisions func() bool
 	// ReportEvent tells the owner of a change.
 	ReportEvent func(kind, message string)
 	// ListAddresses returns the present addresses of the worker port and of the page on the LAN.
@@ -55,6 +57,8 @@ type term struct {
 	Agent
 	// isActing is set while the last lease that was read names this process.
 	isActing atomic.Bool
+	// hasReadLease is set once the coordinator has answered.
+	hasReadLease atomic.Bool
 	// isKeyRefused is set while the coordinator refuses the home's key.
 	isKeyRefused atomic.Bool
 	// isCutOff is set from a failed confirmation until the next contact with the standby or the coordinator.
@@ -113,6 +117,7 @@ func (h *Home) pollAsAgent(ctx context.Context) {
 		h.config.Logger.Debug("cannot read the lease", "error", err)
 		return
 	}
+	current.hasReadLease.Store(true)
 	if current.isActing.Store(lease.Instance == current.Instances[0]); current.isActing.Load() {
 		current.isCutOff.Store(false)
 	}
@@ -295,6 +300,19 @@ func (h *Home) IsCutOff() bool {
 	}
 	current := h.getTerm()
 	return current == nil || current.isCutOff.Load()
+}
+
+// CheckTokens fails while the agent may accept a token that the other home has revoked, as after a promotion. Without the coordinator, or
+// with a standby that has merged its records, the agent knows no better. h may be nil.
+func (h *Home) CheckTokens(ctx context.Context) error {
+	if !h.HasStandby() {
+		return nil
+	}
+	if current := h.getTerm(); current != nil &&
+		(current.HasComparedDecisions() || !current.hasReadLease.Load() || current.findFollower(ctx) != 0) {
+		return nil
+	}
+	return errors.New("the agent has not compared its decisions with the coordinator's yet")
 }
 
 // CheckRole returns ErrRoleChanged once the agent knows of its successor. h may be nil.

@@ -103,9 +103,6 @@ func (h *Home) runFollowLoop(ctx context.Context, standby Standby, disconnectTim
 	}
 }
 
-// HasCopy reports whether this home has ever had the studio's state.
-func (h *Home) HasCopy() bool { return !h.getFile().CompleteTime.IsZero() }
-
 // Report ends RoleReporter. The caller has committed the home's restrictions.
 func (h *Home) Report(ctx context.Context) error {
 	generation := h.getFile().Lease.GetGeneration()

@@ -45,8 +45,8 @@ type leaseFile struct {
 	HolderDirectoryID uint64             `json:"holder_directory_id,omitempty"`
 	// CandidateID is the standby's directory that the coordinator may list as synchronized, or 0. It is stored before that update is sent.
 	CandidateID uint64 `json:"candidate_id,omitempty"`
-	// CompleteTime is when this home was last known to have every confirmed write. It only informs the owner, and is zero before the
-	// first copy.
+	// CompleteTime is when this home was last known to have every confirmed write. It only informs the owner, and is zero until the
+	// home has seen itself listed as synchronized.
 	CompleteTime time.Time `json:"complete_time,omitzero"`
 	// WorkerListenAddress and LANListenAddress are set by the join, and are the defaults of `studio run`.
 	WorkerListenAddress string      `json:"worker_listen_address,omitempty"`
