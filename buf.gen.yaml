@@ -20,6 +20,7 @@ plugins:
       - sketchmix.v1.GetVersionsResponse
       - sketchmix.v1.AuditEvent
       - sketchmix.v1.CommitPoint
+      - sketchmix.v1.Credit
       - sketchmix.state.v1.Command
       - sketchmix.state.v1.MixRecord
       - sketchmix.state.v1.StudioRecord

@@ -10,7 +10,8 @@ import (
 func (c *Client) prepareCommand(ctx context.Context, request any) error {
 	switch request.(type) {
 	case *apiv1.GetCommitPointRequest, *apiv1.GetSharingRequest, *apiv1.GetModelRequest, *apiv1.ListMixesRequest,
-		*apiv1.ListPartnersRequest, *apiv1.ListDepositsRequest, *apiv1.CheckOriginsRequest:
+		*apiv1.ListPartnersRequest, *apiv1.ListDepositsRequest, *apiv1.CheckOriginsRequest, *apiv1.ListCreditsRequest,
+		*apiv1.ListRevokedHoldersRequest:
 		return nil
 	}
 	if c.config.PrepareCommand == nil {

@@ -69,7 +69,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Replication between a studio's two homes](replication-between-homes.md)
 - [The decision log](decision-log.md)
 - [The standby's lease](standby-lease.md)
-- [Terms of a style](terms.md)
+- [Terms of a style, and credit for it](terms.md)
 - [Commit points](commit-points.md)
 - [Explicit style membership](style-membership.md)
 - [Revisions and one-time training](style-revisions.md)

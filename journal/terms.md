@@ -23,3 +23,13 @@ A request to the local API without `terms` keeps them, so a script for the previ
 
 A generator of another partner in the same mix was shaped by the withdrawn style's part of the mean, and still draws. An agent that stays
 offline never learns of a withdrawal.
+
+## Credit
+
+A requester reports each day's totals per style, and the coordinator keeps the larger of the stored and the reported value. Increments with
+a batch ID would be exact after a rollback of the home, but the coordinator would have to remember every ID that a backup or a standby might
+repeat. Totals can only be too low, by what one day had before such a rollback. A counter in the mix's usage would have no dates, and would
+expire while the generator still draws.
+
+A revoked holder is found when the owner asks, by a number per ended key. A notice per owner, written at the revocation, would scan every
+studio's holders inside one log entry.

@@ -1426,7 +1426,7 @@ var File_api_v1_agent_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x1capi/v1/agent_decisions.proto\x1a\x1aapi/v1/agent_deposit.proto\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_backup.proto\x1a\x1dapi/v1/agent_correction.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x14api/v1/deposit.proto\x1a\x15api/v1/executor.proto\x1a\x14api/v1/standby.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
+	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x1capi/v1/agent_decisions.proto\x1a\x1aapi/v1/agent_deposit.proto\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_backup.proto\x1a\x1dapi/v1/agent_correction.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x15api/v1/executor.proto\x1a\x14api/v1/standby.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
 	"\rEmptyResponse\"\x17\n" +
 	"\x15GetAgentStatusRequest\"\xff\a\n" +
 	"\vAgentStatus\x12\x16\n" +
@@ -1535,7 +1535,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +
-	"\x12ACCOUNT_ROLE_OWNER\x10\x022\x9d#\n" +
+	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xf1#\n" +
 	"\fAgentService\x12K\n" +
 	"\tGetStatus\x12#.sketchmix.v1.GetAgentStatusRequest\x1a\x19.sketchmix.v1.AgentStatus\x12H\n" +
 	"\tCreateMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12E\n" +
@@ -1584,7 +1584,8 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"ApproveMix\x12\x19.sketchmix.v1.MixSelector\x1a\x16.sketchmix.v1.LocalMix\x12<\n" +
 	"\aVetoMix\x12\x19.sketchmix.v1.MixSelector\x1a\x16.sketchmix.v1.LocalMix\x12X\n" +
-	"\rListDecisions\x12\".sketchmix.v1.ListDecisionsRequest\x1a#.sketchmix.v1.ListDecisionsResponse\x12d\n" +
+	"\rListDecisions\x12\".sketchmix.v1.ListDecisionsRequest\x1a#.sketchmix.v1.ListDecisionsResponse\x12R\n" +
+	"\vListCredits\x12 .sketchmix.v1.ListCreditsRequest\x1a!.sketchmix.v1.ListCreditsResponse\x12d\n" +
 	"\x11ForgetCorrections\x12&.sketchmix.v1.ForgetCorrectionsRequest\x1a'.sketchmix.v1.ForgetCorrectionsResponse\x12@\n" +
 	"\x05Leave\x12\x1a.sketchmix.v1.LeaveRequest\x1a\x1b.sketchmix.v1.LeaveResponse\x12E\n" +
 	"\n" +
@@ -1680,33 +1681,35 @@ var file_api_v1_agent_proto_goTypes = []any{
 	(*UpdateSidesRequest)(nil),        // 53: sketchmix.v1.UpdateSidesRequest
 	(*ReleasePairsRequest)(nil),       // 54: sketchmix.v1.ReleasePairsRequest
 	(*ListDecisionsRequest)(nil),      // 55: sketchmix.v1.ListDecisionsRequest
-	(*ForgetCorrectionsRequest)(nil),  // 56: sketchmix.v1.ForgetCorrectionsRequest
-	(*LeaveRequest)(nil),              // 57: sketchmix.v1.LeaveRequest
-	(*ModelSelector)(nil),             // 58: sketchmix.v1.ModelSelector
-	(*WorkerSelector)(nil),            // 59: sketchmix.v1.WorkerSelector
-	(*ListWorkersRequest)(nil),        // 60: sketchmix.v1.ListWorkersRequest
-	(*WorkerPermission)(nil),          // 61: sketchmix.v1.WorkerPermission
-	(*SetBackupScheduleRequest)(nil),  // 62: sketchmix.v1.SetBackupScheduleRequest
-	(*StandbySelector)(nil),           // 63: sketchmix.v1.StandbySelector
-	(*MixPlan)(nil),                   // 64: sketchmix.v1.MixPlan
-	(*ListLocalMixesResponse)(nil),    // 65: sketchmix.v1.ListLocalMixesResponse
-	(*ExportGeneratorResponse)(nil),   // 66: sketchmix.v1.ExportGeneratorResponse
-	(*DrawResponse)(nil),              // 67: sketchmix.v1.DrawResponse
-	(*Outline)(nil),                   // 68: sketchmix.v1.Outline
-	(*ListPartnersResponse)(nil),      // 69: sketchmix.v1.ListPartnersResponse
-	(*ListSamplePhotosResponse)(nil),  // 70: sketchmix.v1.ListSamplePhotosResponse
-	(*ListLocalModelsResponse)(nil),   // 71: sketchmix.v1.ListLocalModelsResponse
-	(*ListStylesResponse)(nil),        // 72: sketchmix.v1.ListStylesResponse
-	(*ListEventsResponse)(nil),        // 73: sketchmix.v1.ListEventsResponse
-	(*Workspace)(nil),                 // 74: sketchmix.v1.Workspace
-	(*DeclaredSides)(nil),             // 75: sketchmix.v1.DeclaredSides
-	(*ListDecisionsResponse)(nil),     // 76: sketchmix.v1.ListDecisionsResponse
-	(*ForgetCorrectionsResponse)(nil), // 77: sketchmix.v1.ForgetCorrectionsResponse
-	(*LeaveResponse)(nil),             // 78: sketchmix.v1.LeaveResponse
-	(*LocalModel)(nil),                // 79: sketchmix.v1.LocalModel
-	(*AddWorkerResponse)(nil),         // 80: sketchmix.v1.AddWorkerResponse
-	(*ListWorkersResponse)(nil),       // 81: sketchmix.v1.ListWorkersResponse
-	(*AddStandbyResponse)(nil),        // 82: sketchmix.v1.AddStandbyResponse
+	(*ListCreditsRequest)(nil),        // 56: sketchmix.v1.ListCreditsRequest
+	(*ForgetCorrectionsRequest)(nil),  // 57: sketchmix.v1.ForgetCorrectionsRequest
+	(*LeaveRequest)(nil),              // 58: sketchmix.v1.LeaveRequest
+	(*ModelSelector)(nil),             // 59: sketchmix.v1.ModelSelector
+	(*WorkerSelector)(nil),            // 60: sketchmix.v1.WorkerSelector
+	(*ListWorkersRequest)(nil),        // 61: sketchmix.v1.ListWorkersRequest
+	(*WorkerPermission)(nil),          // 62: sketchmix.v1.WorkerPermission
+	(*SetBackupScheduleRequest)(nil),  // 63: sketchmix.v1.SetBackupScheduleRequest
+	(*StandbySelector)(nil),           // 64: sketchmix.v1.StandbySelector
+	(*MixPlan)(nil),                   // 65: sketchmix.v1.MixPlan
+	(*ListLocalMixesResponse)(nil),    // 66: sketchmix.v1.ListLocalMixesResponse
+	(*ExportGeneratorResponse)(nil),   // 67: sketchmix.v1.ExportGeneratorResponse
+	(*DrawResponse)(nil),              // 68: sketchmix.v1.DrawResponse
+	(*Outline)(nil),                   // 69: sketchmix.v1.Outline
+	(*ListPartnersResponse)(nil),      // 70: sketchmix.v1.ListPartnersResponse
+	(*ListSamplePhotosResponse)(nil),  // 71: sketchmix.v1.ListSamplePhotosResponse
+	(*ListLocalModelsResponse)(nil),   // 72: sketchmix.v1.ListLocalModelsResponse
+	(*ListStylesResponse)(nil),        // 73: sketchmix.v1.ListStylesResponse
+	(*ListEventsResponse)(nil),        // 74: sketchmix.v1.ListEventsResponse
+	(*Workspace)(nil),                 // 75: sketchmix.v1.Workspace
+	(*DeclaredSides)(nil),             // 76: sketchmix.v1.DeclaredSides
+	(*ListDecisionsResponse)(nil),     // 77: sketchmix.v1.ListDecisionsResponse
+	(*ListCreditsResponse)(nil),       // 78: sketchmix.v1.ListCreditsResponse
+	(*ForgetCorrectionsResponse)(nil), // 79: sketchmix.v1.ForgetCorrectionsResponse
+	(*LeaveResponse)(nil),             // 80: sketchmix.v1.LeaveResponse
+	(*LocalModel)(nil),                // 81: sketchmix.v1.LocalModel
+	(*AddWorkerResponse)(nil),         // 82: sketchmix.v1.AddWorkerResponse
+	(*ListWorkersResponse)(nil),       // 83: sketchmix.v1.ListWorkersResponse
+	(*AddStandbyResponse)(nil),        // 84: sketchmix.v1.AddStandbyResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
 	4,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
@@ -1767,84 +1770,86 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	34, // 55: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
 	34, // 56: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
 	55, // 57: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
-	56, // 58: sketchmix.v1.AgentService.ForgetCorrections:input_type -> sketchmix.v1.ForgetCorrectionsRequest
-	57, // 59: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	10, // 60: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	15, // 61: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	10, // 62: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
-	10, // 63: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	58, // 64: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
-	58, // 65: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
-	59, // 66: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
-	60, // 67: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	61, // 68: sketchmix.v1.AgentService.SetWorkerPermission:input_type -> sketchmix.v1.WorkerPermission
-	59, // 69: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
-	17, // 70: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	20, // 71: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	62, // 72: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
-	63, // 73: sketchmix.v1.AgentService.AddStandby:input_type -> sketchmix.v1.StandbySelector
-	45, // 74: sketchmix.v1.AgentService.AdoptPairs:input_type -> sketchmix.v1.ListStylesRequest
-	63, // 75: sketchmix.v1.AgentService.RemoveStandby:input_type -> sketchmix.v1.StandbySelector
-	3,  // 76: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	29, // 77: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	64, // 78: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
-	29, // 79: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
-	64, // 80: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
-	29, // 81: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	65, // 82: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	29, // 83: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	29, // 84: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	29, // 85: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	29, // 86: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 87: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	66, // 88: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	66, // 89: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	67, // 90: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	68, // 91: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
-	68, // 92: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
-	69, // 93: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	70, // 94: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	71, // 95: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	72, // 96: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
-	73, // 97: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
-	74, // 98: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
-	74, // 99: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
-	74, // 100: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
-	10, // 101: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
-	13, // 102: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	1,  // 103: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
-	6,  // 104: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	24, // 105: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
-	25, // 106: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
-	72, // 107: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
-	72, // 108: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
-	72, // 109: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
-	75, // 110: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
-	72, // 111: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
-	8,  // 112: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
-	29, // 113: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	29, // 114: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	76, // 115: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
-	77, // 116: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
-	78, // 117: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	11, // 118: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	16, // 119: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	11, // 120: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
-	1,  // 121: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	79, // 122: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	1,  // 123: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	80, // 124: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	81, // 125: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	1,  // 126: sketchmix.v1.AgentService.SetWorkerPermission:output_type -> sketchmix.v1.EmptyResponse
-	1,  // 127: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	18, // 128: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	21, // 129: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	26, // 130: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
-	82, // 131: sketchmix.v1.AgentService.AddStandby:output_type -> sketchmix.v1.AddStandbyResponse
-	72, // 132: sketchmix.v1.AgentService.AdoptPairs:output_type -> sketchmix.v1.ListStylesResponse
-	1,  // 133: sketchmix.v1.AgentService.RemoveStandby:output_type -> sketchmix.v1.EmptyResponse
-	76, // [76:134] is the sub-list for method output_type
-	18, // [18:76] is the sub-list for method input_type
+	56, // 58: sketchmix.v1.AgentService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
+	57, // 59: sketchmix.v1.AgentService.ForgetCorrections:input_type -> sketchmix.v1.ForgetCorrectionsRequest
+	58, // 60: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	10, // 61: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	15, // 62: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	10, // 63: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
+	10, // 64: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	59, // 65: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	59, // 66: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	60, // 67: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	61, // 68: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	62, // 69: sketchmix.v1.AgentService.SetWorkerPermission:input_type -> sketchmix.v1.WorkerPermission
+	60, // 70: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	17, // 71: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	20, // 72: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	63, // 73: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
+	64, // 74: sketchmix.v1.AgentService.AddStandby:input_type -> sketchmix.v1.StandbySelector
+	45, // 75: sketchmix.v1.AgentService.AdoptPairs:input_type -> sketchmix.v1.ListStylesRequest
+	64, // 76: sketchmix.v1.AgentService.RemoveStandby:input_type -> sketchmix.v1.StandbySelector
+	3,  // 77: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	29, // 78: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	65, // 79: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
+	29, // 80: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
+	65, // 81: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
+	29, // 82: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	66, // 83: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	29, // 84: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	29, // 85: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	29, // 86: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	29, // 87: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 88: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	67, // 89: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	67, // 90: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	68, // 91: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	69, // 92: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
+	69, // 93: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
+	70, // 94: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	71, // 95: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	72, // 96: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	73, // 97: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
+	74, // 98: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
+	75, // 99: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
+	75, // 100: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
+	75, // 101: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
+	10, // 102: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
+	13, // 103: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	1,  // 104: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
+	6,  // 105: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	24, // 106: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
+	25, // 107: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
+	73, // 108: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
+	73, // 109: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
+	73, // 110: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
+	76, // 111: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
+	73, // 112: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
+	8,  // 113: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
+	29, // 114: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	29, // 115: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	77, // 116: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
+	78, // 117: sketchmix.v1.AgentService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
+	79, // 118: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
+	80, // 119: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 120: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 121: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	11, // 122: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
+	1,  // 123: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	81, // 124: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 125: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	82, // 126: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	83, // 127: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 128: sketchmix.v1.AgentService.SetWorkerPermission:output_type -> sketchmix.v1.EmptyResponse
+	1,  // 129: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 130: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 131: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	26, // 132: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
+	84, // 133: sketchmix.v1.AgentService.AddStandby:output_type -> sketchmix.v1.AddStandbyResponse
+	73, // 134: sketchmix.v1.AgentService.AdoptPairs:output_type -> sketchmix.v1.ListStylesResponse
+	1,  // 135: sketchmix.v1.AgentService.RemoveStandby:output_type -> sketchmix.v1.EmptyResponse
+	77, // [77:136] is the sub-list for method output_type
+	18, // [18:77] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -1864,6 +1869,7 @@ func file_api_v1_agent_proto_init() {
 	file_api_v1_agent_studio_proto_init()
 	file_api_v1_agent_workspace_proto_init()
 	file_api_v1_coordinator_proto_init()
+	file_api_v1_credit_proto_init()
 	file_api_v1_deposit_proto_init()
 	file_api_v1_executor_proto_init()
 	file_api_v1_standby_proto_init()

@@ -2467,7 +2467,7 @@ var File_api_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x11api/v1/page.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
+	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x11api/v1/page.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
 	"\x0eSessionRequest\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.sketchmix.v1.HelloR\x05hello\x12.\n" +
 	"\auploads\x18\x02 \x03(\v2\x14.sketchmix.v1.UploadR\auploads\x12(\n" +
@@ -2647,7 +2647,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"next_after\x18\x05 \x01(\tR\tnextAfter\"\x0e\n" +
 	"\fLeaveRequest\"4\n" +
 	"\rLeaveResponse\x12#\n" +
-	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\x88\x10\n" +
+	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\x93\x12\n" +
 	"\x12CoordinatorService\x12N\n" +
 	"\vOpenSession\x12\x1c.sketchmix.v1.SessionRequest\x1a\x1d.sketchmix.v1.SessionResponse(\x010\x01\x12V\n" +
 	"\vUploadDelta\x12 .sketchmix.v1.UploadDeltaRequest\x1a!.sketchmix.v1.UploadDeltaResponse(\x010\x01\x12T\n" +
@@ -2674,7 +2674,10 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\fListDeposits\x12!.sketchmix.v1.ListDepositsRequest\x1a\".sketchmix.v1.ListDepositsResponse\x12O\n" +
 	"\n" +
 	"GetDeposit\x12\x1f.sketchmix.v1.GetDepositRequest\x1a .sketchmix.v1.GetDepositResponse\x12U\n" +
-	"\fCheckOrigins\x12!.sketchmix.v1.CheckOriginsRequest\x1a\".sketchmix.v1.CheckOriginsResponse\x12O\n" +
+	"\fCheckOrigins\x12!.sketchmix.v1.CheckOriginsRequest\x1a\".sketchmix.v1.CheckOriginsResponse\x12L\n" +
+	"\tReportUse\x12\x1e.sketchmix.v1.ReportUseRequest\x1a\x1f.sketchmix.v1.ReportUseResponse\x12R\n" +
+	"\vListCredits\x12 .sketchmix.v1.ListCreditsRequest\x1a!.sketchmix.v1.ListCreditsResponse\x12g\n" +
+	"\x12ListRevokedHolders\x12'.sketchmix.v1.ListRevokedHoldersRequest\x1a(.sketchmix.v1.ListRevokedHoldersResponse\x12O\n" +
 	"\n" +
 	"SetProfile\x12\x1f.sketchmix.v1.SetProfileRequest\x1a .sketchmix.v1.SetProfileResponse\x12O\n" +
 	"\n" +
@@ -2696,72 +2699,78 @@ func file_api_v1_coordinator_proto_rawDescGZIP() []byte {
 
 var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_v1_coordinator_proto_goTypes = []any{
-	(*SessionRequest)(nil),         // 0: sketchmix.v1.SessionRequest
-	(*Hello)(nil),                  // 1: sketchmix.v1.Hello
-	(*HeldMixes)(nil),              // 2: sketchmix.v1.HeldMixes
-	(*VersionReference)(nil),       // 3: sketchmix.v1.VersionReference
-	(*DeltaHeader)(nil),            // 4: sketchmix.v1.DeltaHeader
-	(*Upload)(nil),                 // 5: sketchmix.v1.Upload
-	(*Skip)(nil),                   // 6: sketchmix.v1.Skip
-	(*SessionResponse)(nil),        // 7: sketchmix.v1.SessionResponse
-	(*Reply)(nil),                  // 8: sketchmix.v1.Reply
-	(*MixEvent)(nil),               // 9: sketchmix.v1.MixEvent
-	(*UploadDeltaRequest)(nil),     // 10: sketchmix.v1.UploadDeltaRequest
-	(*Offer)(nil),                  // 11: sketchmix.v1.Offer
-	(*UploadDeltaResponse)(nil),    // 12: sketchmix.v1.UploadDeltaResponse
-	(*GetVersionsRequest)(nil),     // 13: sketchmix.v1.GetVersionsRequest
-	(*ChunkPosition)(nil),          // 14: sketchmix.v1.ChunkPosition
-	(*Chunk)(nil),                  // 15: sketchmix.v1.Chunk
-	(*GetVersionsResponse)(nil),    // 16: sketchmix.v1.GetVersionsResponse
-	(*GetModelRequest)(nil),        // 17: sketchmix.v1.GetModelRequest
-	(*GetModelResponse)(nil),       // 18: sketchmix.v1.GetModelResponse
-	(*CreateMixRequest)(nil),       // 19: sketchmix.v1.CreateMixRequest
-	(*MixReference)(nil),           // 20: sketchmix.v1.MixReference
-	(*MixResponse)(nil),            // 21: sketchmix.v1.MixResponse
-	(*ListMixesRequest)(nil),       // 22: sketchmix.v1.ListMixesRequest
-	(*ListMixesResponse)(nil),      // 23: sketchmix.v1.ListMixesResponse
-	(*DropMembersRequest)(nil),     // 24: sketchmix.v1.DropMembersRequest
-	(*CompleteMixRequest)(nil),     // 25: sketchmix.v1.CompleteMixRequest
-	(*GetSharingRequest)(nil),      // 26: sketchmix.v1.GetSharingRequest
-	(*GetSharingResponse)(nil),     // 27: sketchmix.v1.GetSharingResponse
-	(*SetSharingRequest)(nil),      // 28: sketchmix.v1.SetSharingRequest
-	(*SetSharingResponse)(nil),     // 29: sketchmix.v1.SetSharingResponse
-	(*SetProfileRequest)(nil),      // 30: sketchmix.v1.SetProfileRequest
-	(*SetProfileResponse)(nil),     // 31: sketchmix.v1.SetProfileResponse
-	(*PauseMixesRequest)(nil),      // 32: sketchmix.v1.PauseMixesRequest
-	(*PauseMixesResponse)(nil),     // 33: sketchmix.v1.PauseMixesResponse
-	(*ListPartnersRequest)(nil),    // 34: sketchmix.v1.ListPartnersRequest
-	(*Partner)(nil),                // 35: sketchmix.v1.Partner
-	(*ListPartnersResponse)(nil),   // 36: sketchmix.v1.ListPartnersResponse
-	(*LeaveRequest)(nil),           // 37: sketchmix.v1.LeaveRequest
-	(*LeaveResponse)(nil),          // 38: sketchmix.v1.LeaveResponse
-	(*DepositHeader)(nil),          // 39: sketchmix.v1.DepositHeader
-	(*Refusal)(nil),                // 40: sketchmix.v1.Refusal
-	(*MixSpec)(nil),                // 41: sketchmix.v1.MixSpec
-	(*MixStatus)(nil),              // 42: sketchmix.v1.MixStatus
-	(*Version)(nil),                // 43: sketchmix.v1.Version
-	(*Checkpoint)(nil),             // 44: sketchmix.v1.Checkpoint
-	(*Model)(nil),                  // 45: sketchmix.v1.Model
-	(*MixRequest)(nil),             // 46: sketchmix.v1.MixRequest
-	(*Mix)(nil),                    // 47: sketchmix.v1.Mix
-	(*HeldStyle)(nil),              // 48: sketchmix.v1.HeldStyle
-	(*Sharing)(nil),                // 49: sketchmix.v1.Sharing
-	(*StudioProfile)(nil),          // 50: sketchmix.v1.StudioProfile
-	(*StudioPage)(nil),             // 51: sketchmix.v1.StudioPage
-	(*GetCommitPointRequest)(nil),  // 52: sketchmix.v1.GetCommitPointRequest
-	(*CommitDecisionsRequest)(nil), // 53: sketchmix.v1.CommitDecisionsRequest
-	(*GetLeaseRequest)(nil),        // 54: sketchmix.v1.GetLeaseRequest
-	(*UpdateLeaseRequest)(nil),     // 55: sketchmix.v1.UpdateLeaseRequest
-	(*AddDepositKeysRequest)(nil),  // 56: sketchmix.v1.AddDepositKeysRequest
-	(*ListDepositsRequest)(nil),    // 57: sketchmix.v1.ListDepositsRequest
-	(*GetDepositRequest)(nil),      // 58: sketchmix.v1.GetDepositRequest
-	(*CheckOriginsRequest)(nil),    // 59: sketchmix.v1.CheckOriginsRequest
-	(*CommitPoint)(nil),            // 60: sketchmix.v1.CommitPoint
-	(*AgentLease)(nil),             // 61: sketchmix.v1.AgentLease
-	(*AddDepositKeysResponse)(nil), // 62: sketchmix.v1.AddDepositKeysResponse
-	(*ListDepositsResponse)(nil),   // 63: sketchmix.v1.ListDepositsResponse
-	(*GetDepositResponse)(nil),     // 64: sketchmix.v1.GetDepositResponse
-	(*CheckOriginsResponse)(nil),   // 65: sketchmix.v1.CheckOriginsResponse
+	(*SessionRequest)(nil),             // 0: sketchmix.v1.SessionRequest
+	(*Hello)(nil),                      // 1: sketchmix.v1.Hello
+	(*HeldMixes)(nil),                  // 2: sketchmix.v1.HeldMixes
+	(*VersionReference)(nil),           // 3: sketchmix.v1.VersionReference
+	(*DeltaHeader)(nil),                // 4: sketchmix.v1.DeltaHeader
+	(*Upload)(nil),                     // 5: sketchmix.v1.Upload
+	(*Skip)(nil),                       // 6: sketchmix.v1.Skip
+	(*SessionResponse)(nil),            // 7: sketchmix.v1.SessionResponse
+	(*Reply)(nil),                      // 8: sketchmix.v1.Reply
+	(*MixEvent)(nil),                   // 9: sketchmix.v1.MixEvent
+	(*UploadDeltaRequest)(nil),         // 10: sketchmix.v1.UploadDeltaRequest
+	(*Offer)(nil),                      // 11: sketchmix.v1.Offer
+	(*UploadDeltaResponse)(nil),        // 12: sketchmix.v1.UploadDeltaResponse
+	(*GetVersionsRequest)(nil),         // 13: sketchmix.v1.GetVersionsRequest
+	(*ChunkPosition)(nil),              // 14: sketchmix.v1.ChunkPosition
+	(*Chunk)(nil),                      // 15: sketchmix.v1.Chunk
+	(*GetVersionsResponse)(nil),        // 16: sketchmix.v1.GetVersionsResponse
+	(*GetModelRequest)(nil),            // 17: sketchmix.v1.GetModelRequest
+	(*GetModelResponse)(nil),           // 18: sketchmix.v1.GetModelResponse
+	(*CreateMixRequest)(nil),           // 19: sketchmix.v1.CreateMixRequest
+	(*MixReference)(nil),               // 20: sketchmix.v1.MixReference
+	(*MixResponse)(nil),                // 21: sketchmix.v1.MixResponse
+	(*ListMixesRequest)(nil),           // 22: sketchmix.v1.ListMixesRequest
+	(*ListMixesResponse)(nil),          // 23: sketchmix.v1.ListMixesResponse
+	(*DropMembersRequest)(nil),         // 24: sketchmix.v1.DropMembersRequest
+	(*CompleteMixRequest)(nil),         // 25: sketchmix.v1.CompleteMixRequest
+	(*GetSharingRequest)(nil),          // 26: sketchmix.v1.GetSharingRequest
+	(*GetSharingResponse)(nil),         // 27: sketchmix.v1.GetSharingResponse
+	(*SetSharingRequest)(nil),          // 28: sketchmix.v1.SetSharingRequest
+	(*SetSharingResponse)(nil),         // 29: sketchmix.v1.SetSharingResponse
+	(*SetProfileRequest)(nil),          // 30: sketchmix.v1.SetProfileRequest
+	(*SetProfileResponse)(nil),         // 31: sketchmix.v1.SetProfileResponse
+	(*PauseMixesRequest)(nil),          // 32: sketchmix.v1.PauseMixesRequest
+	(*PauseMixesResponse)(nil),         // 33: sketchmix.v1.PauseMixesResponse
+	(*ListPartnersRequest)(nil),        // 34: sketchmix.v1.ListPartnersRequest
+	(*Partner)(nil),                    // 35: sketchmix.v1.Partner
+	(*ListPartnersResponse)(nil),       // 36: sketchmix.v1.ListPartnersResponse
+	(*LeaveRequest)(nil),               // 37: sketchmix.v1.LeaveRequest
+	(*LeaveResponse)(nil),              // 38: sketchmix.v1.LeaveResponse
+	(*DepositHeader)(nil),              // 39: sketchmix.v1.DepositHeader
+	(*Refusal)(nil),                    // 40: sketchmix.v1.Refusal
+	(*MixSpec)(nil),                    // 41: sketchmix.v1.MixSpec
+	(*MixStatus)(nil),                  // 42: sketchmix.v1.MixStatus
+	(*Version)(nil),                    // 43: sketchmix.v1.Version
+	(*Checkpoint)(nil),                 // 44: sketchmix.v1.Checkpoint
+	(*Model)(nil),                      // 45: sketchmix.v1.Model
+	(*MixRequest)(nil),                 // 46: sketchmix.v1.MixRequest
+	(*Mix)(nil),                        // 47: sketchmix.v1.Mix
+	(*HeldStyle)(nil),                  // 48: sketchmix.v1.HeldStyle
+	(*Sharing)(nil),                    // 49: sketchmix.v1.Sharing
+	(*StudioProfile)(nil),              // 50: sketchmix.v1.StudioProfile
+	(*StudioPage)(nil),                 // 51: sketchmix.v1.StudioPage
+	(*GetCommitPointRequest)(nil),      // 52: sketchmix.v1.GetCommitPointRequest
+	(*CommitDecisionsRequest)(nil),     // 53: sketchmix.v1.CommitDecisionsRequest
+	(*GetLeaseRequest)(nil),            // 54: sketchmix.v1.GetLeaseRequest
+	(*UpdateLeaseRequest)(nil),         // 55: sketchmix.v1.UpdateLeaseRequest
+	(*AddDepositKeysRequest)(nil),      // 56: sketchmix.v1.AddDepositKeysRequest
+	(*ListDepositsRequest)(nil),        // 57: sketchmix.v1.ListDepositsRequest
+	(*GetDepositRequest)(nil),          // 58: sketchmix.v1.GetDepositRequest
+	(*CheckOriginsRequest)(nil),        // 59: sketchmix.v1.CheckOriginsRequest
+	(*ReportUseRequest)(nil),           // 60: sketchmix.v1.ReportUseRequest
+	(*ListCreditsRequest)(nil),         // 61: sketchmix.v1.ListCreditsRequest
+	(*ListRevokedHoldersRequest)(nil),  // 62: sketchmix.v1.ListRevokedHoldersRequest
+	(*CommitPoint)(nil),                // 63: sketchmix.v1.CommitPoint
+	(*AgentLease)(nil),                 // 64: sketchmix.v1.AgentLease
+	(*AddDepositKeysResponse)(nil),     // 65: sketchmix.v1.AddDepositKeysResponse
+	(*ListDepositsResponse)(nil),       // 66: sketchmix.v1.ListDepositsResponse
+	(*GetDepositResponse)(nil),         // 67: sketchmix.v1.GetDepositResponse
+	(*CheckOriginsResponse)(nil),       // 68: sketchmix.v1.CheckOriginsResponse
+	(*ReportUseResponse)(nil),          // 69: sketchmix.v1.ReportUseResponse
+	(*ListCreditsResponse)(nil),        // 70: sketchmix.v1.ListCreditsResponse
+	(*ListRevokedHoldersResponse)(nil), // 71: sketchmix.v1.ListRevokedHoldersResponse
 }
 var file_api_v1_coordinator_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.SessionRequest.hello:type_name -> sketchmix.v1.Hello
@@ -2823,38 +2832,44 @@ var file_api_v1_coordinator_proto_depIdxs = []int32{
 	57, // 56: sketchmix.v1.CoordinatorService.ListDeposits:input_type -> sketchmix.v1.ListDepositsRequest
 	58, // 57: sketchmix.v1.CoordinatorService.GetDeposit:input_type -> sketchmix.v1.GetDepositRequest
 	59, // 58: sketchmix.v1.CoordinatorService.CheckOrigins:input_type -> sketchmix.v1.CheckOriginsRequest
-	30, // 59: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
-	32, // 60: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
-	34, // 61: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	37, // 62: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	7,  // 63: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
-	12, // 64: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
-	16, // 65: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
-	18, // 66: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
-	21, // 67: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
-	21, // 68: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
-	23, // 69: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	21, // 70: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
-	21, // 71: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
-	21, // 72: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
-	21, // 73: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
-	21, // 74: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
-	27, // 75: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
-	29, // 76: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
-	60, // 77: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
-	60, // 78: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
-	61, // 79: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
-	61, // 80: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
-	62, // 81: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
-	63, // 82: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
-	64, // 83: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
-	65, // 84: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
-	31, // 85: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
-	33, // 86: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
-	36, // 87: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	38, // 88: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	63, // [63:89] is the sub-list for method output_type
-	37, // [37:63] is the sub-list for method input_type
+	60, // 59: sketchmix.v1.CoordinatorService.ReportUse:input_type -> sketchmix.v1.ReportUseRequest
+	61, // 60: sketchmix.v1.CoordinatorService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
+	62, // 61: sketchmix.v1.CoordinatorService.ListRevokedHolders:input_type -> sketchmix.v1.ListRevokedHoldersRequest
+	30, // 62: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
+	32, // 63: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
+	34, // 64: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	37, // 65: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	7,  // 66: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
+	12, // 67: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
+	16, // 68: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
+	18, // 69: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
+	21, // 70: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
+	21, // 71: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
+	23, // 72: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	21, // 73: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
+	21, // 74: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
+	21, // 75: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
+	21, // 76: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
+	21, // 77: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
+	27, // 78: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
+	29, // 79: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
+	63, // 80: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
+	63, // 81: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
+	64, // 82: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
+	64, // 83: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
+	65, // 84: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
+	66, // 85: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
+	67, // 86: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
+	68, // 87: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
+	69, // 88: sketchmix.v1.CoordinatorService.ReportUse:output_type -> sketchmix.v1.ReportUseResponse
+	70, // 89: sketchmix.v1.CoordinatorService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
+	71, // 90: sketchmix.v1.CoordinatorService.ListRevokedHolders:output_type -> sketchmix.v1.ListRevokedHoldersResponse
+	31, // 91: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
+	33, // 92: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
+	36, // 93: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	38, // 94: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	66, // [66:95] is the sub-list for method output_type
+	37, // [37:66] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -2866,6 +2881,7 @@ func file_api_v1_coordinator_proto_init() {
 		return
 	}
 	file_api_v1_commit_point_proto_init()
+	file_api_v1_credit_proto_init()
 	file_api_v1_deposit_proto_init()
 	file_api_v1_lease_proto_init()
 	file_api_v1_mix_proto_init()

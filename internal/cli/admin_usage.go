@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 )
 
@@ -23,20 +24,26 @@ func newAdminUsageCommand() *cobra.Command {
 	firstDate := command.Flags().String("from", "", "count the mixes requested on or after this UTC `date`, as YYYY-MM-DD")
 	lastDate := command.Flags().String("to", "", "count the mixes requested on or before this UTC `date`")
 	format := command.Flags().String("format", "table", "table, csv or jsonl")
+	isByStyle := command.Flags().Bool("by-style", false,
+		"report each partner's mixes, sketches and exports of each style instead, by the date on which they were made")
 	command.MarkFlagsMutuallyExclusive("format", "json")
 	return runWithAdminClient(command, 0, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
 		start, end, err := parseDateRange(*firstDate, *lastDate)
 		if err != nil {
 			return err
 		}
+		if *isByStyle {
+			usages, err := adminClient.SumStyleUsage(ctx, start, end, defaultAdminTimeout)
+			if err != nil {
+				return err
+			}
+			return printUsage(command, *format, usages, admin.NewStyleUsageWriter, writeStyleUsageTable)
+		}
 		usages, err := adminClient.SumUsage(ctx, start, end, defaultAdminTimeout)
 		if err != nil {
 			return err
 		}
-		if isJSONRequested(command) {
-			return writeJSON(command.OutOrStdout(), usages)
-		}
-		return writeUsage(command.OutOrStdout(), *format, usages)
+		return printUsage(command, *format, usages, admin.NewUsageWriter, writeUsageTable)
 	})
 }
 
@@ -59,14 +66,32 @@ func parseDateRange(firstDate, lastDate string) (start, end time.Time, err error
 	return start, end, err
 }
 
-func writeUsage(output io.Writer, format string, usages []admin.StudioUsage) error {
-	if format != "table" {
-		writeRecord, err := admin.NewUsageWriter(output, format)
-		for i := 0; i < len(usages) && err == nil; i++ {
-			err = writeRecord(usages[i])
-		}
-		return err
+func printUsage[Usage any](
+	command *cobra.Command, format string, usages []Usage,
+	newWriter func(io.Writer, string) (func(Usage) error, error), writeAsTable func(io.Writer, []Usage) error,
+) error {
+	if isJSONRequested(command) {
+		return writeJSON(command.OutOrStdout(), usages)
+	} else if format == "table" {
+		return writeAsTable(command.OutOrStdout(), usages)
 	}
+	writeRecord, err := newWriter(command.OutOrStdout(), format)
+	for i := 0; i < len(usages) && err == nil; i++ {
+		err = writeRecord(usages[i])
+	}
+	return err
+}
+
+func writeStyleUsageTable(output io.Writer, usages []admin.StyleUsage) error {
+	var rows [][]any
+	for _, usage := range usages {
+		label := apiv1.FormatLabel(&apiv1.Share{Studio: usage.Studio, Style: usage.Style})
+		rows = append(rows, []any{label, usage.Partner, usage.MixCount, fmt.Sprintf("%.2f", usage.SketchCount), usage.ExportCount})
+	}
+	return writeTable(output, "STYLE\tPARTNER\tMIXES\tSKETCHES BY SHARE\tEXPORTS", rows)
+}
+
+func writeUsageTable(output io.Writer, usages []admin.StudioUsage) error {
 	var rows [][]any
 	for _, usage := range usages {
 		rows = append(rows, []any{

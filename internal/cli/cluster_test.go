@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +20,8 @@ func TestRevokingAMisspelledNameFailsAndARevokedAdministratorLearnsWhy(t *testin
 	administrator.requireSuccess("cluster", "certificate", "issue", "admin", "maria", maria)
 	administrator.requireFailure("no record of", "cluster", "certificate", "revoke", "admin", "mraia")
 	require.JSONEq(t, "[]", testHome{t, maria}.requireSuccess("admin", "usage", "--json"))
+	require.Equal(t, "\ufeffstudio,style,partner,mix_count,sketch_count,export_count", strings.TrimSpace(
+		testHome{t, maria}.requireSuccess("admin", "usage", "--by-style", "--format", "csv")))
 	require.JSONEq(t, `{"role": "admin", "name": "maria"}`,
 		administrator.requireSuccess("cluster", "certificate", "revoke", "admin", "maria", "--json"))
 	require.Regexp(t, `admin maria +true`, administrator.requireSuccess("cluster", "certificate", "list"))

@@ -14,6 +14,7 @@ func newStudioCommand() *cobra.Command {
 		newStudioEventsCommand(),
 		newStudioForgetCorrectionsCommand(),
 		newStudioHistoryCommand(),
+		newStudioCreditsCommand(),
 		newStudioJoinCommand(),
 		newStudioLeaveCommand(),
 		newStudioLedgerCommand(),

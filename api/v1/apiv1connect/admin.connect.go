@@ -55,6 +55,9 @@ const (
 	AdminServiceGetOverviewProcedure = "/sketchmix.v1.AdminService/GetOverview"
 	// AdminServiceListMixesProcedure is the fully-qualified name of the AdminService's ListMixes RPC.
 	AdminServiceListMixesProcedure = "/sketchmix.v1.AdminService/ListMixes"
+	// AdminServiceListCreditsProcedure is the fully-qualified name of the AdminService's ListCredits
+	// RPC.
+	AdminServiceListCreditsProcedure = "/sketchmix.v1.AdminService/ListCredits"
 	// AdminServiceListReceiptsProcedure is the fully-qualified name of the AdminService's ListReceipts
 	// RPC.
 	AdminServiceListReceiptsProcedure = "/sketchmix.v1.AdminService/ListReceipts"
@@ -101,6 +104,7 @@ type AdminServiceClient interface {
 	GetOverview(context.Context, *connect.Request[v1.GetOverviewRequest]) (*connect.Response[v1.Overview], error)
 	// ListMixes pages through all mixes, oldest first.
 	ListMixes(context.Context, *connect.Request[v1.ListMixesRequest]) (*connect.Response[v1.ListMixesResponse], error)
+	ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error)
 	ListReceipts(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.ListReceiptsResponse], error)
 	// ListAuditEvents pages through the changes of studios, settings and models, oldest first.
 	ListAuditEvents(context.Context, *connect.Request[v1.ListAuditEventsRequest]) (*connect.Response[v1.ListAuditEventsResponse], error)
@@ -179,6 +183,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceListMixesProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("ListMixes")),
+			connect.WithClientOptions(opts...),
+		),
+		listCredits: connect.NewClient[v1.ListCreditsRequest, v1.ListCreditsResponse](
+			httpClient,
+			baseURL+AdminServiceListCreditsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListCredits")),
 			connect.WithClientOptions(opts...),
 		),
 		listReceipts: connect.NewClient[v1.MixReference, v1.ListReceiptsResponse](
@@ -260,6 +270,7 @@ type adminServiceClient struct {
 	registerModel      *connect.Client[v1.Model, v1.RegisterModelResponse]
 	getOverview        *connect.Client[v1.GetOverviewRequest, v1.Overview]
 	listMixes          *connect.Client[v1.ListMixesRequest, v1.ListMixesResponse]
+	listCredits        *connect.Client[v1.ListCreditsRequest, v1.ListCreditsResponse]
 	listReceipts       *connect.Client[v1.MixReference, v1.ListReceiptsResponse]
 	listAuditEvents    *connect.Client[v1.ListAuditEventsRequest, v1.ListAuditEventsResponse]
 	getNodeStatus      *connect.Client[v1.GetNodeStatusRequest, v1.NodeStatus]
@@ -311,6 +322,11 @@ func (c *adminServiceClient) GetOverview(ctx context.Context, req *connect.Reque
 // ListMixes calls sketchmix.v1.AdminService.ListMixes.
 func (c *adminServiceClient) ListMixes(ctx context.Context, req *connect.Request[v1.ListMixesRequest]) (*connect.Response[v1.ListMixesResponse], error) {
 	return c.listMixes.CallUnary(ctx, req)
+}
+
+// ListCredits calls sketchmix.v1.AdminService.ListCredits.
+func (c *adminServiceClient) ListCredits(ctx context.Context, req *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error) {
+	return c.listCredits.CallUnary(ctx, req)
 }
 
 // ListReceipts calls sketchmix.v1.AdminService.ListReceipts.
@@ -383,6 +399,7 @@ type AdminServiceHandler interface {
 	GetOverview(context.Context, *connect.Request[v1.GetOverviewRequest]) (*connect.Response[v1.Overview], error)
 	// ListMixes pages through all mixes, oldest first.
 	ListMixes(context.Context, *connect.Request[v1.ListMixesRequest]) (*connect.Response[v1.ListMixesResponse], error)
+	ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error)
 	ListReceipts(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.ListReceiptsResponse], error)
 	// ListAuditEvents pages through the changes of studios, settings and models, oldest first.
 	ListAuditEvents(context.Context, *connect.Request[v1.ListAuditEventsRequest]) (*connect.Response[v1.ListAuditEventsResponse], error)
@@ -457,6 +474,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceListMixesProcedure,
 		svc.ListMixes,
 		connect.WithSchema(adminServiceMethods.ByName("ListMixes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceListCreditsHandler := connect.NewUnaryHandler(
+		AdminServiceListCreditsProcedure,
+		svc.ListCredits,
+		connect.WithSchema(adminServiceMethods.ByName("ListCredits")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceListReceiptsHandler := connect.NewUnaryHandler(
@@ -543,6 +566,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceGetOverviewHandler.ServeHTTP(w, r)
 		case AdminServiceListMixesProcedure:
 			adminServiceListMixesHandler.ServeHTTP(w, r)
+		case AdminServiceListCreditsProcedure:
+			adminServiceListCreditsHandler.ServeHTTP(w, r)
 		case AdminServiceListReceiptsProcedure:
 			adminServiceListReceiptsHandler.ServeHTTP(w, r)
 		case AdminServiceListAuditEventsProcedure:
@@ -604,6 +629,10 @@ func (UnimplementedAdminServiceHandler) GetOverview(context.Context, *connect.Re
 
 func (UnimplementedAdminServiceHandler) ListMixes(context.Context, *connect.Request[v1.ListMixesRequest]) (*connect.Response[v1.ListMixesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.ListMixes is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.ListCredits is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ListReceipts(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.ListReceiptsResponse], error) {

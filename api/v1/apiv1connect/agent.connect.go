@@ -130,6 +130,9 @@ const (
 	// AgentServiceListDecisionsProcedure is the fully-qualified name of the AgentService's
 	// ListDecisions RPC.
 	AgentServiceListDecisionsProcedure = "/sketchmix.v1.AgentService/ListDecisions"
+	// AgentServiceListCreditsProcedure is the fully-qualified name of the AgentService's ListCredits
+	// RPC.
+	AgentServiceListCreditsProcedure = "/sketchmix.v1.AgentService/ListCredits"
 	// AgentServiceForgetCorrectionsProcedure is the fully-qualified name of the AgentService's
 	// ForgetCorrections RPC.
 	AgentServiceForgetCorrectionsProcedure = "/sketchmix.v1.AgentService/ForgetCorrections"
@@ -248,6 +251,8 @@ type AgentServiceClient interface {
 	VetoMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
 	// ListDecisions returns who changed which consent, and when.
 	ListDecisions(context.Context, *connect.Request[v1.ListDecisionsRequest]) (*connect.Response[v1.ListDecisionsResponse], error)
+	// ListCredits returns what other studios have done with this one's styles. It needs the coordinator.
+	ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error)
 	ForgetCorrections(context.Context, *connect.Request[v1.ForgetCorrectionsRequest]) (*connect.Response[v1.ForgetCorrectionsResponse], error)
 	Leave(context.Context, *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error)
 	AddAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error)
@@ -530,6 +535,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("ListDecisions")),
 			connect.WithClientOptions(opts...),
 		),
+		listCredits: connect.NewClient[v1.ListCreditsRequest, v1.ListCreditsResponse](
+			httpClient,
+			baseURL+AgentServiceListCreditsProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ListCredits")),
+			connect.WithClientOptions(opts...),
+		),
 		forgetCorrections: connect.NewClient[v1.ForgetCorrectionsRequest, v1.ForgetCorrectionsResponse](
 			httpClient,
 			baseURL+AgentServiceForgetCorrectionsProcedure,
@@ -683,6 +694,7 @@ type agentServiceClient struct {
 	approveMix          *connect.Client[v1.MixSelector, v1.LocalMix]
 	vetoMix             *connect.Client[v1.MixSelector, v1.LocalMix]
 	listDecisions       *connect.Client[v1.ListDecisionsRequest, v1.ListDecisionsResponse]
+	listCredits         *connect.Client[v1.ListCreditsRequest, v1.ListCreditsResponse]
 	forgetCorrections   *connect.Client[v1.ForgetCorrectionsRequest, v1.ForgetCorrectionsResponse]
 	leave               *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
 	addAccount          *connect.Client[v1.Account, v1.AddAccountResponse]
@@ -903,6 +915,11 @@ func (c *agentServiceClient) ListDecisions(ctx context.Context, req *connect.Req
 	return c.listDecisions.CallUnary(ctx, req)
 }
 
+// ListCredits calls sketchmix.v1.AgentService.ListCredits.
+func (c *agentServiceClient) ListCredits(ctx context.Context, req *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error) {
+	return c.listCredits.CallUnary(ctx, req)
+}
+
 // ForgetCorrections calls sketchmix.v1.AgentService.ForgetCorrections.
 func (c *agentServiceClient) ForgetCorrections(ctx context.Context, req *connect.Request[v1.ForgetCorrectionsRequest]) (*connect.Response[v1.ForgetCorrectionsResponse], error) {
 	return c.forgetCorrections.CallUnary(ctx, req)
@@ -1062,6 +1079,8 @@ type AgentServiceHandler interface {
 	VetoMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
 	// ListDecisions returns who changed which consent, and when.
 	ListDecisions(context.Context, *connect.Request[v1.ListDecisionsRequest]) (*connect.Response[v1.ListDecisionsResponse], error)
+	// ListCredits returns what other studios have done with this one's styles. It needs the coordinator.
+	ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error)
 	ForgetCorrections(context.Context, *connect.Request[v1.ForgetCorrectionsRequest]) (*connect.Response[v1.ForgetCorrectionsResponse], error)
 	Leave(context.Context, *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error)
 	AddAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error)
@@ -1340,6 +1359,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("ListDecisions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceListCreditsHandler := connect.NewUnaryHandler(
+		AgentServiceListCreditsProcedure,
+		svc.ListCredits,
+		connect.WithSchema(agentServiceMethods.ByName("ListCredits")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceForgetCorrectionsHandler := connect.NewUnaryHandler(
 		AgentServiceForgetCorrectionsProcedure,
 		svc.ForgetCorrections,
@@ -1530,6 +1555,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceVetoMixHandler.ServeHTTP(w, r)
 		case AgentServiceListDecisionsProcedure:
 			agentServiceListDecisionsHandler.ServeHTTP(w, r)
+		case AgentServiceListCreditsProcedure:
+			agentServiceListCreditsHandler.ServeHTTP(w, r)
 		case AgentServiceForgetCorrectionsProcedure:
 			agentServiceForgetCorrectionsHandler.ServeHTTP(w, r)
 		case AgentServiceLeaveProcedure:
@@ -1733,6 +1760,10 @@ func (UnimplementedAgentServiceHandler) VetoMix(context.Context, *connect.Reques
 
 func (UnimplementedAgentServiceHandler) ListDecisions(context.Context, *connect.Request[v1.ListDecisionsRequest]) (*connect.Response[v1.ListDecisionsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListDecisions is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListCredits is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) ForgetCorrections(context.Context, *connect.Request[v1.ForgetCorrectionsRequest]) (*connect.Response[v1.ForgetCorrectionsResponse], error) {

@@ -99,6 +99,15 @@ const (
 	// CoordinatorServiceCheckOriginsProcedure is the fully-qualified name of the CoordinatorService's
 	// CheckOrigins RPC.
 	CoordinatorServiceCheckOriginsProcedure = "/sketchmix.v1.CoordinatorService/CheckOrigins"
+	// CoordinatorServiceReportUseProcedure is the fully-qualified name of the CoordinatorService's
+	// ReportUse RPC.
+	CoordinatorServiceReportUseProcedure = "/sketchmix.v1.CoordinatorService/ReportUse"
+	// CoordinatorServiceListCreditsProcedure is the fully-qualified name of the CoordinatorService's
+	// ListCredits RPC.
+	CoordinatorServiceListCreditsProcedure = "/sketchmix.v1.CoordinatorService/ListCredits"
+	// CoordinatorServiceListRevokedHoldersProcedure is the fully-qualified name of the
+	// CoordinatorService's ListRevokedHolders RPC.
+	CoordinatorServiceListRevokedHoldersProcedure = "/sketchmix.v1.CoordinatorService/ListRevokedHolders"
 	// CoordinatorServiceSetProfileProcedure is the fully-qualified name of the CoordinatorService's
 	// SetProfile RPC.
 	CoordinatorServiceSetProfileProcedure = "/sketchmix.v1.CoordinatorService/SetProfile"
@@ -153,6 +162,10 @@ type CoordinatorServiceClient interface {
 	GetDeposit(context.Context, *connect.Request[v1.GetDepositRequest]) (*connect.Response[v1.GetDepositResponse], error)
 	// CheckOrigins tells a requester which of its kept generators to delete.
 	CheckOrigins(context.Context, *connect.Request[v1.CheckOriginsRequest]) (*connect.Response[v1.CheckOriginsResponse], error)
+	// ReportUse credits other studios with what the caller has drawn and exported. Feature level 4, like the next two.
+	ReportUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.ReportUseResponse], error)
+	ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error)
+	ListRevokedHolders(context.Context, *connect.Request[v1.ListRevokedHoldersRequest]) (*connect.Response[v1.ListRevokedHoldersResponse], error)
 	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
 	SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error)
 	// PauseMixes reports that the caller cannot work on some mixes at present, or that it can again. Feature level 2.
@@ -306,6 +319,24 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("CheckOrigins")),
 			connect.WithClientOptions(opts...),
 		),
+		reportUse: connect.NewClient[v1.ReportUseRequest, v1.ReportUseResponse](
+			httpClient,
+			baseURL+CoordinatorServiceReportUseProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("ReportUse")),
+			connect.WithClientOptions(opts...),
+		),
+		listCredits: connect.NewClient[v1.ListCreditsRequest, v1.ListCreditsResponse](
+			httpClient,
+			baseURL+CoordinatorServiceListCreditsProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("ListCredits")),
+			connect.WithClientOptions(opts...),
+		),
+		listRevokedHolders: connect.NewClient[v1.ListRevokedHoldersRequest, v1.ListRevokedHoldersResponse](
+			httpClient,
+			baseURL+CoordinatorServiceListRevokedHoldersProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("ListRevokedHolders")),
+			connect.WithClientOptions(opts...),
+		),
 		setProfile: connect.NewClient[v1.SetProfileRequest, v1.SetProfileResponse](
 			httpClient,
 			baseURL+CoordinatorServiceSetProfileProcedure,
@@ -335,32 +366,35 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 
 // coordinatorServiceClient implements CoordinatorServiceClient.
 type coordinatorServiceClient struct {
-	openSession     *connect.Client[v1.SessionRequest, v1.SessionResponse]
-	uploadDelta     *connect.Client[v1.UploadDeltaRequest, v1.UploadDeltaResponse]
-	getVersions     *connect.Client[v1.GetVersionsRequest, v1.GetVersionsResponse]
-	getModel        *connect.Client[v1.GetModelRequest, v1.GetModelResponse]
-	createMix       *connect.Client[v1.CreateMixRequest, v1.MixResponse]
-	getMix          *connect.Client[v1.MixReference, v1.MixResponse]
-	listMixes       *connect.Client[v1.ListMixesRequest, v1.ListMixesResponse]
-	cancelMix       *connect.Client[v1.MixReference, v1.MixResponse]
-	deleteMix       *connect.Client[v1.MixReference, v1.MixResponse]
-	dropMembers     *connect.Client[v1.DropMembersRequest, v1.MixResponse]
-	approveMix      *connect.Client[v1.MixReference, v1.MixResponse]
-	completeMix     *connect.Client[v1.CompleteMixRequest, v1.MixResponse]
-	getSharing      *connect.Client[v1.GetSharingRequest, v1.GetSharingResponse]
-	setSharing      *connect.Client[v1.SetSharingRequest, v1.SetSharingResponse]
-	getCommitPoint  *connect.Client[v1.GetCommitPointRequest, v1.CommitPoint]
-	commitDecisions *connect.Client[v1.CommitDecisionsRequest, v1.CommitPoint]
-	getLease        *connect.Client[v1.GetLeaseRequest, v1.AgentLease]
-	updateLease     *connect.Client[v1.UpdateLeaseRequest, v1.AgentLease]
-	addDepositKeys  *connect.Client[v1.AddDepositKeysRequest, v1.AddDepositKeysResponse]
-	listDeposits    *connect.Client[v1.ListDepositsRequest, v1.ListDepositsResponse]
-	getDeposit      *connect.Client[v1.GetDepositRequest, v1.GetDepositResponse]
-	checkOrigins    *connect.Client[v1.CheckOriginsRequest, v1.CheckOriginsResponse]
-	setProfile      *connect.Client[v1.SetProfileRequest, v1.SetProfileResponse]
-	pauseMixes      *connect.Client[v1.PauseMixesRequest, v1.PauseMixesResponse]
-	listPartners    *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
-	leave           *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
+	openSession        *connect.Client[v1.SessionRequest, v1.SessionResponse]
+	uploadDelta        *connect.Client[v1.UploadDeltaRequest, v1.UploadDeltaResponse]
+	getVersions        *connect.Client[v1.GetVersionsRequest, v1.GetVersionsResponse]
+	getModel           *connect.Client[v1.GetModelRequest, v1.GetModelResponse]
+	createMix          *connect.Client[v1.CreateMixRequest, v1.MixResponse]
+	getMix             *connect.Client[v1.MixReference, v1.MixResponse]
+	listMixes          *connect.Client[v1.ListMixesRequest, v1.ListMixesResponse]
+	cancelMix          *connect.Client[v1.MixReference, v1.MixResponse]
+	deleteMix          *connect.Client[v1.MixReference, v1.MixResponse]
+	dropMembers        *connect.Client[v1.DropMembersRequest, v1.MixResponse]
+	approveMix         *connect.Client[v1.MixReference, v1.MixResponse]
+	completeMix        *connect.Client[v1.CompleteMixRequest, v1.MixResponse]
+	getSharing         *connect.Client[v1.GetSharingRequest, v1.GetSharingResponse]
+	setSharing         *connect.Client[v1.SetSharingRequest, v1.SetSharingResponse]
+	getCommitPoint     *connect.Client[v1.GetCommitPointRequest, v1.CommitPoint]
+	commitDecisions    *connect.Client[v1.CommitDecisionsRequest, v1.CommitPoint]
+	getLease           *connect.Client[v1.GetLeaseRequest, v1.AgentLease]
+	updateLease        *connect.Client[v1.UpdateLeaseRequest, v1.AgentLease]
+	addDepositKeys     *connect.Client[v1.AddDepositKeysRequest, v1.AddDepositKeysResponse]
+	listDeposits       *connect.Client[v1.ListDepositsRequest, v1.ListDepositsResponse]
+	getDeposit         *connect.Client[v1.GetDepositRequest, v1.GetDepositResponse]
+	checkOrigins       *connect.Client[v1.CheckOriginsRequest, v1.CheckOriginsResponse]
+	reportUse          *connect.Client[v1.ReportUseRequest, v1.ReportUseResponse]
+	listCredits        *connect.Client[v1.ListCreditsRequest, v1.ListCreditsResponse]
+	listRevokedHolders *connect.Client[v1.ListRevokedHoldersRequest, v1.ListRevokedHoldersResponse]
+	setProfile         *connect.Client[v1.SetProfileRequest, v1.SetProfileResponse]
+	pauseMixes         *connect.Client[v1.PauseMixesRequest, v1.PauseMixesResponse]
+	listPartners       *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
+	leave              *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
 }
 
 // OpenSession calls sketchmix.v1.CoordinatorService.OpenSession.
@@ -473,6 +507,21 @@ func (c *coordinatorServiceClient) CheckOrigins(ctx context.Context, req *connec
 	return c.checkOrigins.CallUnary(ctx, req)
 }
 
+// ReportUse calls sketchmix.v1.CoordinatorService.ReportUse.
+func (c *coordinatorServiceClient) ReportUse(ctx context.Context, req *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.ReportUseResponse], error) {
+	return c.reportUse.CallUnary(ctx, req)
+}
+
+// ListCredits calls sketchmix.v1.CoordinatorService.ListCredits.
+func (c *coordinatorServiceClient) ListCredits(ctx context.Context, req *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error) {
+	return c.listCredits.CallUnary(ctx, req)
+}
+
+// ListRevokedHolders calls sketchmix.v1.CoordinatorService.ListRevokedHolders.
+func (c *coordinatorServiceClient) ListRevokedHolders(ctx context.Context, req *connect.Request[v1.ListRevokedHoldersRequest]) (*connect.Response[v1.ListRevokedHoldersResponse], error) {
+	return c.listRevokedHolders.CallUnary(ctx, req)
+}
+
 // SetProfile calls sketchmix.v1.CoordinatorService.SetProfile.
 func (c *coordinatorServiceClient) SetProfile(ctx context.Context, req *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error) {
 	return c.setProfile.CallUnary(ctx, req)
@@ -533,6 +582,10 @@ type CoordinatorServiceHandler interface {
 	GetDeposit(context.Context, *connect.Request[v1.GetDepositRequest]) (*connect.Response[v1.GetDepositResponse], error)
 	// CheckOrigins tells a requester which of its kept generators to delete.
 	CheckOrigins(context.Context, *connect.Request[v1.CheckOriginsRequest]) (*connect.Response[v1.CheckOriginsResponse], error)
+	// ReportUse credits other studios with what the caller has drawn and exported. Feature level 4, like the next two.
+	ReportUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.ReportUseResponse], error)
+	ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error)
+	ListRevokedHolders(context.Context, *connect.Request[v1.ListRevokedHoldersRequest]) (*connect.Response[v1.ListRevokedHoldersResponse], error)
 	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
 	SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error)
 	// PauseMixes reports that the caller cannot work on some mixes at present, or that it can again. Feature level 2.
@@ -682,6 +735,24 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("CheckOrigins")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceReportUseHandler := connect.NewUnaryHandler(
+		CoordinatorServiceReportUseProcedure,
+		svc.ReportUse,
+		connect.WithSchema(coordinatorServiceMethods.ByName("ReportUse")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceListCreditsHandler := connect.NewUnaryHandler(
+		CoordinatorServiceListCreditsProcedure,
+		svc.ListCredits,
+		connect.WithSchema(coordinatorServiceMethods.ByName("ListCredits")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceListRevokedHoldersHandler := connect.NewUnaryHandler(
+		CoordinatorServiceListRevokedHoldersProcedure,
+		svc.ListRevokedHolders,
+		connect.WithSchema(coordinatorServiceMethods.ByName("ListRevokedHolders")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceSetProfileHandler := connect.NewUnaryHandler(
 		CoordinatorServiceSetProfileProcedure,
 		svc.SetProfile,
@@ -752,6 +823,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceGetDepositHandler.ServeHTTP(w, r)
 		case CoordinatorServiceCheckOriginsProcedure:
 			coordinatorServiceCheckOriginsHandler.ServeHTTP(w, r)
+		case CoordinatorServiceReportUseProcedure:
+			coordinatorServiceReportUseHandler.ServeHTTP(w, r)
+		case CoordinatorServiceListCreditsProcedure:
+			coordinatorServiceListCreditsHandler.ServeHTTP(w, r)
+		case CoordinatorServiceListRevokedHoldersProcedure:
+			coordinatorServiceListRevokedHoldersHandler.ServeHTTP(w, r)
 		case CoordinatorServiceSetProfileProcedure:
 			coordinatorServiceSetProfileHandler.ServeHTTP(w, r)
 		case CoordinatorServicePauseMixesProcedure:
@@ -855,6 +932,18 @@ func (UnimplementedCoordinatorServiceHandler) GetDeposit(context.Context, *conne
 
 func (UnimplementedCoordinatorServiceHandler) CheckOrigins(context.Context, *connect.Request[v1.CheckOriginsRequest]) (*connect.Response[v1.CheckOriginsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.CheckOrigins is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) ReportUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.ReportUseResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.ReportUse is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.ListCredits is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) ListRevokedHolders(context.Context, *connect.Request[v1.ListRevokedHoldersRequest]) (*connect.Response[v1.ListRevokedHoldersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.ListRevokedHolders is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error) {

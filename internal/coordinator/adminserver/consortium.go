@@ -169,6 +169,16 @@ func (s *Server) ListAuditEvents(
 	}))
 }
 
+// ListCredits implements apiv1connect.AdminServiceHandler.
+func (s *Server) ListCredits(
+	ctx context.Context, request *connect.Request[apiv1.ListCreditsRequest],
+) (*connect.Response[apiv1.ListCreditsResponse], error) {
+	response := &apiv1.ListCreditsResponse{}
+	return buildResponse(response, s.readListing(ctx, func(machine *state.Machine, store kv.Reader) error {
+		return machine.ListAllCredits(store, request.Msg, response)
+	}))
+}
+
 // proposeAsAdmin replicates the command of an administrator's request, and logs it if it succeeds.
 func (s *Server) proposeAsAdmin(
 	ctx context.Context, request connect.AnyRequest, command *statepb.Command,

@@ -94,3 +94,22 @@ func readHolderIDs(store kv.Reader, studioID string) ([]string, error) {
 	slices.Sort(holders)
 	return slices.Compact(holders), err
 }
+
+func (t *transaction) countEndedKey(holder *studio) {
+	if t.HasLevel4() && holder.isEnrolled() {
+		t.globals.EndedKeyCount++
+		holder.EndedKeyNumber = t.globals.EndedKeyCount
+	}
+}
+
+// ListRevokedHolders reads the store only if a key has ended since the request's count.
+func (m *Machine) ListRevokedHolders(store kv.Reader, owner string, afterKeyCount uint64, response *apiv1.ListRevokedHoldersResponse) error {
+	if response.EndedKeyCount = m.globals.EndedKeyCount; afterKeyCount >= response.EndedKeyCount {
+		return nil
+	}
+	holders, err := readHolderIDs(store, owner)
+	response.Holders = slices.DeleteFunc(holders, func(holder string) bool {
+		return m.studios[holder] == nil || m.studios[holder].EndedKeyNumber <= afterKeyCount
+	})
+	return err
+}

@@ -145,6 +145,7 @@ func (t *transaction) completeMix(mix *mixEntry, callerIndex int, request *apiv1
 	}
 	t.recordProgress(mix.studios[0])
 	t.deleteRejectedReuses(mix, request.OriginMixes)
+	t.creditMix(mix)
 	if mix.Usage != nil {
 		mix.Usage.ComputeMs[0] = max(mix.Usage.ComputeMs[0], request.ComputeMs)
 	}

@@ -142,6 +142,15 @@ func (g *Generator) resolveWeights(requested []*apiv1.StudioWeight) (map[string]
 	return weights, nil
 }
 
+// ComputeShares returns the share of each label in the sketches of a mix's generator for requested, or nil if it refuses them.
+func (g *Generator) ComputeShares(requested []*apiv1.StudioWeight) map[string]float64 {
+	weights, err := g.resolveWeights(requested)
+	if weights == nil && err == nil {
+		return g.defaultWeights
+	}
+	return weights
+}
+
 // buildMetadata returns the provenance of an export. Nil weights are the default blend.
 func (g *Generator) buildMetadata(weights map[string]float64, seed uint64) map[string]string {
 	metadata := maps.Clone(g.provenance)

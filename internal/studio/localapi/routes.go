@@ -37,5 +37,8 @@ func (s *Server) Serve() {
 	group.StartLoop(s.backups.Run)
 	group.StartLoop(s.watchHeldStyles)
 	group.StartLoop(s.withdrawals.Run)
+	group.StartLoop(s.credits.RunSaveLoop)
+	group.StartLoop(s.credits.RunReportLoop)
+	group.StartLoop(s.watchHolders)
 	s.gateway.serveBackend(group.GetContext(), s.newRouter())
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/correction"
+	"github.com/sketchmix/sketchmix/internal/studio/credit"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/deposits"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
@@ -77,6 +78,7 @@ type Server struct {
 	accounts    *account.Registry
 	workspaces  *workspace.Store
 	corrections *correction.Store
+	credits     *credit.Reporter
 	withdrawals *terms.Withdrawals
 	backups     *backup.Scheduler
 	events      *events.Log
@@ -114,6 +116,9 @@ func Listen(config Config) (_ *Server, err error) {
 	}
 	server.backups = &backup.Scheduler{Home: config.Home, Studio: config.Studio, Records: config.Records, WriteArchive: server.writeArchive}
 	if server.accounts, err = openAccounts(config.Home, config.Records, config.Gateway.tokens); err != nil {
+		return nil, err
+	}
+	if server.credits, err = credit.NewReporter(config.Studio, config.Records, config.Client.ReportUse); err != nil {
 		return nil, err
 	}
 	if server.hook, err = config.Events.OpenHook(config.HookCommand); err != nil {

@@ -139,7 +139,10 @@ func (s *agentService) Draw(
 	}
 	response := &apiv1.DrawResponse{Mix: found.key.mix, IsPreview: found.preview != nil}
 	return buildResponse(response, s.visitGenerator(ctx, found, func(generator *drawing.Generator) (err error) {
-		response.Sketches, err = generator.WithoutStyles(s.listWithdrawnStyles(found.spec)...).DrawSketches(ctx, request.Msg, s.getPhotoSource(ctx))
+		generator = generator.WithoutStyles(s.listWithdrawnStyles(found.spec)...)
+		response.Sketches, err = generator.DrawSketches(ctx, request.Msg, s.getPhotoSource(ctx))
+		drawn := slices.DeleteFunc(slices.Clone(response.GetSketches()), func(sketch *apiv1.Sketch) bool { return sketch.GetError() != "" })
+		s.credits.AddSketches(generator.ComputeShares(request.Msg.GetWeights()), len(drawn))
 		return err
 	}))
 }
@@ -154,6 +157,9 @@ func (s *Server) exportGenerator(
 	}
 	return s.visitLargeGenerator(ctx, found, func(stored *storepb.Generator) error {
 		parts, err := drawing.ExportGenerator(found.spec, stored, request)
+		if err == nil {
+			err = s.credits.AddExport(stored.GetInfo().GetStyles())
+		}
 		if err != nil {
 			return err
 		}

@@ -58,7 +58,9 @@ type Globals struct {
 	// See CommitPoint.generation. Feature level 4.
 	Generation uint64 `protobuf:"fixed64,40,opt,name=generation,proto3" json:"generation,omitempty"`
 	// See generation.Witnesses. Feature level 4.
-	WitnessStep   uint64 `protobuf:"varint,140,opt,name=witness_step,json=witnessStep,proto3" json:"witness_step,omitempty"`
+	WitnessStep uint64 `protobuf:"varint,140,opt,name=witness_step,json=witnessStep,proto3" json:"witness_step,omitempty"`
+	// The studios' keys that have been revoked, replaced or removed at feature level 4.
+	EndedKeyCount uint64 `protobuf:"varint,150,opt,name=ended_key_count,json=endedKeyCount,proto3" json:"ended_key_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *Globals) GetGeneration() uint64 {
 func (x *Globals) GetWitnessStep() uint64 {
 	if x != nil {
 		return x.WitnessStep
+	}
+	return 0
+}
+
+func (x *Globals) GetEndedKeyCount() uint64 {
+	if x != nil {
+		return x.EndedKeyCount
 	}
 	return 0
 }
@@ -449,9 +458,11 @@ type StudioRecord struct {
 	// When its deposits are next checked for expiry. 0 if and only if it has none.
 	NextDepositSweepMs uint64 `protobuf:"varint,32,opt,name=next_deposit_sweep_ms,json=nextDepositSweepMs,proto3" json:"next_deposit_sweep_ms,omitempty"`
 	// Nil until the studio adds a standby. Its instance is the field above. Feature level 4.
-	Lease         *v1.AgentLease `protobuf:"bytes,40,opt,name=lease,proto3" json:"lease,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lease *v1.AgentLease `protobuf:"bytes,40,opt,name=lease,proto3" json:"lease,omitempty"`
+	// Globals.ended_key_count after the last end of one of its keys.
+	EndedKeyNumber uint64 `protobuf:"varint,150,opt,name=ended_key_number,json=endedKeyNumber,proto3" json:"ended_key_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
@@ -622,6 +633,13 @@ func (x *StudioRecord) GetLease() *v1.AgentLease {
 		return x.Lease
 	}
 	return nil
+}
+
+func (x *StudioRecord) GetEndedKeyNumber() uint64 {
+	if x != nil {
+		return x.EndedKeyNumber
+	}
+	return 0
 }
 
 type MixRecord struct {
@@ -1326,7 +1344,7 @@ var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescri
 
 const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\xb0\a\n" +
+	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\xd9\a\n" +
 	"\aGlobals\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\bsettings\x18\x02 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12&\n" +
@@ -1353,7 +1371,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18( \x01(\x06R\n" +
 	"generation\x12\"\n" +
-	"\fwitness_step\x18\x8c\x01 \x01(\x04R\vwitnessStep\"Y\n" +
+	"\fwitness_step\x18\x8c\x01 \x01(\x04R\vwitnessStep\x12'\n" +
+	"\x0fended_key_count\x18\x96\x01 \x01(\x04R\rendedKeyCount\"Y\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1b\n" +
 	"\tafter_mix\x18\x02 \x01(\x04R\bafterMix\x12\x19\n" +
@@ -1366,7 +1385,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xa9\a\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xd4\a\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1390,7 +1409,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x11newer_witness_key\x18\x8f\x01 \x01(\tR\x0fnewerWitnessKey\x12+\n" +
 	"\x11is_join_confirmed\x18\x90\x01 \x01(\bR\x0fisJoinConfirmed\x121\n" +
 	"\x15next_deposit_sweep_ms\x18  \x01(\x04R\x12nextDepositSweepMs\x12.\n" +
-	"\x05lease\x18( \x01(\v2\x18.sketchmix.v1.AgentLeaseR\x05leaseJ\x06\b\x8c\x01\x10\x8d\x01\"\xbd\x05\n" +
+	"\x05lease\x18( \x01(\v2\x18.sketchmix.v1.AgentLeaseR\x05lease\x12)\n" +
+	"\x10ended_key_number\x18\x96\x01 \x01(\x04R\x0eendedKeyNumberJ\x06\b\x8c\x01\x10\x8d\x01\"\xbd\x05\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +

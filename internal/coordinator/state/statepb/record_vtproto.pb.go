@@ -44,6 +44,7 @@ func (m *Globals) CloneVT() *Globals {
 	r.UnsealedErasureCount = m.UnsealedErasureCount
 	r.Generation = m.Generation
 	r.WitnessStep = m.WitnessStep
+	r.EndedKeyCount = m.EndedKeyCount
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -162,6 +163,7 @@ func (m *StudioRecord) CloneVT() *StudioRecord {
 	r.IsJoinConfirmed = m.IsJoinConfirmed
 	r.NextDepositSweepMs = m.NextDepositSweepMs
 	r.Lease = m.Lease.CloneVT()
+	r.EndedKeyNumber = m.EndedKeyNumber
 	if rhs := m.RedeemedFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -456,6 +458,13 @@ func (m *Globals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndedKeyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedKeyCount))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.WitnessStep != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessStep))
@@ -798,6 +807,13 @@ func (m *StudioRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndedKeyNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedKeyNumber))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.IsJoinConfirmed {
 		i--
@@ -1688,6 +1704,9 @@ func (m *Globals) SizeVT() (n int) {
 	if m.WitnessStep != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WitnessStep))
 	}
+	if m.EndedKeyCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EndedKeyCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1828,6 +1847,9 @@ func (m *StudioRecord) SizeVT() (n int) {
 	}
 	if m.IsJoinConfirmed {
 		n += 3
+	}
+	if m.EndedKeyNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EndedKeyNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2596,6 +2618,25 @@ func (m *Globals) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WitnessStep |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedKeyCount", wireType)
+			}
+			m.EndedKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedKeyCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3514,6 +3555,25 @@ func (m *StudioRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsJoinConfirmed = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedKeyNumber", wireType)
+			}
+			m.EndedKeyNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedKeyNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5692,6 +5752,25 @@ func (m *Globals) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedKeyCount", wireType)
+			}
+			m.EndedKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedKeyCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6617,6 +6696,25 @@ func (m *StudioRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsJoinConfirmed = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedKeyNumber", wireType)
+			}
+			m.EndedKeyNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedKeyNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

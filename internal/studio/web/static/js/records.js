@@ -1,4 +1,4 @@
-// For owners: who holds the studio's styles, and the ledger of what has left.
+// For owners: who holds and uses the studio's styles, and the ledger of what has left.
 
 import { cloneTemplate, createElement, createRowUpdater, setMessage } from "../modules/dom.js";
 import { formatTime } from "../modules/format.js";
@@ -39,7 +39,8 @@ async function sumLedger(sinceUnixMs) {
 
 export function createRecordsView(session, signal) {
   const view = cloneTemplate("records");
-  const [updateHolders, updateLedger, updateDecisions] = [view.holders, view.ledger, view.decisions].map(createTableUpdater);
+  const [updateHolders, updateCredits, updateLedger, updateDecisions] =
+    [view.holders, view.credits, view.ledger, view.decisions].map(createTableUpdater);
 
   async function loadHolders() {
     const { holders = [], unrecordedHolders = [] } = await callAgent("ListUses", { limit: 1 });
@@ -52,6 +53,15 @@ export function createRecordsView(session, signal) {
     } else {
       setMessage(view.holderMessage, holders.length ? "" : "No other studio has received anything of your styles.");
     }
+  }
+
+  async function loadCredits() {
+    const { credits = [] } = await callAgent("ListCredits", { startUnixMs: Math.max(0, Date.now() - view.creditPeriod.value * DAY_MS) });
+    updateCredits(credits.map(({ style, partner, mixCount = 0, sketchSharePpm = 0, exportCount = 0 }) =>
+      [formatStyleName(style), partner, mixCount, (sketchSharePpm / 1e6).toFixed(2), exportCount]));
+    setMessage(view.creditMessage, credits.length
+      ? "Each sketch counts with your style’s share in it, as that studio reports it. Sketches from exported files are not counted."
+      : "No other studio has used your styles in this period.");
   }
 
   async function loadLedger() {
@@ -74,6 +84,8 @@ export function createRecordsView(session, signal) {
 
   startPolling(signal, () => RECORDS_INTERVAL_MS, loadDecisions, (error) => setMessage(view.decisionMessage, error.message));
   startPolling(signal, () => RECORDS_INTERVAL_MS, loadHolders, (error) => setMessage(view.holderMessage, error.message));
+  view.creditPeriod.addEventListener("change",
+    startPolling(signal, () => RECORDS_INTERVAL_MS, loadCredits, (error) => setMessage(view.creditMessage, error.message)));
   view.period.addEventListener("change",
     startPolling(signal, () => RECORDS_INTERVAL_MS, loadLedger, (error) => setMessage(view.ledgerMessage, error.message)));
   return view.element;

@@ -1,0 +1,23 @@
+package localapi
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/credit"
+)
+
+func (s *agentService) ListCredits(
+	ctx context.Context, request *connect.Request[apiv1.ListCreditsRequest],
+) (*connect.Response[apiv1.ListCreditsResponse], error) {
+	return buildResponse(callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable,
+		func(ctx context.Context) (*apiv1.ListCreditsResponse, error) {
+			return s.client.ListCredits(ctx, request.Msg)
+		}))
+}
+
+func (s *Server) watchHolders(ctx context.Context) error {
+	return credit.WatchHolders(ctx, s.config.Records, s.client.ListRevokedHolders, s.config.Detector.ReportEvent)
+}
