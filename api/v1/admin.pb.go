@@ -2737,7 +2737,7 @@ var File_api_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x17api/v1/generation.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x11api/v1/page.proto\x1a\x13api/v1/studio.proto\"3\n" +
+	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x13api/v1/credit.proto\x1a\x17api/v1/generation.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x11api/v1/page.proto\x1a\x13api/v1/studio.proto\"3\n" +
 	"\x10GetRosterRequest\x12\x1f\n" +
 	"\vbase_digest\x18\x01 \x01(\fR\n" +
 	"baseDigest\"\xb3\a\n" +
@@ -2956,7 +2956,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x1fAUDIT_ACTION_REVOKE_CERTIFICATE\x10\x14\x12\x15\n" +
 	"\x11AUDIT_ACTION_LOST\x10\x15\x12\x1c\n" +
 	"\x18AUDIT_ACTION_ADD_STANDBY\x10\x1e\x12\x1f\n" +
-	"\x1bAUDIT_ACTION_REMOVE_STANDBY\x10\x1f2\xa5\f\n" +
+	"\x1bAUDIT_ACTION_REMOVE_STANDBY\x10\x1f2\xf9\f\n" +
 	"\fAdminService\x12R\n" +
 	"\vGetRevision\x12 .sketchmix.v1.GetRevisionRequest\x1a!.sketchmix.v1.GetRevisionResponse\x12C\n" +
 	"\x06Invite\x12\x1b.sketchmix.v1.InviteRequest\x1a\x1c.sketchmix.v1.InviteResponse\x12Q\n" +
@@ -2965,7 +2965,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x0eUpdateSettings\x12#.sketchmix.v1.UpdateSettingsRequest\x1a\x16.sketchmix.v1.Settings\x12I\n" +
 	"\rRegisterModel\x12\x13.sketchmix.v1.Model\x1a#.sketchmix.v1.RegisterModelResponse\x12G\n" +
 	"\vGetOverview\x12 .sketchmix.v1.GetOverviewRequest\x1a\x16.sketchmix.v1.Overview\x12L\n" +
-	"\tListMixes\x12\x1e.sketchmix.v1.ListMixesRequest\x1a\x1f.sketchmix.v1.ListMixesResponse\x12N\n" +
+	"\tListMixes\x12\x1e.sketchmix.v1.ListMixesRequest\x1a\x1f.sketchmix.v1.ListMixesResponse\x12R\n" +
+	"\vListCredits\x12 .sketchmix.v1.ListCreditsRequest\x1a!.sketchmix.v1.ListCreditsResponse\x12N\n" +
 	"\fListReceipts\x12\x1a.sketchmix.v1.MixReference\x1a\".sketchmix.v1.ListReceiptsResponse\x12^\n" +
 	"\x0fListAuditEvents\x12$.sketchmix.v1.ListAuditEventsRequest\x1a%.sketchmix.v1.ListAuditEventsResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".sketchmix.v1.GetNodeStatusRequest\x1a\x18.sketchmix.v1.NodeStatus\x12I\n" +
@@ -3050,9 +3051,11 @@ var file_api_v1_admin_proto_goTypes = []any{
 	(*Pin)(nil),                        // 53: sketchmix.v1.Pin
 	(*Model)(nil),                      // 54: sketchmix.v1.Model
 	(*ListMixesRequest)(nil),           // 55: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 56: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 57: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 58: sketchmix.v1.ListMixesResponse
+	(*ListCreditsRequest)(nil),         // 56: sketchmix.v1.ListCreditsRequest
+	(*MixReference)(nil),               // 57: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 58: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 59: sketchmix.v1.ListMixesResponse
+	(*ListCreditsResponse)(nil),        // 60: sketchmix.v1.ListCreditsResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
 	44, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
@@ -3100,38 +3103,40 @@ var file_api_v1_admin_proto_depIdxs = []int32{
 	54, // 42: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
 	19, // 43: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
 	55, // 44: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	56, // 45: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	17, // 46: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
-	24, // 47: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	34, // 48: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	35, // 49: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	29, // 50: sketchmix.v1.AdminService.SealRecovery:input_type -> sketchmix.v1.SealRecoveryRequest
-	31, // 51: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
-	37, // 52: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	39, // 53: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 54: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
-	6,  // 55: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
-	9,  // 56: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
-	12, // 57: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	14, // 58: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	57, // 59: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	47, // 60: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	15, // 61: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	20, // 62: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	58, // 63: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	23, // 64: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	18, // 65: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	26, // 66: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	36, // 67: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	36, // 68: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	30, // 69: sketchmix.v1.AdminService.SealRecovery:output_type -> sketchmix.v1.SealRecoveryResponse
-	33, // 70: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.StartRecoveryResponse
-	38, // 71: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	40, // 72: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	2,  // 73: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
-	7,  // 74: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
-	56, // [56:75] is the sub-list for method output_type
-	37, // [37:56] is the sub-list for method input_type
+	56, // 45: sketchmix.v1.AdminService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
+	57, // 46: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	17, // 47: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	24, // 48: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	34, // 49: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	35, // 50: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	29, // 51: sketchmix.v1.AdminService.SealRecovery:input_type -> sketchmix.v1.SealRecoveryRequest
+	31, // 52: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
+	37, // 53: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	39, // 54: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 55: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
+	6,  // 56: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
+	9,  // 57: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	12, // 58: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	14, // 59: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	58, // 60: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	47, // 61: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	15, // 62: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	20, // 63: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	59, // 64: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	60, // 65: sketchmix.v1.AdminService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
+	23, // 66: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	18, // 67: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	26, // 68: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	36, // 69: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	36, // 70: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	30, // 71: sketchmix.v1.AdminService.SealRecovery:output_type -> sketchmix.v1.SealRecoveryResponse
+	33, // 72: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.StartRecoveryResponse
+	38, // 73: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	40, // 74: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	2,  // 75: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
+	7,  // 76: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
+	57, // [57:77] is the sub-list for method output_type
+	37, // [37:57] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -3144,6 +3149,7 @@ func file_api_v1_admin_proto_init() {
 	}
 	file_api_v1_commit_point_proto_init()
 	file_api_v1_coordinator_proto_init()
+	file_api_v1_credit_proto_init()
 	file_api_v1_generation_proto_init()
 	file_api_v1_mix_proto_init()
 	file_api_v1_model_proto_init()
