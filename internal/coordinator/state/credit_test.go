@@ -76,7 +76,7 @@ func TestOnlyHoldersEndedKeysAreListed(t *testing.T) {
 		return response
 	}
 	for _, studio := range []string{"a", "a", "d"} {
-		f.requireApplied(&statepb.Command{Operation: &statepb.Command_RevokeStudio{RevokeStudio: &statepb.RevokeStudio{Studio: studio}}})
+		f.requireApplied(&statepb.Command{Studio: studio, Operation: &statepb.Command_RevokeStudio{RevokeStudio: &statepb.RevokeStudio{}}})
 	}
 	require.Equal(t, []string{"a"}, listHolders("b", 0).Holders)
 	require.EqualValues(t, 2, listHolders("b", 0).EndedKeyCount)

@@ -18,7 +18,16 @@ func HasSucceeded(status *apiv1.MixStatus) bool {
 
 // ListStyles returns the requested blend: the cohort's styles in its order, and then the requester's further ones. It does not
 // set is_outdated and is_withdrawn.
-func ListStyles(record *storepb.MixRecord) (styles []*apiv1.MixStyle) {
+func ListStyles(record *storepb.MixRecord) []*apiv1.MixStyle {
+	styles := listRequestedStyles(record)
+	for _, used := range record.GetGenerator().GetStyles() {
+		setRevision(styles, used)
+	}
+	return styles
+}
+
+// listRequestedStyles is ListStyles with the revisions that a new generator would learn.
+func listRequestedStyles(record *storepb.MixRecord) (styles []*apiv1.MixStyle) {
 	cohort, totalPpm := RevealOwnStyle(record).GetSpec().GetRequest().GetCohort(), 0.0
 	for _, share := range cohort {
 		totalPpm += float64(share.GetWeightPpm())
@@ -38,9 +47,6 @@ func ListStyles(record *storepb.MixRecord) (styles []*apiv1.MixStyle) {
 		}
 	}
 	for _, used := range record.GetUsedRevisions() {
-		setRevision(styles, used)
-	}
-	for _, used := range record.GetGenerator().GetStyles() {
 		setRevision(styles, used)
 	}
 	return styles
@@ -94,10 +100,10 @@ func setRevision(styles []*apiv1.MixStyle, used styleRevision) {
 	}
 }
 
-// listGeneratorStyles is ListStyles without the dropped members, with weights that sum to 1.
+// listGeneratorStyles is listRequestedStyles without the dropped members, with weights that sum to 1.
 func listGeneratorStyles(record *storepb.MixRecord) (styles []*apiv1.GeneratorStyle) {
 	mix := record.GetMix()
-	for _, style := range ListStyles(record) {
+	for _, style := range listRequestedStyles(record) {
 		if mix.GetStatus().GetMembers()[mix.GetSpec().FindMember(style.GetStudio())].IsActive() {
 			styles = append(styles, &apiv1.GeneratorStyle{
 				Studio: style.GetStudio(), Style: style.GetStyle(), Weight: style.GetWeight(), Revision: style.GetRevision(),
