@@ -92,7 +92,7 @@ func (r *run) addToneLosses(crops inputs, fakes, targets *nn.Tensor) {
 	tape := &r.tape
 	interior := r.selectInterior(crops.photos)
 	residuals := r.removeWaves(tape.Combine(fakes, 1, r.compensateTargets(targets, fakes, interior), -1))
-	residuals = r.widenToneLoss(residuals, interior)
+	residuals = r.widenToneLoss(r.clipResiduals(residuals, crops), interior)
 	tape.AddSquaredError(residuals, nil, pixelWeight*r.toneWeight)
 	tape.AddSquaredError(tape.Blur(residuals, r.toneTaps), nil, r.toneWeight)
 	if len(r.warps) > 0 {

@@ -38,6 +38,9 @@ func (r *run) listState(warps []registration.Warp) (state [][]float32) {
 	for _, parameter := range slices.Concat(r.live.ListParameters(), r.critic.parameters, r.optimizer.Moments) {
 		state = append(state, parameter.Values)
 	}
+	for index := range r.lossHistories {
+		state = append(state, r.lossHistories[index][:])
+	}
 	return append(state, r.inkMeans[:])
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan/finder"
 	"github.com/sketchmix/sketchmix/internal/gan/groups"
+	"github.com/sketchmix/sketchmix/internal/gan/layout"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/gan/proportion"
 	"github.com/sketchmix/sketchmix/internal/gan/registration"
@@ -88,6 +89,8 @@ type run struct {
 	warps         []registration.Warp
 	// inkMeans holds the running means of the ink inside the garments, in the targets and in the teacher's sketches.
 	inkMeans [2]float32
+	// lossHistories has one entry per region of package layout if options.HasLayout is set.
+	lossHistories []lossHistory
 
 	// prepared holds each pair's prepared photo, and registered its sketch in the frame of the photo.
 	prepared   []compactPhoto
@@ -251,6 +254,7 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 	r.live.network.AddToOptimizer(r.optimizer, generatorRate, generatorRate/5)
 	r.optimizer.AddAdam(tileRate, r.live.tile)
 	if options.HasLayout {
+		r.lossHistories = make([]lossHistory, layout.RegionCount)
 		r.optimizer.AddMuon(generatorRate, r.live.position.Kernel)
 	}
 	r.critic = newCritic()
