@@ -55,12 +55,16 @@ type exteriorLoss struct {
 	clipper *outlierClipper
 }
 
+func computeExteriorResiduals(tape *nn.Tape, sketches *nn.Tensor, reals batch) *nn.Tensor {
+	exterior := tape.Clamp(tape.ApplyAffine(tape.SliceChannels(reals.photos, outline.DepthChannel, 1), -6, 0.5), 0, 1)
+	return tape.Multiply(tape.Combine(sketches, 1, reals.sketches, -1), exterior)
+}
+
 func (l *exteriorLoss) addLoss(tape *nn.Tape, sketches *nn.Tensor, reals batch) {
 	// A larger error than maxExactError comes from random strokes, such as wobble or dashes, which this loss would blur.
 	const maxWeight, maxExactError, meanRate = 25, 0.001, 0.02
-	exterior := tape.Clamp(tape.ApplyAffine(tape.SliceChannels(reals.photos, outline.DepthChannel, 1), -6, 0.5), 0, 1)
 	exactness := maxExactError / max(l.meanError, maxExactError)
-	residuals := tape.Multiply(tape.Combine(sketches, 1, reals.sketches, -1), exterior)
+	residuals := computeExteriorResiduals(tape, sketches, reals)
 	if l.clipper != nil {
 		residuals = l.clipper.clipResiduals(tape, residuals)
 	}
@@ -134,9 +138,14 @@ func (p *pretraining) fitGrayTeacher(ctx context.Context, selected *dataset.Pair
 		fakes, _ := p.runGeneratorStep(trainer, goal, rateFactor)
 		p.runCriticStep(adversary, pairs, fakes, rateFactor)
 	})
-	if err == nil {
-		p.Fit = p.measureTeacherFit(generator, reals, reals.countHeldOut())
+	if err != nil {
+		return err
 	}
+	if p.Fit = p.measureTeacherFit(generator, reals, reals.countHeldOut()); !p.HasDeposits {
+		return nil
+	}
+	typical, err := p.listTypicalSamples(ctx, generator, reals)
+	p.pairs = selected.SelectPairs(typical) // They supply the photos of the samples.
 	return err
 }
 
