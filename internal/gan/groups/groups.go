@@ -28,6 +28,9 @@ const (
 	maxClusterCount = 32
 	// minSeparation is the distance between two groups, in standard deviations. Halves of a uniform distribution have 3.5.
 	minSeparation = 6.0
+	// minHandSeparation is the distance above which two groups are surely different hands. One hand forms groups up to 7.9 apart,
+	// such as those of plain and of printed garments.
+	minHandSeparation = 8.0
 	// minDeviation is added to each cluster's spread, so that garment categories in one exact style are not groups.
 	minDeviation = 0.04
 	// Teachers of a rule keep 0.8 or more of the difference between the groups, and those of two hands up to 0.4.
@@ -193,11 +196,18 @@ func SelectOneHand(pairs *dataset.Pairs) *dataset.Pairs {
 }
 
 // MeasureOtherHandShare returns the share of the result of SelectOneHand that is not from the largest group. It is 0 if drawSketch,
-// the teacher, reproduces the groups from the photos: they are then one hand's rule, such as a fill for dark garments.
+// the teacher, reproduces the groups from the photos: they are then one hand's rule, such as a fill for dark garments. It is also 0
+// if all groups are near the largest.
 func MeasureOtherHandShare(pairs *dataset.Pairs, drawSketch func(photo []uint8, seed uint64) []uint8) float64 {
 	d := describer{pairs, map[int]descriptor{}}
 	selected, groupSize := d.selectOneHand()
 	if len(selected) == groupSize {
+		return 0
+	}
+	largest := d.describePairs(selected[:groupSize]...)
+	if !slices.ContainsFunc(d.findGroups()[1:], func(group []int) bool {
+		return measureSeparation(largest, d.describePairs(group...)) >= minHandSeparation
+	}) {
 		return 0
 	}
 	if d.measureReproducedShare([][]int{selected[:groupSize], selected[groupSize:]}, drawSketch) >= minReproducedShare {

@@ -69,3 +69,13 @@ func TestGroupsThatThePhotosDetermineAreOneHand(t *testing.T) {
 	}
 	require.Zero(t, MeasureOtherHandShare(pairs, drawByRule))
 }
+
+func TestSimilarGroupsAreNotOtherHands(t *testing.T) {
+	const darkCount = dataset.MinPairCount * 3 / 4
+	pairs := drawTwoHands(darkCount+40, 0)
+	for index := darkCount * len(pairs.GetSketch(0)); index < len(pairs.Sketches); index++ {
+		pairs.Sketches[index] = min(pairs.Sketches[index], 240)
+	}
+	require.Len(t, FindGroups(pairs), 2)
+	require.Zero(t, MeasureOtherHandShare(pairs, func([]uint8, uint64) []uint8 { return pairs.GetSketch(0) }))
+}
