@@ -8,6 +8,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan/fidelity"
 	"github.com/sketchmix/sketchmix/internal/gan/finder"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/gan/registration"
 	"github.com/sketchmix/sketchmix/internal/gan/teacher"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -16,26 +17,38 @@ import (
 type testSet struct {
 	// sampleSet holds the sketches at the position and in the proportions of their photos.
 	*sampleSet
-	profiles []fidelity.Profile
+	// profiles describe the sketches as they were drawn, and warpedPhotos are the prepared photos in the shapes of those.
+	profiles     []fidelity.Profile
+	warpedPhotos [][]uint8
 }
 
 func (c *Config) newTestSet(ctx context.Context, trained *teacher.Result) (*testSet, error) {
-	pairs := trained.TestPairs
-	tests := &testSet{c.newSampleSet(pairs.GetCount(), c.ImageSize), make([]fidelity.Profile, pairs.GetCount())}
-	return tests, training.RunParallel(ctx, pairs.GetCount(), func(ctx context.Context, index int) error {
-		copy(tests.getPhoto(index), trained.Prepare(pairs.GetPhoto(index)))
-		copy(tests.getSketch(index), trained.MatchProportions(pairs.GetSketch(index), tests.getPhoto(index)))
-		tests.profiles[index] = fidelity.ComputeProfile(plane.DecodeBytes(pairs.GetSketch(index), c.ImageSize)[0])
+	pairs, count := trained.TestPairs, trained.TestPairs.GetCount()
+	tests := &testSet{c.newSampleSet(count, c.ImageSize), make([]fidelity.Profile, count), make([][]uint8, count)}
+	return tests, training.RunParallel(ctx, count, func(ctx context.Context, index int) error {
+		prepared, drawing := trained.Prepare(pairs.GetPhoto(index)), plane.DecodeBytes(pairs.GetSketch(index), c.ImageSize)[0]
+		copy(tests.getPhoto(index), prepared)
+		copy(tests.getSketch(index), trained.MatchProportions(pairs.GetSketch(index), prepared))
+		tests.profiles[index], tests.warpedPhotos[index] = fidelity.ComputeProfile(drawing), c.warpOntoDrawing(prepared, drawing, trained)
 		return training.Yield(ctx)
 	})
+}
+
+// warpOntoDrawing returns a prepared photo in the shape of its drawing. A freehand garment is smaller and more bent than the photo's,
+// which would change the statistics of its sketch as much as a lost mark does.
+func (c *Config) warpOntoDrawing(prepared []uint8, drawing plane.Plane, style drawer) []uint8 {
+	channels := plane.DecodeBytes(prepared, c.ImageSize)[:finder.ChannelCount]
+	warp := registration.Register(channels[0], registration.FindRegion(drawing))
+	warp.Refine(plane.DecodeBytes(style.Draw(prepared, 0), c.ImageSize)[0], drawing)
+	return c.appendLayout(plane.EncodeBytes(warp.Apply(channels...)...))
 }
 
 // profileStyle returns the profiles of the sketches that style draws of the photos.
 func (s *testSet) profileStyle(ctx context.Context, style drawer) ([]fidelity.Profile, error) {
 	profiles := make([]fidelity.Profile, s.getCount())
 	return profiles, training.RunParallel(ctx, len(profiles), func(ctx context.Context, index int) error {
-		sketch := style.Draw(s.getPhoto(index), uint64(index))
-		finder.EraseBackdrop(s.getPhoto(index), s.size, sketch)
+		sketch := style.Draw(s.warpedPhotos[index], uint64(index))
+		finder.EraseBackdrop(s.warpedPhotos[index], s.size, sketch)
 		profiles[index] = fidelity.ComputeProfile(plane.DecodeBytes(sketch, s.size)[0])
 		return training.Yield(ctx)
 	})
@@ -63,9 +76,7 @@ func (p *pretraining) judgeStyle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The teacher's sketches have the same outlines, so they show a smaller loss than freehand drawings can.
-	p.SharedDifference = fidelity.SelectLargest(
-		fidelity.CompareProfiles(sharedProfiles, p.tests.profiles), fidelity.CompareProfiles(sharedProfiles, teacherProfiles))
+	p.SharedDifference = fidelity.CompareProfiles(sharedProfiles, p.tests.profiles)
 	return nil
 }
 

@@ -34,6 +34,7 @@ func createTestSet(samples *sampleSet, style drawer) *testSet {
 	tests := &testSet{sampleSet: samples}
 	for index := range samples.getCount() {
 		copy(samples.getSketch(index), style.Draw(samples.getPhoto(index), uint64(index+1)))
+		tests.warpedPhotos = append(tests.warpedPhotos, samples.getPhoto(index))
 		tests.profiles = append(tests.profiles, fidelity.ComputeProfile(plane.DecodeBytes(samples.getSketch(index), samples.size)[0]))
 	}
 	return tests

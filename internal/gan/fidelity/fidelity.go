@@ -1,7 +1,7 @@
 // Package fidelity measures what a generator loses of a style. It compares generated sketches with real drawings of the same
-// photos, and reports the largest difference that is not chance. Three tests complement each other: the means of tone and texture
-// in regions of the garment, their lower quartiles, and a search for each real patch among the generated ones. journal/verdict.md
-// has the measurements behind the constants.
+// garments, and reports the largest difference that is not chance. Two tests complement each other: the means of tone and texture
+// in regions of the garment, and a search for the drawings' marks among the generated sketches. journal/verdict.md has the
+// measurements behind the constants.
 package fidelity
 
 import (
@@ -146,19 +146,18 @@ func compareMeans(generated, reals []Profile, tableIndex int) (largest Differenc
 // IsVisible reports whether the difference makes a style wrong.
 func (d Difference) IsVisible() bool { return d.Loss > 1 }
 
-// SelectLargest returns the difference with the largest loss.
-func SelectLargest(differences ...Difference) Difference {
-	return slices.MaxFunc(differences, func(first, second Difference) int { return cmp.Compare(first.Loss, second.Loss) })
-}
+func compareLosses(first, second Difference) int { return cmp.Compare(first.Loss, second.Loss) }
 
-// CompareProfiles takes the profiles of generated sketches and of real drawings, for the same photos in the same order. There
-// must be at least one photo.
-func CompareProfiles(generated, reals []Profile) (largest Difference) {
+// CompareProfiles takes the profiles of generated sketches and of real drawings. Each sketch must have the outline of the drawing
+// with its index, and there must be at least one.
+func CompareProfiles(generated, reals []Profile) Difference {
+	var differences []Difference
 	for tableIndex := range reals[0].tables {
-		largest = SelectLargest(largest, compareMeans(generated, reals, tableIndex), compareQuartiles(generated, reals, tableIndex))
+		differences = append(differences, compareMeans(generated, reals, tableIndex))
 	}
+	largest := slices.MaxFunc(differences, compareLosses)
 	if largest.IsVisible() { // A table's description is more specific.
 		return largest
 	}
-	return SelectLargest(largest, comparePatches(generated, reals))
+	return slices.MaxFunc([]Difference{largest, compareMarks(generated, reals)}, compareLosses)
 }

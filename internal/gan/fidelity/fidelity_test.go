@@ -15,11 +15,11 @@ const testSize = 128
 // style changes the sketch of a shirt's outline.
 type style func(shirt phototest.Shirt, outline plane.Plane, random *rand.Rand) plane.Plane
 
-// profileShirts draws other shirts for each seed, as freehand sketches would show them.
+// profileShirts draws the same shirts for each seed, which selects the random marks.
 func profileShirts(seed uint64, drawSketch style) (profiles []Profile) {
-	random := rand.New(rand.NewPCG(seed, 0))
+	shirts, random := rand.New(rand.NewPCG(0, 0)), rand.New(rand.NewPCG(seed, 0))
 	for range 24 {
-		shirt := phototest.SampleShirt(random)
+		shirt := phototest.SampleShirt(shirts)
 		profiles = append(profiles, ComputeProfile(drawSketch(shirt, shirt.DrawOutline(testSize, 1), random)))
 	}
 	return profiles
@@ -65,6 +65,16 @@ func newPrintStyle(zipperInk float32) style {
 	}
 }
 
+// newSpeckStyle draws dark specks, and a dense print of them on every sixth shirt on average.
+func newSpeckStyle(density float64) style {
+	return func(shirt phototest.Shirt, outline plane.Plane, random *rand.Rand) plane.Plane {
+		mask, printDensity := shirt.DrawMask(testSize).Erode(4), 0.1*float64(plane.ConvertBool(shirt.Width < 0.5))
+		return outline.CombineValues(mask, func(line, share float32) float32 {
+			return max(line, share*plane.ConvertBool(random.Float64() < density+printDensity))
+		})
+	}
+}
+
 func drawNothing(phototest.Shirt, plane.Plane, *rand.Rand) plane.Plane {
 	return plane.New(testSize, testSize)
 }
@@ -87,6 +97,8 @@ func TestOnlyASystematicDifferenceExceedsTheLimit(t *testing.T) {
 		"lost order":    {newCheckStyle(false), newCheckStyle(true), "too little regular pattern"},
 		"same zipper":   {newPrintStyle(1), newPrintStyle(1), ""},
 		"lost zipper":   {newPrintStyle(0), newPrintStyle(1), "too little of a mark"},
+		"same specks":   {newSpeckStyle(0.002), newSpeckStyle(0.002), ""},
+		"lost specks":   {newSpeckStyle(0), newSpeckStyle(0.002), "too little"},
 		"blank paper":   {drawNothing, plain, "too little"},
 	} {
 		t.Run(name, func(t *testing.T) {

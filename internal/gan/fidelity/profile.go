@@ -1,6 +1,8 @@
 package fidelity
 
 import (
+	"image"
+
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/gan/registration"
 )
@@ -12,9 +14,8 @@ type total struct{ sum, area float64 }
 type tolerance struct {
 	// floor is the value below which the feature is hard to see in a region.
 	floor float64
-	// lack and excess limit the difference of the means, and commonLack the lack in the lower quartile of the sketches. That
-	// needs a table of one region, because a quartile jumps where the edge of a mark crosses it.
-	lack, excess, commonLack float64
+	// lack and excess limit the difference of the means.
+	lack, excess float64
 }
 
 // table holds one feature's totals in sideCount×sideCount regions of the garment's bounding box, row by row.
@@ -27,11 +28,18 @@ type table struct {
 	minArea float64
 }
 
-// Profile describes one sketch in the frame of its own outline, so a freehand drawing needs no registration. All profiles have
-// the same tables.
+// Profile describes one sketch. All profiles have the same tables.
 type Profile struct {
 	tables  []table
 	patches []patch
+	// box holds the garment's cells.
+	box image.Rectangle
+}
+
+// describeCell names the part of the garment that is nearest to a cell of the grid.
+func (p *Profile) describeCell(cell int) string {
+	locateThird := func(offset, length int) int { return min(max(3*offset/max(length, 1), 0), 2) }
+	return describePosition(locateThird(cell%gridSize-p.box.Min.X, p.box.Dx()), locateThird(cell/gridSize-p.box.Min.Y, p.box.Dy()))
 }
 
 // zone is the interior or the outline of a garment, as a weight for each cell of the grid.
@@ -84,28 +92,27 @@ func ComputeProfile(sketch plane.Plane) (profile Profile) {
 	fine, strokes := computeSlopes(sketch.Blur(1)), computeSlopes(half.Blur(1))
 	medium, wide := computeSlopes(blurInside(half, halfInterior, 1.2)), computeSlopes(blurInside(ink.values, interior.weights, 1.4))
 	breaks, fineContrasts := fine.measureBreaks("dotting or grain", 0), fine.listContrasts("fine")
-	profile.patches = listPatches(ink, append(strokes.listContrasts("medium"), fineContrasts...))
+	profile.patches, profile.box = computePatches(sketch), garment.FindBounds()
 
-	profile.addTables(interior, 1, tolerance{0.02, 0.43, 0.35, 0.43}, ink)
-	profile.addTables(interior, 5, tolerance{0.03, 0.43, 0.42, 0}, ink)
-	profile.addTables(interior, fineSideCount, tolerance{0.06, 0.33, 0.37, 0}, ink)
+	profile.addTables(interior, 1, tolerance{0.02, 0.43, 0.35}, ink)
+	profile.addTables(interior, 5, tolerance{0.03, 0.43, 0.42}, ink)
+	profile.addTables(interior, fineSideCount, tolerance{0.06, 0.33, 0.37}, ink)
 	marks := measureMarks(half, halfInterior)
-	profile.addTables(interior, fineSideCount, tolerance{0.15, 0.19, 0.32, 0}, marks)
+	profile.addTables(interior, fineSideCount, tolerance{0.15, 0.19, 0.32}, marks)
 	blank := marks.values.SelectAbove(0.08).Dilate(1).Invert()
-	profile.addTables(interior, 1, tolerance{0.1, 0.4, 0.5, 0}, feature{"plain area", blank})
-	profile.addTables(outline, 3, tolerance{0.15, 0.25, 0.25, 0}, ink)
-	profile.addTables(outline, 1, tolerance{0.002, 0.48, 0.35, 0}, breaks)
-	profile.addTables(outline, 1, tolerance{0.002, 0.41, 0.41, 0.41}, strokes.measureBreaks("dashing", 0.5))
-	profile.addTables(interior, 1, tolerance{0.003, 0.35, 0.42, 0.35}, breaks)
+	profile.addTables(interior, 1, tolerance{0.1, 0.4, 0.5}, feature{"plain area", blank})
+	profile.addTables(outline, 3, tolerance{0.15, 0.25, 0.25}, ink)
+	profile.addTables(outline, 1, tolerance{0.002, 0.48, 0.35}, breaks)
+	profile.addTables(outline, 1, tolerance{0.002, 0.41, 0.41}, strokes.measureBreaks("dashing", 0.5))
+	profile.addTables(interior, 1, tolerance{0.003, 0.35, 0.42}, breaks)
 	for _, contrasts := range [][]feature{fineContrasts, medium.listContrasts("medium"), wide.listContrasts("wide")} {
-		profile.addTables(interior, 1, tolerance{0.005, 0.52, 0.4, 0.55}, contrasts...)
+		profile.addTables(interior, 1, tolerance{0.005, 0.52, 0.4}, contrasts...)
 	}
 	// A sketch that follows its photo is straighter and more regular than a freehand one, so the remaining features have no excess.
-	profile.addValue(interior, tolerance{0.03, 0.27, 0, 0.27}, "regular pattern", measureRegularity(half, halfInterior))
+	profile.addValue(interior, tolerance{0.03, 0.27, 0}, "regular pattern", measureRegularity(half, halfInterior))
 	lines := computeSlopes(half)
 	energy, longLines := lines.computeEnergy(), lines.listLongLines()
-	profile.addShares(interior, energy, tolerance{0.015, 0.42, 0, 0.42}, longLines[:2]...)
-	profile.addShares(interior, energy, tolerance{0.2, 0.42, 0, 0.42}, longLines[2:]...) // A hatch of short strokes is still a hatch.
-	profile.addTables(interior, 1, tolerance{0.0002, 0, 0, 0.55}, longLines[:2]...)
+	profile.addShares(interior, energy, tolerance{0.015, 0.42, 0}, longLines[:2]...)
+	profile.addShares(interior, energy, tolerance{0.2, 0.42, 0}, longLines[2:]...) // A hatch of short strokes is still a hatch.
 	return profile
 }
