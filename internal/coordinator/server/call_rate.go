@@ -29,14 +29,13 @@ const (
 type callRates struct {
 	reads, sessions *readRate
 	commands        *costRate
-	// uploads is charged for every upload, offer and skip that adds no delta to a round. The rounds limit the others.
-	uploads *costRate
+	uploads         *uploadRate
 }
 
 func newCallRates() *callRates {
 	return &callRates{
 		reads: &readRate{costRate: newCostRate("reads")}, sessions: &readRate{costRate: newCostRate("new sessions")},
-		commands: newCostRate("commands"), uploads: newCostRate("uploads that add no delta to a round"),
+		commands: newCostRate("commands"), uploads: &uploadRate{costRate: newCostRate("uploads that add no delta to a round")},
 	}
 }
 
@@ -72,6 +71,27 @@ func (r *costRate) refuseAfterDelay(ctx context.Context) *apiv1.Refusal {
 // from using the whole burst.
 func (r *costRate) chargeCost(costBytes int) {
 	r.limiter.ReserveN(time.Now(), min(costBytes, costBytesPerSecond))
+}
+
+// uploadRate is charged for every upload, offer and skip that adds no delta to a round. The rounds limit the others.
+type uploadRate struct {
+	*costRate
+	mutex sync.Mutex // guards creditBytes
+	// creditBytes is earned by accepted deltas, because a part of a busy studio's uploads arrives after their rounds have closed.
+	creditBytes int
+}
+
+func (r *uploadRate) recordResult(costBytes int, isNewDelta bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case isNewDelta:
+		r.creditBytes = min(r.creditBytes+costBytes, costBytesPerSecond)
+	case r.creditBytes >= costBytes:
+		r.creditBytes -= costBytes
+	default:
+		r.chargeCost(costBytes)
+	}
 }
 
 // readRate also charges the time for which a read holds the state's lock.

@@ -54,3 +54,14 @@ func TestCommandsArePacedAndAFloodIsRefused(t *testing.T) {
 		require.InDelta(t, callsPerSecond*(1-overloadRetryMs/1000.0), refusedCount, 2)
 	})
 }
+
+func TestAcceptedDeltasPayForLateOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rates, startTime := newCallRates(), time.Now()
+		for index := range 10_000 {
+			require.Nil(t, rates.uploads.admitCost(t.Context(), 0))
+			rates.uploads.recordResult(30_000, index%2 == 0)
+		}
+		require.Zero(t, time.Since(startTime))
+	})
+}

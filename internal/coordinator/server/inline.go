@@ -27,8 +27,8 @@ type inlineRequest struct {
 	startTime    time.Time
 	// reservedBytes is 0 unless the request was admitted.
 	reservedBytes int
-	// isFree exempts the request from callRates.uploads.
-	isFree bool
+	// isThrottled is set if callRates.uploads has refused the request, and isNewDelta is that of its result.
+	isThrottled, isNewDelta bool
 	// command is nil until the request has been validated.
 	command []byte
 }
@@ -79,7 +79,7 @@ func (s *session) admitRequest(request *inlineRequest) bool {
 		return false
 	}
 	refusal := s.studio.rates.uploads.admitCost(s.ctx, 0)
-	request.session, request.startTime, request.isFree = s, time.Now(), refusal != nil
+	request.session, request.startTime, request.isThrottled = s, time.Now(), refusal != nil
 	s.outbox.expectReply(request.mix)
 	if refusal == nil {
 		refusal = s.server.inlinePool.reserveBytes(s.studio, request.getCostBytes())
@@ -134,7 +134,7 @@ func (r *inlineRequest) handleResult(result any, err error) {
 	switch {
 	case err == nil:
 		r.session.server.recordApplied()
-		r.isFree = result.(state.Result).IsNewDelta
+		r.isNewDelta = result.(state.Result).IsNewDelta
 		r.sendReply(result.(state.Result).Refusal)
 	case errors.Is(err, replica.ErrOutcomeUnknown):
 		r.session.deferRequest(r)
@@ -148,8 +148,8 @@ func (r *inlineRequest) handleResult(result any, err error) {
 func (r *inlineRequest) sendReply(refusal *apiv1.Refusal) {
 	server := r.session.server
 	server.inlinePool.releaseBytes(r.session.studio, r.reservedBytes)
-	if !r.isFree {
-		r.session.studio.rates.uploads.chargeCost(r.getCostBytes())
+	if !r.isThrottled {
+		r.session.studio.rates.uploads.recordResult(r.getCostBytes(), r.isNewDelta)
 	}
 	if refusal != nil {
 		server.metrics.countRefusal(refusal)

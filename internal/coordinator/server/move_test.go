@@ -42,7 +42,7 @@ func TestIdleSessionsSpreadAndAnUploadIsNotInterrupted(t *testing.T) {
 
 func TestRepeatedUploadsArePacedAndNewOnesAreNot(t *testing.T) {
 	runOnSimulatedClock(t, func(t *testing.T) {
-		const deltaBytes, uploadCount = 30_000, 200 // 2 MB more than the burst
+		const deltaBytes, uploadCount = 30_000, 220 // 1.7 MB more than the burst and the credit
 		cluster := startCluster(t, 1)
 		layout := cluster.registerModel(deltaBytes, func(manifest *apiv1.Manifest) { manifest.Phases[0].RoundCount = uploadCount })
 		mix, startTime := cluster.createMix(layout, 0, cluster.startStudios(2)...), time.Now()
@@ -51,6 +51,6 @@ func TestRepeatedUploadsArePacedAndNewOnesAreNot(t *testing.T) {
 		for range uploadCount {
 			require.NoError(t, mix.uploadDelta(0, uploadCount))
 		}
-		require.Greater(t, time.Since(startTime), 1500*time.Millisecond)
+		require.Greater(t, time.Since(startTime), time.Second)
 	})
 }

@@ -93,9 +93,7 @@ func (u *largeUpload) serveAdmitted(ctx context.Context) error {
 	if err == nil {
 		err = u.transferDelta(ctx)
 	}
-	if !u.isNewDelta {
-		u.studio.rates.uploads.chargeCost(max(u.proposedBytes, callCostBytes))
-	}
+	u.studio.rates.uploads.recordResult(max(u.proposedBytes, callCostBytes), u.isNewDelta)
 	return err
 }
 
