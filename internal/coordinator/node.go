@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -72,6 +73,17 @@ type node struct {
 
 // Run runs a node until ctx ends, when it transfers its leadership and returns nil, or until a fatal error.
 func Run(ctx context.Context, config Config) error {
+	return explainFullDisk(runNode(ctx, config), config.Home)
+}
+
+func explainFullDisk(err error, home string) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return fmt.Errorf("the disk of %s is full; free some space and start the node again, which keeps its data: %w", home, err)
+	}
+	return err
+}
+
+func runNode(ctx context.Context, config Config) error {
 	credentials, err := pki.OpenRoleCredentials(config.Home, pki.RoleNode)
 	if err != nil {
 		return err

@@ -70,7 +70,7 @@ func openStore(options Options, path string, shouldCreate bool) (*store, error) 
 			return nil, err
 		}
 	}
-	options.FS = blobVerifyingFS{bufferingFS{optionalSyncFS{options.FS}}}
+	options.FS = blobVerifyingFS{blobFailureFS{bufferingFS{optionalSyncFS{options.FS}}, options.OnBackgroundError}}
 	directory, err := options.FS.OpenDir(path)
 	if err != nil {
 		return nil, fmt.Errorf("open the state store %s: %w", path, markMissingData(err))
