@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -230,7 +231,7 @@ func (h *Home) Confirm(ctx context.Context) error {
 		current.isCutOff.Store(err != nil)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+		return fmt.Errorf("%w: %s", ErrUnconfirmed, strings.Join(strings.Fields(err.Error()), " ")) // A client prints one line.
 	}
 	return nil
 }
