@@ -194,6 +194,12 @@ func (c *Client) ListNamedPartners(ctx context.Context, studios ...string) (*api
 	return callUnary(ctx, c, service.ListPartners, &apiv1.ListPartnersRequest{ListsOnlyNamed: true, Studios: studios})
 }
 
+// ReportAgent replaces what the administrator sees of the studio's agent.
+func (c *Client) ReportAgent(ctx context.Context, report *apiv1.AgentReport) error {
+	_, err := callUnary(ctx, c, service.ReportAgent, report)
+	return err
+}
+
 // Leave removes the studio from the consortium and returns the requesters that hold its style. It can be repeated.
 func (c *Client) Leave(ctx context.Context) ([]string, error) {
 	response, err := callUnary(ctx, c, service.Leave, &apiv1.LeaveRequest{})

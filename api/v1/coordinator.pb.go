@@ -2382,6 +2382,42 @@ func (x *ListPartnersResponse) GetNextAfter() string {
 	return ""
 }
 
+type ReportAgentResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportAgentResponse) Reset() {
+	*x = ReportAgentResponse{}
+	mi := &file_api_v1_coordinator_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportAgentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportAgentResponse) ProtoMessage() {}
+
+func (x *ReportAgentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_coordinator_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportAgentResponse.ProtoReflect.Descriptor instead.
+func (*ReportAgentResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{37}
+}
+
 type LeaveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2390,7 +2426,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[37]
+	mi := &file_api_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2438,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[37]
+	mi := &file_api_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2451,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 type LeaveResponse struct {
@@ -2428,7 +2464,7 @@ type LeaveResponse struct {
 
 func (x *LeaveResponse) Reset() {
 	*x = LeaveResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[38]
+	mi := &file_api_v1_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2476,7 @@ func (x *LeaveResponse) String() string {
 func (*LeaveResponse) ProtoMessage() {}
 
 func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[38]
+	mi := &file_api_v1_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2489,7 @@ func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
 func (*LeaveResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LeaveResponse) GetStyleHolders() []string {
@@ -2644,10 +2680,11 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\aprofile\x18\x03 \x01(\v2\x1b.sketchmix.v1.StudioProfileR\aprofile\x129\n" +
 	"\x19instance_conflict_unix_ms\x18\x04 \x01(\x03R\x16instanceConflictUnixMs\x12\x1d\n" +
 	"\n" +
-	"next_after\x18\x05 \x01(\tR\tnextAfter\"\x0e\n" +
+	"next_after\x18\x05 \x01(\tR\tnextAfter\"\x15\n" +
+	"\x13ReportAgentResponse\"\x0e\n" +
 	"\fLeaveRequest\"4\n" +
 	"\rLeaveResponse\x12#\n" +
-	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\x93\x12\n" +
+	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\xe0\x12\n" +
 	"\x12CoordinatorService\x12N\n" +
 	"\vOpenSession\x12\x1c.sketchmix.v1.SessionRequest\x1a\x1d.sketchmix.v1.SessionResponse(\x010\x01\x12V\n" +
 	"\vUploadDelta\x12 .sketchmix.v1.UploadDeltaRequest\x1a!.sketchmix.v1.UploadDeltaResponse(\x010\x01\x12T\n" +
@@ -2674,7 +2711,8 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\fListDeposits\x12!.sketchmix.v1.ListDepositsRequest\x1a\".sketchmix.v1.ListDepositsResponse\x12O\n" +
 	"\n" +
 	"GetDeposit\x12\x1f.sketchmix.v1.GetDepositRequest\x1a .sketchmix.v1.GetDepositResponse\x12U\n" +
-	"\fCheckOrigins\x12!.sketchmix.v1.CheckOriginsRequest\x1a\".sketchmix.v1.CheckOriginsResponse\x12L\n" +
+	"\fCheckOrigins\x12!.sketchmix.v1.CheckOriginsRequest\x1a\".sketchmix.v1.CheckOriginsResponse\x12K\n" +
+	"\vReportAgent\x12\x19.sketchmix.v1.AgentReport\x1a!.sketchmix.v1.ReportAgentResponse\x12L\n" +
 	"\tReportUse\x12\x1e.sketchmix.v1.ReportUseRequest\x1a\x1f.sketchmix.v1.ReportUseResponse\x12R\n" +
 	"\vListCredits\x12 .sketchmix.v1.ListCreditsRequest\x1a!.sketchmix.v1.ListCreditsResponse\x12g\n" +
 	"\x12ListRevokedHolders\x12'.sketchmix.v1.ListRevokedHoldersRequest\x1a(.sketchmix.v1.ListRevokedHoldersResponse\x12O\n" +
@@ -2697,7 +2735,7 @@ func file_api_v1_coordinator_proto_rawDescGZIP() []byte {
 	return file_api_v1_coordinator_proto_rawDescData
 }
 
-var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_v1_coordinator_proto_goTypes = []any{
 	(*SessionRequest)(nil),             // 0: sketchmix.v1.SessionRequest
 	(*Hello)(nil),                      // 1: sketchmix.v1.Hello
@@ -2736,41 +2774,43 @@ var file_api_v1_coordinator_proto_goTypes = []any{
 	(*ListPartnersRequest)(nil),        // 34: sketchmix.v1.ListPartnersRequest
 	(*Partner)(nil),                    // 35: sketchmix.v1.Partner
 	(*ListPartnersResponse)(nil),       // 36: sketchmix.v1.ListPartnersResponse
-	(*LeaveRequest)(nil),               // 37: sketchmix.v1.LeaveRequest
-	(*LeaveResponse)(nil),              // 38: sketchmix.v1.LeaveResponse
-	(*DepositHeader)(nil),              // 39: sketchmix.v1.DepositHeader
-	(*Refusal)(nil),                    // 40: sketchmix.v1.Refusal
-	(*MixSpec)(nil),                    // 41: sketchmix.v1.MixSpec
-	(*MixStatus)(nil),                  // 42: sketchmix.v1.MixStatus
-	(*Version)(nil),                    // 43: sketchmix.v1.Version
-	(*Checkpoint)(nil),                 // 44: sketchmix.v1.Checkpoint
-	(*Model)(nil),                      // 45: sketchmix.v1.Model
-	(*MixRequest)(nil),                 // 46: sketchmix.v1.MixRequest
-	(*Mix)(nil),                        // 47: sketchmix.v1.Mix
-	(*HeldStyle)(nil),                  // 48: sketchmix.v1.HeldStyle
-	(*Sharing)(nil),                    // 49: sketchmix.v1.Sharing
-	(*StudioProfile)(nil),              // 50: sketchmix.v1.StudioProfile
-	(*StudioPage)(nil),                 // 51: sketchmix.v1.StudioPage
-	(*GetCommitPointRequest)(nil),      // 52: sketchmix.v1.GetCommitPointRequest
-	(*CommitDecisionsRequest)(nil),     // 53: sketchmix.v1.CommitDecisionsRequest
-	(*GetLeaseRequest)(nil),            // 54: sketchmix.v1.GetLeaseRequest
-	(*UpdateLeaseRequest)(nil),         // 55: sketchmix.v1.UpdateLeaseRequest
-	(*AddDepositKeysRequest)(nil),      // 56: sketchmix.v1.AddDepositKeysRequest
-	(*ListDepositsRequest)(nil),        // 57: sketchmix.v1.ListDepositsRequest
-	(*GetDepositRequest)(nil),          // 58: sketchmix.v1.GetDepositRequest
-	(*CheckOriginsRequest)(nil),        // 59: sketchmix.v1.CheckOriginsRequest
-	(*ReportUseRequest)(nil),           // 60: sketchmix.v1.ReportUseRequest
-	(*ListCreditsRequest)(nil),         // 61: sketchmix.v1.ListCreditsRequest
-	(*ListRevokedHoldersRequest)(nil),  // 62: sketchmix.v1.ListRevokedHoldersRequest
-	(*CommitPoint)(nil),                // 63: sketchmix.v1.CommitPoint
-	(*AgentLease)(nil),                 // 64: sketchmix.v1.AgentLease
-	(*AddDepositKeysResponse)(nil),     // 65: sketchmix.v1.AddDepositKeysResponse
-	(*ListDepositsResponse)(nil),       // 66: sketchmix.v1.ListDepositsResponse
-	(*GetDepositResponse)(nil),         // 67: sketchmix.v1.GetDepositResponse
-	(*CheckOriginsResponse)(nil),       // 68: sketchmix.v1.CheckOriginsResponse
-	(*ReportUseResponse)(nil),          // 69: sketchmix.v1.ReportUseResponse
-	(*ListCreditsResponse)(nil),        // 70: sketchmix.v1.ListCreditsResponse
-	(*ListRevokedHoldersResponse)(nil), // 71: sketchmix.v1.ListRevokedHoldersResponse
+	(*ReportAgentResponse)(nil),        // 37: sketchmix.v1.ReportAgentResponse
+	(*LeaveRequest)(nil),               // 38: sketchmix.v1.LeaveRequest
+	(*LeaveResponse)(nil),              // 39: sketchmix.v1.LeaveResponse
+	(*DepositHeader)(nil),              // 40: sketchmix.v1.DepositHeader
+	(*Refusal)(nil),                    // 41: sketchmix.v1.Refusal
+	(*MixSpec)(nil),                    // 42: sketchmix.v1.MixSpec
+	(*MixStatus)(nil),                  // 43: sketchmix.v1.MixStatus
+	(*Version)(nil),                    // 44: sketchmix.v1.Version
+	(*Checkpoint)(nil),                 // 45: sketchmix.v1.Checkpoint
+	(*Model)(nil),                      // 46: sketchmix.v1.Model
+	(*MixRequest)(nil),                 // 47: sketchmix.v1.MixRequest
+	(*Mix)(nil),                        // 48: sketchmix.v1.Mix
+	(*HeldStyle)(nil),                  // 49: sketchmix.v1.HeldStyle
+	(*Sharing)(nil),                    // 50: sketchmix.v1.Sharing
+	(*StudioProfile)(nil),              // 51: sketchmix.v1.StudioProfile
+	(*StudioPage)(nil),                 // 52: sketchmix.v1.StudioPage
+	(*GetCommitPointRequest)(nil),      // 53: sketchmix.v1.GetCommitPointRequest
+	(*CommitDecisionsRequest)(nil),     // 54: sketchmix.v1.CommitDecisionsRequest
+	(*GetLeaseRequest)(nil),            // 55: sketchmix.v1.GetLeaseRequest
+	(*UpdateLeaseRequest)(nil),         // 56: sketchmix.v1.UpdateLeaseRequest
+	(*AddDepositKeysRequest)(nil),      // 57: sketchmix.v1.AddDepositKeysRequest
+	(*ListDepositsRequest)(nil),        // 58: sketchmix.v1.ListDepositsRequest
+	(*GetDepositRequest)(nil),          // 59: sketchmix.v1.GetDepositRequest
+	(*CheckOriginsRequest)(nil),        // 60: sketchmix.v1.CheckOriginsRequest
+	(*AgentReport)(nil),                // 61: sketchmix.v1.AgentReport
+	(*ReportUseRequest)(nil),           // 62: sketchmix.v1.ReportUseRequest
+	(*ListCreditsRequest)(nil),         // 63: sketchmix.v1.ListCreditsRequest
+	(*ListRevokedHoldersRequest)(nil),  // 64: sketchmix.v1.ListRevokedHoldersRequest
+	(*CommitPoint)(nil),                // 65: sketchmix.v1.CommitPoint
+	(*AgentLease)(nil),                 // 66: sketchmix.v1.AgentLease
+	(*AddDepositKeysResponse)(nil),     // 67: sketchmix.v1.AddDepositKeysResponse
+	(*ListDepositsResponse)(nil),       // 68: sketchmix.v1.ListDepositsResponse
+	(*GetDepositResponse)(nil),         // 69: sketchmix.v1.GetDepositResponse
+	(*CheckOriginsResponse)(nil),       // 70: sketchmix.v1.CheckOriginsResponse
+	(*ReportUseResponse)(nil),          // 71: sketchmix.v1.ReportUseResponse
+	(*ListCreditsResponse)(nil),        // 72: sketchmix.v1.ListCreditsResponse
+	(*ListRevokedHoldersResponse)(nil), // 73: sketchmix.v1.ListRevokedHoldersResponse
 }
 var file_api_v1_coordinator_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.SessionRequest.hello:type_name -> sketchmix.v1.Hello
@@ -2778,38 +2818,38 @@ var file_api_v1_coordinator_proto_depIdxs = []int32{
 	6,  // 2: sketchmix.v1.SessionRequest.skips:type_name -> sketchmix.v1.Skip
 	3,  // 3: sketchmix.v1.Hello.known_mixes:type_name -> sketchmix.v1.VersionReference
 	2,  // 4: sketchmix.v1.Hello.held_mixes:type_name -> sketchmix.v1.HeldMixes
-	39, // 5: sketchmix.v1.DeltaHeader.deposit:type_name -> sketchmix.v1.DepositHeader
+	40, // 5: sketchmix.v1.DeltaHeader.deposit:type_name -> sketchmix.v1.DepositHeader
 	4,  // 6: sketchmix.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
 	8,  // 7: sketchmix.v1.SessionResponse.replies:type_name -> sketchmix.v1.Reply
 	9,  // 8: sketchmix.v1.SessionResponse.events:type_name -> sketchmix.v1.MixEvent
-	40, // 9: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
-	41, // 10: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
-	42, // 11: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
-	43, // 12: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
+	41, // 9: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
+	42, // 10: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
+	43, // 11: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
+	44, // 12: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
 	11, // 13: sketchmix.v1.UploadDeltaRequest.offer:type_name -> sketchmix.v1.Offer
 	4,  // 14: sketchmix.v1.Offer.header:type_name -> sketchmix.v1.DeltaHeader
-	40, // 15: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
+	41, // 15: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
 	3,  // 16: sketchmix.v1.GetVersionsRequest.after:type_name -> sketchmix.v1.VersionReference
 	14, // 17: sketchmix.v1.GetVersionsRequest.resume:type_name -> sketchmix.v1.ChunkPosition
 	14, // 18: sketchmix.v1.Chunk.position:type_name -> sketchmix.v1.ChunkPosition
-	44, // 19: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
-	43, // 20: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
+	45, // 19: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
+	44, // 20: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
 	15, // 21: sketchmix.v1.GetVersionsResponse.chunk:type_name -> sketchmix.v1.Chunk
 	14, // 22: sketchmix.v1.GetModelRequest.resume:type_name -> sketchmix.v1.ChunkPosition
-	45, // 23: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
+	46, // 23: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
 	15, // 24: sketchmix.v1.GetModelResponse.chunk:type_name -> sketchmix.v1.Chunk
-	46, // 25: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
-	47, // 26: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
-	47, // 27: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
-	48, // 28: sketchmix.v1.ListMixesResponse.held_styles:type_name -> sketchmix.v1.HeldStyle
-	49, // 29: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
-	49, // 30: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
-	50, // 31: sketchmix.v1.SetProfileRequest.profile:type_name -> sketchmix.v1.StudioProfile
-	51, // 32: sketchmix.v1.ListPartnersRequest.page:type_name -> sketchmix.v1.StudioPage
-	50, // 33: sketchmix.v1.Partner.profile:type_name -> sketchmix.v1.StudioProfile
+	47, // 25: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
+	48, // 26: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
+	48, // 27: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
+	49, // 28: sketchmix.v1.ListMixesResponse.held_styles:type_name -> sketchmix.v1.HeldStyle
+	50, // 29: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
+	50, // 30: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
+	51, // 31: sketchmix.v1.SetProfileRequest.profile:type_name -> sketchmix.v1.StudioProfile
+	52, // 32: sketchmix.v1.ListPartnersRequest.page:type_name -> sketchmix.v1.StudioPage
+	51, // 33: sketchmix.v1.Partner.profile:type_name -> sketchmix.v1.StudioProfile
 	35, // 34: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
-	49, // 35: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
-	50, // 36: sketchmix.v1.ListPartnersResponse.profile:type_name -> sketchmix.v1.StudioProfile
+	50, // 35: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
+	51, // 36: sketchmix.v1.ListPartnersResponse.profile:type_name -> sketchmix.v1.StudioProfile
 	0,  // 37: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
 	10, // 38: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
 	13, // 39: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
@@ -2824,52 +2864,54 @@ var file_api_v1_coordinator_proto_depIdxs = []int32{
 	25, // 48: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
 	26, // 49: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
 	28, // 50: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	52, // 51: sketchmix.v1.CoordinatorService.GetCommitPoint:input_type -> sketchmix.v1.GetCommitPointRequest
-	53, // 52: sketchmix.v1.CoordinatorService.CommitDecisions:input_type -> sketchmix.v1.CommitDecisionsRequest
-	54, // 53: sketchmix.v1.CoordinatorService.GetLease:input_type -> sketchmix.v1.GetLeaseRequest
-	55, // 54: sketchmix.v1.CoordinatorService.UpdateLease:input_type -> sketchmix.v1.UpdateLeaseRequest
-	56, // 55: sketchmix.v1.CoordinatorService.AddDepositKeys:input_type -> sketchmix.v1.AddDepositKeysRequest
-	57, // 56: sketchmix.v1.CoordinatorService.ListDeposits:input_type -> sketchmix.v1.ListDepositsRequest
-	58, // 57: sketchmix.v1.CoordinatorService.GetDeposit:input_type -> sketchmix.v1.GetDepositRequest
-	59, // 58: sketchmix.v1.CoordinatorService.CheckOrigins:input_type -> sketchmix.v1.CheckOriginsRequest
-	60, // 59: sketchmix.v1.CoordinatorService.ReportUse:input_type -> sketchmix.v1.ReportUseRequest
-	61, // 60: sketchmix.v1.CoordinatorService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
-	62, // 61: sketchmix.v1.CoordinatorService.ListRevokedHolders:input_type -> sketchmix.v1.ListRevokedHoldersRequest
-	30, // 62: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
-	32, // 63: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
-	34, // 64: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	37, // 65: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	7,  // 66: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
-	12, // 67: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
-	16, // 68: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
-	18, // 69: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
-	21, // 70: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
-	21, // 71: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
-	23, // 72: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	21, // 73: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
-	21, // 74: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
-	21, // 75: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
-	21, // 76: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
-	21, // 77: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
-	27, // 78: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
-	29, // 79: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
-	63, // 80: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
-	63, // 81: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
-	64, // 82: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
-	64, // 83: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
-	65, // 84: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
-	66, // 85: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
-	67, // 86: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
-	68, // 87: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
-	69, // 88: sketchmix.v1.CoordinatorService.ReportUse:output_type -> sketchmix.v1.ReportUseResponse
-	70, // 89: sketchmix.v1.CoordinatorService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
-	71, // 90: sketchmix.v1.CoordinatorService.ListRevokedHolders:output_type -> sketchmix.v1.ListRevokedHoldersResponse
-	31, // 91: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
-	33, // 92: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
-	36, // 93: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	38, // 94: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	66, // [66:95] is the sub-list for method output_type
-	37, // [37:66] is the sub-list for method input_type
+	53, // 51: sketchmix.v1.CoordinatorService.GetCommitPoint:input_type -> sketchmix.v1.GetCommitPointRequest
+	54, // 52: sketchmix.v1.CoordinatorService.CommitDecisions:input_type -> sketchmix.v1.CommitDecisionsRequest
+	55, // 53: sketchmix.v1.CoordinatorService.GetLease:input_type -> sketchmix.v1.GetLeaseRequest
+	56, // 54: sketchmix.v1.CoordinatorService.UpdateLease:input_type -> sketchmix.v1.UpdateLeaseRequest
+	57, // 55: sketchmix.v1.CoordinatorService.AddDepositKeys:input_type -> sketchmix.v1.AddDepositKeysRequest
+	58, // 56: sketchmix.v1.CoordinatorService.ListDeposits:input_type -> sketchmix.v1.ListDepositsRequest
+	59, // 57: sketchmix.v1.CoordinatorService.GetDeposit:input_type -> sketchmix.v1.GetDepositRequest
+	60, // 58: sketchmix.v1.CoordinatorService.CheckOrigins:input_type -> sketchmix.v1.CheckOriginsRequest
+	61, // 59: sketchmix.v1.CoordinatorService.ReportAgent:input_type -> sketchmix.v1.AgentReport
+	62, // 60: sketchmix.v1.CoordinatorService.ReportUse:input_type -> sketchmix.v1.ReportUseRequest
+	63, // 61: sketchmix.v1.CoordinatorService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
+	64, // 62: sketchmix.v1.CoordinatorService.ListRevokedHolders:input_type -> sketchmix.v1.ListRevokedHoldersRequest
+	30, // 63: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
+	32, // 64: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
+	34, // 65: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	38, // 66: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	7,  // 67: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
+	12, // 68: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
+	16, // 69: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
+	18, // 70: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
+	21, // 71: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
+	21, // 72: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
+	23, // 73: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	21, // 74: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
+	21, // 75: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
+	21, // 76: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
+	21, // 77: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
+	21, // 78: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
+	27, // 79: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
+	29, // 80: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
+	65, // 81: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
+	65, // 82: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
+	66, // 83: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
+	66, // 84: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
+	67, // 85: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
+	68, // 86: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
+	69, // 87: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
+	70, // 88: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
+	37, // 89: sketchmix.v1.CoordinatorService.ReportAgent:output_type -> sketchmix.v1.ReportAgentResponse
+	71, // 90: sketchmix.v1.CoordinatorService.ReportUse:output_type -> sketchmix.v1.ReportUseResponse
+	72, // 91: sketchmix.v1.CoordinatorService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
+	73, // 92: sketchmix.v1.CoordinatorService.ListRevokedHolders:output_type -> sketchmix.v1.ListRevokedHoldersResponse
+	31, // 93: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
+	33, // 94: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
+	36, // 95: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	39, // 96: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	67, // [67:97] is the sub-list for method output_type
+	37, // [37:67] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -2898,7 +2940,7 @@ func file_api_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_coordinator_proto_rawDesc), len(file_api_v1_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -515,8 +515,10 @@ type Studio struct {
 	ProtocolVersion uint32 `protobuf:"varint,11,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// Set only in a roster: the key of the studio's second home. See AgentLease.
 	SecondKeyFingerprint []byte `protobuf:"bytes,30,opt,name=second_key_fingerprint,json=secondKeyFingerprint,proto3" json:"second_key_fingerprint,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Only an administrator's listing has it, for a studio with a key.
+	Agent         *AgentSummary `protobuf:"bytes,40,opt,name=agent,proto3" json:"agent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Studio) Reset() {
@@ -633,6 +635,148 @@ func (x *Studio) GetSecondKeyFingerprint() []byte {
 	return nil
 }
 
+func (x *Studio) GetAgent() *AgentSummary {
+	if x != nil {
+		return x.Agent
+	}
+	return nil
+}
+
+// AgentReport is what an agent tells the administrator of itself. Feature level 4.
+type AgentReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 128 bytes.
+	Release string `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// When it last wrote a backup, or 0.
+	BackupUnixMs  int64 `protobuf:"varint,2,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentReport) Reset() {
+	*x = AgentReport{}
+	mi := &file_api_v1_studio_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentReport) ProtoMessage() {}
+
+func (x *AgentReport) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_studio_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentReport.ProtoReflect.Descriptor instead.
+func (*AgentReport) Descriptor() ([]byte, []int) {
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AgentReport) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *AgentReport) GetBackupUnixMs() int64 {
+	if x != nil {
+		return x.BackupUnixMs
+	}
+	return 0
+}
+
+// AgentSummary describes a studio's agent.
+type AgentSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the agent of the present key has sent none.
+	Report *AgentReport `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	// About when it was last heard, or 0. A later outage of the cluster makes that too recent.
+	ContactUnixMs int64 `protobuf:"varint,2,opt,name=contact_unix_ms,json=contactUnixMs,proto3" json:"contact_unix_ms,omitempty"`
+	// The deposits that any permitted mix can use.
+	StandingDepositCount  uint32 `protobuf:"varint,3,opt,name=standing_deposit_count,json=standingDepositCount,proto3" json:"standing_deposit_count,omitempty"`
+	HasStandby            bool   `protobuf:"varint,4,opt,name=has_standby,json=hasStandby,proto3" json:"has_standby,omitempty"`
+	IsStandbySynchronized bool   `protobuf:"varint,5,opt,name=is_standby_synchronized,json=isStandbySynchronized,proto3" json:"is_standby_synchronized,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *AgentSummary) Reset() {
+	*x = AgentSummary{}
+	mi := &file_api_v1_studio_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentSummary) ProtoMessage() {}
+
+func (x *AgentSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_studio_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentSummary.ProtoReflect.Descriptor instead.
+func (*AgentSummary) Descriptor() ([]byte, []int) {
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AgentSummary) GetReport() *AgentReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *AgentSummary) GetContactUnixMs() int64 {
+	if x != nil {
+		return x.ContactUnixMs
+	}
+	return 0
+}
+
+func (x *AgentSummary) GetStandingDepositCount() uint32 {
+	if x != nil {
+		return x.StandingDepositCount
+	}
+	return 0
+}
+
+func (x *AgentSummary) GetHasStandby() bool {
+	if x != nil {
+		return x.HasStandby
+	}
+	return false
+}
+
+func (x *AgentSummary) GetIsStandbySynchronized() bool {
+	if x != nil {
+		return x.IsStandbySynchronized
+	}
+	return false
+}
+
 // Settings are the consortium's replicated limits. In an update, a zero field keeps its value.
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -654,7 +798,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_v1_studio_proto_msgTypes[6]
+	mi := &file_api_v1_studio_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +810,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_studio_proto_msgTypes[6]
+	mi := &file_api_v1_studio_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +823,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_v1_studio_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetOfflineTimeoutMs() uint64 {
@@ -767,7 +911,7 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\tHeldStyle\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x10\n" +
-	"\x03mix\x18\x03 \x01(\x04R\x03mix\"\xe5\x03\n" +
+	"\x03mix\x18\x03 \x01(\x04R\x03mix\"\x97\x04\n" +
 	"\x06Studio\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12'\n" +
@@ -784,7 +928,18 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x19instance_conflict_unix_ms\x18\n" +
 	" \x01(\x03R\x16instanceConflictUnixMs\x12)\n" +
 	"\x10protocol_version\x18\v \x01(\rR\x0fprotocolVersion\x124\n" +
-	"\x16second_key_fingerprint\x18\x1e \x01(\fR\x14secondKeyFingerprint\"\xe5\x02\n" +
+	"\x16second_key_fingerprint\x18\x1e \x01(\fR\x14secondKeyFingerprint\x120\n" +
+	"\x05agent\x18( \x01(\v2\x1a.sketchmix.v1.AgentSummaryR\x05agent\"M\n" +
+	"\vAgentReport\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12$\n" +
+	"\x0ebackup_unix_ms\x18\x02 \x01(\x03R\fbackupUnixMs\"\xf8\x01\n" +
+	"\fAgentSummary\x121\n" +
+	"\x06report\x18\x01 \x01(\v2\x19.sketchmix.v1.AgentReportR\x06report\x12&\n" +
+	"\x0fcontact_unix_ms\x18\x02 \x01(\x03R\rcontactUnixMs\x124\n" +
+	"\x16standing_deposit_count\x18\x03 \x01(\rR\x14standingDepositCount\x12\x1f\n" +
+	"\vhas_standby\x18\x04 \x01(\bR\n" +
+	"hasStandby\x126\n" +
+	"\x17is_standby_synchronized\x18\x05 \x01(\bR\x15isStandbySynchronized\"\xe5\x02\n" +
 	"\bSettings\x12,\n" +
 	"\x12offline_timeout_ms\x18\x01 \x01(\x04R\x10offlineTimeoutMs\x12,\n" +
 	"\x12absence_timeout_ms\x18\x02 \x01(\x04R\x10absenceTimeoutMs\x121\n" +
@@ -815,7 +970,7 @@ func file_api_v1_studio_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_studio_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_v1_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_v1_studio_proto_goTypes = []any{
 	(StyleState)(0),       // 0: sketchmix.v1.StyleState
 	(*Sharing)(nil),       // 1: sketchmix.v1.Sharing
@@ -824,22 +979,26 @@ var file_api_v1_studio_proto_goTypes = []any{
 	(*StyleProfile)(nil),  // 4: sketchmix.v1.StyleProfile
 	(*HeldStyle)(nil),     // 5: sketchmix.v1.HeldStyle
 	(*Studio)(nil),        // 6: sketchmix.v1.Studio
-	(*Settings)(nil),      // 7: sketchmix.v1.Settings
-	(*Terms)(nil),         // 8: sketchmix.v1.Terms
+	(*AgentReport)(nil),   // 7: sketchmix.v1.AgentReport
+	(*AgentSummary)(nil),  // 8: sketchmix.v1.AgentSummary
+	(*Settings)(nil),      // 9: sketchmix.v1.Settings
+	(*Terms)(nil),         // 10: sketchmix.v1.Terms
 }
 var file_api_v1_studio_proto_depIdxs = []int32{
-	2, // 0: sketchmix.v1.Sharing.styles:type_name -> sketchmix.v1.StyleSharing
-	8, // 1: sketchmix.v1.Sharing.terms:type_name -> sketchmix.v1.Terms
-	1, // 2: sketchmix.v1.StyleSharing.sharing:type_name -> sketchmix.v1.Sharing
-	4, // 3: sketchmix.v1.StudioProfile.styles:type_name -> sketchmix.v1.StyleProfile
-	0, // 4: sketchmix.v1.StyleProfile.state:type_name -> sketchmix.v1.StyleState
-	8, // 5: sketchmix.v1.StyleProfile.terms:type_name -> sketchmix.v1.Terms
-	1, // 6: sketchmix.v1.Studio.sharing:type_name -> sketchmix.v1.Sharing
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: sketchmix.v1.Sharing.styles:type_name -> sketchmix.v1.StyleSharing
+	10, // 1: sketchmix.v1.Sharing.terms:type_name -> sketchmix.v1.Terms
+	1,  // 2: sketchmix.v1.StyleSharing.sharing:type_name -> sketchmix.v1.Sharing
+	4,  // 3: sketchmix.v1.StudioProfile.styles:type_name -> sketchmix.v1.StyleProfile
+	0,  // 4: sketchmix.v1.StyleProfile.state:type_name -> sketchmix.v1.StyleState
+	10, // 5: sketchmix.v1.StyleProfile.terms:type_name -> sketchmix.v1.Terms
+	1,  // 6: sketchmix.v1.Studio.sharing:type_name -> sketchmix.v1.Sharing
+	8,  // 7: sketchmix.v1.Studio.agent:type_name -> sketchmix.v1.AgentSummary
+	7,  // 8: sketchmix.v1.AgentSummary.report:type_name -> sketchmix.v1.AgentReport
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_studio_proto_init() }
@@ -854,7 +1013,7 @@ func file_api_v1_studio_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_studio_proto_rawDesc), len(file_api_v1_studio_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -319,4 +319,5 @@ func TestEachRoleReachesOnlyItsEndpoints(t *testing.T) {
 	require.Contains(t, metrics, "sketchmix_node_leader 1\n")
 	require.Contains(t, metrics, `sketchmix_live_mixes{state="queued"} 0`)
 	require.Contains(t, metrics, `sketchmix_studio_backlog_seconds{studio="studio-b"} 0`)
+	require.Contains(t, metrics, `sketchmix_studio_standing_deposits{studio="studio-b"} 0`)
 }

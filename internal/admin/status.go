@@ -87,6 +87,12 @@ type StudioReport struct {
 	BlockedMixes []string `json:"blocked_mixes"`
 	// PendingMixes are the numbers of the running mixes that expect a delta or a generator of the studio.
 	PendingMixes []string `json:"pending_mixes"`
+	// The remaining fields describe the agent, and are empty or 0 if they are unknown. Standby is "none", "synchronized" or "behind".
+	Release              string `json:"release"`
+	LastContactUnixMs    int64  `json:"last_contact_unix_ms"`
+	StandingDepositCount uint32 `json:"standing_deposit_count"`
+	Standby              string `json:"standby"`
+	LastBackupUnixMs     int64  `json:"last_backup_unix_ms"`
 }
 
 // MixReport describes one live mix.

@@ -31,6 +31,8 @@ func SummarizeOverview(overview *apiv1.Overview) *ClusterStatus {
 			ID: studio.GetId(), State: describeStudioState(studio), Sharing: describeAllSharing(studio.GetSharing()),
 			BacklogMs: studio.GetBacklogMs(), AcceptedDeltaBytes: studio.GetAcceptedDeltaBytes(),
 			BlockedMixes: []string{}, PendingMixes: []string{},
+			Release: studio.DescribeRelease(), LastContactUnixMs: studio.GetAgent().GetContactUnixMs(), Standby: studio.GetAgent().DescribeStandby(),
+			StandingDepositCount: studio.GetAgent().GetStandingDepositCount(), LastBackupUnixMs: studio.GetAgent().GetReport().GetBackupUnixMs(),
 		}
 	}
 	for _, id := range overview.GetUninvitedStudios() {

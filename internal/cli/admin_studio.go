@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"strings"
+	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/sketchmix/sketchmix/internal/admin"
@@ -19,7 +22,7 @@ func newAdminStudioCommand() *cobra.Command {
 func newAdminStudioListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "list",
-		Short:   "List the studios with their state, backlog and consent",
+		Short:   "List the studios with their state, backlog and consent, and their agents",
 		Example: "  sketchmix admin studio list --home consortium/admin",
 		Args:    cobra.NoArgs,
 	}
@@ -36,8 +39,24 @@ func newAdminStudioListCommand() *cobra.Command {
 			if *isJSON {
 				return writeJSON(command.OutOrStdout(), studios)
 			}
-			return writeStudioTable(command.OutOrStdout(), studios)
+			return writeAgentTable(command.OutOrStdout(), studios)
 		})
+}
+
+// writeAgentTable is writeStudioTable with further columns.
+func writeAgentTable(output io.Writer, studios []admin.StudioReport) error {
+	formatAge := func(unixMs int64) string {
+		if unixMs <= 0 {
+			return "-"
+		}
+		return humanize.Time(time.UnixMilli(min(unixMs, time.Now().UnixMilli())))
+	}
+	var rows [][]any
+	for _, studio := range studios {
+		rows = append(rows, append(formatStudioRow(studio), cmp.Or(studio.Release, "-"), formatAge(studio.LastContactUnixMs),
+			studio.StandingDepositCount, cmp.Or(studio.Standby, "-"), formatAge(studio.LastBackupUnixMs)))
+	}
+	return writeTable(output, studioTableHeader+"\tRELEASE\tLAST CONTACT\tDEPOSITS\tSTANDBY\tLAST BACKUP", rows)
 }
 
 func newAdminStudioRevokeCommand() *cobra.Command {

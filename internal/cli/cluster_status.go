@@ -94,14 +94,20 @@ func writeClusterStatus(output io.Writer, status *admin.ClusterStatus) error {
 	return err
 }
 
+const studioTableHeader = "STUDIO\tSTATE\tLIVE MIXES\tPENDING\tBLOCKS\tBACKLOG\tUPLOADED\tSHARES WITH"
+
+func formatStudioRow(studio admin.StudioReport) []any {
+	backlog := (time.Duration(studio.BacklogMs) * time.Millisecond).Round(time.Second)
+	return []any{
+		studio.ID, studio.State, studio.LiveMixCount, len(studio.PendingMixes), len(studio.BlockedMixes),
+		backlog, humanize.Bytes(studio.AcceptedDeltaBytes), studio.Sharing,
+	}
+}
+
 func writeStudioTable(output io.Writer, studios []admin.StudioReport) error {
 	var rows [][]any
 	for _, studio := range studios {
-		backlog := (time.Duration(studio.BacklogMs) * time.Millisecond).Round(time.Second)
-		rows = append(rows, []any{
-			studio.ID, studio.State, studio.LiveMixCount, len(studio.PendingMixes), len(studio.BlockedMixes),
-			backlog, humanize.Bytes(studio.AcceptedDeltaBytes), studio.Sharing,
-		})
+		rows = append(rows, formatStudioRow(studio))
 	}
-	return writeTable(output, "STUDIO\tSTATE\tLIVE MIXES\tPENDING\tBLOCKS\tBACKLOG\tUPLOADED\tSHARES WITH", rows)
+	return writeTable(output, studioTableHeader, rows)
 }

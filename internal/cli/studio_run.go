@@ -101,7 +101,7 @@ func newStudioRunCommand() *cobra.Command {
 
 func runStudio(command *cobra.Command, options studioRunOptions) (err error) {
 	config := options.config
-	config.Home, config.Logger = getHome(command), newServiceLogger(command)
+	config.Home, config.Logger, config.Release = getHome(command), newServiceLogger(command), getBuildVersion()
 	if credentials, err := pki.OpenCredentials(config.Home); err == nil && !command.Flag("proxy").Changed { // studio.New reports err.
 		config.ProxyURL = credentials.GetProfile().ProxyURL
 	}

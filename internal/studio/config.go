@@ -40,6 +40,8 @@ type Config struct {
 	ListenAddress string
 	// LANListenAddress, if set, also serves the local API and the designer's page with TLS.
 	LANListenAddress string
+	// Release is the version of this build, which the administrator sees.
+	Release string
 	// HookCommand, if set, is a shell command that is run for each event.
 	HookCommand string
 	// WorkspaceQuotaBytes bounds the photos and sketches that each account keeps. 0 selects a default.

@@ -19,7 +19,7 @@ func (a *Agent) openLocalAPI() (err error) {
 		HookCommand: a.config.HookCommand, WorkspaceQuotaBytes: a.config.WorkspaceQuotaBytes, CoordinatorTimeout: a.config.coordinatorTimeout,
 		Group: a.group, Store: a.store, Records: a.records, Ledger: a.ledger, Client: a.client, ByteCounts: &a.byteCounts,
 		Compute: a.compute, Decisions: a.decisions, Deposits: a.deposits,
-		Catalog: a.catalog, Mixes: a.mixes, Events: a.events, Detector: a.detector, Standby: a.config.Standby, Logger: a.logger,
+		Catalog: a.catalog, Mixes: a.mixes, Events: a.events, Detector: a.detector, Standby: a.config.Standby, Logger: a.logger, Release: a.config.Release,
 	})
 	return err
 }

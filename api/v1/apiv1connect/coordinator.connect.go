@@ -99,6 +99,9 @@ const (
 	// CoordinatorServiceCheckOriginsProcedure is the fully-qualified name of the CoordinatorService's
 	// CheckOrigins RPC.
 	CoordinatorServiceCheckOriginsProcedure = "/sketchmix.v1.CoordinatorService/CheckOrigins"
+	// CoordinatorServiceReportAgentProcedure is the fully-qualified name of the CoordinatorService's
+	// ReportAgent RPC.
+	CoordinatorServiceReportAgentProcedure = "/sketchmix.v1.CoordinatorService/ReportAgent"
 	// CoordinatorServiceReportUseProcedure is the fully-qualified name of the CoordinatorService's
 	// ReportUse RPC.
 	CoordinatorServiceReportUseProcedure = "/sketchmix.v1.CoordinatorService/ReportUse"
@@ -162,6 +165,7 @@ type CoordinatorServiceClient interface {
 	GetDeposit(context.Context, *connect.Request[v1.GetDepositRequest]) (*connect.Response[v1.GetDepositResponse], error)
 	// CheckOrigins tells a requester which of its kept generators to delete.
 	CheckOrigins(context.Context, *connect.Request[v1.CheckOriginsRequest]) (*connect.Response[v1.CheckOriginsResponse], error)
+	ReportAgent(context.Context, *connect.Request[v1.AgentReport]) (*connect.Response[v1.ReportAgentResponse], error)
 	// ReportUse credits other studios with what the caller has drawn and exported. Feature level 4, like the next two.
 	ReportUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.ReportUseResponse], error)
 	ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error)
@@ -319,6 +323,12 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("CheckOrigins")),
 			connect.WithClientOptions(opts...),
 		),
+		reportAgent: connect.NewClient[v1.AgentReport, v1.ReportAgentResponse](
+			httpClient,
+			baseURL+CoordinatorServiceReportAgentProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("ReportAgent")),
+			connect.WithClientOptions(opts...),
+		),
 		reportUse: connect.NewClient[v1.ReportUseRequest, v1.ReportUseResponse](
 			httpClient,
 			baseURL+CoordinatorServiceReportUseProcedure,
@@ -388,6 +398,7 @@ type coordinatorServiceClient struct {
 	listDeposits       *connect.Client[v1.ListDepositsRequest, v1.ListDepositsResponse]
 	getDeposit         *connect.Client[v1.GetDepositRequest, v1.GetDepositResponse]
 	checkOrigins       *connect.Client[v1.CheckOriginsRequest, v1.CheckOriginsResponse]
+	reportAgent        *connect.Client[v1.AgentReport, v1.ReportAgentResponse]
 	reportUse          *connect.Client[v1.ReportUseRequest, v1.ReportUseResponse]
 	listCredits        *connect.Client[v1.ListCreditsRequest, v1.ListCreditsResponse]
 	listRevokedHolders *connect.Client[v1.ListRevokedHoldersRequest, v1.ListRevokedHoldersResponse]
@@ -507,6 +518,11 @@ func (c *coordinatorServiceClient) CheckOrigins(ctx context.Context, req *connec
 	return c.checkOrigins.CallUnary(ctx, req)
 }
 
+// ReportAgent calls sketchmix.v1.CoordinatorService.ReportAgent.
+func (c *coordinatorServiceClient) ReportAgent(ctx context.Context, req *connect.Request[v1.AgentReport]) (*connect.Response[v1.ReportAgentResponse], error) {
+	return c.reportAgent.CallUnary(ctx, req)
+}
+
 // ReportUse calls sketchmix.v1.CoordinatorService.ReportUse.
 func (c *coordinatorServiceClient) ReportUse(ctx context.Context, req *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.ReportUseResponse], error) {
 	return c.reportUse.CallUnary(ctx, req)
@@ -582,6 +598,7 @@ type CoordinatorServiceHandler interface {
 	GetDeposit(context.Context, *connect.Request[v1.GetDepositRequest]) (*connect.Response[v1.GetDepositResponse], error)
 	// CheckOrigins tells a requester which of its kept generators to delete.
 	CheckOrigins(context.Context, *connect.Request[v1.CheckOriginsRequest]) (*connect.Response[v1.CheckOriginsResponse], error)
+	ReportAgent(context.Context, *connect.Request[v1.AgentReport]) (*connect.Response[v1.ReportAgentResponse], error)
 	// ReportUse credits other studios with what the caller has drawn and exported. Feature level 4, like the next two.
 	ReportUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.ReportUseResponse], error)
 	ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error)
@@ -735,6 +752,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("CheckOrigins")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceReportAgentHandler := connect.NewUnaryHandler(
+		CoordinatorServiceReportAgentProcedure,
+		svc.ReportAgent,
+		connect.WithSchema(coordinatorServiceMethods.ByName("ReportAgent")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceReportUseHandler := connect.NewUnaryHandler(
 		CoordinatorServiceReportUseProcedure,
 		svc.ReportUse,
@@ -823,6 +846,8 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceGetDepositHandler.ServeHTTP(w, r)
 		case CoordinatorServiceCheckOriginsProcedure:
 			coordinatorServiceCheckOriginsHandler.ServeHTTP(w, r)
+		case CoordinatorServiceReportAgentProcedure:
+			coordinatorServiceReportAgentHandler.ServeHTTP(w, r)
 		case CoordinatorServiceReportUseProcedure:
 			coordinatorServiceReportUseHandler.ServeHTTP(w, r)
 		case CoordinatorServiceListCreditsProcedure:
@@ -932,6 +957,10 @@ func (UnimplementedCoordinatorServiceHandler) GetDeposit(context.Context, *conne
 
 func (UnimplementedCoordinatorServiceHandler) CheckOrigins(context.Context, *connect.Request[v1.CheckOriginsRequest]) (*connect.Response[v1.CheckOriginsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.CheckOrigins is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) ReportAgent(context.Context, *connect.Request[v1.AgentReport]) (*connect.Response[v1.ReportAgentResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.ReportAgent is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) ReportUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.ReportUseResponse], error) {

@@ -42,6 +42,11 @@ var (
 	studioAwaitedMetric = describeMetric("studio_awaiting_mixes", "Mixes that cannot proceed without the studio.", "studio")
 	studioBytesMetric   = describeMetric("studio_accepted_delta_bytes_total",
 		"Payload bytes of the studio's accepted deltas.", "studio")
+	agentInfoMetric = describeMetric("studio_agent_info",
+		"1, with the agent's release and whether its standby is none, synchronized or behind.", "studio", "release", "standby")
+	agentContactMetric  = describeMetric("studio_last_contact_timestamp_seconds", "About when the agent was last heard, or 0.", "studio")
+	agentBackupMetric   = describeMetric("studio_last_backup_timestamp_seconds", "When the agent last wrote a backup, or 0.", "studio")
+	agentDepositsMetric = describeMetric("studio_standing_deposits", "Deposits that partners can use while the agent is off.", "studio")
 )
 
 func describeMetric(name, help string, labels ...string) *prometheus.Desc {
@@ -98,6 +103,12 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(studioAwaitedMetric, awaitingCounts[studio.GetId()], studio.GetId())
 		metrics <- prometheus.MustNewConstMetric(studioBytesMetric, prometheus.CounterValue,
 			float64(studio.GetAcceptedDeltaBytes()), studio.GetId())
+		if agent := studio.GetAgent(); agent != nil {
+			sendGauge(agentInfoMetric, 1, studio.GetId(), studio.DescribeRelease(), agent.DescribeStandby())
+			sendGauge(agentContactMetric, float64(agent.GetContactUnixMs())/1000, studio.GetId())
+			sendGauge(agentBackupMetric, float64(agent.GetReport().GetBackupUnixMs())/1000, studio.GetId())
+			sendGauge(agentDepositsMetric, float64(agent.GetStandingDepositCount()), studio.GetId())
+		}
 	}
 }
 

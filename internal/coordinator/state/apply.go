@@ -197,6 +197,8 @@ func (t *transaction) applyStudioCommand(command *statepb.Command, result *Resul
 		return t.updateLease(caller, operation.UpdateLease, result)
 	case *statepb.Command_AddDepositKeys:
 		return t.addDepositKeys(caller, operation.AddDepositKeys)
+	case *statepb.Command_ReportAgent:
+		return t.reportAgent(caller, operation.ReportAgent)
 	case *statepb.Command_ReportUse:
 		return t.reportUse(caller, operation.ReportUse)
 	case *statepb.Command_RecordDelivery:

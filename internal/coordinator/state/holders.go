@@ -95,10 +95,11 @@ func readHolderIDs(store kv.Reader, studioID string) ([]string, error) {
 	return slices.Compact(holders), err
 }
 
-func (t *transaction) countEndedKey(holder *studio) {
+func (t *transaction) recordEndedKey(holder *studio) {
 	if t.HasLevel4() && holder.isEnrolled() {
 		t.globals.EndedKeyCount++
 		holder.EndedKeyNumber = t.globals.EndedKeyCount
+		t.batch.Delete(getAgentReportKey(holder))
 	}
 }
 

@@ -49,6 +49,7 @@ const (
 	committedLogPrefix = 'D' // studio → CommittedLog; kept after a removal
 	heldStylePrefix    = 'Y' // studio, holder, style → mix
 	depositListPrefix  = 'L' // studio → DepositList
+	agentReportPrefix  = 'A' // studio → AgentReport of its present key
 	creditPrefix       = 'C' // owner, day, style, partner → Credit without names
 	depositSweepPrefix = 'G' // → the key from which the parts of ended deposits are still to be deleted
 	depositPrefix      = 'T' // studio, digest, part → delta or sealed head; or studio, key set, part, requester → DepositKey

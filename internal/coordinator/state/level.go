@@ -37,7 +37,7 @@ func isLevel2Operation(command *statepb.Command) bool {
 func NeedsLevel4(command *statepb.Command) bool {
 	return command.GetCommitDecisions() != nil || command.GetAddDepositKeys() != nil || command.GetRecordDelivery() != nil ||
 		command.GetCreateMix().GetUsesDeposits() || command.GetRecordPin() != nil || command.GetAdvanceWitnesses() > 0 ||
-		command.GetEnroll().GetIsConfirmation() || command.GetReportUse() != nil
+		command.GetEnroll().GetIsConfirmation() || command.GetReportUse() != nil || command.GetReportAgent() != nil
 }
 
 // isRaisingLevel reports whether a RaiseLevel command has begun to index the mixes, and more of them must follow.

@@ -64,10 +64,12 @@ func (m *Machine) ListStudioPage(store kv.Reader, page *apiv1.StudioPage) (studi
 	search := apiv1.NewSearch(page.GetSearch())
 	nextAfter, err = m.visitStudios(store, m.studioIDs, page, func(listed *studio, isKept bool) (bool, error) {
 		isAccepted := search.MatchesText(listed.Studio.Id)
-		if isAccepted && isKept {
-			studios = append(studios, listed.Studio.CloneVT())
+		if !isAccepted || !isKept {
+			return isAccepted, nil
 		}
-		return isAccepted, nil
+		described, err := m.describeStudio(store, listed)
+		studios = append(studios, described)
+		return true, err
 	})
 	return studios, nextAfter, err
 }

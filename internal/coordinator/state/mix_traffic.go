@@ -9,7 +9,7 @@ func (m *Machine) IsMixTraffic(command *statepb.Command) bool {
 	case *statepb.Command_Upload, *statepb.Command_Claim, *statepb.Command_ReleaseClaim, *statepb.Command_Skip,
 		*statepb.Command_CreateMix, *statepb.Command_CancelMix, *statepb.Command_ApproveMix, *statepb.Command_CompleteMix,
 		*statepb.Command_PauseMixes, *statepb.Command_RecordDelivery, *statepb.Command_AddDepositKeys, *statepb.Command_SetProfile,
-		*statepb.Command_ReportUse:
+		*statepb.Command_ReportUse, *statepb.Command_ReportAgent:
 		return true
 	}
 	return m.isPeriodicCommand(command)

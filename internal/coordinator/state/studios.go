@@ -109,7 +109,7 @@ func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) 
 
 func (t *transaction) registerKey(invited *studio, fingerprint []byte) {
 	studioID := invited.Studio.Id
-	t.countEndedKey(invited)
+	t.recordEndedKey(invited)
 	t.endDepositAccess(invited)
 	t.setSecondKey(invited, nil)
 	invited.Studio.KeyFingerprint, invited.Studio.IsRemoved = fingerprint, false
@@ -134,7 +134,7 @@ func (t *transaction) revokeStudio(studioID string) error {
 }
 
 func (t *transaction) invalidateKeys(revoked *studio) {
-	t.countEndedKey(revoked)
+	t.recordEndedKey(revoked)
 	t.endDepositAccess(revoked)
 	t.setSecondKey(revoked, nil)
 	revoked.Invitation, revoked.Studio.KeyFingerprint = nil, nil

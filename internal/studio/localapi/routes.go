@@ -40,5 +40,6 @@ func (s *Server) Serve() {
 	group.StartLoop(s.credits.RunSaveLoop)
 	group.StartLoop(s.credits.RunReportLoop)
 	group.StartLoop(s.watchHolders)
+	group.StartLoop(s.runAgentReportLoop)
 	s.gateway.serveBackend(group.GetContext(), s.newRouter())
 }

@@ -38,6 +38,8 @@ type Config struct {
 	Gateway      *Gateway
 	// LANListenAddress, if set, is also served, with TLS.
 	LANListenAddress string
+	// Release is the version of this build.
+	Release string
 	// HookCommand, if set, is run for each event.
 	HookCommand string
 	// WorkspaceQuotaBytes bounds each account's photos and sketches. 0 selects workspace.DefaultQuotaBytes.

@@ -57,7 +57,11 @@ func (s *agentService) CreateBackup(
 	if err := s.writeArchive(output, s.config.Records); err != nil && !errors.As(err, &omissions) {
 		return err
 	}
-	return cmp.Or(output.Flush(), stream.Send(&apiv1.BackupChunk{Omissions: omissions}))
+	if err := cmp.Or(output.Flush(), stream.Send(&apiv1.BackupChunk{Omissions: omissions})); err != nil {
+		return err
+	}
+	_ = s.recordManualBackup() // The backup is whole even if this home's disk is full.
+	return nil
 }
 
 // listBackupProblems returns a problem that has events, but does not affect the designers.

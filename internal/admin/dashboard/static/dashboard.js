@@ -93,6 +93,8 @@ function renderStaleness() {
   if (isStale) setText(document.getElementById("summary"), "Health unknown");
 }
 
+const formatAge = (unixMs) => (unixMs > 0 ? `${formatDuration(Math.max(0, Date.now() - unixMs))} ago` : "–");
+
 function createStudioRow(studio) {
   const blocked = studio.blocked_mixes;
   return createElement("tr", "",
@@ -101,7 +103,9 @@ function createStudioRow(studio) {
     createCell(blocked.length ? createElement("span", "waiting", formatMixNumbers(blocked)) : "–"),
     ...[studio.pending_mixes.length, studio.live_mix_count, formatDuration(studio.backlog_ms)].map(createNumberCell),
     ...[formatUplink(studio.id), formatBytes(studio.accepted_delta_bytes)].map(createNumberCell),
-    createCell(studio.sharing));
+    createCell(studio.sharing), createCell(studio.release || "–"),
+    ...[formatAge(studio.last_contact_unix_ms), studio.standing_deposit_count].map(createNumberCell),
+    createCell(studio.standby || "–"), createNumberCell(formatAge(studio.last_backup_unix_ms)));
 }
 
 function createMixRow(mix) {

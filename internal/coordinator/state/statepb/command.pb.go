@@ -78,6 +78,7 @@ type Command struct {
 	//	*Command_AdvanceWitnesses
 	//	*Command_AddDepositKeys
 	//	*Command_RecordDelivery
+	//	*Command_ReportAgent
 	//	*Command_ReportUse
 	//	*Command_UpdateLease
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
@@ -475,6 +476,15 @@ func (x *Command) GetRecordDelivery() *v1.GetDepositRequest {
 	return nil
 }
 
+func (x *Command) GetReportAgent() *v1.AgentReport {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ReportAgent); ok {
+			return x.ReportAgent
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReportUse() *v1.ReportUseRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_ReportUse); ok {
@@ -634,6 +644,10 @@ type Command_RecordDelivery struct {
 	RecordDelivery *v1.GetDepositRequest `protobuf:"bytes,62,opt,name=record_delivery,json=recordDelivery,proto3,oneof"`
 }
 
+type Command_ReportAgent struct {
+	ReportAgent *v1.AgentReport `protobuf:"bytes,81,opt,name=report_agent,json=reportAgent,proto3,oneof"`
+}
+
 type Command_ReportUse struct {
 	ReportUse *v1.ReportUseRequest `protobuf:"bytes,80,opt,name=report_use,json=reportUse,proto3,oneof"`
 }
@@ -707,6 +721,8 @@ func (*Command_AdvanceWitnesses) isCommand_Operation() {}
 func (*Command_AddDepositKeys) isCommand_Operation() {}
 
 func (*Command_RecordDelivery) isCommand_Operation() {}
+
+func (*Command_ReportAgent) isCommand_Operation() {}
 
 func (*Command_ReportUse) isCommand_Operation() {}
 
@@ -2036,7 +2052,7 @@ var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescr
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\xed\x14\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\xad\x15\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
 	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x12\x1a\n" +
@@ -2092,7 +2108,8 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"record_pin\x18\x8c\x01 \x01(\v2$.sketchmix.state.v1.PinnedGenerationH\x00R\trecordPin\x12.\n" +
 	"\x11advance_witnesses\x18\x8d\x01 \x01(\x04H\x00R\x10advanceWitnesses\x12O\n" +
 	"\x10add_deposit_keys\x18= \x01(\v2#.sketchmix.v1.AddDepositKeysRequestH\x00R\x0eaddDepositKeys\x12J\n" +
-	"\x0frecord_delivery\x18> \x01(\v2\x1f.sketchmix.v1.GetDepositRequestH\x00R\x0erecordDelivery\x12?\n" +
+	"\x0frecord_delivery\x18> \x01(\v2\x1f.sketchmix.v1.GetDepositRequestH\x00R\x0erecordDelivery\x12>\n" +
+	"\freport_agent\x18Q \x01(\v2\x19.sketchmix.v1.AgentReportH\x00R\vreportAgent\x12?\n" +
 	"\n" +
 	"report_use\x18P \x01(\v2\x1e.sketchmix.v1.ReportUseRequestH\x00R\treportUse\x12E\n" +
 	"\fupdate_lease\x18F \x01(\v2 .sketchmix.v1.UpdateLeaseRequestH\x00R\vupdateLeaseB\v\n" +
@@ -2259,13 +2276,14 @@ var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*PinnedGeneration)(nil),          // 35: sketchmix.state.v1.PinnedGeneration
 	(*v1.AddDepositKeysRequest)(nil),  // 36: sketchmix.v1.AddDepositKeysRequest
 	(*v1.GetDepositRequest)(nil),      // 37: sketchmix.v1.GetDepositRequest
-	(*v1.ReportUseRequest)(nil),       // 38: sketchmix.v1.ReportUseRequest
-	(*v1.UpdateLeaseRequest)(nil),     // 39: sketchmix.v1.UpdateLeaseRequest
-	(*v1.DeltaHeader)(nil),            // 40: sketchmix.v1.DeltaHeader
-	(*v1.Studio)(nil),                 // 41: sketchmix.v1.Studio
-	(*v1.CommittedLog)(nil),           // 42: sketchmix.v1.CommittedLog
-	(*v1.HeldStyle)(nil),              // 43: sketchmix.v1.HeldStyle
-	(*v1.Sharing)(nil),                // 44: sketchmix.v1.Sharing
+	(*v1.AgentReport)(nil),            // 38: sketchmix.v1.AgentReport
+	(*v1.ReportUseRequest)(nil),       // 39: sketchmix.v1.ReportUseRequest
+	(*v1.UpdateLeaseRequest)(nil),     // 40: sketchmix.v1.UpdateLeaseRequest
+	(*v1.DeltaHeader)(nil),            // 41: sketchmix.v1.DeltaHeader
+	(*v1.Studio)(nil),                 // 42: sketchmix.v1.Studio
+	(*v1.CommittedLog)(nil),           // 43: sketchmix.v1.CommittedLog
+	(*v1.HeldStyle)(nil),              // 44: sketchmix.v1.HeldStyle
+	(*v1.Sharing)(nil),                // 45: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	20, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
@@ -2301,27 +2319,28 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	35, // 30: sketchmix.state.v1.Command.record_pin:type_name -> sketchmix.state.v1.PinnedGeneration
 	36, // 31: sketchmix.state.v1.Command.add_deposit_keys:type_name -> sketchmix.v1.AddDepositKeysRequest
 	37, // 32: sketchmix.state.v1.Command.record_delivery:type_name -> sketchmix.v1.GetDepositRequest
-	38, // 33: sketchmix.state.v1.Command.report_use:type_name -> sketchmix.v1.ReportUseRequest
-	39, // 34: sketchmix.state.v1.Command.update_lease:type_name -> sketchmix.v1.UpdateLeaseRequest
-	40, // 35: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
-	3,  // 36: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
-	41, // 37: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
-	7,  // 38: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
-	41, // 39: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
-	6,  // 40: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
-	5,  // 41: sketchmix.state.v1.LostHistory.committed_versions:type_name -> sketchmix.state.v1.CommittedVersions
-	4,  // 42: sketchmix.state.v1.LostHistory.committed_logs:type_name -> sketchmix.state.v1.LostCommittedLog
-	41, // 43: sketchmix.state.v1.LostHistory.second_keys:type_name -> sketchmix.v1.Studio
-	42, // 44: sketchmix.state.v1.LostCommittedLog.log:type_name -> sketchmix.v1.CommittedLog
-	22, // 45: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersions.VersionsEntry
-	43, // 46: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
-	9,  // 47: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	44, // 48: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	38, // 33: sketchmix.state.v1.Command.report_agent:type_name -> sketchmix.v1.AgentReport
+	39, // 34: sketchmix.state.v1.Command.report_use:type_name -> sketchmix.v1.ReportUseRequest
+	40, // 35: sketchmix.state.v1.Command.update_lease:type_name -> sketchmix.v1.UpdateLeaseRequest
+	41, // 36: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	3,  // 37: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
+	42, // 38: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
+	7,  // 39: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
+	42, // 40: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
+	6,  // 41: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
+	5,  // 42: sketchmix.state.v1.LostHistory.committed_versions:type_name -> sketchmix.state.v1.CommittedVersions
+	4,  // 43: sketchmix.state.v1.LostHistory.committed_logs:type_name -> sketchmix.state.v1.LostCommittedLog
+	42, // 44: sketchmix.state.v1.LostHistory.second_keys:type_name -> sketchmix.v1.Studio
+	43, // 45: sketchmix.state.v1.LostCommittedLog.log:type_name -> sketchmix.v1.CommittedLog
+	22, // 46: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersions.VersionsEntry
+	44, // 47: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
+	9,  // 48: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	45, // 49: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
@@ -2364,6 +2383,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_AdvanceWitnesses)(nil),
 		(*Command_AddDepositKeys)(nil),
 		(*Command_RecordDelivery)(nil),
+		(*Command_ReportAgent)(nil),
 		(*Command_ReportUse)(nil),
 		(*Command_UpdateLease)(nil),
 	}
