@@ -89,8 +89,12 @@ func (f *failoverTransport) setKnownLocked(known knownHomes) {
 		f.endpoints = slices.Clone(f.configured)
 		token, transport := f.target.getAccountToken(), f.target.newTransport(known.newTLS())
 		for _, learned := range known.listURLs() {
-			if strings.HasPrefix(learned, "https://") && !slices.ContainsFunc(f.configured, func(other endpoint) bool { return other.url == learned }) {
+			switch index := slices.IndexFunc(f.endpoints, func(other endpoint) bool { return other.url == learned }); {
+			case !strings.HasPrefix(learned, "https://"):
+			case index < 0:
 				f.endpoints = append(f.endpoints, endpoint{learned, token, transport})
+			case f.target.Fingerprint != "": // A new machine at that address has another certificate.
+				f.endpoints[index].transport = transport
 			}
 		}
 	}
@@ -111,7 +115,11 @@ func (f *failoverTransport) listEndpoints() []endpoint {
 func (f *failoverTransport) recordAnswer(answered endpoint, response *http.Response) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if known := (knownHomes{response.Header.Get(HomesHeader), answered.url}); known != f.known {
+	known := knownHomes{response.Header.Get(HomesHeader), answered.url}
+	if key, _, _ := strings.Cut(f.known.header, " "); known.header == "" && slices.Contains(f.known.listURLs(), answered.url) {
+		known.header = key + " " + answered.url // The other home is removed, and may be the one that the target names.
+	}
+	if known != f.known {
 		if known.header+f.known.header != "" {
 			f.target.writeKnownHomes(known)
 		}

@@ -21,6 +21,8 @@ type fakeHome struct {
 	*httptest.Server
 	// isAsleep holds each request, and isStandby refuses it.
 	isAsleep, isStandby atomic.Bool
+	// isAlone omits HomesHeader.
+	isAlone atomic.Bool
 	// writeCount counts the received writes, and onWrite runs for each.
 	writeCount atomic.Int64
 	onWrite    func()
@@ -32,7 +34,9 @@ func startHomes(t *testing.T, formatKey func(key []byte) string) (agent, standby
 	startHome := func() *fakeHome {
 		home := &fakeHome{onWrite: func() {}}
 		home.Server = httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			writer.Header().Set(HomesHeader, header.Load().(string))
+			if !home.isAlone.Load() {
+				writer.Header().Set(HomesHeader, header.Load().(string))
+			}
 			if home.isStandby.Load() {
 				writer.Header().Set(NotActingHeader, NotExecuted)
 				writer.WriteHeader(http.StatusServiceUnavailable)
@@ -134,4 +138,26 @@ func TestCallFailsWithoutWaitingIfNoHomeRuns(t *testing.T) {
 	defer cancel()
 	require.True(t, isDialError(addAccount(ctx, newTestClient(t, target))))
 	require.NoError(t, ctx.Err())
+}
+
+func TestSuccessorStaysKnownAfterTheAgentIsRemoved(t *testing.T) {
+	t.Parallel()
+	agent, standby, target := startHomes(t, formatDigest)
+	agent.Close()
+	standby.isStandby.Store(false)
+	standby.isAlone.Store(true)
+	for range 3 {
+		require.NoError(t, addAccount(t.Context(), newTestClient(t, target)))
+	}
+}
+
+func TestHomeMayPresentAnotherCertificateOfTheKey(t *testing.T) {
+	t.Parallel()
+	_, _, target := startHomes(t, formatDigest)
+	known := target.readKnownHomes()
+	target.Fingerprint = formatDigest([]byte("the certificate of a replaced machine"))
+	require.ErrorContains(t, addAccount(t.Context(), newTestClient(t, target)), "another fingerprint")
+	target.writeKnownHomes(known)
+	_, err := newTestClient(t, target).transport.listEndpoints()[0].probeHome(t.Context())
+	require.NoError(t, err)
 }
