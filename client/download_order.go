@@ -26,12 +26,20 @@ func (s *subscription) getDownloadRank(mix *trackedMix) int {
 	return 1
 }
 
-// compareDownloads orders by rank, then puts a requester without a download in progress first, and then the oldest mix.
+// compareDownloads orders by rank, then puts a requester without a download in progress first, then the studio itself, and then the
+// oldest mix.
 func (s *subscription) compareDownloads(first, second *trackedMix) int {
 	counts := s.requesterDownloadCounts
+	getOwnerRank := func(mix *trackedMix) int {
+		if mix.getRequester() == s.client.config.Studio {
+			return 0
+		}
+		return 1
+	}
 	return cmp.Or(
 		cmp.Compare(s.getDownloadRank(first), s.getDownloadRank(second)),
 		cmp.Compare(min(1, counts[first.getRequester()]), min(1, counts[second.getRequester()])),
+		cmp.Compare(getOwnerRank(first), getOwnerRank(second)),
 		cmp.Compare(first.position.Mix, second.position.Mix))
 }
 
@@ -46,9 +54,7 @@ func (s *subscription) selectDownload() (selected *trackedMix) {
 		isFirst := s.getDownloadRank(mix) == 0 && s.requesterDownloadCounts[mix.getRequester()] == 0
 		isEligible := (!isFull || (hasExtraSlot && isFirst)) && (ownCount == 0 || s.downloadCount-ownCount < maxDownloadCount/2)
 		if mix.getRequester() == s.client.config.Studio {
-			if isEligible = !isFull; isFirst {
-				return mix
-			}
+			isEligible = !isFull || isFirst
 		}
 		if isEligible && (selected == nil || s.compareDownloads(mix, selected) < 0) {
 			selected = mix
