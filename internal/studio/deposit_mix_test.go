@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
@@ -213,6 +214,35 @@ func TestShorterListAfterTheCommitKeepsItsMember(t *testing.T) {
 	requester.createMix("later", "b")
 	require.Zero(t, requester.requirePartners("later", "head 2 average 1.5").GetGenerator().GetStyles()[1].GetOriginMix(),
 		"the version of m holds an ended deposit")
+}
+
+func TestDepositThatCannotBeReplacedDropsItsMember(t *testing.T) {
+	const maxReplacementCount = 16
+	studios := interruptAfterCommit(t)
+	requester, partner := studios[0], studios[2]
+	credentials := requester.agent.credentials
+	coordinator, err := client.New(client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS()})
+	require.NoError(t, err)
+	t.Cleanup(coordinator.Close)
+	listed, err := coordinator.ListMixes(requester.ctx, 0)
+	require.NoError(t, err)
+	require.Len(t, listed, 2)
+	for range maxReplacementCount {
+		partner.withdrawDeposits()
+		callAgent(partner.testStudio, partner.api.UpdateLimits, &apiv1.ComputeLimits{IsPaused: new(false)})
+		for _, mix := range listed {
+			coordinatortest.WaitUntil(t, "the deposit is replaced", func() bool {
+				_, err := coordinator.GetDeposit(requester.ctx, mix.GetSpec().GetNumber(), mix.GetSpec().FindMember("c"))
+				return err == nil
+			})
+		}
+	}
+	partner.withdrawDeposits()
+	startAgents(requester.testStudio)
+	mix := requester.requirePartners("m", "head 2 average 2.0")
+	require.Equal(t, statePartial, mix.GetMix().GetStatus().GetState())
+	require.Contains(t, mix.GetExplanation(), "c (its deposit was withdrawn")
+	require.Contains(t, requester.requireFinalState("alone", stateFailed).GetExplanation(), "last partner c (its deposit was withdrawn")
 }
 
 func TestReplacementOfADepositNeedsANewlyRequiredApproval(t *testing.T) {

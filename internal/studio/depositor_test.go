@@ -121,12 +121,18 @@ func TestEachWithdrawalEndsTheDeposits(t *testing.T) {
 				completed := requester.createMix(style)
 				requester.requireHead(completed)
 				requester.completeMix(completed)
+				requester.requireHead(completed)
 				completedMixes = append(completedMixes, completed)
 			}
 			withdraw(s)
 			for index, mix := range mixes {
 				requireEndedDeposit(t, requester, completedMixes[index])
-				if download, err := requester.downloadDeposit(mix); apiv1.FindRefusal(err) == nil {
+				// Only an owner that still consents may replace the deposit. The sharing of "anna" does not change.
+				keepsConsent := slices.Contains([]string{"narrower list", "offline use", "deleted pair"}, name) ||
+					index == 1 && slices.Contains([]string{"none", "approval"}, name)
+				if !keepsConsent {
+					requireEndedDeposit(t, requester, mix)
+				} else if download, err := requester.downloadDeposit(mix); apiv1.FindRefusal(err) == nil {
 					require.NoError(t, err)
 					require.NotContains(t, digests, download.GetDeposit().GetDigest())
 				}

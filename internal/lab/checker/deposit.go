@@ -104,20 +104,30 @@ func (m *mixChecker) checkDepositDeliveries() {
 	}
 }
 
-// mayBeReplacement reports whether a status shows that the member's deposit was replaced, or none was requested after delivery. A recorded
+// mayBeReplacement reports whether a status names the delivered deposit as a replacement, or none was requested after delivery. A recorded
 // replacement must be of the member's style and the mix's model.
 func (m *mixChecker) mayBeReplacement(delivery *event) bool {
 	index := int(delivery.MemberIndex)
-	if deposit := m.findDeposit(index, delivery.Digest); deposit != nil && !m.isForMix(deposit.start.Header.GetDeposit(), index) {
+	deposit := m.findDeposit(index, delivery.Digest)
+	if deposit != nil && !m.isForMix(deposit.start.Header.GetDeposit(), index) {
 		return false
 	}
-	isReplaced := func(read *event) bool {
-		return index < len(read.Status.GetMembers()) && len(read.Status.GetMembers()[index].GetReplacedDeposits()) > 0
+	isNamed := func(read *event) bool {
+		if index >= len(read.Status.GetMembers()) {
+			return false
+		}
+		// A status has only the revision of an earlier replacement. The first replaced deposit is that of the version.
+		member := read.Status.GetMembers()[index]
+		replaced := member.GetReplacedDeposits()
+		return bytes.Equal(member.GetReplacementDigest(), delivery.Digest) ||
+			slices.ContainsFunc(replaced[min(1, len(replaced)):], func(earlier *apiv1.ReplacedDeposit) bool {
+				return deposit == nil || earlier.GetStyleRevision() == deposit.start.Header.GetStyleRevision()
+			})
 	}
 	isLater := func(read *event) bool {
 		return read.Status.GetState().IsFinal() || m.isBefore(delivery, read.Source, read.RequestTimeNs)
 	}
-	return slices.ContainsFunc(m.statuses, isReplaced) || !slices.ContainsFunc(m.statuses, isLater)
+	return slices.ContainsFunc(m.statuses, isNamed) || !slices.ContainsFunc(m.statuses, isLater)
 }
 
 func (m *mixChecker) isForMix(header *apiv1.DepositHeader, memberIndex int) bool {

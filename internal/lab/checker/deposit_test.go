@@ -68,3 +68,38 @@ func TestFaultsInAMixOfDepositsAreFound(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANamedReplacementMayBeDelivered(t *testing.T) {
+	payload := []byte("replacement")
+	digest, original := model.Digest(payload), &apiv1.ReplacedDeposit{StyleRevision: 2}
+	for name, test := range map[string]struct {
+		style     string
+		digest    []byte
+		replaced  []*apiv1.ReplacedDeposit
+		isAllowed bool
+	}{
+		"latest":         {"", digest, []*apiv1.ReplacedDeposit{original}, true},
+		"earlier":        {"", []byte("later"), []*apiv1.ReplacedDeposit{original, {StyleRevision: 2}}, true},
+		"none":           {"", nil, nil, false},
+		"other digest":   {"", []byte("other"), []*apiv1.ReplacedDeposit{original}, false},
+		"other revision": {"", []byte("later"), []*apiv1.ReplacedDeposit{original, {StyleRevision: 3}}, false},
+		"other style":    {"other", digest, []*apiv1.ReplacedDeposit{original}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, func(s *script) {
+				s.runDepositMix(depositFaults{})
+				s.sendDelta(1, &apiv1.DeltaHeader{StyleRevision: 2, Deposit: &apiv1.DepositHeader{Model: "test", Style: test.style}}, payload, 0)
+				s.recorders[0].ObserveDeposit(&apiv1.GetDepositRequest{Mix: 10, MemberIndex: 1}, digest, time.Now())
+				advanceClock()
+				s.status.Version, s.status.HasFinishedRounds = 1, true
+				s.status.Members[1].ReplacementDigest, s.status.Members[1].ReplacedDeposits = test.digest, test.replaced
+				s.recorders[0].ObserveMix(s.spec, s.status, time.Now())
+			})
+			if test.isAllowed {
+				require.Empty(t, checkHistory(t, path).Violations)
+			} else {
+				requireViolation(t, path, RuleDisclosure)
+			}
+		})
+	}
+}
