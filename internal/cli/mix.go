@@ -24,6 +24,7 @@ func newMixCommand() *cobra.Command {
 		newMixRenameCommand(),
 		newMixRetryCommand(),
 		newMixStatusCommand(),
+		newMixTryCommand(),
 	)
 }
 

@@ -4,11 +4,14 @@ import { cloneTemplate, createRowUpdater, setMessage, setText } from "../modules
 import { callAgent } from "./api.js";
 import { listWeights, renderBlendControl, setShare, validateShares } from "./blend.js";
 import { drawSamples, listOwnEntries, listPartnerEntries } from "./catalog.js";
-import { handleSubmit } from "./feedback.js";
+import { handleSubmit, runAction } from "./feedback.js";
 import { createPngImage } from "./files.js";
 import { formatLabel, formatStyleName, generateMixId, validateName } from "./mix.js";
+import { addPhotos } from "./photos.js";
 import { startPartnerPages } from "./partner-pages.js";
 import { createCoalescedTask } from "./tasks.js";
+import { createTrials } from "./trials.js";
+import { updateWorkspace } from "./workspace.js";
 
 const MAX_PARTNER_COUNT = 5;
 /** A request needs a positive weight for each style. */
@@ -44,6 +47,7 @@ export function createNewMixView(session, signal) {
   let hasOtherPages = false;
   const sampledLabels = new Set();
   const samplesByLabel = new Map();
+  const trials = createTrials(signal, renderEntries);
   // Repeating a request whose response was lost reuses its ID, and so creates one mix.
   let attempt = {};
   // From a submission until the next change, view.error belongs to that submission, and no earlier plan may replace it.
@@ -79,16 +83,24 @@ export function createNewMixView(session, signal) {
     const row = cloneTemplate("partner");
     row.name.textContent = row.checkbox.value = created.label;
     row.checkbox.addEventListener("change", () => toggleEntry(created));
+    let [latest, shownPngs] = [created];
+    row.tryStyle.ariaLabel = `Try ${created.label}`;
+    row.tryStyle.addEventListener("click",
+      () => runAction(row.tryStyle, () => trials.startTrial({ studio: ownStudio, style: styles[0].style }, latest, view.model.value)));
     function update(entry) {
+      const trial = trials.getTrial((latest = entry).label);
+      row.tryStyle.hidden = !entry.isAvailable || entry.studio === ownStudio || Boolean(trial?.selector);
+      setMessage(row.trialNote, trial?.note ?? "");
       const studios = new Set([...styles, entry].map((style) => style.studio));
       setText(row.detail, entry.detail);
       setMessage(row.description, entry.description ?? "");
       setMessage(row.models, entry.models?.join(", ") ?? "");
       row.checkbox.checked = isSelected(entry);
       row.checkbox.disabled = !isSelected(entry) && (!entry.isAvailable || studios.size > MAX_PARTNER_COUNT + 1);
-      const pngs = (entry.isAvailable && samplesByLabel.get(entry.label)) || [];
-      if (pngs.length !== row.samples.children.length) {
-        row.samples.replaceChildren(...pngs.map((png) => createPngImage(png, "Sample")));
+      const pngs = (entry.isAvailable && (trial?.pngs ?? samplesByLabel.get(entry.label))) || undefined;
+      if (pngs !== shownPngs) {
+        shownPngs = pngs;
+        row.samples.replaceChildren(...(pngs ?? []).map((png) => createPngImage(png, "Sample")));
       }
     }
     return { element: row.element, update };
@@ -173,6 +185,12 @@ export function createNewMixView(session, signal) {
   view.model.append(new Option("Automatic", ""), ...models.map((model) => new Option(model)));
   view.model.addEventListener("change", refreshPlan);
   view.filter.addEventListener("input", renderEntries);
+  view.choosePhoto.addEventListener("click", () => view.photo.click());
+  view.photo.addEventListener("change", () => runAction(view.choosePhoto, async () => {
+    await updateWorkspace("GetWorkspace");
+    addPhotos(view.photo.files);
+    view.photo.value = "";
+  }));
   // A browser submits a form on Enter in any of its inputs.
   view.element.addEventListener("keypress", (event) => {
     const { key, target } = event;

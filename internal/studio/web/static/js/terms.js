@@ -1,6 +1,6 @@
 // The terms of partners' styles. The agent enforces them, and the page keeps each blend within them.
 
-const getMaxShare = ({ terms, isWithdrawn }) => (isWithdrawn ? 0 : (terms?.maxSharePercent || 100) / 100);
+export const getMaxShare = ({ terms, isWithdrawn }) => (isWithdrawn ? 0 : (terms?.maxSharePercent || 100) / 100);
 
 export const allowsUnmixedUse = (style) => getMaxShare(style) === 1;
 

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"image/png"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/gan/phototest"
+	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+)
+
+func TestTrialDrawsTheLargestAllowedShare(t *testing.T) {
+	t.Parallel()
+	cluster, data := coordinatortest.StartCluster(t, 1, gan.ListDefinitions()...), t.TempDir()
+	requester, owner := testHome{t, cluster.EnrollStudio("studio-a").Home}, testHome{t, cluster.EnrollStudio("studio-b").Home}
+	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount, 16)))
+	requester.startQuickAgent(data)
+	owner.startQuickAgent(data)
+	photo := writeImageFile(t, "coat.png", phototest.DrawWornShirt(200), png.BestSpeed)
+	requireShares := func(expected string) {
+		output := t.TempDir()
+		requester.requireSuccess("mix", "try", "studio-b", photo, "--output", output)
+		sketch, err := os.ReadFile(filepath.Join(output, "coat.png"))
+		require.NoError(t, err)
+		require.Contains(t, string(sketch), "sketchmix_shares\x00"+expected)
+	}
+	requester.requireFailure("one style of another studio", "mix", "try", "studio-a", photo)
+	requireShares("0,1")
+	owner.requireSuccess("studio", "share", "all", "--max-share", "30%")
+	requireShares("0.7,0.3")
+	coordinatortest.WaitUntil(t, "both trials are credited", func() bool {
+		return regexp.MustCompile(`studio-b +studio-a +2 +1\.30 +0`).MatchString(owner.requireSuccess("studio", "credits", "--since", "7d"))
+	})
+}
