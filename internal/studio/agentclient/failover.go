@@ -1,6 +1,7 @@
 package agentclient
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -194,6 +195,12 @@ func (f *failoverTransport) attemptRequest(current endpoint, request *http.Reque
 	}()
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }}
 	response, err := current.sendRequest(httptrace.WithClientTrace(ctx, trace), request)
+	if err == nil && !strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+") { // Only a stream is passed on incomplete.
+		var content []byte
+		content, err = io.ReadAll(response.Body)
+		_ = response.Body.Close()
+		response.Body = io.NopCloser(bytes.NewReader(content))
+	}
 	if err != nil {
 		defer cancel(nil)
 		return nil, hasConnection.Load(), err

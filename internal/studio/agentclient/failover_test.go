@@ -46,6 +46,9 @@ func startHomes(t *testing.T, formatKey func(key []byte) string) (agent, standby
 				home.onWrite()
 			}
 			if writer.Header().Set("Content-Type", "application/proto"); home.isAsleep.Load() {
+				if path.Base(request.URL.Path) == "ListMixes" {
+					writer.(http.Flusher).Flush()
+				}
 				<-t.Context().Done()
 			}
 		}))
@@ -159,5 +162,14 @@ func TestHomeMayPresentAnotherCertificateOfTheKey(t *testing.T) {
 	require.ErrorContains(t, addAccount(t.Context(), newTestClient(t, target)), "another fingerprint")
 	target.writeKnownHomes(known)
 	_, err := newTestClient(t, target).transport.listEndpoints()[0].probeHome(t.Context())
+	require.NoError(t, err)
+}
+
+func TestReadIsRepeatedAfterHalfAResponse(t *testing.T) {
+	t.Parallel()
+	agent, standby, target := startHomes(t, formatDigest)
+	agent.isAsleep.Store(true)
+	standby.isStandby.Store(false)
+	_, err := newTestClient(t, target).ListMixes(t.Context(), connect.NewRequest(&apiv1.ListLocalMixesRequest{}))
 	require.NoError(t, err)
 }
