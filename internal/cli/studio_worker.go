@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"runtime"
 
 	"connectrpc.com/connect"
@@ -22,7 +23,7 @@ import (
 
 func newStudioWorkerCommand() *cobra.Command {
 	var config worker.Config
-	var token, address, activeHours string
+	var token, address, activeHours, relayDirectory string
 	var slowdown float64
 	command := newGroupCommand("worker", "Add this workstation's cores to the studio's agent, or manage the workers",
 		"  sketchmix studio worker add desk-3            # on the agent's machine\n"+
@@ -52,6 +53,12 @@ func newStudioWorkerCommand() *cobra.Command {
 			return err
 		}
 		config.Models, config.Logger = compute.ListBuiltInModels(), newServiceLogger(command)
+		if relayDirectory != "" {
+			if _, err := os.Stat(pki.GetIdentityDirectory(relayDirectory)); err == nil {
+				return fmt.Errorf("--trainer-directory %s is a home; choose a directory of its own", relayDirectory)
+			}
+			return worker.RunRelay(command.Context(), config, relayDirectory)
+		}
 		if slowdown != 0 {
 			config.WrapRunner = func(run executor.Runner) executor.Runner {
 				return executor.AddSlowdown(run, slowdown, command.Context().Done())
@@ -70,7 +77,10 @@ func newStudioWorkerCommand() *cobra.Command {
 	flags.IntVar(&config.TrainingCount, "trainings", 1, "one-time trainings that run at once, each in 0.5 GB and on up to 3 slots")
 	flags.StringVar(&activeHours, "active-hours", "",
 		"local `times`, such as 19:00-07:00, in which the worker takes tasks (default: always)")
+	flags.StringVar(&relayDirectory, "trainer-directory", "",
+		"take no built-in tasks, and connect this machine's external trainers whose SKETCHMIX_HOME is this `directory`")
 	flags.Float64Var(&slowdown, "compute-slowdown", 0, "simulation: a task holds its slot for this multiple of its CPU time")
+	command.MarkFlagsMutuallyExclusive("trainer-directory", "active-hours")
 	return command
 }
 

@@ -55,13 +55,14 @@ def authenticate_agent(connection: http.client.HTTPConnection, token: str) -> No
 
 
 class Agent:
-    """The agent that runs in a home directory on this machine. Calls may run concurrently."""
+    """The agent that runs in a home directory on this machine, or a worker's --trainer-directory. Calls may run concurrently."""
 
     def __init__(self, home: str | Path | None = None) -> None:
         self.home = Path(home).expanduser() if home else get_default_home()
-        if not (self.home / "identity").is_dir():
+        if not (self.home / "identity").is_dir() and not (self.home / "agent-address").exists():
             raise FileNotFoundError(
-                f"{self.home} is not a studio's home; set SKETCHMIX_HOME to the --home of `sketchmix studio run`"
+                f"{self.home} is not a studio's home; set SKETCHMIX_HOME to the --home of `sketchmix studio run`, "
+                "or to the --trainer-directory of a running `sketchmix studio worker`"
             )
 
     def call_method(self, method: str, request: Message, *, on_sent: Callable[[], None] = lambda: None) -> Message:

@@ -47,7 +47,7 @@ class Consortium:
         self.processes.pop(home).wait()
 
     def start_agent(self, studio: str) -> None:
-        self.start_process(studio, "studio", "run", "--slots", "1")
+        self.start_process(studio, "studio", "run", "--slots", "1", "--worker-listen", "127.0.0.1:0")
         wait_until("the agent is ready", lambda: IS_READY.search(self.call_command(studio, "studio", "status", "--json").stdout))
 
     def register_model(self, manifest: dict[str, Any], tensors: sketchmix.Tensors) -> subprocess.CompletedProcess[str]:

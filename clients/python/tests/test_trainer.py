@@ -125,6 +125,25 @@ def test_mix_waits_for_trainers_and_then_draws(consortium: Consortium, model: st
     assert b"sketchmix_shares\x000,1" in (consortium.directory / "sketches" / "000000.png").read_bytes()
 
 
+def test_trainer_attaches_through_an_allowed_worker(consortium: Consortium, model: str, start_trainer: StartTrainer) -> None:
+    token, directory = consortium.run_command("a", "studio", "worker", "add", "rack").strip(), consortium.directory / "rack"
+    consortium.start_process("relay", "studio", "worker", "--worker-token", token, "--trainer-directory", str(directory))
+    wait_until("the relay listens", (directory / "agent-address").exists)
+    agent = sketchmix.Agent(directory)
+    with pytest.raises(sketchmix.AgentError, match="allow-sketches rack"):
+        agent.call_method("ExecutorService/ReadPairs", {"imageSize": 16})
+    consortium.run_command("a", "studio", "worker", "allow-sketches", "rack")
+    with pytest.raises(sketchmix.AgentError, match="404"):
+        agent.call_method("AgentService/GetStatus", {})
+    trainer = start_trainer("rack", FakeTrainer(1))
+    start_trainer("b", FakeTrainer(1.5))
+    assert_generator_is_right(consortium, model)
+    consortium.run_command("a", "draw", model, "pairs-a/photos/000000.png", "--weights", "b=1", "--output", "remote-sketches")
+    assert trainer.is_alive()
+    consortium.run_command("a", "studio", "worker", "revoke", "rack")
+    assert consortium.processes.pop("relay").wait(TIMEOUT_S) == 1
+
+
 @pytest.mark.parametrize(
     ("fault", "message"),
     [("foreign", '"generator.weight" is not in the manifest'), ("nan", '"trunk" is not finite'), ("exception", "MemoryError")],

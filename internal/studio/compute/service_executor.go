@@ -106,7 +106,7 @@ func (s executorService) acquireWorkerTask(
 		}
 	}
 	if s.config.IsCutOff != nil && s.config.IsCutOff() {
-		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the agent is cut off, and its standby may have taken over"))
+		return nil, newCutOffError()
 	}
 	response, changed := s.describeBases()
 	if response.GetDataVersion() != request.GetDataVersion() {

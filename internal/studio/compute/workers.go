@@ -48,7 +48,7 @@ func (e *Engine) serveWorkers(ctx context.Context) error {
 	}
 	_, handler := e.NewExecutorHandler()
 	e.workerListener.SelectPeerHandler = e.config.SelectPeerHandler
-	return e.workerListener.Serve(ctx, e.workers, handler, e.logger)
+	return e.workerListener.Serve(ctx, e.workers, e.admitTrainers(handler), e.logger)
 }
 
 // AddWorker registers a worker and returns its token.

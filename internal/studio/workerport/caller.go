@@ -9,3 +9,11 @@ func GetKeyFingerprint(ctx context.Context) []byte {
 	}
 	return nil
 }
+
+// TrainerHeader marks a request that a worker relays for an external trainer.
+const TrainerHeader = "Sketchmix-Trainer"
+
+// WithoutWorker returns a context like that of a request through another listener.
+func WithoutWorker(ctx context.Context) context.Context {
+	return context.WithValue(ctx, connectionKey{}, nil)
+}

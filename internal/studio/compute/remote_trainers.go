@@ -1,0 +1,36 @@
+package compute
+
+import (
+	"errors"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/sketchmix/sketchmix/internal/studio/workerport"
+)
+
+// admitTrainers serves a relayed request as that of an external trainer on the agent's machine. A trainer reads the real pairs, so its
+// worker needs that permission. A denial also closes the worker's connections.
+func (e *Engine) admitTrainers(next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch ctx := request.Context(); {
+		case request.Header.Get(workerport.TrainerHeader) == "":
+			next.ServeHTTP(writer, request)
+		case e.config.IsCutOff != nil && e.config.IsCutOff():
+			_ = errorWriter.Write(writer, request, newCutOffError())
+		case !e.config.Decisions.GetPolicy().AllowsSketches(workerport.GetKeyFingerprint(ctx)):
+			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodePermissionDenied, errors.New("a trainer reads the studio's pairs; "+
+				"its owner allows that with `sketchmix studio worker allow-sketches "+workerport.GetWorkerName(ctx)+"`")))
+		case !e.config.Decisions.GetPolicy().MaySendSketches(workerport.GetKeyFingerprint(ctx)):
+			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable,
+				errors.New("the agent has not confirmed this worker's permission with the coordinator yet")))
+		default:
+			next.ServeHTTP(writer, request.WithContext(workerport.WithoutWorker(ctx)))
+		}
+	})
+}
+
+func newCutOffError() error {
+	return connect.NewError(connect.CodeUnavailable, errors.New("the agent is cut off, and its standby may have taken over"))
+}
