@@ -131,7 +131,11 @@ func (r *datasetReport) addStyle(ctx context.Context, style *dataset.Style, size
 	if size == 0 {
 		size = styles.SelectModelBySize(gan.ListModels(), style).ImageSize
 	}
-	options := dataset.LoadOptions{Size: size, ChannelCount: dataset.GetModelChannelCount(size)}
+	cache, err := style.NewSampleCache(ctx, groups.ShownPairCount)
+	if err != nil {
+		return nil, err
+	}
+	options := dataset.LoadOptions{Size: size, ChannelCount: dataset.GetModelChannelCount(size), Cache: cache}
 	index, err := style.Import(ctx, options)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -49,6 +51,8 @@ func newCompressorPool(level int) *sync.Pool {
 // concurrent use, and a nil Cache stores nothing.
 type Cache struct {
 	directory string
+	// images replaces the files of a cache without a directory. It holds a loadedImage by path.
+	images sync.Map
 
 	mutex sync.RWMutex // guards retainedKeys, and is held while a file is written
 	// retainedKeys is nil until RetainImages is called. Afterwards no other key is stored.
@@ -57,6 +61,22 @@ type Cache struct {
 
 // NewCache returns the cache in directory, which it creates when it first stores an image.
 func NewCache(directory string) *Cache { return &Cache{directory: directory} }
+
+// NewSampleCache returns a cache in memory for the pairs that Index.SelectEntries takes with maxCount, if all of those are usable.
+func (s *Style) NewSampleCache(ctx context.Context, maxCount int) (*Cache, error) {
+	contentIDs := make([]uint64, len(s.pairs))
+	err := runOnAllCores(ctx, len(s.pairs), func(_ context.Context, index int) error {
+		contentIDs[index] = s.computeContentID(s.pairs[index])
+		return nil
+	})
+	cache, sortedIDs := &Cache{retainedKeys: map[versionKey]bool{}}, slices.Sorted(slices.Values(contentIDs))
+	for index, pair := range s.pairs {
+		if len(sortedIDs) <= maxCount || contentIDs[index] < sortedIDs[maxCount] {
+			cache.retainedKeys[pair[photoSide].computeVersionKey()], cache.retainedKeys[pair[sketchSide].computeVersionKey()] = true, true
+		}
+	}
+	return cache, err
+}
 
 var cacheNamePrefix = fmt.Sprintf("v%d-", importVersion)
 
@@ -73,6 +93,10 @@ func (c *Cache) getPath(request imageRequest, key versionKey) string {
 // readImage returns nil unless the cache has a valid file.
 func (c *Cache) readImage(request imageRequest, key versionKey) *loadedImage {
 	if c == nil {
+		return nil
+	} else if stored, isStored := c.images.Load(c.getPath(request, key)); isStored {
+		return new(stored.(loadedImage))
+	} else if c.directory == "" {
 		return nil
 	}
 	content, err := os.ReadFile(c.getPath(request, key))
@@ -98,6 +122,11 @@ func (c *Cache) readImage(request imageRequest, key versionKey) *loadedImage {
 // writeImage treats a failure as a later cache miss. The files hold the studio's images, so only their owner can read them.
 func (c *Cache) writeImage(request imageRequest, key versionKey, loaded *loadedImage) {
 	if c == nil {
+		return
+	} else if c.directory == "" {
+		if c.retainedKeys[key] {
+			c.images.Store(c.getPath(request, key), *loaded)
+		}
 		return
 	}
 	pixels, compressors := loaded.pixels, sketchCompressors

@@ -138,6 +138,15 @@ func (l *Listing) identifyPair(
 	return pair, isUsable
 }
 
+// computeContentID is for the order of SelectEntries, so it ignores an unreadable file.
+func (s *Style) computeContentID(files filePair) (contentID uint64) {
+	for _, file := range files {
+		digest, _ := file.computeContentDigest(s.directory)
+		contentID += digest
+	}
+	return contentID
+}
+
 func (f imageFile) computeContentDigest(directory string) (uint64, error) {
 	file, err := os.Open(filepath.Join(directory, f.path))
 	if err != nil {

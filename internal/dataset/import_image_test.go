@@ -48,3 +48,27 @@ func TestFailureOfAnImporterIsAReadError(t *testing.T) {
 		require.Equal(t, 2, index.ReadErrorCount, name)
 	}
 }
+
+func TestSampleIsDecodedOnceWithItsCache(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, WritePairs(directory, createRandomPairs(10)))
+	var callCount atomic.Int64
+	ctx := WithImporter(t.Context(), func(ctx context.Context, request []byte, content *io.SectionReader) ([]byte, error) {
+		callCount.Add(1)
+		return ImportImage(ctx, request, content)
+	})
+	style := scanListing(t, directory).Styles[0]
+	cache, err := style.NewSampleCache(ctx, 4)
+	require.NoError(t, err)
+	options := LoadOptions{Size: 16, ChannelCount: 1, Cache: cache}
+	index, err := style.Import(ctx, options)
+	require.NoError(t, err)
+	actual, _, err := style.ReadPairs(ctx, index.SelectEntries(4), options)
+	require.NoError(t, err)
+	require.EqualValues(t, 20, callCount.Load())
+	expected, _, err := style.ReadPairs(ctx, index.SelectEntries(4), LoadOptions{Size: 16, ChannelCount: 1})
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	require.Len(t, cache.retainedKeys, 8)
+}

@@ -117,10 +117,7 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 			}
 		}
 		if pair.selectedPair = s.selection.findPair(files[position]); s.selection == nil {
-			for _, file := range files[position] {
-				digest, _ := file.computeContentDigest(s.directory) // An error changes only the order of SelectEntries.
-				pair.contentID += digest
-			}
+			pair.contentID = s.computeContentID(files[position])
 		}
 		for _, loaded := range pair.images {
 			if loaded != nil {

@@ -104,7 +104,7 @@ func (v *view) describeStyle(target *style) Status {
 	if target.imageSize != 0 {
 		status.DefaultModel = v.config.selectDefaultModel(target.imageSize).GetName()
 	}
-	if target.isImportPending() {
+	if target.isImportPending() || v.finishedScanCount == 0 {
 		status.Progress.Stage = StageImport
 	}
 	if imported := target.revision; imported != nil {
