@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -28,6 +29,11 @@ func newMixTryCommand() *cobra.Command {
 	}, func(call agentCall) error {
 		if err := options.parseFlags(); err != nil {
 			return err
+		}
+		for _, path := range call.arguments[1:] { // The style's owner would see a mix that draws nothing.
+			if _, err := os.Stat(path); err != nil {
+				return err
+			}
 		}
 		mix, err := requestTrial(call, getOptionalFlag(call.command, "style", &ownStyle))
 		if err != nil {

@@ -32,6 +32,7 @@ func TestTrialDrawsTheLargestAllowedShare(t *testing.T) {
 		require.Contains(t, string(sketch), "sketchmix_shares\x00"+expected)
 	}
 	requester.requireFailure("one style of another studio", "mix", "try", "studio-a", photo)
+	requester.requireFailure("absent.png", "mix", "try", "studio-b", "absent.png")
 	requireShares("0,1")
 	owner.requireSuccess("studio", "share", "all", "--max-share", "30%")
 	requireShares("0.7,0.3")

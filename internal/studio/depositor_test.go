@@ -187,8 +187,10 @@ func TestStaleHomeDepositsOnlyPerMixUntilConfirmed(t *testing.T) {
 	mix := requester.createMix("")
 	require.Equal(t, mix.GetSpec().GetNumber(), requester.requireHead(mix).GetDeposit().GetHeader().GetMix())
 	require.Empty(t, s.owner.getStatus().GetDeposits())
+	require.Contains(t, s.owner.getStatus().GetProblem(), "the default style is not confirmed")
 	s.owner.setSharing(&apiv1.Sharing{IsSharedWithAll: true})
 	s.waitForDeposit("", 1)
+	require.Empty(t, s.owner.getStatus().GetProblem())
 }
 
 func TestOldDepositServesUntilAddedPairsAreTrained(t *testing.T) {

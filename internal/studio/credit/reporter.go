@@ -46,18 +46,26 @@ type useKey struct {
 }
 
 // NewReporter returns the reporter of studio. reportUse is client.Client.ReportUse.
-func NewReporter(studio string, store *records.Store, reportUse func(context.Context, []*apiv1.DailyUse) error) (*Reporter, error) {
-	r := &Reporter{
+func NewReporter(studio string, store *records.Store, reportUse func(context.Context, []*apiv1.DailyUse) error) *Reporter {
+	return &Reporter{
 		studio: studio, store: store, reportUse: reportUse, saveTrigger: make(chan struct{}, 1),
 		unsaved: map[useKey]*apiv1.DailyUse{}, unreported: map[useKey]*apiv1.DailyUse{},
 	}
-	stored, err := useTable.List(store)
-	for label, days := range stored {
-		for _, use := range days.GetUses() {
-			r.unreported[useKey{label, use.GetDay()}] = use
+}
+
+// loadUnreported marks every stored total as unreported. It excludes saveCounts, whose totals may be newer.
+func (r *Reporter) loadUnreported() error {
+	return r.store.Update(func(batch *records.Batch) error {
+		stored, _ := useTable.List(batch) // An unreadable record is replaced at its next use.
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		for label, days := range stored {
+			for _, use := range days.GetUses() {
+				r.unreported[useKey{label, use.GetDay()}] = use
+			}
 		}
-	}
-	return r, err
+		return nil
+	})
 }
 
 // AddSketches counts sketches of one blend, whose shares are by label and sum to 1.
@@ -140,9 +148,17 @@ func (r *Reporter) RunSaveLoop(ctx context.Context) error {
 	return nil
 }
 
-// RunReportLoop sends the stored counts until ctx ends. After a refusal, as below feature level 4, it waits for a minute.
-func (r *Reporter) RunReportLoop(ctx context.Context) error {
+// RunReportLoop sends the stored counts until ctx ends. It repeats all of them in each generation of the cluster, which may have lost
+// them. After a refusal, as below feature level 4, it waits for a minute.
+func (r *Reporter) RunReportLoop(ctx context.Context, getGeneration func() uint64) error {
+	var loadedGeneration *uint64
 	for delay := saveInterval; clock.Sleep(ctx, delay) == nil; {
+		if generation := getGeneration(); loadedGeneration == nil || *loadedGeneration != generation {
+			if err := r.loadUnreported(); err != nil {
+				return err
+			}
+			loadedGeneration = &generation
+		}
 		r.mutex.Lock()
 		sent := maps.Clone(r.unreported)
 		r.mutex.Unlock()

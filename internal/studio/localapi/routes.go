@@ -38,7 +38,7 @@ func (s *Server) Serve() {
 	group.StartLoop(s.watchHeldStyles)
 	group.StartLoop(s.withdrawals.Run)
 	group.StartLoop(s.credits.RunSaveLoop)
-	group.StartLoop(s.credits.RunReportLoop)
+	group.StartLoop(s.reportCredits)
 	group.StartLoop(s.watchHolders)
 	group.StartLoop(s.runAgentReportLoop)
 	s.gateway.serveBackend(group.GetContext(), s.newRouter())

@@ -107,6 +107,7 @@ func Listen(config Config) (_ *Server, err error) {
 		config: config, gateway: config.Gateway, studio: config.Studio, store: config.Store, client: config.Client,
 		compute: config.Compute, decisions: config.Decisions, mixes: config.Mixes,
 		events:      config.Events,
+		credits:     credit.NewReporter(config.Studio, config.Records, config.Client.ReportUse),
 		withdrawals: terms.NewWithdrawals(config.Records, config.Client.ListNamedPartners),
 		corrections: correction.NewStore(config.Records),
 		generators:  lru.NewCache[generatorKey, *drawing.Generator](maxCachedGeneratorCount),
@@ -118,9 +119,6 @@ func Listen(config Config) (_ *Server, err error) {
 	}
 	server.backups = &backup.Scheduler{Home: config.Home, Studio: config.Studio, Records: config.Records, WriteArchive: server.writeArchive}
 	if server.accounts, err = openAccounts(config.Home, config.Records, config.Gateway.tokens); err != nil {
-		return nil, err
-	}
-	if server.credits, err = credit.NewReporter(config.Studio, config.Records, config.Client.ReportUse); err != nil {
 		return nil, err
 	}
 	if server.hook, err = config.Events.OpenHook(config.HookCommand); err != nil {

@@ -18,6 +18,10 @@ func (s *agentService) ListCredits(
 		}))
 }
 
+func (s *Server) reportCredits(ctx context.Context) error {
+	return s.credits.RunReportLoop(ctx, func() uint64 { return s.decisions.GetPolicy().Point.GetGeneration() })
+}
+
 func (s *Server) watchHolders(ctx context.Context) error {
 	return credit.WatchHolders(ctx, s.config.Records, s.client.ListRevokedHolders, s.config.Detector.ReportEvent)
 }

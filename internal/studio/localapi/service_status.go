@@ -43,5 +43,14 @@ func (s *agentService) GetStatus(
 // listProblems returns all problems of the agent, those of the session first.
 func (s *Server) listProblems() []compute.Problem {
 	return slices.Concat(s.mixes.ListSessionProblems(), s.compute.ListProblems(s.mixes.ListUnusableStyles(), s.mixes.ListNeededModels()),
-		s.mixes.ListMixProblems(time.Now()), s.listStandbyProblems())
+		s.mixes.ListMixProblems(time.Now()), s.listStandbyProblems(), s.listStalenessProblems())
+}
+
+func (s *Server) listStalenessProblems() []compute.Problem {
+	if current := s.decisions.GetPolicy(); current.WasSynchronized {
+		if err := current.CheckOfflineUse(); err != nil {
+			return []compute.Problem{{Source: "stale home", Message: err.Error()}}
+		}
+	}
+	return nil
 }

@@ -110,6 +110,16 @@ func newStaleError(style, consequence string) error {
 		DescribeStyle(style), consequence, ErrStale, command)
 }
 
+// CheckOfflineUse returns an ErrStale if a shared style lacks its standing deposit only because the home is stale. It names a style
+// that the owner must confirm.
+func (p *Policy) CheckOfflineUse() error {
+	shared := slices.DeleteFunc(ListStyleNames(p.Sharing), func(style string) bool { return IsPrivate(p.Sharing, style) })
+	if p.IsCurrent() || !slices.ContainsFunc(shared, func(style string) bool { return !p.Sharing.FindStyle(style).GetRequiresApproval() }) {
+		return nil
+	}
+	return newStaleError(append(p.ListUnconfirmedStyles(), shared...)[0], "is not confirmed, so partners can use no style while the agent is off")
+}
+
 // CheckPairs returns an ErrStale if nothing that was learned from the style may leave until the owner confirms it.
 func (p *Policy) CheckPairs(style string) error {
 	if p.hasVerifiedPairs(style) {
