@@ -74,10 +74,16 @@ func (s *Server) countWitness(ctx context.Context, request *apiv1.PresentPinRequ
 
 // RunWitnessSteps makes the witnesses follow the enrolled studios while this node leads, until ctx ends.
 func (s *Server) RunWitnessSteps(ctx context.Context) error {
+	var settledRevision uint64 // The witnesses needed no step at this access revision, which each pin and each change of a key raises.
 	for clock.Sleep(ctx, witnessCheckInterval) == nil {
+		if s.config.StateMachine.GetAccessRevision() == settledRevision {
+			continue
+		}
 		var step uint64
 		_ = s.config.StateMachine.View(func(machine *state.Machine, _ kv.Reader) error { // The next check repeats whatever fails.
-			step = machine.FindWitnessStep()
+			if step = machine.FindWitnessStep(); step == 0 {
+				settledRevision = s.config.StateMachine.GetAccessRevision()
+			}
 			return nil
 		})
 		if step > 0 && s.config.Node.WaitForAllMembers(ctx) == nil {

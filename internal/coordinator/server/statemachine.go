@@ -110,7 +110,7 @@ func (m *StateMachine) GetLoadCount() uint64 { return m.directory.loadCount.Load
 // GetRosterRevision increases whenever the roster may have changed in more than its time, and is constant within a View.
 func (m *StateMachine) GetRosterRevision() uint64 { return m.rosterRevision.Load() }
 
-// GetAccessRevision is GetRosterRevision without the changes of the mix number and the style holders.
+// GetAccessRevision increases with each Load and each command that is not state.Machine.IsMixTraffic. It is constant within a View.
 func (m *StateMachine) GetAccessRevision() uint64 { return m.accessRevision.Load() }
 
 // CountLiveMixes does not wait for Apply.

@@ -17,7 +17,7 @@ import (
 func BenchmarkApplyUploads(b *testing.B) {
 	const mixCount, batchSize = 7500, 100
 	f, random := newFixture(b, 1000, 0), rand.New(rand.NewPCG(1, 1))
-	f.requireApplied(newRaiseLevel(2))
+	f.requireApplied(newRaiseLevel(4))
 	f.requireApplied(newSettings(&apiv1.Settings{MaxConcurrentMixCount: mixCount}))
 	var mixes []uint64
 	for range mixCount {
