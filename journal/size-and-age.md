@@ -15,9 +15,7 @@ is the commit before these changes. Each row measures only the call that its cha
 | The list's cursor advances in a session | Restart after 3,000 mixes | 654,318 bytes | 7,006 |
 | Only a mix's members are fetched | One mix, 2,002 studios (7,400 bytes with 2) | 65,135 bytes | 7,039 |
 
-The 7,006 bytes are the best case, because 3,000 is a multiple of the interval of 100 mixes. The worst adds about 21 KB. A run with
-200,000 mixes did not reach that count within 480 s, at a load average of about 100. The cause was not examined, so the idle cost at
-that age is not measured.
+The 7,006 bytes are the best case, because 3,000 is a multiple of the interval of 100 mixes. The worst adds about 21 KB.
 
 ## Decisions
 
@@ -46,13 +44,20 @@ read and compared, so a failed write or a rename cannot give a wrong result. The
 **Reconnections.** Advancing the cursor from the session's events would save the 210 bytes per mix altogether. But only the list has
 the usage that reveals uploads of another agent or a lost store, so the agent copies it every 100 mixes instead.
 
-**Catalogue.** A digest of the catalogue changes with any studio's profile. What a view needs after a success is only the members'
-revisions, so the agent fetches those and merges them.
+**Catalogue.** A digest of the catalogue changes with any studio's profile, so "not modified" would rarely hold. The first fix fetched only the members of
+successful mixes, but the first mix and each expiry still downloaded everything. The agent now caches entries by studio, and fetches those of a request or
+a view. A mix takes 7,457 bytes with 2 and with 2,002 studios. The node searches, in one scan that [yields the lock](overload.md#reads-and-apply): an index
+would need a view per studio, because each sees only the styles that are shared with it. Commands list everything by default, so that scripts keep working.
+
+**Large rosters.** A file that is appended to would make each change cheap, but is a new format on the path of every restore. Instead the work is
+limited to about 1% of the time. Changes of only the mix number and the holders wait 1 s per 4,000 items, up to a minute, and every other command
+still reaches the file within a second. An invitation or a status reuses the home's roster for 1 s per 128 KiB, and concurrent calls share a refresh. Small
+consortia have neither delay. Enrolling 10,000 studios took 18 to 38 s, and 349 s for 9,000 with 88e3997.
+
+**Witnesses.** A profile showed their check at 0.5% of a core per 1,000 studios. It now runs only after a command that can change a key or a pin.
 
 ## What still grows
 
-- A busy node rebuilds the roster every second, because each mix changes its holders and the file must stay as fresh.
-- An invitation reads, hashes and rewrites the home's roster, so enrollment is still quadratic in local CPU time. Enrolling 1,000
-  studios took 5.7 s before and 3.0 and 3.2 s after. A linear one needs a roster file that is appended to.
-- `mix partners` and the page download the whole catalogue, without search or pages, as does an agent when its copy expires.
+- A revocation, a removal or a change of consent rebuilds the whole roster, and a home's command then rewrites its copy.
+- An idle session costs 3.5 messages a second, which are most of an idle node's CPU time. Its studio's ID enters the log once a second.
 - `sendDeletions` scans the agent's records at each connection, and the first status or usage report after a node's start scans its mixes.
