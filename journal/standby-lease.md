@@ -76,13 +76,14 @@ These runs and a review found:
 - The removed home kept answering designers' reads, because its standby had been out of sync.
 - A used token with the standby's public key would have returned the studio's secrets again.
 - An independent check found that a promoted home accepted a revoked token for half a second, until it had compared its decisions. It now serves
-  neither tokens nor workers before that.
+  neither tokens nor workers before that. It also found that a waiting copy reported to a recovered cluster, and became the agent. The stored lease now names
+  its directory, and a copy does not report. I had taken that case for an inherent limit, although a file-level copy knows what it is.
 
 ## Limits
 
 - A block-level image or snapshot of a home has its original's directory ID. Commit points still protect the decisions, and the
   rest returns with the other home. Detecting it would need a log entry per confirmed write.
-- An outdated copy that reports after a rollback in its original's place can name the wrong holder.
+- If a copy has once been synchronized in its original's place, both may report after a rollback, and the outdated one can name the wrong holder.
 - A promotion trusts the owner. An agent that is cut off while its standby is out of sync still serves reads until it connects.
 - Both homes have the LAN key and the sealing keys, and removal replaces neither. A removed home that is hostile can pose as the agent to workers.
 - Only the home of the enrolled key is a witness of the cluster's generation.

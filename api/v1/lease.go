@@ -2,6 +2,7 @@ package apiv1
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 )
 
@@ -99,8 +100,10 @@ func (l *AgentLease) resolveReports() {
 	if l.Homes[1].Report.Counter > l.Homes[0].Report.Counter {
 		index = 1
 	}
-	if !l.Homes[index].Report.IsHolder {
+	latest := l.Homes[index].Report
+	if !latest.IsHolder {
 		index = 1 - index
 	}
+	l.Homes[index].DirectoryId = cmp.Or(latest.HolderDirectoryId, l.Homes[index].DirectoryId)
 	l.setHolder(index)
 }

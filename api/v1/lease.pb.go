@@ -303,11 +303,13 @@ func (x *StudioHome) GetReport() *LeaseReport {
 
 // LeaseReport is the latest lease that a home has stored.
 type LeaseReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counter       uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
-	IsHolder      bool                   `protobuf:"varint,2,opt,name=is_holder,json=isHolder,proto3" json:"is_holder,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Counter  uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
+	IsHolder bool                   `protobuf:"varint,2,opt,name=is_holder,json=isHolder,proto3" json:"is_holder,omitempty"`
+	// The holder's directory, which gets the lease even if another one with its key has reported. 0 if it is unknown.
+	HolderDirectoryId uint64 `protobuf:"fixed64,3,opt,name=holder_directory_id,json=holderDirectoryId,proto3" json:"holder_directory_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LeaseReport) Reset() {
@@ -352,6 +354,13 @@ func (x *LeaseReport) GetIsHolder() bool {
 		return x.IsHolder
 	}
 	return false
+}
+
+func (x *LeaseReport) GetHolderDirectoryId() uint64 {
+	if x != nil {
+		return x.HolderDirectoryId
+	}
+	return 0
 }
 
 type GetLeaseRequest struct {
@@ -513,10 +522,11 @@ const file_api_v1_lease_proto_rawDesc = "" +
 	"\fdirectory_id\x18\x03 \x01(\x06R\vdirectoryId\x12)\n" +
 	"\x10worker_addresses\x18\x04 \x03(\tR\x0fworkerAddresses\x12%\n" +
 	"\x0epage_addresses\x18\x05 \x03(\tR\rpageAddresses\x121\n" +
-	"\x06report\x18\x06 \x01(\v2\x19.sketchmix.v1.LeaseReportR\x06report\"D\n" +
+	"\x06report\x18\x06 \x01(\v2\x19.sketchmix.v1.LeaseReportR\x06report\"t\n" +
 	"\vLeaseReport\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x1b\n" +
-	"\tis_holder\x18\x02 \x01(\bR\bisHolder\"\x11\n" +
+	"\tis_holder\x18\x02 \x01(\bR\bisHolder\x12.\n" +
+	"\x13holder_directory_id\x18\x03 \x01(\x06R\x11holderDirectoryId\"\x11\n" +
 	"\x0fGetLeaseRequest\"\xa7\x02\n" +
 	"\x12UpdateLeaseRequest\x12\x1e\n" +
 	"\n" +

@@ -97,6 +97,7 @@ func (m *LeaseReport) CloneVT() *LeaseReport {
 	r := new(LeaseReport)
 	r.Counter = m.Counter
 	r.IsHolder = m.IsHolder
+	r.HolderDirectoryId = m.HolderDirectoryId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -352,6 +353,12 @@ func (m *LeaseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HolderDirectoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HolderDirectoryId))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.IsHolder {
 		i--
 		if m.IsHolder {
@@ -545,6 +552,9 @@ func (m *LeaseReport) SizeVT() (n int) {
 	}
 	if m.IsHolder {
 		n += 2
+	}
+	if m.HolderDirectoryId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1113,6 +1123,16 @@ func (m *LeaseReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsHolder = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderDirectoryId", wireType)
+			}
+			m.HolderDirectoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HolderDirectoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1911,6 +1931,16 @@ func (m *LeaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsHolder = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderDirectoryId", wireType)
+			}
+			m.HolderDirectoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HolderDirectoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

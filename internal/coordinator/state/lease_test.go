@@ -144,6 +144,16 @@ func TestNewGenerationWaitsForBothHomes(t *testing.T) {
 	}
 }
 
+func TestLatestReportNamesTheHoldersDirectory(t *testing.T) {
+	f := newLeaseFixture(t)
+	f.restoreBackup(f.store)
+	f.laptop.Report, f.desk.Report = &apiv1.LeaseReport{Counter: 2, IsHolder: true}, &apiv1.LeaseReport{Counter: 9, HolderDirectoryId: 11}
+	f.requireApplied(f.newUpdate(f.laptop, 0, reportAction))
+	f.requireApplied(f.newUpdate(f.desk, 0, reportAction))
+	f.requireRefused(f.newUpdate(f.laptop, 5, acquireAction), leaseForbidden)
+	f.requireApplied(f.newUpdate(&apiv1.StudioHome{KeyFingerprint: f.laptop.KeyFingerprint, DirectoryId: 11}, 5, acquireAction))
+}
+
 func TestStandbyKeyEndsWithTheStudiosKey(t *testing.T) {
 	for name, commands := range map[string][]*statepb.Command{
 		"revocation": {{Studio: "a", Operation: &statepb.Command_RevokeStudio{RevokeStudio: &statepb.RevokeStudio{}}}},

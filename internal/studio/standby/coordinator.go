@@ -72,7 +72,9 @@ func (h *Home) describeSelf() *apiv1.StudioHome {
 	defer h.mutex.Unlock()
 	self := &apiv1.StudioHome{
 		KeyFingerprint: h.keyFingerprint, DirectoryId: h.directoryID, WorkerAddresses: h.workerAddresses, PageAddresses: h.pageAddresses,
-		Report: &apiv1.LeaseReport{Counter: h.file.Report.GetCounter(), IsHolder: h.file.Report.GetIsHolder()},
+		Report: &apiv1.LeaseReport{
+			Counter: h.file.Report.GetCounter(), IsHolder: h.file.Report.GetIsHolder(), HolderDirectoryId: h.file.HolderDirectoryID,
+		},
 	}
 	if index := h.file.Lease.FindHome(h.keyFingerprint); index >= 0 {
 		self.Name = h.file.Lease.Homes[index].Name
@@ -120,14 +122,15 @@ func (h *Home) updateLease(
 	return lease, err
 }
 
-// storeLease requires exchange. Only this home's own update proves that none of its earlier ones can still apply.
+// storeLease requires exchange. Only this home's own update proves that none of its earlier ones can still apply. Until both
+// homes have reported, the candidate may also have taken over in a lost history.
 func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 	previous, stored := h.getFile(), lease.CloneVT()
 	stored.Instance, stored.IsExpired = 0, false
 	candidateID := previous.CandidateID
 	if lease.IsSynchronized {
 		candidateID = lease.GetStandby().GetDirectoryId()
-	} else if isOwnUpdate || !lease.HasStandby() {
+	} else if isOwnUpdate && !lease.AwaitsReports || !lease.HasStandby() {
 		candidateID = 0
 	}
 	if !lease.HasStandby() && previous.Lease == nil || candidateID == previous.CandidateID && proto.Equal(stored, previous.Lease) {
@@ -141,7 +144,7 @@ func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 			file.HolderDirectoryID = lease.GetHolder().GetDirectoryId()
 		}
 		if isComplete(lease, self) {
-			file.CompleteTime = time.Now()
+			file.CompleteTime, file.DirectoryID = time.Now(), h.directoryID
 		}
 	})
 }

@@ -24,7 +24,7 @@ func decideRole(file leaseFile, directoryID uint64) Role {
 	switch {
 	case index < 0:
 		return RoleAgent
-	case file.Lease.AwaitsReports && file.Lease.Homes[index].Report == nil:
+	case file.Lease.AwaitsReports && file.Lease.Homes[index].Report == nil && file.DirectoryID == directoryID:
 		return RoleReporter
 	case file.Report.GetIsHolder() && file.HolderDirectoryID == directoryID:
 		return RoleAgent

@@ -38,6 +38,8 @@ type leaseFile struct {
 	FormatVersion int `json:"format_version"`
 	// KeyFingerprint is the home's key. The other fields end with it.
 	KeyFingerprint []byte `json:"key_fingerprint"`
+	// DirectoryID is that of the file's first writer, or of the latest copy that has had every confirmed write. Only that one reports.
+	DirectoryID uint64 `json:"directory_id,omitempty"`
 	// Lease has no instance, and is not expired.
 	Lease *apiv1.AgentLease `json:"lease,omitempty"`
 	// Report is from the latest lease that had a holder, and HolderDirectoryID is that holder's.
@@ -135,6 +137,7 @@ func newHome(keyFingerprint []byte, directoryID uint64, file leaseFile, cluster 
 	if !bytes.Equal(file.KeyFingerprint, keyFingerprint) {
 		file = leaseFile{FormatVersion: leaseFormatVersion, KeyFingerprint: keyFingerprint}
 	}
+	file.DirectoryID = cmp.Or(file.DirectoryID, directoryID)
 	if file.Invitation != nil && file.Invitation.DirectoryID != directoryID {
 		file.Invitation = nil // The original may have removed it.
 	}

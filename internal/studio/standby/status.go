@@ -63,10 +63,10 @@ func (h *Home) explainStandby(lease *apiv1.AgentLease, err error) string {
 		return "this home is no longer the studio's standby, and holds its keys and data: delete it"
 	case err != nil:
 		return "the standby cannot reach the coordinator, without which it cannot take over"
-	case lease.AwaitsReports:
+	case lease.AwaitsReports && h.getFile().DirectoryID == h.directoryID:
 		return explainMissingReport(h.GetPeer())
-	case lease.FindHome(h.keyFingerprint) == int(lease.HolderIndex):
-		return "this home is a copy or a backup of the one that holds the studio's lease, and waits; " + promotionAdvice
+	case lease.AwaitsReports, lease.FindHome(h.keyFingerprint) == int(lease.HolderIndex):
+		return "this home is a copy or a backup, and waits for its original; " + promotionAdvice
 	case lease.IsExpired && !isComplete(lease, h.describeSelf()):
 		return fmt.Sprintf("the agent on %q is off, and this standby does not take over, because it may lack confirmed changes; %s",
 			lease.GetHolder().GetName(), promotionAdvice)

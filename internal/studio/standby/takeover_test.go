@@ -26,7 +26,7 @@ func runSimulation(t *testing.T, seed uint64, run func(s *simulation, laptop, de
 	})
 }
 
-// A copy that reports in its original's place is a documented limit, so a seed has either copies or rollbacks.
+// A copy that has caught up and then reports in its original's place is a documented limit, so a seed has either copies or rollbacks.
 func TestRandomFaultsLoseNoConfirmedWrite(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -186,4 +186,34 @@ func TestCutOffAgentRefusesWithoutWaiting(t *testing.T) {
 		require.Greater(s.t, getLocked(s, func() uint64 { return s.lastNumber }), attemptCount+8)
 		s.healMachines()
 	})
+}
+
+func TestCopyDoesNotReportInItsOriginalsPlace(t *testing.T) {
+	for index := range 2 {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+				original := s.machines[index]
+				copied := getLocked(s, original.copyDirectoryLocked)
+				if original == desk { // The laptop does not learn of this takeover.
+					laptop.stop(false)
+					s.waitUntil(time.Minute, "a write of the standby", func() bool { return s.confirmedBy == desk })
+					desk.stop(false)
+					s.runLocked(s.rollBackCoordinatorLocked)
+					laptop.startProcess()
+				} else {
+					time.Sleep(time.Minute)
+					laptop.stop(false)
+					s.runLocked(s.rollBackCoordinatorLocked)
+				}
+				copied.startProcess()
+				time.Sleep(time.Minute)
+				require.True(s.t, getLocked(s, func() bool { return s.lease.AwaitsReports }))
+				copied.stop(false)
+				original.startProcess()
+				s.waitUntil(time.Minute, "the original holds the lease", func() bool {
+					return !s.lease.AwaitsReports && s.lease.GetHolder().DirectoryId == original.directoryID
+				})
+			})
+		})
+	}
 }
