@@ -78,6 +78,8 @@ These runs and a review found:
 - An independent check found that a promoted home accepted a revoked token for half a second, until it had compared its decisions. It now serves
   neither tokens nor workers before that. It also found that a waiting copy reported to a recovered cluster, and became the agent. The stored lease now names
   its directory, and a copy does not report. I had taken that case for an inherent limit, although a file-level copy knows what it is.
+- A stopped former agent committed a revocation that it had stored while cut off, and its successor then ended all tokens. Keeping the old digest was no
+  fix, because the digests would have differed after the merge. Only an agent now commits revocations.
 
 ## Limits
 

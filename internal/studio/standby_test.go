@@ -20,6 +20,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"
 )
 
@@ -244,6 +246,29 @@ func TestPromotedStandbyAcceptsNoRevokedToken(t *testing.T) {
 	close(comparison.opened)
 	desk.waitUntilReady()
 	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(listMixes()))
+}
+
+// A digest of a revocation that the agent lacks would make it end all tokens.
+func TestStoppedHomeLeavesRevocationsToTheAgent(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	laptop, desk := startHomes(studios[0])
+	token := callAgent(laptop.testStudio, laptop.api.AddAccount, &apiv1.Account{Name: "anna"}).GetToken()
+	laptop.stopAgent()
+	tables, err := records.Open(laptop.config.Home, laptop.config.Logger)
+	require.NoError(t, err)
+	require.NoError(t, tables.Update(func(batch *records.Batch) error { // A cut-off agent has stored it.
+		decisions.PutRecord(batch, &policypb.Record{Id: 7, Kind: policypb.Kind_KIND_RESTRICTION, Revocations: []*policypb.Revocation{{}}})
+		return nil
+	}))
+	require.NoError(t, tables.Close())
+	_, isConfirmed, err := RestrictSharing(laptop.ctx, laptop.config.Home, "", &apiv1.Sharing{}, false)
+	require.NoError(t, err)
+	require.True(t, isConfirmed)
+
+	desk.waitUntilReady()
+	require.NoError(t, desk.agent.decisions.Synchronize(desk.ctx))
+	require.False(t, desk.getStatus().GetSharing().GetIsSharedWithAll())
+	callAgent(desk.testStudio, desk.newDirectClient(token).ListMixes, &apiv1.ListLocalMixesRequest{})
 }
 
 func requireNotActing(t *testing.T, err error) {

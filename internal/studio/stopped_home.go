@@ -14,11 +14,13 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/standby"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
-// useDecisionLog opens the log of a home in which no agent runs.
+// useDecisionLog opens the log of a home in which no agent runs. With a standby it commits no revocation of a token or a worker: the
+// agent would end all that it cannot tell from the revoked one, although the next merge brings it the record.
 func useDecisionLog(home string, credentials *pki.Credentials, dial client.DialFunc, use func(*decisions.Log, *client.Client) error) (err error) {
 	tables, err := migrate.OpenHome(home, slog.Default())
 	if err != nil {
@@ -30,7 +32,8 @@ func useDecisionLog(home string, credentials *pki.Credentials, dial client.DialF
 		return err
 	}
 	defer cluster.Close()
-	log, err := decisions.OpenEnrolled(decisions.Config{Store: tables, Logger: slog.Default()}, credentials, cluster, styles.NewRevisionChecker(tables))
+	config := decisions.Config{Store: tables, Logger: slog.Default(), DefersRevocations: standby.IsRegistered(home, credentials)}
+	log, err := decisions.OpenEnrolled(config, credentials, cluster, styles.NewRevisionChecker(tables))
 	if err != nil {
 		return err
 	}

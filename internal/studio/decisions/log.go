@@ -42,6 +42,8 @@ type Config struct {
 	EndAccess func(policypb.AccessKind) error
 	// ConfirmLease fails unless the studio's standby had not taken over before the call.
 	ConfirmLease func(context.Context) error
+	// DefersRevocations is that of policy.Input.
+	DefersRevocations bool
 	// listForeignRevisions returns whether the studio has published a catalogue entry, and the styles whose revision in it this
 	// home has never had.
 	listForeignRevisions func(context.Context) (styles []string, isPublished bool, err error)
@@ -73,7 +75,7 @@ type Log struct {
 // Open reads the log from config.Store.
 func Open(config Config) (*Log, error) {
 	log := &Log{config: config, trigger: make(chan struct{}, 1), exchange: semaphore.NewWeighted(1), changed: make(chan struct{})}
-	log.policy.Store(policy.Derive(policy.Input{Studio: config.Studio}, nil))
+	log.policy.Store(policy.Derive(policy.Input{Studio: config.Studio, DefersRevocations: config.DefersRevocations}, nil))
 	return log, log.loadRecords()
 }
 

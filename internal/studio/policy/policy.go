@@ -30,6 +30,8 @@ type Input struct {
 	IsSynchronized bool
 	// WasSynchronized stays set in the process once IsSynchronized has been.
 	WasSynchronized bool
+	// DefersRevocations ignores the uncommitted revocations of tokens, workers and models, so that no report has them.
+	DefersRevocations bool
 	// Session increases when a session begins or ends.
 	Session uint64
 }
@@ -114,7 +116,8 @@ func Derive(input Input, previous *Policy) *Policy {
 	p.committed = p.final
 	for _, record := range selectRecords(input.Records, func(record *policypb.Record) bool {
 		kind := record.GetKind()
-		return !isCommitted[record.GetId()] && kind != policypb.Kind_KIND_WIDENING && kind != policypb.Kind_KIND_BASELINE
+		isDeferred := input.DefersRevocations && kind == policypb.Kind_KIND_RESTRICTION && len(record.GetRevocations()) > 0
+		return !isCommitted[record.GetId()] && !isDeferred && kind != policypb.Kind_KIND_WIDENING && kind != policypb.Kind_KIND_BASELINE
 	}) {
 		p.applyRecord(record, false)
 	}

@@ -198,6 +198,12 @@ func (h *Home) runExclusively(ctx context.Context, run func() error) error {
 // HasStandby reports whether the studio has two homes, as far as this one knows. h may be nil.
 func (h *Home) HasStandby() bool { return h.getFile().Lease.HasStandby() }
 
+// IsRegistered is HasStandby without a Home. It writes nothing, and is false if the stored lease is unreadable.
+func IsRegistered(home string, credentials *pki.Credentials) bool {
+	var file leaseFile
+	return jsonfile.ReadFile(getLeasePath(home), leaseFormatVersion, &file) == nil && file.Lease.FindHome(credentials.GetIdentity().KeyFingerprint) >= 0
+}
+
 // GetPeer returns the studio's other home, or nil if it has none. h may be nil.
 func (h *Home) GetPeer() *apiv1.StudioHome { return h.getFile().getPeer() }
 
