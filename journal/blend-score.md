@@ -16,3 +16,28 @@ mean shift from the own style. The floor was chosen on seed 7.
 | The third row with the styles of seed 11 | 0.253 | 13 | 2 |
 
 The pixel loss lowered six teachers' distances from their styles by 11% to 30%. On 21 mixes of the test bed, the regional error went from 0.355 to 0.348.
+
+With `sketch16-v3`, 296 of the 300 pass for the styles of seeds 7 and 11, and all pass by `tolerant_error`. In each of the 8 others the own style
+has over 60% and the denominator is at most 0.1. In three, a second true rendering of the own style has an error of 0.49 or more.
+
+## Detail at 32 pixels
+
+Deposits seemed worse than live rounds in detail. That error is a blurred pixel difference, so it rewards gray in place of a pattern whose
+phase is random. A `-v2` partner scores 0.318 for a plaid that it loses, and its own teacher 0.407. On 10 held-out mixes the **true** renderer,
+with other random strokes, scores 0.346 and deposits 0.353. The release's 0.342 is below the truth.
+
+## Blends of real photos
+
+Four new styles differ only in the outline's width, the seams and a tint, so the style with their mean parameters is a reference for an even blend.
+These are means over 24 photos and the 12 ordered pairs of an own and a partner's style.
+
+| Blend of | Style distance | Pixel error |
+|---|---|---|
+| Nothing: the true own style | 0.296 | |
+| `-v3` sketches | 0.144 | 0.309 |
+| `-v2` sketches | 0.139 | 0.307 |
+| The true sketches (6 pairs) | 0.083 | 0.111 |
+
+Sheets show the requested pen and tone. Dense seams of a thick and a thin pen merge into blobs. Half the transport's scale lowers that pair's
+distance from 0.136 to 0.087 and changes the others by 0.003 or less. It is not used yet: it has four times the cells, and the strokes' scores
+and the Python client would have to follow.

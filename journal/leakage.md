@@ -167,6 +167,47 @@ left the blends of `peak.json` as they were (3 failures of 300, from 4).
 
 After later changes of the teacher the figures are 0.51 and 0.72, so the photo's is within noise of the live rounds', and not clearly below it.
 
-At 128 pixels, 5 data sets give an AUC of 0.67 for sketches with both methods, but a requester's generator has 55% right cells against 48%, with a
-standard error of about 2 each. The layout planes are the likely cause. With 12 instead of 30 steps per pair the teacher fell from 60% to 56% and the
-generator only to 54%, while the style distance of 64 pairs rose from 0.055 to 0.072, so that was not kept.
+At 128 pixels, 5 data sets gave an AUC of 0.67 for sketches with both methods, but a requester's generator had 55% right cells against 48%, with a
+standard error of about 2 each. With 12 instead of 30 steps per pair the generator fell only to 54%, while the style distance of 64 pairs rose
+from 0.055 to 0.072, so that was not kept.
+
+### Marks of one drawing in the color models
+
+Right cells are too coarse to tune on: with other logos the two methods had 53% and 54%. The amplitude is the mean ink of a logo's dark cells less
+that of its light ones, in gray levels, after subtracting a model without logos. On other photos it is 0, so the teacher memorizes single pairs,
+and not the mean of the logos. The marker style is also not the worst case: a teacher of a bare outline has nothing else to learn.
+All at 128 pixels and 64 pairs, with 32 logos for the marker and 16 or 20 for the outline.
+
+| Teacher | Marker: teacher | Its partners' generator | Outline: teacher | Its partners' generator |
+|---|---|---|---|---|
+| `-v2` | 9.4 ± 2.2 (58%) | 2.9 ± 1.0 (54%) | 41 ± 11 (65%) | 0.3 ± 0.1 (50%) |
+| `-v3` before | 12.7 ± 2.6 (58%) | 4.4 ± 1.9 (53%) | 71 ± 10 (72%) | Not measured |
+| Clip the narrow tone loss at each region's 85% quantile | 6.0 ± 2.0 | | 49 ± 9 | |
+| Clip the wide loss too | | | 0.5 ± 0.7 | |
+| Take the quantile of each crop's maximum | 4.6 ± 2.2 | 4.0 ± 1.6 | 1.1 ± 0.7 | |
+| **And take it from the last 32 crops** | 7.5 ± 2.0 (55%) | 1.0 ± 1.7 (51%) | 0.3 ± 0.2 (48%) | −0.1 ± 0.1 (48%) |
+
+- I blamed the critic for the third row. The cause was the wide loss of sparse styles, which I had forgotten.
+- The quantile of all cells lost white buttons on a fill, which cover less than 15% of their region.
+- A running quantile took 100 steps to rise, and a short training lost a belt.
+- Squaring the factor gained nothing.
+
+On 10 new styles the clipping moves the style distance from 0.068 to 0.071 and the pixel error from 0.348 to 0.349; single styles vary by 0.01.
+Its CPU time is below the host's noise of 10%. It does not protect a mark that a sixth of the drawings have in one region.
+
+### Photos in the gray models
+
+A photo's AUC from one deposit at 16 pixels, with a standard error of 0.03:
+
+| Samples of the deposit | 24 new data sets | The 16 of docs/leakage.md |
+|---|---|---|
+| All photos | 0.62 | 0.70 |
+| An oracle omits the planted pairs | 0.51 | |
+| Each photo once, among 700 public procedural scenes | 0.62 | |
+| Public scenes only | 0.60 | |
+| Omit pairs with 1.7 times the teacher's median distance | 0.57 | |
+| **Omit pairs with 3 times its median distance or exterior error** | 0.58 | 0.61 |
+
+The oracle made me think that the deposit memorizes its photos, but public scenes refute that. The teacher still learns a little of a clipped
+pair, and any unusual photo brings that out. The exterior error separates planted pairs best, mostly at 5 to 80 times the median. Public scenes
+cost no quality (style error 0.209 against 0.200 at 16 pixels, 0.229 against 0.233 at 32), which a later design could use.

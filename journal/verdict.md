@@ -74,6 +74,54 @@ tests each get a chance to cross a limit. Quartiles by region, which found nothi
 The plain area separates nothing near its first limit: lost specks have 1.02 and 1.04 of it, and good styles up to 1.40.
 
 With the final limits, the tuning set has 44 of 49 wrong results marked and none of 115 good ones, and the first blind set 11 of 15 and 1 of 38.
-The second loses one of its three marks. A test that compares each pair where its photo is plain is the next thing to try.
+The second loses one of its three marks.
+
+## Third design: the same shapes, and a paired search
+
+On 52 styles of real photos, the second design marked 10 of 18 wrong ones. It missed specks, confetti, flicks, rings, studs, snaps, a scalloped
+line and topstitching, all among traced seams. With 70 pairs it marked a marker at 1.61 for "too little contrast at the top", although
+another sample of that style scored 0.45.
+
+**Each photo is now warped into the shape of its drawing before it is drawn.** A freehand garment is smaller and more bent than its photo, which
+biased every table. That marker's largest loss fell to 0.69. The partner's generator no longer needs a comparison with its teacher.
+
+The table gives the AUC between 10 wrong styles with small marks and 45 good results, for the best of many aggregations, so each is optimistic.
+
+| Search for lost marks | AUC |
+|---|---|
+| Compare only where the photo is plain | Useless: displaced seams lie there too. Hand-drawn shoes lose more than lost rings do. |
+| Distance within which half of the sketches have a patch, instead of the nearest of all; raw pixels | 0.57 |
+| The same with the earlier features | 0.88 |
+| With a second, wider window | 0.91 |
+| With breaks, other weights, and a tolerance for the gain | 0.92 at most. The highest good styles are strong patterns that differ a little. |
+| **Search only the patches that the pair's own sketch lacks** | 0.998 |
+
+That search finds everything that the quartiles did, so they were removed. The limit was set on those styles: 17 of 18 wrong ones exceeded 0.085
+and none of the good ones. A gain of 1.2 instead of 1.12 then accepted folds that are 27% fainter, with a limit of 0.075.
+The verdict takes about 7 CPU-seconds, of which the warps add 1.8 and the two searches 1.2.
+
+### Blind test
+
+36 new styles on other photos were written and model-labelled from sheets after the rule was fixed, and before any score was computed.
+
+| Label | Marked | Losses |
+|---|---|---|
+| Wrong | 10 of 12 | Missed: eyelets at the hem 0.98, sparse large blots 0.74 |
+| Good | 1 of 19 | A hairline at 1.07, for "too little plain area". The next has 0.98. |
+| Borderline | 2 of 5 | |
+
+The goal of no error is missed. Afterwards the plain area's table was removed, which decided no other result in either set; no limit changed.
+
+### Small data sets
+
+With 70 procedural pairs per style, two of ten styles were marked, and so half of the peak's mixes. The sketches were no worse than those of
+`-v2` (style distance of the teachers 0.073 against 0.075, on another sample). One was the marker above. The other was a brush whose outline is
+thicker on dark backdrops, which counted as two hands at a separation of 6.2. One hand forms groups up to 7.9 apart, so the mark now needs 8.
+That brush still scores 1.03 for its lost folds.
+
+### Making the wrong styles right
+
+Taking 90% of the tone loss's gradient from a second draw, only where the photo is plain and with twice the critic's weight, gave the teacher a
+few specks and dashes. Partners lost them again, and a fineliner lost its seams. The critic sees no photo, so seams satisfy its demand for marks.
 
 The verdict of a gray model is still the older one, by the error of the embeddings.
