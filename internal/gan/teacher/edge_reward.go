@@ -18,15 +18,25 @@ const (
 	// The ink of a style that traces seams and prints has a correlation of 0.5 with the photo's edges. Textures, and faint inner
 	// lines that a stronger reward would darken, have up to 0.36.
 	textureCorrelation, tracingCorrelation = 0.37, 0.46
+	// The lines of a thick pen merge where seams are dense, which lowers the correlation to 0.43.
+	thickTracingCorrelation = 0.42
 	// tracingTest measures up to 0.07 for styles that ignore the photo's edges, and 0.15 or more for the others.
 	unrelatedCellCorrelation, tracingCellCorrelation = 0.07, 0.13
 	// The edge reward's band-pass filter in pixels, and the factor of its weight, for thin lines that trace the photo's edges.
 	thinFineSigma, thinCoarseSigma, thinEdgeFactor = 0.6, 1.5, 3
+	// thickEdgeFactor replaces thinEdgeFactor for a thick pen in a -v3 model. With less, its seams become smudges.
+	thickEdgeFactor = 6
 )
 
-// measureTracing returns a tracingShare of 1 for a style that draws the photo's seams and prints, and of 0 for one that ignores
-// them. thinLineShare is 1 if it traces them with a thin pen, and 0 for a thick pen or a texture.
-func (r *run) measureTracing() (tracingShare, thinLineShare float64) {
+// tracing describes how a style follows the photo's seams and prints. Each value is from 0 to 1.
+type tracing struct {
+	// share is 0 for a style that ignores them.
+	share float64
+	// lineShare is 1 if it draws them as lines, and 0 for a texture. thinPenShare is 0 for a thick pen.
+	lineShare, thinPenShare float64
+}
+
+func (r *run) measureTracing() tracing {
 	const blurShare, outlineShare = 1.0 / 64, 0.04
 	size := r.pairs.Size
 	var energy, blurredEnergy float64
@@ -47,9 +57,16 @@ func (r *run) measureTracing() (tracingShare, thinLineShare float64) {
 			}
 		}
 	}
-	return computeRamp(test.computeCorrelation(), unrelatedCellCorrelation, tracingCellCorrelation),
-		computeRamp(blurredEnergy/energy, thickPenEnergy, thinPenEnergy) *
-			computeRamp(stat.Correlation(inks, edges, nil), textureCorrelation, tracingCorrelation)
+	correlation := stat.Correlation(inks, edges, nil)
+	result := tracing{
+		share:        computeRamp(test.computeCorrelation(), unrelatedCellCorrelation, tracingCellCorrelation),
+		thinPenShare: computeRamp(blurredEnergy/energy, thickPenEnergy, thinPenEnergy),
+	}
+	result.lineShare = result.thinPenShare * computeRamp(correlation, textureCorrelation, tracingCorrelation)
+	if r.options.HasLayout {
+		result.lineShare += (1 - result.thinPenShare) * computeRamp(correlation, textureCorrelation, thickTracingCorrelation)
+	}
+	return result
 }
 
 // registerOutline does not use r.warps, which the training refines, so a resumed run measures the same.
@@ -63,18 +80,21 @@ func computeRamp(value, start, end float64) float64 {
 	return float64(plane.Clamp(float32((value-start)/(end-start)), 0, 1))
 }
 
-// sharpenEdgeReward narrows and raises the edge reward for thin lines. Their displaced copies average to a band of gray, and a
+// sharpenEdgeReward narrows and raises the edge reward for traced lines. Their displaced copies average to a band of gray, and a
 // reward as wide as that band lets the teacher fill it with dots instead of drawing one line. It removes the reward from
 // a style that does not draw seams.
 func (r *run) sharpenEdgeReward() {
 	if len(r.warps) == 0 {
 		return
 	}
-	tracingShare, share := r.getTracing()
-	interpolate := func(start, end float64) float64 { return start + share*(end-start) }
+	traced, lineFactor := r.getTracing(), float64(thinEdgeFactor)
+	if r.options.HasLayout {
+		lineFactor += (1 - traced.thinPenShare) * (thickEdgeFactor - thinEdgeFactor)
+	}
+	interpolate := func(start, end float64) float64 { return start + traced.lineShare*(end-start) }
 	r.fineTaps = nn.NewGaussianTaps(interpolate(edgeFineSigma*r.getScale(), thinFineSigma))
 	r.ridgeTaps = nn.NewGaussianTaps(interpolate(edgeCoarseSigma*r.getScale(), thinCoarseSigma))
-	r.edgeWeight *= float32(tracingShare * interpolate(1, thinEdgeFactor))
+	r.edgeWeight *= float32(traced.share * interpolate(1, lineFactor))
 }
 
 // scaleEdgeReward gives the full reward to line drawings, which have a quarter of their ink inside the outline. It gives none

@@ -41,9 +41,13 @@ func drawSeamedPairs(penWidth, offsetFactor int) *dataset.Pairs {
 func TestEdgeRewardDependsOnThePenAndOnTracing(t *testing.T) {
 	for name, test := range map[string]struct {
 		penWidth, offsetFactor int
+		hasLayout              bool
 		expectedFactor         float32
-	}{"thin": {1, 1, thinEdgeFactor}, "thick": {6, 1, 1}, "center line": {1, 0, 0}} {
-		r, err := newRun(drawSeamedPairs(test.penWidth, test.offsetFactor), Options{})
+	}{
+		"thin": {1, 1, false, thinEdgeFactor}, "thick": {6, 1, false, 1}, "center line": {1, 0, false, 0},
+		"thin in -v3": {1, 1, true, thinEdgeFactor}, "thick in -v3": {6, 1, true, thickEdgeFactor},
+	} {
+		r, err := newRun(drawSeamedPairs(test.penWidth, test.offsetFactor), Options{HasLayout: test.hasLayout})
 		require.NoError(t, err)
 		require.NoError(t, r.analyzePairs(t.Context()))
 		r.scaleToneLoss()

@@ -47,7 +47,7 @@ func TestOnlyMarksOnBlankPaperGetTheWideToneLoss(t *testing.T) {
 		r, err := newRun(pairs, Options{HasLayout: true})
 		require.NoError(t, err)
 		require.NoError(t, r.analyzePairs(t.Context()))
-		r.getTracing = func() (_, _ float64) { return 0, 0 }
+		r.getTracing = func() tracing { return tracing{} }
 		return r.measureSparseShare()
 	}
 	require.Equal(t, float32(1), measureShare(0))

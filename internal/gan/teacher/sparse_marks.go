@@ -26,8 +26,7 @@ func (r *run) measureSparseShare() float32 {
 	if !r.options.HasLayout {
 		return 0
 	}
-	tracingShare, _ := r.getTracing()
-	return float32((1 - tracingShare) * computeRamp(r.measureBlankShare(), filledBlankShare, sparseBlankShare))
+	return float32((1 - r.getTracing().share) * computeRamp(r.measureBlankShare(), filledBlankShare, sparseBlankShare))
 }
 
 // widenToneLoss moves the weight of the tone loss inside the garment to a wider blur, by r.sparseShare, and returns the residuals

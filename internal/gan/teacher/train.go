@@ -101,7 +101,7 @@ type run struct {
 	toneTaps, fineTaps, ridgeTaps, coarseTaps []float32
 	toneWeight, edgeWeight                    float32
 	// getTracing caches measureTracing, and sparseShare is the result of measureSparseShare.
-	getTracing  func() (tracingShare, thinLineShare float64)
+	getTracing  func() tracing
 	sparseShare float32
 	tape        nn.Tape
 	shards      []*shard
@@ -224,7 +224,7 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.tape.AllowsApproximation, r.getTracing = true, sync.OnceValues(r.measureTracing)
+	r.tape.AllowsApproximation, r.getTracing = true, sync.OnceValue(r.measureTracing)
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	switch {
 	case start.hasInputsOf(options.Previous):
