@@ -102,5 +102,6 @@ present one. [bugs/](bugs) has one file per bug.
 - [The promises under load at 665012b](promise-check-665012b.md)
 - [The promises under load at c460ce1](promise-check-c460ce1.md)
 - [Independent check of deposits and reuse](promise-check-deposits.md)
+- [Independent check of takeovers](promise-check-takeovers.md)
 - [Independent check of the promises at feature level 4](promise-check-level-4.md)
 - [Are four changed tests as strict as before?](review-of-changed-tests.md)

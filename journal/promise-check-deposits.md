@@ -26,6 +26,14 @@ Another 61 scripted cases each apply one event to a small consortium.
 
 All 61 cases passed on 3aa33a7e.
 
+## Replacements
+
+A mix now waits for a partner's next deposit, so three rules were added, each with a planted violation: a replacement is the member's own, it has a cause, and the generator
+names its revision. A partner that still consents may not be dropped, and a pause must survive a home's rollback. Accepting either revision, as first proposed, would have hidden
+that a generator which was trained again named the replaced one (2 of about 1,800 mixes, fixed in 45954f49).
+
+Three tests had become less strict with that change, and were restored in 3195a561.
+
 ## Bugs
 
 | Bug | Found by | Fixed in |
@@ -44,7 +52,6 @@ The load could not find the two that cases found, because it waits for the agent
 - A restore of the cluster loses the record of deliveries after its backup. Owners listed 828 of 889 such deliveries. For the rest, the checker
   required only that the holder is named, and only in runs whose restores all had the nodes' rosters.
 - Generators, mix records, reuses and ledger entries are not required of a home that was later rolled back or replaced.
-- A pause does not survive the rollback of a home. The manual promises it only across restarts.
 - A mix may wait for a sleeping partner after its requester has joined again or lost its home, and after a restore or a recovery.
 
 ## Not covered
