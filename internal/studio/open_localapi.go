@@ -7,7 +7,8 @@ import (
 )
 
 func newGateway(config Config, logger *slog.Logger) *localapi.Gateway {
-	return localapi.NewGateway(localapi.GatewayConfig{Home: config.Home, ListenAddress: config.ListenAddress, GetPeer: config.Standby.GetPeer, Logger: logger})
+	return localapi.NewGateway(localapi.GatewayConfig{Home: config.Home, ListenAddress: config.ListenAddress, GetPeer: config.Standby.GetPeer,
+		ExplainMissingAgent: config.Standby.ExplainMissingAgent, Logger: logger})
 }
 
 func (a *Agent) openLocalAPI() (err error) {

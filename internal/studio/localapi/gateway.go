@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -38,7 +40,9 @@ type GatewayConfig struct {
 	ListenAddress string
 	// GetPeer returns the studio's other home, or nil.
 	GetPeer func() *apiv1.StudioHome
-	Logger  *slog.Logger
+	// ExplainMissingAgent, if set, returns why neither home will become the agent by itself, or "".
+	ExplainMissingAgent func(context.Context) string
+	Logger              *slog.Logger
 }
 
 // Gateway serves the page, and passes each request of the API to the home's agent or, in a standby, to the other home.
@@ -205,7 +209,7 @@ func (g *Gateway) serveAPI(writer http.ResponseWriter, request *http.Request) {
 func (g *Gateway) passToBackend(writer http.ResponseWriter, request *http.Request) {
 	current := g.acquireBackend(request.Context())
 	if current == nil {
-		writeError(writer, request, apiv1.NewAgentError(codeNotActing, "this home is not the studio's agent, and cannot reach it"))
+		writeError(writer, request, g.newMissingAgentError(request.Context()))
 		return
 	}
 	defer current.requests.RUnlock()
@@ -228,6 +232,16 @@ func (g *Gateway) passToBackend(writer http.ResponseWriter, request *http.Reques
 		}
 	}()
 	current.handler.ServeHTTP(writer, request.WithContext(ctx))
+}
+
+// newMissingAgentError lets the client wait only for a takeover that can come.
+func (g *Gateway) newMissingAgentError(ctx context.Context) error {
+	if g.config.ExplainMissingAgent != nil {
+		if explanation := g.config.ExplainMissingAgent(ctx); explanation != "" {
+			return connect.NewError(connect.CodeFailedPrecondition, errors.New(explanation))
+		}
+	}
+	return apiv1.NewAgentError(codeNotActing, "this home is not the studio's agent, and cannot reach it")
 }
 
 func (g *Gateway) listPeerURLs() []string {

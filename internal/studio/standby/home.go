@@ -85,6 +85,8 @@ type Home struct {
 
 	mutex sync.Mutex // guards the fields below, whose messages are replaced and never modified
 	file  leaseFile
+	// counterTime is when this process first knew the counter of file.Lease.
+	counterTime time.Time
 	// term is nil unless an agent runs.
 	term *term
 	// workerAddresses and pageAddresses are those of the present role.
@@ -143,7 +145,7 @@ func newHome(keyFingerprint []byte, directoryID uint64, file leaseFile, cluster 
 	}
 	peerCtx, cancelPeer := context.WithCancel(context.Background())
 	return &Home{
-		coordinator: cluster, keyFingerprint: keyFingerprint, directoryID: directoryID, file: file,
+		coordinator: cluster, keyFingerprint: keyFingerprint, directoryID: directoryID, file: file, counterTime: time.Now(),
 		trigger: make(chan struct{}, 1), exchange: semaphore.NewWeighted(1), peerCtx: peerCtx, cancelPeer: cancelPeer,
 	}
 }
@@ -176,6 +178,9 @@ func (h *Home) updateFile(change func(*leaseFile)) error {
 	if !bytes.Equal(h.file.getPeer().GetKeyFingerprint(), next.getPeer().GetKeyFingerprint()) {
 		h.cancelPeer()
 		h.peerCtx, h.cancelPeer = context.WithCancel(context.Background())
+	}
+	if h.file.Lease.GetCounter() != next.Lease.GetCounter() {
+		h.counterTime = time.Now()
 	}
 	h.file = next
 	return nil

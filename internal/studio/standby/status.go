@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -8,6 +9,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
+
+// maxStartDuration is the time that a holder has between a takeover or a release and its next acquisition before it counts as off.
+const maxStartDuration = 10 * time.Second
 
 const promotionAdvice = "if that home is lost, run `sketchmix studio standby promote` in this one"
 
@@ -54,6 +58,26 @@ func (h *Home) reportSynchronization(current *term) {
 func explainMissingReport(peer *apiv1.StudioHome) string {
 	return fmt.Sprintf("the coordinator was restored or recovered, and waits until the studio's other home %q has connected too; %s",
 		peer.GetName(), promotionAdvice)
+}
+
+// ExplainMissingAgent returns why a request to this home must not wait for a takeover, or "". It reads the lease. h may be nil.
+func (h *Home) ExplainMissingAgent(ctx context.Context) string {
+	if !h.HasStandby() {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
+	defer cancel()
+	lease, err := h.coordinator.GetLease(ctx)
+	if err != nil || !lease.HasStandby() || !lease.IsExpired || lease.AwaitsReports || isComplete(lease, h.describeSelf()) {
+		return ""
+	}
+	h.mutex.Lock()
+	mayBeStarting := lease.Instance == 0 && (lease.Counter != h.file.Lease.GetCounter() || time.Since(h.counterTime) < maxStartDuration)
+	h.mutex.Unlock()
+	if mayBeStarting {
+		return ""
+	}
+	return h.explainStandby(lease, nil)
 }
 
 // explainStandby returns what needs the owner of a home in RoleStandby, or "". err is that of reading lease.

@@ -217,3 +217,23 @@ func TestCopyDoesNotReportInItsOriginalsPlace(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAStandbyOutOfSyncAdvisesAPromotion(t *testing.T) {
+	for _, isClean := range []bool{false, true} {
+		t.Run(fmt.Sprint(isClean), func(t *testing.T) {
+			runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+				desk.stop(false)
+				time.Sleep(time.Minute)
+				laptop.stop(isClean)
+				home := newHome(desk.key, desk.directoryID, desk.file, desk)
+				home.writeFile = func(leaseFile) error { return nil }
+				home.RefreshRole(s.t.Context())
+				require.Empty(s.t, home.ExplainMissingAgent(s.t.Context()), "the agent may be restarting")
+				time.Sleep(simulatedLeaseDuration)
+				require.Contains(s.t, home.ExplainMissingAgent(s.t.Context()), "standby promote")
+				require.NoError(s.t, home.Promote(s.t.Context(), home.Summarize(s.t.Context()).Lease))
+				require.Empty(s.t, home.ExplainMissingAgent(s.t.Context()))
+			})
+		})
+	}
+}
