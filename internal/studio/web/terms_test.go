@@ -105,7 +105,7 @@ func TestPagesSetAndFollowTerms(t *testing.T) {
 	page.Click(".partner", terms)
 	page.WaitUntil(formatShareCheck("70 30"))
 	page.Click("button", "Start mixing")
-	page.WaitForText(".state", "Ready")
+	page.WaitForText("h2", "Sketches")
 	page.WaitForText(".terms", terms)
 	page.WaitForCount("button", "Export generator", 0)
 	page.TypeInto("[aria-label='Percentage of lagos']", "31"+kb.Enter)
