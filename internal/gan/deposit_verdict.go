@@ -8,9 +8,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
-// measureDepositFit is measurePartnerFit for a model with deposits. It draws each of a fixed set of held-out crops twice, with
+// measureDepositFit is measurePartnerFit for a model with deposits. It draws each of a fixed set of new crops twice, with
 // independent noise. The inner product of the two residuals then leaves out the phase of random strokes, which no photo determines,
-// and the spectral branch judges those strokes.
+// and the spectral branch judges those strokes. The crops are from all samples, because a style may hatch little of the few held-out ones.
 func (w *workspace) measureDepositFit(generator *network.Generator, samples *sampleSet, d *network.Deposit) fit {
 	const batchCount, batchSize = 6, 4
 	random, taps, meter := rand.New(rand.NewPCG(0, 0)), nn.NewGaussianTaps(1), network.NewSpectrumMeter(w.PlaneSize)
@@ -18,7 +18,7 @@ func (w *workspace) measureDepositFit(generator *network.Generator, samples *sam
 	for range batchCount {
 		tape := w.tape
 		tape.ResetForInference()
-		photos := samples.sampleRange(tape, 0, samples.countHeldOut(), batchSize, w.CropSize, random).photos
+		photos := samples.sampleRange(tape, 0, samples.getCount(), batchSize, w.CropSize, random).photos
 		targets := tape.Blur(d.EmbedPhotos(tape, photos), taps)
 		computeResiduals := func(sketches *nn.Tensor) []float32 {
 			return tape.Combine(tape.Blur(w.filters.EmbedSketches(tape, sketches), taps), 1, targets, -1).Values
