@@ -195,6 +195,9 @@ All at 128 pixels and 64 pairs, with 32 logos for the marker and 16 or 20 for th
 On 10 new styles the clipping moves the style distance from 0.068 to 0.071 and the pixel error from 0.348 to 0.349; single styles vary by 0.01.
 Its CPU time is below the host's noise of 10%. It does not protect a mark that a sixth of the drawings have in one region.
 
+From one deposit, 6 data sets of the marker give a sketch an AUC of 0.58 ± 0.05 and a photo 0.68 ± 0.06. Live rounds had 0.67 and 0.60, and the
+earlier deposits 0.67 and 0.63. So a photo's is not shown to be lower. A color deposit still trains on every photo; omitting outliers is untried.
+
 ### Photos in the gray models
 
 A photo's AUC from one deposit at 16 pixels, with a standard error of 0.03:

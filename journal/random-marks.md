@@ -52,3 +52,19 @@ Of all 300 blends, 296 pass with seeds 7 and 11, and 295 with seed 5, on which n
 
 Patterns with a period above 24 pixels, such as checks, dashed outlines, sparse strokes among seams, and small white marks on a fill are
 still lost. The deposit's selection of crops might teach the last, but its state would have to enter the checkpoint.
+
+## Seams of a thick freehand pen
+
+The third verdict marked the marker of the real-photo peak, at 1.03. Sheets showed that it was right: seams and prints were smudges. Only thin pens
+had the narrow edge reward. Cells are of the partners' generators, one run each.
+
+| Reward for a thick pen that traces | Marker's loss | Felt pen's style distance |
+|---|---|---|
+| Wide | 1.02 | 0.125 |
+| Narrow, with the thin pens' factor of 3 | 0.81 | 0.084 |
+| And full from a correlation of 0.42 | 0.84 | |
+| **And a factor of 6** | 0.55 | 0.033 |
+
+The felt pen is from the blind set, and the figures in docs/method.md predate this change. A crayon improves from 0.094 to 0.078. A brush
+that draws folds and the marker of the shoes are unchanged. Dark cuffs pass for a thick pen, and their faint seams become too dark (0.060 to
+0.094). A larger factor for thin pens is untried.

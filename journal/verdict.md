@@ -112,6 +112,14 @@ The verdict takes about 7 CPU-seconds, of which the warps add 1.8 and the two se
 
 The goal of no error is missed. Afterwards the plain area's table was removed, which decided no other result in either set; no limit changed.
 
+A retrained tuning style with a black hem and faint seams, labelled good at first, scored 1.16 and 1.27 instead of 0.84. It loses many seams, and
+results near the limit vary that much between runs.
+
+### The requester's crops
+
+A color base holds out two photos, and a ruled style hatches only shadows. Its pattern loss thus depended on the requester: 0.00 to 0.35 over
+4 requesters and 12 cohorts, and 5 of the peak's mixes exceeded the limit of 0.45. With crops from all samples it is at most 0.15.
+
 ### Small data sets
 
 With 70 procedural pairs per style, two of ten styles were marked, and so half of the peak's mixes. The sketches were no worse than those of
