@@ -58,3 +58,36 @@ pair's identity is a hash of its files, because with timestamps a `chmod` would 
 | Wrong guess: 10-bit AVIF has swapped bytes | Swapping them broke it. |
 | The fax decoder needs exactly one end-of-line code between rows | Each row is decoded as its own image. |
 | `sergeymakinen/go-bmp` refused both run-length files that ImageMagick wrote | 150 lines of our own for the variants that `x/image/bmp` lacks |
+
+## Speed
+
+A 12-megapixel JPEG photo with an A4 scan at 300 dpi took 626 CPU-milliseconds at 256 pixels, on a loaded Emerald Rapids Xeon. The profile had 43% in
+`image/jpeg`, 19% in widening and converting rows, 17% in summing them, 11% in the pixel digest and 3% in the search for zeros.
+
+Decoding at an eighth of the size was the obvious remedy, and is impossible: stored digests cover every luminance, and a line's width is measured from
+each cell's darkest pixel. The two Go modules that can do it were not available either. So each step must give the same bytes as before.
+
+| Change | Share before | Afterwards |
+|---|---|---|
+| A decoder for sequential files: one lookup per code and value, no stuffed bytes in its loop, no transform of empty rows and flat blocks | 270 ms | 75 ms |
+| Rows are summed as integers, 8 pixels at a time, and colors come from two tables. Floating point runs once per band of rows. | 225 ms | 45 ms |
+| The digest reads the luma plane itself | 70 ms | 17 ms |
+| Zeros are searched in chunks | 16 ms | below 1 ms |
+| Together, with the cleanup of the sketch | 626 ms | 150 to 190 ms |
+
+The shares are from profiles. The decoder declines any file that is not regular, and a test compares it with `image/jpeg` on damaged files too. Its
+transform rounds as Go 1.26 does, so the digests of these files no longer depend on the compiler's version. What remains is near the limit of scalar
+code: 417,000 blocks, and 21 MB of SHA-256 at 1.3 GB/s. Vector instructions could save about 50 ms, for two more assembly files.
+
+| Other files, at 256 pixels | Before | Afterwards |
+|---|---|---|
+| A pair of 0.2 megapixels | 40 ms | 22 ms, mostly the 65,536 cells |
+| A progressive 12-megapixel JPEG, which `image/jpeg` still decodes | 569 ms | 311 ms |
+| A gray PNG scan; one saved as RGB; a PNG photo | 234; 334; 583 ms | A third less through the sums for the first. The PNG reader then gained 1.4 to 1.5 times on each, in alternating runs. |
+
+The PNG reader was expected to gain twice. Inflating noisy scans dominates, and masks in the Paeth filter were no faster than the library's branches;
+conditional moves were. `dataset check` decoded up to 512 pairs of each style twice, and now keeps them.
+
+## Cache, third version
+
+One compressed file per image replaced the records of fixed size. See [the sample](lazy-import.md).

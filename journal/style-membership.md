@@ -93,5 +93,4 @@ holds 3. Of 100 polygons it finds 92 instead of 94 crops, and 90 instead of 96 r
 ## Open
 
 - A local edit together with a crop or a new scan moves every tile, so only the hash around the ink can find it.
-- Every file is still decoded before a style's first admission. Importing only what training needs must admit the decoded pairs as first pairs.
 - `studio uses` still derives predecessors from the revisions, now also by pixel digest and resemblance.
