@@ -3,6 +3,7 @@
 package heapgrowth
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -11,10 +12,10 @@ import (
 
 const minPercent, maxPercent = 15, 100
 
-// Limit lets the heap grow by growthBytes between two collections, within minPercent and maxPercent of its live size, unless GOGC is
-// set. Call it once.
+// Limit lets the heap grow by growthBytes between two collections, within minPercent and maxPercent of its live size, unless GOGC or
+// GOMEMLIMIT is set. Call it once.
 func Limit(growthBytes uint64) {
-	if os.Getenv("GOGC") == "" {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		adjustCollector(growthBytes, maxPercent)
 	}
 }
@@ -30,6 +31,12 @@ func adjustCollector(growthBytes uint64, previousPercent int) {
 	percent := computePercent(growthBytes, samples[0].Value.Uint64())
 	if percent != previousPercent {
 		debug.SetGCPercent(percent)
+	}
+	// In a large heap, the limit makes the runtime return the gaps between arrays, which it would otherwise keep.
+	if liveBytes := samples[0].Value.Uint64(); percent == minPercent {
+		debug.SetMemoryLimit(int64(liveBytes + liveBytes*minPercent/100 + growthBytes))
+	} else if previousPercent == minPercent {
+		debug.SetMemoryLimit(math.MaxInt64)
 	}
 	// The next collection finds the value unreachable.
 	runtime.AddCleanup(new(*byte), func(percent int) { adjustCollector(growthBytes, percent) }, percent)

@@ -1,7 +1,9 @@
 package heapgrowth
 
 import (
+	"math"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 func TestPercentFollowsTheLiveHeap(t *testing.T) {
 	t.Setenv("GOGC", "")
 	const growthBytes = 96 << 20
+	t.Setenv("GOMEMLIMIT", "")
 	Limit(growthBytes)
 	requirePercent := func(expected uint64) {
 		require.Eventually(t, func() bool {
@@ -24,5 +27,10 @@ func TestPercentFollowsTheLiveHeap(t *testing.T) {
 	pixels := make([]byte, 3*growthBytes)
 	requirePercent(30)
 	runtime.KeepAlive(pixels)
+	pixels = make([]byte, 7*growthBytes)
+	requirePercent(minPercent)
+	require.Eventually(t, func() bool { return debug.SetMemoryLimit(-1) < 10*growthBytes }, time.Minute, time.Millisecond)
+	runtime.KeepAlive(pixels)
 	requirePercent(maxPercent)
+	require.Eventually(t, func() bool { return debug.SetMemoryLimit(-1) == math.MaxInt64 }, time.Minute, time.Millisecond)
 }
