@@ -104,15 +104,22 @@ func (e *Engine) SetWorkerPermission(ctx context.Context, author string, permiss
 	return err
 }
 
-// selectTrainingClass returns the class of the machine with the most slots. Among equals it spares the agent's memory and its designers.
+// selectTrainingClass returns the class of the machine that trains fastest.
 func (e *Engine) selectTrainingClass() scheduler.SlotClass {
-	localCount := min(int(e.GetLimits().GetSlotCount()), training.MaxTeamSize)
+	bases, _ := e.Styles.ListBases()
 	for _, worker := range e.workers.ListWorkers() {
-		if e.countTrustedSlots(worker.Name) >= localCount {
+		if prefersWorker(e.countTrustedSlots(worker.Name), int(e.GetLimits().GetSlotCount()), len(bases) == 0) {
 			return scheduler.SlotTraining
 		}
 	}
 	return scheduler.SlotLocal
+}
+
+// prefersWorker spares the agent's memory and its designers among equals, except in a studio's first training. Everything waits for
+// that, and only in the agent does it take its further slots from the imports.
+func prefersWorker(workerSlotCount, localSlotCount int, isFirst bool) bool {
+	advantage := min(workerSlotCount, training.MaxTeamSize) - min(localSlotCount, training.MaxTeamSize)
+	return advantage > 0 || (advantage == 0 && (!isFirst || localSlotCount == 1))
 }
 
 // RevokeWorker invalidates a worker's token.
