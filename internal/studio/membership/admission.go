@@ -71,8 +71,17 @@ func (a *admission) judgeSketch(sketch *scannedSketch) Verdict {
 		if hold, isFound := a.getEvidence().findRelatedPair(sketch.Pair, a.isAddition(sketch)); isFound {
 			return hold
 		}
+		if origin := a.getEvidence().undecodedOrigin; origin.Outcome == Held && !a.isDeferred(a.style, sketch) && !a.isCommanded(sketch) {
+			return origin
+		}
 	}
 	return a.judgePath(sketch)
+}
+
+// isCommanded reports whether the owner has released the sketch, or returns it by removing a style.
+func (a *admission) isCommanded(sketch *scannedSketch) bool {
+	return a.state.findAssignment(sketch.key, a.style.id).GetIsReleased() || a.isReleased(a.style, sketch) ||
+		slices.ContainsFunc(a.state.assignments[sketch.key], a.isRemoved)
 }
 
 // isAddition is false for the style's first pairs, whenever they are decoded.
@@ -84,6 +93,7 @@ func (a *admission) isAddition(sketch *scannedSketch) bool {
 // would be. For an addition, that requires that no photo or sketch exists which could hold it.
 func (a *admission) canDefer(sketch *scannedSketch) bool {
 	return !a.style.mayBeReplaced && (!a.style.hadSketch || (a.blocker == Verdict{} && len(a.getEvidence().byDigest) == 0)) &&
+		a.getEvidence().undecodedOrigin.Outcome != Held &&
 		a.getPathIndex().recordedPairs[foldPath(sketch.Path)] == nil && a.judgePath(sketch).Outcome == Assigned
 }
 
@@ -110,7 +120,7 @@ func (a *admission) judgeAddition(sketch *scannedSketch) Verdict {
 		return vanished.withReason(pb.Reason_REASON_SAME_FILE_NAME)
 	}
 	own := a.state.findAssignment(sketch.key, a.style.id)
-	if own.GetIsReleased() || a.isReleased(a.style, sketch) || slices.ContainsFunc(a.state.assignments[sketch.key], a.isRemoved) {
+	if a.isCommanded(sketch) {
 		return Verdict{Outcome: Assigned}
 	}
 	for _, name := range a.style.UnmatchedInnerStyles {
@@ -215,6 +225,8 @@ func (d *decider) getPathIndex() *pathIndex {
 type evidence struct {
 	byDigest, vanishedByName map[string]Verdict
 	collections              []*collection
+	// undecodedOrigin is the zero value unless such a sketch has recently disappeared before its decoding. Any new one may be its copy.
+	undecodedOrigin Verdict
 	// acceptedSignatures are those of the style's own sketches.
 	acceptedSignatures, allSignatures []resemblance.Signature
 }
@@ -268,7 +280,9 @@ func (a *admission) collectEvidence() *evidence {
 			}
 			if name := foldPath(hold.RelatedPath); a.getPathIndex().presentPairs[name].pair == nil && !slices.ContainsFunc(assignments, a.isScanned) &&
 				(!origin.GetIsAbsent() || a.scan.Time.Sub(time.Unix(0, origin.GetChangeTimeNs())) < fileNameRetention) {
-				e.vanishedByName[path.Base(name)] = hold
+				if e.vanishedByName[path.Base(name)] = hold; !key.isDigest() {
+					e.undecodedOrigin = hold.withReason(pb.Reason_REASON_UNDECODED_ORIGIN)
+				}
 			}
 		}
 		if signature == nil {

@@ -54,3 +54,48 @@ func TestLateDecodingSharesNoRestrictedDrawing(t *testing.T) {
 	}
 	require.Greater(t, deferredCount, 5*sequenceCount)
 }
+
+func TestUndecodedSketchThatDisappearsHoldsAdditions(t *testing.T) {
+	t.Parallel()
+	const convertedPath, earlierPath = "photos/main/converted.tif", "photos/main/earlier.png"
+	for name, testCase := range map[string]struct {
+		change   func(*studio)
+		expected string
+	}{
+		"converted and moved": {func(s *studio) { s.movePairs(secretPath, convertedPath, changeMetadata) }, "held UNDECODED_ORIGIN"},
+		"copied and deleted later": {func(s *studio) {
+			s.copyPairs(secretPath, convertedPath, changeMetadata)
+			s.runScan()
+			s.deletePairs(secretPath)
+		}, "held UNDECODED_ORIGIN"},
+		"deleted long ago": {func(s *studio) {
+			s.deletePairs(secretPath)
+			s.runScan()
+			s.now = s.now.Add(fileNameRetention)
+			s.addPairs(convertedPath)
+		}, "used"},
+		"completely written": {func(s *studio) {
+			s.copyPairs(secretPath, secretPath, editSketch)
+			s.addPairs(convertedPath)
+		}, "used"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStudio(publicPath, "styles/anna/photos/anchor.png")
+			s.sharing["anna"] = sharedWithAll
+			s.runScan()
+			s.isPaused = true
+			s.addPairs(secretPath, earlierPath)
+			s.runScan()
+			delete(s.sharing, "anna")
+			testCase.change(s)
+			s.runScan()
+			s.isPaused = false
+			s.runScan()
+			s.requireVerdict(t, convertedPath, testCase.expected)
+			s.requireVerdict(t, earlierPath, "used")
+			s.releasePair(convertedPath)
+			s.requireVerdict(t, convertedPath, "used")
+		})
+	}
+}

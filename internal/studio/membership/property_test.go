@@ -150,6 +150,8 @@ func TestNewDrawingIsSharedAfterAnyHistory(t *testing.T) {
 			s.applyRandomChange()
 		}
 		s.isPaused, s.isOffline = false, false
+		s.runScan()
+		s.now = s.now.Add(fileNameRetention) // Until then, it may be a less shared pair that has disappeared during a pause.
 		s.addPairs("styles/open/photos/new.png")
 		s.runScan()
 		s.requireVerdict(t, "styles/open/photos/new.png", "used")

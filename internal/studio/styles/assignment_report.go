@@ -139,6 +139,8 @@ func (r styleReport) describeGroup(group *verdictGroup) string {
 		return describeRelation("resembling a pair such as")
 	case pb.Reason_REASON_SAME_FILE_NAME:
 		return describeRelation("having the name of a missing pair such as")
+	case pb.Reason_REASON_UNDECODED_ORIGIN:
+		return describeRelation("possibly being a pair that disappeared before it was fingerprinted, such as")
 	case pb.Reason_REASON_HELD_DIRECTORY:
 		return describeRelation("being in one directory with")
 	case pb.Reason_REASON_POLICY:

@@ -94,6 +94,7 @@ const (
 	Reason_REASON_UNMATCHED_LINE   Reason = 9
 	Reason_REASON_NEW_DIRECTORY    Reason = 10
 	Reason_REASON_UNDECODED_STYLE  Reason = 11
+	Reason_REASON_UNDECODED_ORIGIN Reason = 12
 )
 
 // Enum value maps for Reason.
@@ -111,6 +112,7 @@ var (
 		9:  "REASON_UNMATCHED_LINE",
 		10: "REASON_NEW_DIRECTORY",
 		11: "REASON_UNDECODED_STYLE",
+		12: "REASON_UNDECODED_ORIGIN",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":      0,
@@ -125,6 +127,7 @@ var (
 		"REASON_UNMATCHED_LINE":   9,
 		"REASON_NEW_DIRECTORY":    10,
 		"REASON_UNDECODED_STYLE":  11,
+		"REASON_UNDECODED_ORIGIN": 12,
 	}
 )
 
@@ -689,7 +692,7 @@ const file_internal_studio_membership_membershippb_membership_proto_rawDesc = ""
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATUS_WAITING\x10\x01\x12\x13\n" +
 	"\x0fSTATUS_ASSIGNED\x10\x02\x12\x0f\n" +
-	"\vSTATUS_HELD\x10\x03*\xb6\x02\n" +
+	"\vSTATUS_HELD\x10\x03*\xd3\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_OTHER_STYLE\x10\x01\x12\x15\n" +
@@ -703,7 +706,8 @@ const file_internal_studio_membership_membershippb_membership_proto_rawDesc = ""
 	"\x15REASON_UNMATCHED_LINE\x10\t\x12\x18\n" +
 	"\x14REASON_NEW_DIRECTORY\x10\n" +
 	"\x12\x1a\n" +
-	"\x16REASON_UNDECODED_STYLE\x10\vBHZFgithub.com/sketchmix/sketchmix/internal/studio/membership/membershippbb\x06proto3"
+	"\x16REASON_UNDECODED_STYLE\x10\v\x12\x1b\n" +
+	"\x17REASON_UNDECODED_ORIGIN\x10\fBHZFgithub.com/sketchmix/sketchmix/internal/studio/membership/membershippbb\x06proto3"
 
 var (
 	file_internal_studio_membership_membershippb_membership_proto_rawDescOnce sync.Once
