@@ -49,7 +49,7 @@ type LocalStyle struct {
 	OfflineUse     OfflineUse `protobuf:"varint,40,opt,name=offline_use,json=offlineUse,proto3,enum=sketchmix.v1.OfflineUse" json:"offline_use,omitempty"`
 	// The default style has too few pairs left, because they have moved to named styles. Pairs that are only absent do not count.
 	IsEmptied bool `protobuf:"varint,50,opt,name=is_emptied,json=isEmptied,proto3" json:"is_emptied,omitempty"`
-	// The number of pairs that the one-time training has read, or 0 before it has ended. More would not improve the style.
+	// The number of pairs that the one-time training has read, or 0 before it has ended.
 	TrainedPairCount uint32 `protobuf:"varint,60,opt,name=trained_pair_count,json=trainedPairCount,proto3" json:"trained_pair_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
