@@ -242,6 +242,7 @@ func TestEarlierCopyOfTheHomeHonorsADenial(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	require.Nil(t, desk.getStatus(), "the copy has revoked all workers")
+	require.False(t, studio.agent.decisions.GetPolicy().MaySendSketches(desk.config.Token.GetFingerprint()))
 }
 
 func TestWorkerWithoutATrainingSlotOnlyImports(t *testing.T) {

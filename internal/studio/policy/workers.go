@@ -13,6 +13,11 @@ func (p *Policy) AllowsSketches(keyFingerprint []byte) bool {
 		if decision := record.GetWorker(); decision != nil && bytes.Equal(decision.GetKeyFingerprint(), keyFingerprint) {
 			return decision.GetAllowsSketches() && record.GetKind() == policypb.Kind_KIND_WIDENING
 		}
+		if slices.ContainsFunc(record.GetRevocations(), func(revocation *policypb.Revocation) bool {
+			return revocation.GetKind() == policypb.AccessKind_ACCESS_KIND_WORKERS && revocation.GetIsTotal()
+		}) {
+			return false
+		}
 	}
 	return false
 }
