@@ -90,6 +90,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Baseline](baseline.md)
 - [The test bed and its scorers](test-bed.md)
 - [Simulation](simulation.md)
+- [Where the peak's time goes with deposits](peak-with-deposits.md)
 - [A demo that draws real photos](demo-on-real-photos.md)
 - [The slowest features outside training](feature-times.md)
 - [What the fixes since 178d49d cost](cost-of-the-fixes.md)
