@@ -28,7 +28,7 @@ An earlier attempt at 10,000 had no result. It used one load generator, with 20,
 
 ## Spreading the sessions
 
-After the leader's crash, its 3,246 studios reconnected within 10 s, and no other studio lost its session. The nodes then held 0, 4,857 and 5,143,
+After the leader's crash, 3,246 sessions ended, and all were back within 10 s. The nodes then held 0, 4,857 and 5,143,
 and without a change would forever. Each node now announces its count with its state hash, and asks idle sessions to move. Ten seconds after the
 node's return the moves began, at 100 a second, and ended 35 s later with 3,002, 3,499 and 3,499. The uploads' median stayed at 4 to 14 ms.
 
@@ -67,7 +67,7 @@ be of one state: it is read again without yielding if any command but mix traffi
 
 ## Full disks
 
-Filling a node's or an agent's tmpfs at random points, under load and before starts, gave about 230 exits of nodes and 260 of agents. No acknowledged delta or
+Filling a node's or an agent's tmpfs at random points, under load and before starts, gave about 220 exits of nodes and 260 of agents. No acknowledged delta or
 generator was lost. One exit was a panic: Pebble's blob writer calls `Abort` after a failed `Finish`. It needs a disk that fills in the last buffer of a blob
 file, which the first sweep missed because its starts all failed earlier, at the log. Exiting from the file system's wrapper would skip the cleanup of
 `cluster restore`, so the wrapper reports the error and stalls.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Measures three local coordinator nodes of two cores each with `sketchmix bench`. It needs Linux, 12 cores and the ports from --port.
 
-storm: the nodes' idle cost, and then the reconnections after all of them, or one, were killed.
+idle:  the nodes' cost with --studios connected studios.
+storm: those studios' reconnections after all nodes, or one, were killed.
 flood: the others' latency while one studio floods the nodes, for each kind of request.
 age:   the idle cost of one node, on all cores, after --mixes completed mixes.
 """
@@ -100,16 +101,28 @@ def list_terms(nodes):
     return {term for name in nodes for term in re.findall(r'the leader changed.* leader=n\d term=(\d+)', Path(f"{name}.log").read_text())}
 
 
-def measure_storm():
-    nodes, start_time = start_cluster(3), time.time()
+def start_studios(uploads_per_s):
+    start_time = time.time()
     benches = [f"bench-{index}" for index in range(-(-options.studios // STUDIOS_PER_PROCESS))]
     for name in benches:
-        start_bench(name, "--studios", options.studios // len(benches), "--mixes", 100, "--rate", 50 / len(benches), "--warmup", "0s",
+        start_bench(name, "--studios", options.studios // len(benches), "--mixes", 100, "--rate", uploads_per_s / len(benches), "--warmup", "0s",
                     "--duration", f"{options.duration + 30}s")
     for name in benches:
         wait_for_load(name)
     print(f"enrollment: {time.time() - start_time:.0f} s")
-    print_usage("50 uploads/s", nodes, 10)
+    return benches
+
+
+def measure_idle():
+    nodes = start_cluster(3)
+    start_studios(0.01)
+    time.sleep(5)
+    print_usage("idle", nodes, 20)
+
+
+def measure_storm():
+    nodes, benches = start_cluster(3), start_studios(50)
+    time.sleep(10)
     earlier_terms, killed = list_terms(nodes), nodes[: options.killed_nodes]
     kill_processes(killed)
     kill_time = time.time()
@@ -160,7 +173,7 @@ def measure_age():
 
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-parser.add_argument("measurement", choices=["storm", "flood", "age"])
+parser.add_argument("measurement", choices=["idle", "storm", "flood", "age"])
 parser.add_argument("binary", type=os.path.abspath)
 parser.add_argument("--bench-binary", type=os.path.abspath, help="another build for the studios")
 parser.add_argument("--port", type=int, default=24300)
@@ -174,6 +187,6 @@ options = parser.parse_args()
 with tempfile.TemporaryDirectory() as working_directory:
     os.chdir(working_directory)
     try:
-        {"storm": measure_storm, "flood": measure_floods, "age": measure_age}[options.measurement]()
+        {"idle": measure_idle, "storm": measure_storm, "flood": measure_floods, "age": measure_age}[options.measurement]()
     finally:
         kill_processes(list(processes))
