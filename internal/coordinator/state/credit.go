@@ -36,13 +36,18 @@ func (t *transaction) updateCredit(owner, style, partner string, day uint32, upd
 	if t.recordError(err); credit == nil {
 		credit = new(apiv1.Credit)
 		t.deleteExpiredCredits(owner)
+		t.studios[owner].creditStartDay = min(t.studios[owner].creditStartDay, day)
 	}
 	if update(credit); credit.SizeVT() > 0 {
 		t.writeRecord(creditKey, credit)
 	}
 }
 
+// deleteExpiredCredits scans only if a credit may have expired, because a scan visits every credit in the store's write buffer.
 func (t *transaction) deleteExpiredCredits(owner string) {
+	if t.studios[owner].creditStartDay >= t.getFirstCreditDay() {
+		return
+	}
 	var expiredKeys []key
 	t.recordError(t.batch.Scan(getCreditDayKey(owner, 0), getCreditDayKey(owner, t.getFirstCreditDay()), func(expiredKey, _ []byte) bool {
 		expiredKeys = append(expiredKeys, slices.Clone(expiredKey))
@@ -50,6 +55,9 @@ func (t *transaction) deleteExpiredCredits(owner string) {
 	}))
 	for _, expiredKey := range expiredKeys {
 		t.batch.Delete(expiredKey)
+	}
+	if len(expiredKeys) < maxExpiredCreditCount {
+		t.studios[owner].creditStartDay = t.getFirstCreditDay()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
@@ -82,4 +83,30 @@ func TestOnlyHoldersEndedKeysAreListed(t *testing.T) {
 	require.EqualValues(t, 2, listHolders("b", 0).EndedKeyCount)
 	require.Empty(t, listHolders("b", 1).Holders)
 	require.Empty(t, listHolders("c", 0).Holders)
+}
+
+// scanCountingBatch counts the scans of the batches that it is given to.
+type scanCountingBatch struct {
+	kv.Batch
+	scanCount int
+}
+
+func (b *scanCountingBatch) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	b.scanCount++
+	return b.Batch.Scan(lower, upper, visit)
+}
+
+func TestOnlyAnOwnersFirstCreditOfADayScansTheStore(t *testing.T) {
+	f := newDepositFixture(t)
+	f.setDay(1000)
+	f.requireApplied(newDelivery("a", f.createDepositMix("a", "b"), 1))
+	var scanCounts []int
+	for _, day := range []uint32{999, 1000} {
+		batch, request := &scanCountingBatch{Batch: f.store}, &apiv1.ReportUseRequest{Uses: []*apiv1.DailyUse{{Owner: "b", Day: day, ExportCount: 1}}}
+		_, _, err := f.machine.Apply(batch, []*statepb.Command{{Studio: "a", Operation: &statepb.Command_ReportUse{ReportUse: request}}})
+		require.NoError(t, err)
+		scanCounts = append(scanCounts, batch.scanCount)
+	}
+	require.Equal(t, []string{"b a 0 0 2\n"}, f.listCredits(0, 0))
+	require.Equal(t, scanCounts[0]-1, scanCounts[1])
 }

@@ -37,6 +37,8 @@ type studio struct {
 	// startedCount and queuedCount partition the unfinished mixes that the studio requested. runningCount of them are running.
 	startedCount, queuedCount, runningCount uint64
 	isDirty                                 bool
+	// None of the studio's credits has an earlier day than creditStartDay. It is not stored, and 0 is always correct.
+	creditStartDay uint32
 }
 
 // mixEntry is a MixRecord with its references resolved.
