@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/nodepool"
 )
@@ -195,7 +196,9 @@ func (f *failoverTransport) attemptRequest(current endpoint, request *http.Reque
 	}()
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }}
 	response, err := current.sendRequest(httptrace.WithClientTrace(ctx, trace), request)
-	if err == nil && !strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+") { // Only a stream is passed on incomplete.
+	// A response is read whole, so that it can be repeated, unless it is a stream of unbounded size or duration.
+	if err == nil && (!strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+") ||
+		request.URL.Path == apiv1connect.AgentServiceDownloadGeneratorProcedure) {
 		var content []byte
 		content, err = io.ReadAll(response.Body)
 		_ = response.Body.Close()

@@ -45,11 +45,13 @@ func startHomes(t *testing.T, formatKey func(key []byte) string) (agent, standby
 				home.writeCount.Add(1)
 				home.onWrite()
 			}
-			if writer.Header().Set("Content-Type", "application/proto"); home.isAsleep.Load() {
-				if path.Base(request.URL.Path) == "ListMixes" {
+			if writer.Header().Set("Content-Type", request.Header.Get("Content-Type")); home.isAsleep.Load() {
+				if name := path.Base(request.URL.Path); name == "ListMixes" || name == "DownloadGenerator" {
 					writer.(http.Flusher).Flush()
 				}
 				<-t.Context().Done()
+			} else if path.Base(request.URL.Path) == "DownloadGenerator" {
+				_, _ = writer.Write([]byte("\x02\x00\x00\x00\x02{}")) // The end of a stream.
 			}
 		}))
 		t.Cleanup(home.Close)
@@ -172,4 +174,16 @@ func TestReadIsRepeatedAfterHalfAResponse(t *testing.T) {
 	standby.isStandby.Store(false)
 	_, err := newTestClient(t, target).ListMixes(t.Context(), connect.NewRequest(&apiv1.ListLocalMixesRequest{}))
 	require.NoError(t, err)
+}
+
+func TestDownloadIsRepeatedAfterHalfAResponse(t *testing.T) {
+	t.Parallel()
+	agent, standby, target := startHomes(t, formatDigest)
+	agent.isAsleep.Store(true)
+	standby.isStandby.Store(false)
+	stream, err := newTestClient(t, target).DownloadGenerator(t.Context(), connect.NewRequest(&apiv1.ExportGeneratorRequest{}))
+	require.NoError(t, err)
+	defer stream.Close()
+	require.False(t, stream.Receive())
+	require.NoError(t, stream.Err())
 }
