@@ -34,7 +34,7 @@ studios had finished kept their numbers and generators, and all 300 generators d
 
 ## The gap to the bound on one machine
 
-The target is 1.3 times the bound. The Xeon has 1.14 to 1.24 with real photos, and the Zen 3 has 1.24 to 1.42 with procedural ones.
+The target is 1.3 times the bound. The Xeon has 1.14 to 1.24 with real photos (1.49 in one later run under other load), and the Zen 3 has 1.24 to 1.42 with procedural ones.
 
 | Part | Evidence | Can the agent remove it? |
 |---|---|---|
