@@ -26,10 +26,11 @@ type cachedTrainer struct {
 // trainerCache holds the trainers of the most recently used of the agent's current bases, for all slots.
 // It downloads a style when a task needs it.
 type trainerCache struct {
-	agent   apiv1connect.ExecutorServiceClient
-	logger  *slog.Logger
-	models  map[string]training.Model
-	digests map[string][]byte
+	downloads sync.WaitGroup
+	agent     apiv1connect.ExecutorServiceClient
+	logger    *slog.Logger
+	models    map[string]training.Model
+	digests   map[string][]byte
 	// loadMutex lets one slot download while the others wait.
 	loadMutex sync.Mutex
 
@@ -62,24 +63,20 @@ func (c *trainerCache) buildRequest() *apiv1.AcquireTaskRequest {
 	return &apiv1.AcquireTaskRequest{ModelDigests: c.digests, DataVersion: c.dataVersion}
 }
 
-// replaceBases drops the trainers that response does not list, and downloads the first listed one.
-func (c *trainerCache) replaceBases(ctx context.Context, response *apiv1.AcquireTaskResponse) error {
+// replaceBases drops the trainers that response does not list, and starts the download of the first listed one. The slot polls
+// meanwhile, because the agent keeps a one-time training for itself if it finds no slot of a worker.
+func (c *trainerCache) replaceBases(ctx context.Context, response *apiv1.AcquireTaskResponse) {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.trainers = slices.DeleteFunc(c.trainers, func(cached cachedTrainer) bool {
 		return !slices.ContainsFunc(response.GetBases(), func(base *apiv1.BaseSelector) bool {
 			return base.GetVersion() == cached.version
 		})
 	})
-	c.mutex.Unlock()
-	if bases := response.GetBases(); len(bases) > 0 {
-		if _, err := c.loadTrainer(ctx, bases[0]); err != nil {
-			return err
-		}
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	c.dataVersion = response.GetDataVersion()
-	return nil
+	if bases := response.GetBases(); len(bases) > 0 {
+		c.downloads.Go(func() { _, _ = c.loadTrainer(ctx, bases[0]) }) // After a failure, a task loads it.
+	}
 }
 
 func (c *trainerCache) findTrainer(version string) (trainer training.Trainer, isFound bool) {
@@ -103,6 +100,7 @@ func (c *trainerCache) loadTrainer(ctx context.Context, selector *apiv1.BaseSele
 	if trainer, isFound := c.findTrainer(selector.GetVersion()); isFound {
 		return trainer, nil
 	}
+	dataVersion := c.buildRequest().GetDataVersion()
 	response, err := c.agent.ReadBase(ctx, connect.NewRequest(selector))
 	if err != nil {
 		return training.Trainer{}, err
@@ -115,6 +113,9 @@ func (c *trainerCache) loadTrainer(ctx context.Context, selector *apiv1.BaseSele
 	c.logger.Info("style loaded into memory", "model", selector.GetModel(), "style", selector.GetStyle())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.dataVersion != dataVersion { // replaceBases may have dropped this base meanwhile.
+		return trainer, nil
+	}
 	keptCount := 0
 	for keptBytes := 0; keptCount < len(c.trainers); keptCount++ {
 		if keptBytes += c.trainers[keptCount].sizeBytes; keptBytes > maxCachedBytes {

@@ -73,6 +73,7 @@ func Run(ctx context.Context, config Config) error {
 	if w.data, err = newTrainerCache(w.agent, config.Models, config.Logger); err != nil {
 		return err
 	}
+	defer w.data.downloads.Wait()
 	group, ctx := errgroup.WithContext(ctx)
 	runOnThread := executor.NewThreadRunner(ctx.Done())
 	if config.WrapRunner != nil {
@@ -119,7 +120,7 @@ func (w *worker) runNextTask(ctx context.Context, takesPretraining bool) error {
 	case response.Msg.GetLease() != nil:
 		return w.runTask(ctx, response.Msg.GetLease())
 	case response.Msg.GetDataVersion() != request.GetDataVersion():
-		return w.data.replaceBases(ctx, response.Msg)
+		w.data.replaceBases(ctx, response.Msg)
 	}
 	return nil
 }
