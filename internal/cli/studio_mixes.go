@@ -124,8 +124,9 @@ func newStudioUsesCommand() *cobra.Command {
 				call.printNotice("The coordinator has not said whether requesters have reused some of these mixes in later ones.")
 			}
 			if numbers := response.GetUncertainMixNumbers(); len(numbers) > 0 {
-				call.printNotice("The mixes %v may also have used these pairs: they used pairs that are gone or await an import, and "+
-					"the agent cannot tell a deleted pair from one that was both edited and moved. Ask for the earlier paths too.", numbers)
+				call.printNotice("The mixes %s may also have used these pairs: they used pairs that are gone or await an import, and "+
+					"the agent cannot tell a deleted pair from one that was both edited and moved. Ask for the earlier paths too.",
+					strings.Join(strings.Fields(strings.Trim(fmt.Sprint(numbers), "[]")), ", "))
 			}
 			if studios := response.GetUnrecordedHolders(); len(studios) > 0 {
 				call.printNotice("A style of this studio is also held by %s. After a restore of the coordinator, the agent cannot tell "+
