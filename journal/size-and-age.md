@@ -56,8 +56,17 @@ consortia have neither delay. Enrolling 10,000 studios took 18 to 38 s, and 349 
 
 **Witnesses.** A profile showed their check at 0.5% of a core per 1,000 studios. It now runs only after a command that can change a key or a pin.
 
+**Credits.** Throughput at 1 KB had fallen from 51,000 to 39,000 uploads a second. Profiles of short runs showed no difference, and neither did the benchmark
+of `Apply`. The series by second did: it declined as mixes completed. Each new credit scanned the write buffer for expired ones. With one scan per owner
+and day, mixes of one round went from 3,800 to 22,500 uploads a second, and the 1 KB load to about 50,000. `Apply` must not scan per command.
+
+**Against other systems.** At 16 and 390 KB, three runs gave 1.6 to 1.8 and 0.65 to 1.1 times the better of etcd and NATS. The release was as slow at 390 KB
+in those runs. At 1 KB the better of the two reached 33,400 to 37,600 on another such machine.
+
 ## What still grows
 
+- A node without clients used 0.08 cores 12 s after 200,000 mixes, with 1,000 still live. The goal was 0.05, and it was not profiled.
+- Each reported use scans the write buffer's style holders.
 - A revocation, a removal or a change of consent rebuilds the whole roster, and a home's command then rewrites its copy.
 - An idle session costs 3.5 messages a second, which are most of an idle node's CPU time. Its studio's ID enters the log once a second.
 - `sendDeletions` scans the agent's records at each connection, and the first status or usage report after a node's start scans its mixes.
