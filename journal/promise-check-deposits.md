@@ -32,6 +32,8 @@ A mix now waits for a partner's next deposit, so three rules were added, each wi
 names its revision. A partner that still consents may not be dropped, and a pause must survive a home's rollback. Accepting either revision, as first proposed, would have hidden
 that a generator which was trained again named the replaced one (2 of about 1,800 mixes, fixed in 45954f49).
 
+On f8ffe791 and 0cf30be4, eight runs with 3,988 mixes, 7,109 deliveries, 4,186 reuses and 100 node faults had no violation, and all 69 scripted cases passed.
+
 Three tests had become less strict with that change, and were restored in 3195a561.
 
 ## Bugs

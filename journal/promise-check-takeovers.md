@@ -35,7 +35,7 @@ promotions, recoveries, images, a full disk, deleted pairs and terms.
 
 ## Results
 
-A run takes about 8 minutes. The load average was 25 to 240.
+A run takes about 8 minutes. The load average was up to 240.
 
 | Commit | Takeovers | Node faults | Mixes | Records | Violations | Longest takeover, without and with a node fault |
 |---|---|---|---|---|---|---|
@@ -43,9 +43,11 @@ A run takes about 8 minutes. The load average was 25 to 240.
 | 7df886c3 | 333 | 50 | 971 | 98,852 | 3 commands that had not yet seen a new standby | 18.1 s, 20.5 s |
 | f8ffe791 | 314 | 60 | 890 | 122,613 | The last two bugs of the standby below, in an uncounted consortium, and a copy's address | 17.6 s, 25.8 s |
 | 9bc32230 | 381 | 58 | 1,469 | 134,003 | 0 | 14.6 s, 20.7 s |
+| 12790f0e | 388 | 57 | 1,276 | 124,101 | 2 interrupted exports | 15.6 s, 21.7 s |
+| 0cf30be4 | 368 | 59 | 1,300 | 123,227 | 20 followers of events exited and 5 commands failed, by d13e0069 | 16.3 s, 21.1 s |
 
 The median takeover takes 10.8 s, 0.6 s after a clean stop, and 16 s if a node fails meanwhile. A worker returns 1.5 s later, and at most 20 s.
-All 25 scripted cases passed on 12790f0e.
+All 25 scripted cases passed on 12790f0e and 0cf30be4. In the last three runs, nothing was lost, doubled or leaked.
 
 ## Bugs
 
@@ -56,6 +58,8 @@ All 25 scripted cases passed on 12790f0e.
 | A read failed if the takeover interrupted its response. | Load, once | e46192e6 |
 | After `cluster recover`, a copy of the agent's home reported in its original's place and acted before it had merged the standby. It refused a confirmed token, denied an account that then returned, and reused sequence numbers. | Load | 9bc32230 |
 | A cut-off agent's unconfirmed revocation reached the coordinator before the merge, through a recovery or `studio share` in the stopped home. The successor then ended every account's token. | Load | 12790f0e |
+| `mix export` failed if its stream broke. | Load | ed0039f1 |
+| Since d13e0069, a standby that will not take over ends `studio events --follow` and `mix create --wait`, although the agent returns seconds later. | Load | Open at 0cf30be4 |
 | A generator that was trained again from a replacement deposit named the replaced revision. | Load of the [deposits' check](promise-check-deposits.md) | 45954f49 |
 
 ## Exemptions
@@ -73,7 +77,8 @@ All 25 scripted cases passed on 12790f0e.
 
 - A second one-time training looked like a lost file. The style had started from one that was no longer shared.
 - Standbys seemed to fall out of sync during a takeover. The list described the previous agent.
-- A mix seemed to lack its partner's terms. Its creation time is that of the coordinator's last tick, and the terms were removed just after it.
+- A mix seemed to lack its partner's terms. Its creation time is that of the coordinator's last tick, and the terms were removed just after it. Two drops seemed to lack a cause
+  for the same reason. Both rules now take the time from the requester's history.
 - A restarted worker did not find the successor, whose port was bound to one address and so received no broadcast.
 
 ## Not covered
