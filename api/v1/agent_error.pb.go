@@ -53,6 +53,8 @@ const (
 	AgentErrorCode_AGENT_ERROR_CODE_SHARING_WOULD_WIDEN AgentErrorCode = 17
 	// The standby may have taken over. The call has changed nothing, and can be repeated at either home.
 	AgentErrorCode_AGENT_ERROR_CODE_NOT_ACTING AgentErrorCode = 30
+	// The agent is off, and the standby does not take over by itself. Only a client that waits for the agent's return repeats the call.
+	AgentErrorCode_AGENT_ERROR_CODE_AGENT_OFF AgentErrorCode = 31
 )
 
 // Enum value maps for AgentErrorCode.
@@ -77,6 +79,7 @@ var (
 		16: "AGENT_ERROR_CODE_QUOTA_EXCEEDED",
 		17: "AGENT_ERROR_CODE_SHARING_WOULD_WIDEN",
 		30: "AGENT_ERROR_CODE_NOT_ACTING",
+		31: "AGENT_ERROR_CODE_AGENT_OFF",
 	}
 	AgentErrorCode_value = map[string]int32{
 		"AGENT_ERROR_CODE_UNSPECIFIED":                0,
@@ -98,6 +101,7 @@ var (
 		"AGENT_ERROR_CODE_QUOTA_EXCEEDED":             16,
 		"AGENT_ERROR_CODE_SHARING_WOULD_WIDEN":        17,
 		"AGENT_ERROR_CODE_NOT_ACTING":                 30,
+		"AGENT_ERROR_CODE_AGENT_OFF":                  31,
 	}
 )
 
@@ -190,7 +194,7 @@ const file_api_v1_agent_error_proto_rawDesc = "" +
 	"\n" +
 	"AgentError\x120\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1c.sketchmix.v1.AgentErrorCodeR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage*\xe1\x05\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage*\x81\x06\n" +
 	"\x0eAgentErrorCode\x12 \n" +
 	"\x1cAGENT_ERROR_CODE_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eAGENT_ERROR_CODE_TOKEN_INVALID\x10\x01\x12#\n" +
@@ -211,7 +215,8 @@ const file_api_v1_agent_error_proto_rawDesc = "" +
 	" AGENT_ERROR_CODE_OUTCOME_UNKNOWN\x10\x0f\x12#\n" +
 	"\x1fAGENT_ERROR_CODE_QUOTA_EXCEEDED\x10\x10\x12(\n" +
 	"$AGENT_ERROR_CODE_SHARING_WOULD_WIDEN\x10\x11\x12\x1f\n" +
-	"\x1bAGENT_ERROR_CODE_NOT_ACTING\x10\x1eB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\x1bAGENT_ERROR_CODE_NOT_ACTING\x10\x1e\x12\x1e\n" +
+	"\x1aAGENT_ERROR_CODE_AGENT_OFF\x10\x1fB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_agent_error_proto_rawDescOnce sync.Once

@@ -135,7 +135,8 @@ func openHomeAgent(command *cobra.Command, target agentclient.Target) (*agentcli
 	}
 	agent, err := target.NewClient()
 	if err == nil && readErr != nil {
-		if _, err := (agentCall{ctx: command.Context(), agent: agent}).getStatus(); isAgentOutage(err) {
+		if _, err := (agentCall{ctx: command.Context(), agent: agent}).getStatus(); isAgentOutage(err) &&
+			getAgentErrorCode(err) != apiv1.AgentErrorCode_AGENT_ERROR_CODE_AGENT_OFF {
 			return nil, readErr
 		}
 	}

@@ -74,6 +74,8 @@ func describeAgentError(err error) error {
 func isAgentOutage(err error) bool {
 	if getAgentErrorCode(err) == apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID {
 		return false // Over http, the client creates this error, so it is no wire error.
+	} else if getAgentErrorCode(err) == apiv1.AgentErrorCode_AGENT_ERROR_CODE_AGENT_OFF {
+		return true
 	}
 	if _, isCall := errors.AsType[*connect.Error](err); isCall {
 		code := connect.CodeOf(err)

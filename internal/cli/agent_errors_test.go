@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -17,6 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
@@ -24,6 +26,11 @@ func TestFailedTokenProofIsNoOutage(t *testing.T) {
 	cause := apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID, "the token belongs to no account")
 	require.False(t, isAgentOutage(connect.NewError(connect.CodeUnauthenticated, cause)))
 	require.True(t, isAgentOutage(connect.NewError(connect.CodeUnknown, io.ErrUnexpectedEOF)))
+}
+
+func TestStandbyThatCannotTakeOverIsAnOutage(t *testing.T) {
+	cause := &apiv1.AgentError{Code: apiv1.AgentErrorCode_AGENT_ERROR_CODE_AGENT_OFF}
+	require.True(t, isAgentOutage(rpc.AddDetail(connect.NewWireError(connect.CodeFailedPrecondition, errors.New("the agent is off")), cause)))
 }
 
 func TestFailedTokenProofIsRepeatedOnlyAfterANewTokenIsPublished(t *testing.T) {

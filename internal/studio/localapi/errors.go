@@ -32,6 +32,7 @@ const (
 	codeSharingWouldWiden        = apiv1.AgentErrorCode_AGENT_ERROR_CODE_SHARING_WOULD_WIDEN
 	codeCoordinatorUnavailable   = apiv1.AgentErrorCode_AGENT_ERROR_CODE_COORDINATOR_UNAVAILABLE
 	codeOutcomeUnknown           = apiv1.AgentErrorCode_AGENT_ERROR_CODE_OUTCOME_UNKNOWN
+	codeAgentOff                 = apiv1.AgentErrorCode_AGENT_ERROR_CODE_AGENT_OFF
 	codeNotActing                = apiv1.AgentErrorCode_AGENT_ERROR_CODE_NOT_ACTING
 )
 
@@ -41,6 +42,7 @@ var statusCodes = map[apiv1.AgentErrorCode]connect.Code{
 	codeCoordinatorUnavailable: connect.CodeUnavailable,
 	codeOutcomeUnknown:         connect.CodeUnavailable,
 	codeNotActing:              connect.CodeUnavailable,
+	codeAgentOff:               connect.CodeFailedPrecondition,
 }
 
 // refusalCodes holds the Refusal that accompanies any other error. The default is REFUSAL_CODE_INVALID_REQUEST.

@@ -16,8 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -238,7 +236,7 @@ func (g *Gateway) passToBackend(writer http.ResponseWriter, request *http.Reques
 func (g *Gateway) newMissingAgentError(ctx context.Context) error {
 	if g.config.ExplainMissingAgent != nil {
 		if explanation := g.config.ExplainMissingAgent(ctx); explanation != "" {
-			return connect.NewError(connect.CodeFailedPrecondition, errors.New(explanation))
+			return apiv1.NewAgentError(codeAgentOff, "%s", explanation)
 		}
 	}
 	return apiv1.NewAgentError(codeNotActing, "this home is not the studio's agent, and cannot reach it")
