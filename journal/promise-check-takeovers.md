@@ -45,6 +45,7 @@ A run takes about 8 minutes. The load average was up to 240.
 | 9bc32230 | 381 | 58 | 1,469 | 134,003 | 0 | 14.6 s, 20.7 s |
 | 12790f0e | 388 | 57 | 1,276 | 124,101 | 2 interrupted exports | 15.6 s, 21.7 s |
 | 0cf30be4 | 368 | 59 | 1,300 | 123,227 | 20 followers of events exited and 5 commands failed, by d13e0069 | 16.3 s, 21.1 s |
+| dd62d22a | 389 | | 1,620 | | 13 of 6,727 commands failed instead of waiting, and one follower had not printed the last event when the run ended | 15.3 s, 20.4 s |
 
 The median takeover takes 10.8 s, 0.6 s after a clean stop, and 16 s if a node fails meanwhile. A worker returns 1.5 s later, and at most 20 s.
 All 25 scripted cases passed on 12790f0e and 0cf30be4. In the last three runs, nothing was lost, doubled or leaked.
@@ -59,7 +60,7 @@ All 25 scripted cases passed on 12790f0e and 0cf30be4. In the last three runs, n
 | After `cluster recover`, a copy of the agent's home reported in its original's place and acted before it had merged the standby. It refused a confirmed token, denied an account that then returned, and reused sequence numbers. | Load | 9bc32230 |
 | A cut-off agent's unconfirmed revocation reached the coordinator before the merge, through a recovery or `studio share` in the stopped home. The successor then ended every account's token. | Load | 12790f0e |
 | `mix export` failed if its stream broke. | Load | ed0039f1 |
-| Since d13e0069, a standby that will not take over ends `studio events --follow` and `mix create --wait`, although the agent returns seconds later. | Load | Open at 0cf30be4 |
+| Since d13e0069, a standby that will not take over ends `studio events --follow` and `mix create --wait`, although the agent returns seconds later. | Load | Fixed in dd62d22a for the commands that wait. The others still fail at once, which the check counts as a violation. |
 | A generator that was trained again from a replacement deposit named the replaced revision. | Load of the [deposits' check](promise-check-deposits.md) | 45954f49 |
 
 ## Exemptions
