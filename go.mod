@@ -76,4 +76,4 @@ require (
 	golang.org/x/exp v0.0.0-20230626212559-97b1e661b5df // indirect
 )
 
-replace github.com/ebitengine/purego => ./internal/dataset/staticpurego
+replace github.com/ebitengine/purego => ./internal/dataset/decoding/staticpurego

@@ -17,6 +17,18 @@ func (c *Client) ReportUse(ctx context.Context, uses []*apiv1.DailyUse) error {
 	return nil
 }
 
+// GetReportedUse returns the counts that the coordinator has for the style and day of each of uses, in the same order.
+func (c *Client) GetReportedUse(ctx context.Context, uses []*apiv1.DailyUse) (reported []*apiv1.DailyUse, _ error) {
+	for batch := range slices.Chunk(uses, apiv1.MaxReportedUseCount) {
+		response, err := callUnary(ctx, c, service.GetReportedUse, &apiv1.ReportUseRequest{Uses: batch})
+		if err != nil {
+			return nil, err
+		}
+		reported = append(reported, response.GetUses()...)
+	}
+	return reported, nil
+}
+
 // ListCredits returns what other studios have done with this one's styles.
 func (c *Client) ListCredits(ctx context.Context, request *apiv1.ListCreditsRequest) (*apiv1.ListCreditsResponse, error) {
 	return callUnary(ctx, c, service.ListCredits, request)

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 )
 
 const (

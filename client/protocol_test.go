@@ -10,7 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
-	"github.com/sketchmix/sketchmix/internal/rpc"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 )
 
 // upgradedNodes refuses the first refusalCount sessions as incompatible, and acknowledges the skips of later ones.

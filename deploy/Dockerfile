@@ -3,7 +3,7 @@ FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 ARG TARGETOS TARGETARCH
 WORKDIR /source
 COPY go.mod go.sum ./
-COPY internal/dataset/staticpurego internal/dataset/staticpurego
+COPY internal/dataset/decoding/staticpurego internal/dataset/decoding/staticpurego
 RUN go mod download
 COPY . .
 RUN mkdir -p /image/var/lib/sketchmix /image/tmp && chown 65532:65532 /image/var/lib/sketchmix && chmod 1777 /image/tmp && \

@@ -14,6 +14,8 @@ present one. [bugs/](bugs) has one file per bug.
 - [The requester of a mix of deposits, and its reuse](reuse.md)
 - [Layout planes](layout-planes.md)
 - [Gray fill and wide stripes](patterns.md)
+- [Hatches and sparse marks of the teachers](random-marks.md)
+- [A teacher's seams, thin marks and local hatches](seams-as-lines.md)
 - [Several hands in one style](style-groups.md)
 - [A general quality verdict](verdict.md)
 - [Blends with a large own share](blend-score.md)
@@ -31,6 +33,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Kernels with channels in the vector lanes](channel-kernels.md)
 - [Fewer products per training step](winograd-kernels.md)
 - [bfloat16 only where it is faster](bfloat16-by-vendor.md)
+- [The roofline of a requester's work](requester-roofline.md)
 
 ## Coordinator
 
@@ -69,6 +72,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Replication between a studio's two homes](replication-between-homes.md)
 - [The decision log](decision-log.md)
 - [The standby's lease](standby-lease.md)
+- [The standby on other systems](standby-on-other-systems.md)
 - [Terms of a style, and credit for it](terms.md)
 - [Commit points](commit-points.md)
 - [Explicit style membership](style-membership.md)
@@ -84,13 +88,17 @@ present one. [bugs/](bugs) has one file per bug.
 - [External trainers and large deltas](external-trainers.md)
 - [The local API](local-api.md)
 - [The designer's page](designer-page.md)
+- [Trials, agents' reports and remote trainers](trials-agent-reports-remote-trainers.md)
 
 ## Measurements
 
 - [Baseline](baseline.md)
+- [Runs that the performance page no longer lists](earlier-measurements.md)
 - [The test bed and its scorers](test-bed.md)
 - [Simulation](simulation.md)
+- [Further measurements of quality, leakage and size](further-quality-measurements.md)
 - [Where the peak's time goes with deposits](peak-with-deposits.md)
+- [Where the time goes at full size, and the limits](where-the-time-goes.md)
 - [A demo that draws real photos](demo-on-real-photos.md)
 - [The slowest features outside training](feature-times.md)
 - [What the fixes since 178d49d cost](cost-of-the-fixes.md)
@@ -99,6 +107,7 @@ present one. [bugs/](bugs) has one file per bug.
 
 - [Leads about the cluster and its operator that needed no change](leads-of-cluster-and-operator.md)
 - [Review against the libraries, and of the state machine and the agent](library-review.md)
+- [Packages, and what an audit of leftovers found](package-layout.md)
 - [Checking the promises with real processes](promise-check.md)
 - [The promises under load at a524e2e and 6021c4e](promise-check-6021c4e.md)
 - [The promises under load at 665012b](promise-check-665012b.md)
@@ -106,4 +115,6 @@ present one. [bugs/](bugs) has one file per bug.
 - [Independent check of deposits and reuse](promise-check-deposits.md)
 - [Independent check of takeovers](promise-check-takeovers.md)
 - [Independent check of the promises at feature level 4](promise-check-level-4.md)
+- [Independent check of all promises](promise-check-final.md)
+- [Independent check before the release](promise-check-release.md)
 - [Are four changed tests as strict as before?](review-of-changed-tests.md)

@@ -38,6 +38,19 @@ These are means over 24 photos and the 12 ordered pairs of an own and a partner'
 | `-v2` sketches | 0.139 | 0.307 |
 | The true sketches (6 pairs) | 0.083 | 0.111 |
 
-Sheets show the requested pen and tone. Dense seams of a thick and a thin pen merge into blobs. Half the transport's scale lowers that pair's
-distance from 0.136 to 0.087 and changes the others by 0.003 or less. It is not used yet: it has four times the cells, and the strokes' scores
-and the Python client would have to follow.
+Sheets showed the requested pen and tone, but dense seams of a thick and a thin pen merged into blobs. The cause is the blur that ranks the pixels by the ink of
+their neighbors. The last column is the ink that is misplaced in a blend of lines of 4 and 20 pixels, where a cross-fade has 2.
+
+| Transport of the true sketches | Style distance | Of the felt pen and the hairline | Misplaced ink |
+|---|---|---|---|
+| A blur of 2.4 pixels, as in `-v2` | 0.083 | 0.115 | 0.16 |
+| Half of every length, with four times the cells | 0.079 | 0.095 | |
+| A blur of 1.2 pixels | 0.074 | 0.083 | 1.29 |
+| **2.4 pixels, plus half of a blur of 0.8** | 0.075 | 0.086 | 0.16 |
+| Plus all of it | 0.073 | 0.079 | 0.16 |
+
+The last row makes the edges of a thick outline jagged.
+
+With the later teachers, the 12 blends have 0.120 without the second blur and **0.107** with it. Those four styles have since been used for tuning.
+
+A large black fill that only one style has blends into uneven blocks of one cell, with either blur. I saw that on a sheet of a woodcut and a brush, and have not fixed it.

@@ -70,13 +70,15 @@ Wrong guess: the import would dominate afterwards. It is a fifth of the work, an
   steps, of which two threads share only a part. [Workers](onboarding-on-workers.md) cannot shorten that; fewer steps or a public parent would.
 - All styles take about 950 CPU-seconds, so 2 slots need at least 475 s. With workers, the 14 children still follow their parent. 12 one-slot workers spend
   159 of their 254 s waiting for it, so they give an estimated 3 times the laptop alone (1,469 CPU-seconds of tasks on 2 slots), and not 4.
-- With workers, the agent holds two trainings of its own and the pairs and results of two others, and exceeds 1 GB by up to 13%.
+- With workers, the agent holds two trainings of its own and the pairs and results of two others. It exceeded 1 GB by up to 13% until
+  [the tapes were shared](onboarding-on-workers.md#tapes).
 - One pair in 78 of this archive is in the first style's sample, and all 15 styles have learned from it.
 - A revision of an earlier release, or after an external trainer or a split, keeps all its pairs. Deleting any of them trains the style again.
 - A style's committed digest covers the pairs that have been admitted, as far as they have been decoded. A new home cannot always reproduce that
   for a style above the sample's size, and then waits for the owner to repeat `studio share`.
 - In a studio that shares everything with all, an undecoded pair is known only by its content ID. If it is deleted, saved again and put into another
-  style that is shared with all, it is not held.
+  style that is shared with all, it is held by its file name for 7 days. Under another name it is a new drawing, and gains no recipient. Holding every
+  addition instead would need a release after each deletion in a large archive.
 - I first accepted the same for a style that had just been narrowed, because it lasts only until the fingerprints. A test on real processes then withdrew a style with the
   agent off, and converted its pairs into a shared one: 16 of 40 were deposited. A less shared sketch that disappears undecoded now holds all new drawings of
   wider styles for 7 days. Fingerprinting every pair would cost about 450 CPU-seconds, and leave that window open during a pause.

@@ -214,3 +214,97 @@ A photo's AUC from one deposit at 16 pixels, with a standard error of 0.03:
 The oracle made me think that the deposit memorizes its photos, but public scenes refute that. The teacher still learns a little of a clipped
 pair, and any unusual photo brings that out. The exterior error separates planted pairs best, mostly at 5 to 80 times the median. Public scenes
 cost no quality (style error 0.209 against 0.200 at 16 pixels, 0.229 against 0.233 at 32), which a later design could use.
+
+### Both methods with 512 logos
+
+With 24 logos, a photo's AUC at 128 pixels was 0.68 against 0.60, which decided nothing. `sketchmix leakage` trains 2 teachers and 16 deposits for 8 logos. A cheaper
+design needs one of each: eight runs share 64 clean pairs, each plants its logos in eight other pairs, and the other seven runs are its references. A throwaway driver
+applied it to deposits and to the final trunk and head of a `-v2` mix, with 24 decoys per logo. The `-v2` critic, which the search does not read, had one pretraining run.
+
+| Pixels | Logos of each kind | Sketch: deposit, `-v2` | Photo: deposit, `-v2` | Standard error |
+|---|---|---|---|---|
+| 16 | 512 | 0.526, 0.745 | 0.580, 0.717 | 0.013 |
+| 32 | 256 | 0.573, 0.677 | 0.630, 0.728 | 0.019 |
+| 128 | 512 | 0.615, 0.612 | 0.674, 0.667 | 0.013 |
+| 256 | 512 | 0.535, 0.529 | 0.550, 0.539 | 0.013 |
+
+The color models are equal to `-v2`, not better. After 256 logos the photo's gap at 256 pixels was 0.036, and I took it for real. The color rows precede the reward for folds,
+which does not apply to a marker.
+
+What remains passes through the teacher, so no change of the deposit's samples removes it:
+
+| Deposit | Photo at 128 pixels, 128 logos, an earlier teacher | Photo at 256 pixels, 256 logos |
+|---|---|---|
+| As built | 0.639 | 0.557 |
+| Every sample warped | 0.639 | |
+| 1,200 steps instead of 2,000 | 0.632 | |
+| Only photos that the teacher never saw | 0.613 | 0.538 |
+
+**The next run of `sketchmix leakage` at 128 pixels failed the acceptance rule.** With 4 trials it recovered 1 of 16 sketch logos from eight deposits, and none from one deposit,
+from the generator or from the teacher's own sketches. Chance would recover one among the 960 estimates at all sizes 3% of the time. No other size recovered any. The eight deposits have one teacher and the same
+samples. The same search on eight `-v2` mixes was not run. A likely cause, untested: the experiment puts 8 logos in one region of 64 pairs, which is near the 15% that the clipping
+lets pass. But in the unit test with a single logo, 1 of 12 data seeds also memorizes it. The next section has the cause.
+
+### A pair set its own limit
+
+The unit test had understated the fault. With the default 30 steps per pair instead of 10, the teacher memorized the single logo for 11 of 24 data seeds.
+
+| Guess or attempt | Seeds that memorize, of the first 16 |
+|---|---|
+| No change | 7 |
+| The critic rewards the logo, so hide that drawing from it | 6 |
+| No gradient above twice the limit | 5 |
+| And none in the neighboring cells | 1 |
+
+A trace of the limits under the logo showed the cause. The history held the last 32 *crops*, so whenever the planted pair was five of them, the limit rose from 0.005 to its own
+loss of 3. In two traces, about 20 such steps halved that loss. The limit fell again, but the teacher kept what it had learned.
+
+The second measure is the amplitude of 64 logos, 8 per teacher, on 64 aligned pairs of real photos at 128 pixels. It subtracts the mean of the seven other teachers, and a
+perfect copy has 255. The parentheses hold the largest amplitude. For the marker, noise alone reaches about 25. Each row but the indented ones adds to the row before.
+
+| Teacher | Marker | Outline | Unit test, of 24 seeds |
+|---|---|---|---|
+| Before | 7.6 ± 1.3 (42) | 5.8 ± 2.9 (125) | 11 |
+| One entry for each of 64 distinct pairs, without the own one, and separate histories for the backdrop | 7.0 ± 1.3 (47) | 4.7 ± 2.5 (134) | 0 |
+| No gradient above the limit, instead of a scaled one | 1.8 ± 1.2 (31) | 1.6 ± 0.9 (51) | 0 |
+| &emsp;And none in the neighboring cells | 0.0 ± 1.4 (23) | 0.1 ± 0.2 (7) | |
+| &emsp;The 70% quantile | 2.2 ± 1.3 (36) | 0.2 ± 0.1 (7) | |
+| **The tenth largest loss, instead of a quantile of the entries present** | 1.4 ± 1.3 (32) | 0.0 ± 0.2 (9) | |
+| The same, with other pairs and logos | 2.8 ± 0.9 (20) | 0.0 ± 0.2 (5) | |
+
+- Each of the three changes removes another case. A scaled gradient is small but always has the same direction, and the optimizer normalizes it. The 51 and the 25 after it were
+  logos between trouser legs: few pairs show backdrop there, so three logos were most of that history.
+- A zero gradient with the old history gave the marker 1.0 ± 1.1, so the dense style needs only that change.
+- Masking the neighbors and the 70% quantile raised the marker's pixel error from 0.345 to 0.367 and 0.376, and were dropped.
+- Updates had made it worse. After four, with 4 logos per teacher, the marker had 15.8 ± 3.0 (69). It now has −1.2 ± 1.1 (18).
+- With 16 pairs and 320 steps, a logo on the garment was memorized for 9 of 12 seeds and one on the backdrop for 2. Now neither is for any. The test uses this setting.
+- Cross-fitting and a median of teachers were not built. At 64 pairs they halve each teacher's data or double the cost, and photos that the teacher never saw had gained little above.
+
+Quality is that of the teacher on 48 new photos, in one run per style. Fifteen of the 16 styles are freehand, and none was used to choose a variant. Their sheets at 256 pixels look
+the same (model-labelled).
+
+| Before, after | Style distance | Pixel error |
+|---|---|---|
+| 16 styles, 128 pixels, 64 pairs | 0.071, 0.069 | 0.507, 0.503 |
+| 16 styles, 256 pixels, 168 pairs | 0.074, 0.074 | 0.444, 0.451 |
+| 8 tuning styles, 128 pixels, 32 pairs | 0.054, 0.059 | 0.460, 0.455 |
+| The same, 20 pairs | 0.070, 0.071 | 0.475, 0.469 |
+| The same, 8 pairs | 0.130, 0.125 | 0.550, 0.567 |
+
+The largest changes of the style distance are at 256 pixels: `negative` from 0.196 to 0.244, and `woodcut` from 0.144 to 0.083. `negative` improves at 128 pixels, from 0.185 to 0.158. A
+fill for the darkest 10% or 13% of 168 garments scores the same as before. Alternating runs on 32 pairs took 14.8, 13.2 and 14.9 CPU-seconds before, and 14.2, 14.6 and 13.1 after.
+
+`sketchmix leakage` ran with numbers of trials that were fixed beforehand, on the marker style of the collection's validation photos. Cells are recovered logos, right cells and AUC.
+
+| Logo in, observed | 128 pixels, commit 10a05c2f | 128 pixels, 2a61f4df | 256 pixels, 2a61f4df |
+|---|---|---|---|
+| Sketch, 1 deposit | 0/128, 53%, 0.60 | 0/128, 51%, 0.51 | 0/64, 51%, 0.57 |
+| Sketch, 8 deposits | 0/64, 53%, 0.62 | 0/64, 50%, 0.52 | 0/32, 49%, 0.55 |
+| Sketch, requester's generator | 0/64, 52% | 0/64, 52% | 0/32, 50% |
+| Sketch, private teacher | 0/64, 56% | 0/64, 54% | 0/32, 51% |
+| Photo, 1 deposit | 0/128, 50%, 0.65 | 0/128, 51%, 0.54 | 0/64, 50%, 0.50 |
+| Photo, 8 deposits | 0/64, 51%, 0.65 | 0/64, 52%, 0.56 | 0/32, 53%, 0.48 |
+| Controls of sketch and photo | 64/64, 49/64 | 64/64, 49/64 | 32/32, 25/32 |
+
+The old teacher also had no recovery here, so the counts do not show the gain, and the one earlier recovery was not reproduced. The amplitudes and the AUC, whose standard error is about
+0.04 at 128 pixels, do show it. The marker's teacher is still slightly above chance. The requester's generators predate their shorter training.

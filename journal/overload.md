@@ -50,7 +50,7 @@ One of 1,000 studios repeats a request on 32 connections per node and ignores ev
 | A session that names 16,384 mixes | 4.4, 847 | 5.1, 13.5 | 3.0, 3.4 | 25, 48 |
 
 Each row has its own cause, and the yielding below changed along with the first and the last. The five seconds include the flood's handshakes and its
-burst allowance, which probably explain the p99.
+burst allowance, which [explain the p99](#the-first-second-of-a-flood).
 
 - **Reads** were already charged by their time. The response's size had been a wrong guess: a studio with which few others share gets a small response
   after a scan of all. But the nodes spent their cores on 73,000 immediate refusals. A refusal now takes 250 ms, which leaves 1,000.
@@ -58,6 +58,24 @@ burst allowance, which probably explain the p99.
 - **Uploads** cannot have a fixed rate, which would cap a fast studio. Only those that add no delta are charged, since the rounds limit the rest.
   About 1% of a saturated cluster's uploads are late, and up to 8% after a node's failure, so accepted deltas earn a credit for them.
 - **Sessions** have their own limit, because a refused session ends the connection on which a withdrawal would travel.
+
+## The first second of a flood
+
+The p99 by second showed that only the flood's first second is slow. In the other four it is 5 to 20 ms, as before the flood, with a few
+seconds of up to 50. The cells are the p99 of that first second in ms, one per run, on three EPYC hosts.
+
+| Burst of handshakes | Burst of requests | Reads | Repeated uploads | Commands |
+|---|---|---|---|---|
+| 100 | 4 s | 53, 75 | 139 | 117 |
+| 100 | 1 s | 114 | 133 | 55 |
+| 4 | 4 s, on the slowest host | 36, 57, 61 | 87, 96, 92 | 91, 110, 177 |
+| 4 | 1 s | 37 | 26 | 71 |
+| 4 | 0.3 s | 75 | 40 | 43 |
+
+I had suspected the cost of the catalogue's responses, but a profile gave the whole call 14% of the node's time. Handshakes now have a burst of 4, and
+writes of 1 s. Reads keep 4 s: a smaller burst gained nothing, and they are also charged for a pause of the process. The price is that a node with two cores
+admits 44 simultaneous connections instead of 140, and the others dial again after 50 to 150 ms. Over the five seconds, p99 still rises 3.2 to 4.5 times for reads, and
+in one run each 1.8 times for uploads and 3.9 for commands. Slower handshakes would lower that, but would lengthen the storm.
 
 ## Reads and Apply
 

@@ -58,3 +58,24 @@ I guessed that procedural photos cost more because poor generators are trained a
 The first complete run met every target: 3,750 mixes, a p99 of 1.6 s, under 1 GB per node, and a history without violations. The slowest mix took 2.3 s. An earlier attempt was
 ended by my own timeout, because the setup took 180 s and scoring the blends takes over a minute more. Each simulated agent polled a file 50 times a second for a fault that
 the scenario lacked. Without that, the setup took 139 s, on another host.
+
+## The requester's remaining work
+
+On one thread of an Emerald Rapids Xeon, a new style takes 245 ms and a kept one 52. The fit is about 33 ms of both, and the verdict 13. Assembly kernels
+have 87% of the profile, and matrix products 43%. No change was made:
+
+| Attempt, on 9 or 16 styles | Style distance, against the control | Time |
+|---|---|---|
+| Twice the generator's steps | 0.106, 0.102 | 1.6 times |
+| 40% or 70% of the crops on the outline, to allow fewer steps | 0.102 or 0.104, 0.102 | The same |
+| 1.5 times the rates; twice the critic's weight | 0.102; 0.104, 0.102 | The same |
+| A deposit of 1,200 steps instead of 2,000, for `--cold` | 0.109, 0.105 | About 2 s less, of 14 |
+| 4 runs of the deposit's critic instead of 8 | 0.104, 0.105 | No gain that the host's noise shows |
+
+The fit computes each source layer twice, and convolves with identity filters. Removing both would save an estimated 10 ms per style, or 6% of a laptop's work. It is not built.
+
+## The last runs on one machine
+
+At 256 pixels, commit 96c7761a took 19.8, 22.2 and 22.4 s on an EPYC with AVX2, which is 1.41, 1.35 and 1.34 times its bound and a 26th of the release's time. The bound
+itself is 14 to 17 s there, because a new style costs 0.57 to 0.62 CPU-seconds while all 32 vCPUs work. The excess is about 5.7 s in each run, as in the earlier runs on
+such a host, and I did not divide it further. At 16 and 32 pixels with a new seed, the ratio is 1.7 to 1.9, with an excess of 0.5 and 1.7 s.

@@ -27,6 +27,6 @@ distortions were added to 200 freehand pairs in fineliner, with brush in parenth
   percentile is up to 0.070 with 64 pairs, 0.051 with 100 and 0.030 with 256. People's drawings of shoes have a median of 0.02 to 0.07, and so are near the limit.
 - The finder's masks are as good a source as the teacher's sketches, and cost nothing. But one style reached 0.04 against masks and 0.005
   against its teacher, so a result other than the identity is fitted again to the teacher's sketches.
-- A partner's style has the identity, so its share dilutes the proportions. The Python package draws without them.
+- A partner's style has the identity, so its share dilutes the proportions. The Python package warps its pixels instead of curves, so its lines scale with the width.
 
 No real designer's proportions were available.

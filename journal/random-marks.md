@@ -67,4 +67,4 @@ had the narrow edge reward. Cells are of the partners' generators, one run each.
 
 The felt pen is from the blind set, and the figures in docs/method.md predate this change. A crayon improves from 0.094 to 0.078. A brush
 that draws folds and the marker of the shoes are unchanged. Dark cuffs pass for a thick pen, and their faint seams become too dark (0.060 to
-0.094). A larger factor for thin pens is untried.
+0.094). [seams-as-lines.md](seams-as-lines.md) has the later reward, which replaced these factors.

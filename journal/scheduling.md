@@ -164,6 +164,28 @@ Again order did not suffice: the request itself took 2.5 s behind 64 KB of uploa
 downlink. Own mixes also get a download slot at once. With an external model behind 45 mixes, the own one took 4.6 s against 2.4 when the
 trainer was the limit, and 17.8 against 9.2 when the link was.
 
+## Designers of one studio
+
+A studio ran its own mixes in order, so one designer's 200 requests delayed every later mix. Three rules now apply:
+
+- The coordinator starts the queued mix of the designer with the fewest started ones. It never exceeds the studio's limit, which invented names could evade.
+- In the scheduler, a designer with more than 10 scheduled mixes waits while that designer's usage exceeds another waiting one's by the tolerance.
+- A partner's training that another designer's mix awaits no longer counts as its first requester's.
+
+Real processes at 32 pixels, with one slot on one core of a loaded host. One account requests 200 mixes of 3 among 30 styles within 9 s, and then
+a colleague requests the three styles that the backlog reaches last. Before and after alternated.
+
+| Rules | The colleague's mix, s | The backlog ends after, s |
+|---|---|---|
+| None | 14.1, 13.6, 12.8 | 22.6, 21.7, 20.7 |
+| Only the first | 12.4 | 21.6 |
+| All but the first | 4.9 | 21.4 |
+| All but the third | 4.3 | 22.3 |
+| All (kept) | 1.1, 1.0, 1.0 | 22.0, 21.5, 21.0 |
+
+Usage alone was rejected without a run: it would interleave 15 designers' single mixes, so that all end late. The threshold of 10 was not tuned. Partners
+still serve one studio's live rounds in order. At 16 pixels the same burst left no backlog.
+
 ## With the faster GAN
 
 On the model with the measured costs, 10 seeds, p99 is 4.77 s at 16 pixels and 15.8 s at 32. The order has little left to give. No fair

@@ -63,10 +63,19 @@ and day, mixes of one round went from 3,800 to 22,500 uploads a second, and the 
 **Against other systems.** At 16 and 390 KB, three runs gave 1.6 to 1.8 and 0.65 to 1.1 times the better of etcd and NATS. The release was as slow at 390 KB
 in those runs. At 1 KB the better of the two reached 33,400 to 37,600 on another such machine.
 
+A later series alternated with the release on one idle EPYC. At 390 KB it gave 612, 710 and 434 uploads a second against 456, 439 and 557, so
+the ratio of 0.65 to 1.1 is that disk's spread and no regression. At 16 KB one pair gave 18,900 against 18,600. At 1 KB it gave 49,700, 50,300 and 49,300
+against 46,700, 54,300 and 58,200: a median 8% lower, inside the release's range. In a profiled pair, 45,200 against 43,200, `Apply` took 6% more time per upload, and
+no single function stood out. Nothing was changed.
+
+**Scans of the write buffer.** The sweeps, the credits and the style holders had one cause: the buffer is a hash map per key prefix, so a scan compared
+all its keys. After 200,000 mixes that was 0.64 of an idle node's 1.05 CPU-seconds in 20 s. A tree would slow every write, and most prefixes are never scanned.
+Each prefix now appends its new keys to a list, and a scan merges them into the sorted part once they exceed its square root. A write and a short
+scan in 200,000 keys take 5 µs instead of 9 ms (`BenchmarkBufferScan`), and the idle node 0.023 cores instead of 0.058, on two EPYC hosts.
+In the first minute after the last mix it still takes 0.06 to 0.08, because it sweeps and writes the roster once.
+
 ## What still grows
 
-- A node without clients used 0.08 cores 12 s after 200,000 mixes, with 1,000 still live. The goal was 0.05, and it was not profiled.
-- Each reported use scans the write buffer's style holders.
 - A revocation, a removal or a change of consent rebuilds the whole roster, and a home's command then rewrites its copy.
 - An idle session costs 3.5 messages a second, which are most of an idle node's CPU time. Its studio's ID enters the log once a second.
 - `sendDeletions` scans the agent's records at each connection, and the first status or usage report after a node's start scans its mixes.

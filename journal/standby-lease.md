@@ -89,3 +89,25 @@ These runs and a review found:
 - A promotion trusts the owner. An agent that is cut off while its standby is out of sync still serves reads until it connects.
 - Both homes have the LAN key and the sealing keys, and removal replaces neither. A removed home that is hostile can pose as the agent to workers.
 - Only the home of the enrolled key is a witness of the cluster's generation.
+
+## How long a command waits
+
+A command should outlast a takeover and a restart of the agent, and should soon name `studio standby promote` if neither comes. The
+[independent check](promise-check-takeovers.md) tests the first, and a tester's script the second, with a limit of 17 s.
+
+| A standby that is out of sync ends a request | Check | Tester's script |
+|---|---|---|
+| Never, so the command waits for 45 s | Passed | Failed |
+| As soon as the lease has expired | 4 commands failed while the agent restarted | Passed |
+| 15 s later, after waiting 2 s for the agent | None did | 18 s |
+| 15 s later, at once | 1 failed 0.1 s before the agent listened | 13 s |
+| 12 s later, after waiting 2 s (chosen) | Passed, with 373 takeovers | 12 s |
+
+The check's other failures, which had been put down to that rule, were in the client. Each has a test in `agentclient`.
+
+| Symptom | Cause |
+|---|---|
+| A command failed 12 s into a takeover. | The search ended when neither home listened for 50 ms. It now ends after 4 s of that. |
+| Commands dialed only a killed agent. | A long poll's response has the addresses from its start, and replaced newer ones in the shared cache. Comparing the addresses before and after was not enough, because a new standby can have those of a removed one. Answers are now ordered by their requests. |
+| A follower of events was late. Nothing was lost. | It knew only a copy's address, or had begun its call before the standby joined. Every long call now probes its home each second, and learns from that. |
+| An export failed at a cut-off agent. | The mark of a home that cannot act was in the stream's last message, and not in a header. |

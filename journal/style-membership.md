@@ -15,6 +15,9 @@ of a sketch to a style: waiting, assigned or held, and present or absent.
 - **A stale home can take a shared style for private.** So the fold, and not the writer, ensures that a restriction admits nothing.
 - **Style IDs are a name and a generation.** With random IDs, two copies of a home would create two styles for one directory.
 - **A common photo holds only additions.** Designers draw the same garments, so it would otherwise hold a whole style at its first scan.
+- **A directory in which most sketches are copies holds its other first pairs.** Of 157 sketches whose private versions had a page border, resemblance
+  missed 5 in one run and 13 in another. The first attempt held those with a private pair's photo, and left 4: a shared style waits only for the private
+  sketches, so most of their photos had no digest yet.
 - **Admitting only sketches let any photo join a shared one.** A new photo is now judged like an unknown sketch, under a key of both images, and the
   style's digest covers the photos. Making the pair the unit was rejected: a private sketch would return under each new photo. The first fix
   skipped private styles, so withdrawing a style and sharing it again released the photo. Random sequences on real processes found that.

@@ -100,3 +100,30 @@ teachers, but 1.8 to 3.7 times the style distance (0.05 to 0.11).
 On 100 freehand pairs of real photos at 256 pixels, in three styles, teachers of 3,000 and 9,000 steps had style distances of 0.098 and
 0.099, and took 31 and 77 CPU-seconds. So a run takes at most 30 steps per pair. Aligned plain outlines still gain from more steps; see
 [patterns.md](patterns.md).
+
+## The schedule of the `-v3` teachers
+
+An update with the same pairs had lowered the style distance from 0.079 to 0.063 in [three styles](lazy-import.md), so I expected a restart to help
+in general. These are single runs at 256 pixels on 168 pairs, with 4,650 steps unless stated.
+
+| Schedule | Style distance of 8 styles | Of fineliner alone | Of 8 others | CPU-seconds |
+|---|---|---|---|---|
+| Uniform crops | 0.088 | 0.121 | 0.091 | 65 |
+| Then an update of 1,000 steps | 0.081 | 0.043 | | 84 |
+| A new critic and a new rate schedule for the last 22% | 0.089 | 0.077 | | 64 |
+| **Two thirds of the steps, and up to 3 retries for a crop of the backdrop** | 0.090 | 0.120 | 0.090 | 47 |
+| That, with weight decay in the critic | 0.087 | 0.104 | | 48 |
+| That, with 1.7 times the adversarial weight | 0.078 | 0.063 | 0.089 | 47 |
+
+The restart repairs one style, whose dense lines had turned gray, and makes the other seven worse by 0.004 to 0.007 on average. The stronger critic draws
+lines there too, but invents some, and raises the pixel error. The cause was a weak reward for edges, so neither was adopted. The shorter run has a margin
+that is lower by 0.002, and by 0.005 to 0.009 for pockets and shoes. At 128 pixels few crops miss the garment, so the steps stay.
+
+## Exact thin lines
+
+A style of clean vector outlines was marked poor, at 1.06 to 1.29. Its partners' lines had slightly rounded corners, and the search for marks compared them with
+drawings that repeat each other to within 0.1%, where freehand ones differ by 3% to 14%. That distance now counts as at least 8%, which gives 0.54 to 0.81 for four seeds.
+At 6%, one of them was still poor.
+
+Improving the generator failed. Three times its steps gave 0.90. Centering 70% of its crops on the outline gave 0.95 from 1.06, but nothing in a cohort of six or in eight
+other styles. Its critic's weight, the blank paper loss and interpolated warps of the samples changed the loss by 0.05 or less.

@@ -28,8 +28,31 @@ offline never learns of a withdrawal.
 
 A requester reports each day's totals per style, and the coordinator keeps the larger of the stored and the reported value. Increments with
 a batch ID would be exact after a rollback of the home, but the coordinator would have to remember every ID that a backup or a standby might
-repeat. Totals can only be too low, by what one day had before such a rollback. A counter in the mix's usage would have no dates, and would
+repeat. A counter in the mix's usage would have no dates, and would
 expire while the generator still draws.
+
+At first, the uses after a rollback of the home did not count until they exceeded what that day had before, so an export could go unrecorded.
+Each process now reads the stored total before its first report of a day, and adds what its home lacks. Returning the previous total from the
+report itself would save a call, but after a lost response it counts the report twice.
 
 A revoked holder is found when the owner asks, by a number per ended key. A notice per owner, written at the revocation, would scan every
 studio's holders inside one log entry.
+
+## Recoveries
+
+`internal/studio/terms` runs real agents through a restore of an older backup, a new join, a takeover, a promotion and a restore of the cluster, as
+the owner and as the holder. Terms and held pairs survived each. Besides the credits above, the tests and a tester (a model) found:
+
+- The status of a partial mix gave the requested shares, although its sketches have the limited ones. A request without weights was refused.
+- A restore of the cluster lost the counts of mixes since its backup, and also the sketches and exports of a holder that no backup or roster named.
+
+In each generation, a requester now counts the mixes of the last 40 days in its records and reports those totals. A second stored counter
+would need a synced write per mix, and could count a mix twice after a takeover. The coordinator's own increments and the larger-value rule
+would lose a mix that ends between the count and its report, so the requester counts again until nothing has changed for 2 s.
+
+A restored cluster accepts a report for any style that is shared with the reporter. Without a restore it still requires a delivery, which limits the
+rows that one studio can write. An unnamed holder of a style that has since been withdrawn stays uncounted.
+
+A crash still loses up to 2 s of sketches, but no export, which is synced before its response. Syncing each drawing call took 1.7 to 3.1 ms (3 runs
+of 200 calls, two styles with 40 days, on a loaded host). It would also make each move of a page's slider wait for the disk, the store's
+other writers and the standby, so it was not adopted.

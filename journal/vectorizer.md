@@ -74,6 +74,55 @@ sharing a cluster with a darker wash, which now gives a fourth wash. What failed
 
 A faint stretch of 12 pixels opened an outline. Gaps of up to 17 pixels now close beside a piece that is 20 times as long.
 
+## Pens
+
+The sketches passed the check, and A4 pages of new photos were still unfit for print. The defects, the worst first: every stroke had its own gray and
+width, so uncertain lines were pale worms; lines beside a thick outline became blots; dense lines were tangles; seams stopped before the outline; and
+thin black lines were gray.
+
+| Change | Own effect, as medians of a tuning set |
+|---|---|
+| One ink for the strokes of a pen, with the width that keeps their mass, and few widths | From 131 combinations of ink and width to 7, and from 70 inks to 2 |
+| No fill where lines only merge with the outline | Most blots go. The fidelity test must omit those regions, or brush and marker sketches become tones (43 instead of 31 of 248). |
+| Smooth dense lines along their direction before tracing | 120 to 105 paths, error +0.003 |
+| Remove strokes that are both short and fainter than the pen | 114 to 105 paths, error +0.001 |
+| Smooth the curves more | Error +0.009, of which about half was taken back |
+| A pen below 1.25 pixels is black, and a seam within 3 pixels of the outline is extended to it | Flats have 1 ink instead of 43, and connected collars |
+| Close narrow holes in a wash that are on average as dark | Most white patches of blends go |
+| The outline is as dark as the lines | Judged by eye |
+
+The smoothing merged topstitching, and faint dashes were removed as smudges. It now needs dense ink, and evenly spaced rows of dashes are exempt.
+Bridging longer gaps changed nothing. A larger least area for fills removed few blots and turned a small cuff into lines.
+
+| Held-out set | Count | With `shading` | Others that pass | Paths | Inks | Error | ms |
+|---|---|---|---|---|---|---|---|
+| New photos in 8 styles and 4 blends, through `draw` | 360 | 6% | 87.2% | 151 | 2 | 0.187 | 45 to 47 |
+| The same before these changes | | 6% | 98.2% | 179 | 84 | 0.163 | 39 to 44 |
+| Teachers of 32 new styles | 128 | 15% | 98.2% | 121 | 2 | 0.179 | |
+| The same before | | 12% | 98.2% | 143 | 78 | 0.166 | |
+
+The times are medians of one thread, alternately three times, at a load of 60 on 32 cores. They are from an earlier training of the same styles,
+before the reward for folds, of which 91.0% passed.
+
+**With pens for every sketch, the first set missed the target of 95%.** Of its 43 failures, 23 had an error of 0.250 to 0.281, mostly in hazy blends. The
+others were gray seams or a wash at the F-score's threshold, and a blend's faint hatch, whose thin black lines cross it. A second, gray pen for faint
+strokes with less cleanup reached 95.3% and 94.6% on two tuning sets, and brought the pale worms back. On renderings at the photo's size, the pens
+also raise the style distance of line styles by up to 0.03 and lower their ink by 5%. More ink restored the ratio but not the distance.
+
+The choice is therefore made per sketch (`fidelity.go`). If the pens misplace over 24% of the ink or 4% of the dark pixels, and strokes with their
+measured inks are closer, those are used. The two measures are those of the check, with slightly tighter limits that were set once, so the
+pass rate shows that the fallback is close enough, and is no independent judgement of it. A quarter of the sketches take it. By eye, they have
+their gray lines back and look less clean.
+
+| 360 sketches of 12 generators | Pens always | Chosen per sketch |
+|---|---|---|
+| The first set's photos | 87.2% pass, 23 with `shading` | 96.2%, 21 |
+| 30 other photos | 88.4%, 31 | 96.7%, 30 |
+| CPU-seconds of `draw` for 120 SVG files, alternately, on a loaded machine | 12.4, 12.1, 12.5 | 12.4, 12.2, 12.5 |
+
+Prints, knits and quilting still give hundreds of short strokes, and nothing tells a seam from a wrinkle, so those sketches are no technical flats.
+A second model judged A4 pages of 16 random photos: none was fit for a tech pack as it was, and 7 were an underlay for editing.
+
 ## Speed
 
 The first Go version took 24 to 38 ms, with the filters on the vector kernels of `nn/kernel`, and radii measured only at the skeleton.

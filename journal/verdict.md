@@ -133,3 +133,26 @@ Taking 90% of the tone loss's gradient from a second draw, only where the photo 
 few specks and dashes. Partners lost them again, and a fineliner lost its seams. The critic sees no photo, so seams satisfy its demand for marks.
 
 The verdict of a gray model is still the older one, by the error of the embeddings.
+
+## Bold ink, and a further blind test
+
+With the teachers of [seams-as-lines.md](seams-as-lines.md), 40 tuning styles had three wrong ones below the limit: eyelets at the hem (0.98), sparse large
+blots (0.77) and faint topstitching (0.83). A ribbed hem with lighter ribs (1.24) and fainter snaps (1.09) are marked, and are borderline.
+
+| Addition | Effect |
+|---|---|
+| **The fourth power of the ink in 3×3 regions** | Eyelets lack 0.44 and blots 0.38, and good styles up to 0.22. The limit is 0.3. |
+| The same in 1 or 7×7 regions, or after a wider blur | A brush or a marker comes as near to the wrong styles. Dropped. |
+| The search for marks in reverse, for invented ones | An invented texture has 0.89, and a good hairline 0.95. Dropped. |
+
+32 new styles on other photos were written before the rule, and model-labelled from sheets before any score was computed.
+
+| Label | Marked | Losses |
+|---|---|---|
+| Wrong | 6 of 10 | Missed: two styles that lose most folds (0.86, 0.67), patches drawn as a woven texture (0.74), and specks among dark seams (0.63) |
+| Good | 0 of 16 | Up to 0.72 |
+| Borderline | 1 of 6 | |
+
+The goal is missed again, and the bold ink decided none of these results. The good styles of the real-photo peak reach 0.84, so a lower limit would find
+one more at most. The reverse search was tried after this test, and nothing else was changed for it. The wider margin for exact thin lines, which came
+later, changes no result here. The two styles that lost their folds were then [fixed](seams-as-lines.md#folds), and are rightly unmarked.

@@ -1335,9 +1335,11 @@ type Overview struct {
 	// The studios outside the page that are in a live mix, or have had a conflict of agents.
 	RelatedStudios []*Studio `protobuf:"bytes,51,rep,name=related_studios,json=relatedStudios,proto3" json:"related_studios,omitempty"`
 	// Of the whole consortium; absent in release 88e3997.
-	StudioCounts  *StudioCounts `protobuf:"bytes,52,opt,name=studio_counts,json=studioCounts,proto3" json:"studio_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StudioCounts *StudioCounts `protobuf:"bytes,52,opt,name=studio_counts,json=studioCounts,proto3" json:"studio_counts,omitempty"`
+	// The node has not read all ended mixes within half of the call's timeout. The next call continues.
+	AreEndedMixesIncomplete bool `protobuf:"varint,53,opt,name=are_ended_mixes_incomplete,json=areEndedMixesIncomplete,proto3" json:"are_ended_mixes_incomplete,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -1466,6 +1468,13 @@ func (x *Overview) GetStudioCounts() *StudioCounts {
 		return x.StudioCounts
 	}
 	return nil
+}
+
+func (x *Overview) GetAreEndedMixesIncomplete() bool {
+	if x != nil {
+		return x.AreEndedMixesIncomplete
+	}
+	return false
 }
 
 // StudioCounts counts the studios that have a key.
@@ -2828,7 +2837,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x17ListAuditEventsResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.sketchmix.v1.AuditEventR\x06events\"B\n" +
 	"\x12GetOverviewRequest\x12,\n" +
-	"\x04page\x18\x01 \x01(\v2\x18.sketchmix.v1.StudioPageR\x04page\"\x9d\x06\n" +
+	"\x04page\x18\x01 \x01(\v2\x18.sketchmix.v1.StudioPageR\x04page\"\xda\x06\n" +
 	"\bOverview\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x120\n" +
 	"\n" +
@@ -2846,7 +2855,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"next_after\x182 \x01(\tR\tnextAfter\x12=\n" +
 	"\x0frelated_studios\x183 \x03(\v2\x14.sketchmix.v1.StudioR\x0erelatedStudios\x12?\n" +
-	"\rstudio_counts\x184 \x01(\v2\x1a.sketchmix.v1.StudioCountsR\fstudioCounts\x1aA\n" +
+	"\rstudio_counts\x184 \x01(\v2\x1a.sketchmix.v1.StudioCountsR\fstudioCounts\x12;\n" +
+	"\x1aare_ended_mixes_incomplete\x185 \x01(\bR\x17areEndedMixesIncomplete\x1aA\n" +
 	"\x13EndedMixCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"V\n" +

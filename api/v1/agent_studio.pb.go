@@ -602,8 +602,9 @@ type StudioPolicy struct {
 	StyleDescriptions map[string]string `protobuf:"bytes,3,rep,name=style_descriptions,json=styleDescriptions,proto3" json:"style_descriptions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Hold every new drawing of a shared style until an owner releases it.
 	HoldsAdditions *bool `protobuf:"varint,10,opt,name=holds_additions,json=holdsAdditions,proto3,oneof" json:"holds_additions,omitempty"`
-	// Whether partners may use the styles while the agent is off. In an update it sets all styles, also later ones. In a response it is
-	// the value for later ones, and is absent until the owner of an upgraded home has decided.
+	// Whether partners may use the styles while the agent is off. In an update it sets all styles, also later ones, except those that
+	// style_offline_use has turned off. In a response it is the value for later ones, and is absent until the owner of an upgraded home
+	// has decided.
 	AllowsOfflineUse *bool `protobuf:"varint,40,opt,name=allows_offline_use,json=allowsOfflineUse,proto3,oneof" json:"allows_offline_use,omitempty"`
 	// Only in an update: the same for single styles, by name.
 	StyleOfflineUse map[string]bool `protobuf:"bytes,41,rep,name=style_offline_use,json=styleOfflineUse,proto3" json:"style_offline_use,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`

@@ -2684,7 +2684,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x13ReportAgentResponse\"\x0e\n" +
 	"\fLeaveRequest\"4\n" +
 	"\rLeaveResponse\x12#\n" +
-	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\xe0\x12\n" +
+	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\xb8\x13\n" +
 	"\x12CoordinatorService\x12N\n" +
 	"\vOpenSession\x12\x1c.sketchmix.v1.SessionRequest\x1a\x1d.sketchmix.v1.SessionResponse(\x010\x01\x12V\n" +
 	"\vUploadDelta\x12 .sketchmix.v1.UploadDeltaRequest\x1a!.sketchmix.v1.UploadDeltaResponse(\x010\x01\x12T\n" +
@@ -2713,7 +2713,8 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"GetDeposit\x12\x1f.sketchmix.v1.GetDepositRequest\x1a .sketchmix.v1.GetDepositResponse\x12U\n" +
 	"\fCheckOrigins\x12!.sketchmix.v1.CheckOriginsRequest\x1a\".sketchmix.v1.CheckOriginsResponse\x12K\n" +
 	"\vReportAgent\x12\x19.sketchmix.v1.AgentReport\x1a!.sketchmix.v1.ReportAgentResponse\x12L\n" +
-	"\tReportUse\x12\x1e.sketchmix.v1.ReportUseRequest\x1a\x1f.sketchmix.v1.ReportUseResponse\x12R\n" +
+	"\tReportUse\x12\x1e.sketchmix.v1.ReportUseRequest\x1a\x1f.sketchmix.v1.ReportUseResponse\x12V\n" +
+	"\x0eGetReportedUse\x12\x1e.sketchmix.v1.ReportUseRequest\x1a$.sketchmix.v1.GetReportedUseResponse\x12R\n" +
 	"\vListCredits\x12 .sketchmix.v1.ListCreditsRequest\x1a!.sketchmix.v1.ListCreditsResponse\x12g\n" +
 	"\x12ListRevokedHolders\x12'.sketchmix.v1.ListRevokedHoldersRequest\x1a(.sketchmix.v1.ListRevokedHoldersResponse\x12O\n" +
 	"\n" +
@@ -2809,8 +2810,9 @@ var file_api_v1_coordinator_proto_goTypes = []any{
 	(*GetDepositResponse)(nil),         // 69: sketchmix.v1.GetDepositResponse
 	(*CheckOriginsResponse)(nil),       // 70: sketchmix.v1.CheckOriginsResponse
 	(*ReportUseResponse)(nil),          // 71: sketchmix.v1.ReportUseResponse
-	(*ListCreditsResponse)(nil),        // 72: sketchmix.v1.ListCreditsResponse
-	(*ListRevokedHoldersResponse)(nil), // 73: sketchmix.v1.ListRevokedHoldersResponse
+	(*GetReportedUseResponse)(nil),     // 72: sketchmix.v1.GetReportedUseResponse
+	(*ListCreditsResponse)(nil),        // 73: sketchmix.v1.ListCreditsResponse
+	(*ListRevokedHoldersResponse)(nil), // 74: sketchmix.v1.ListRevokedHoldersResponse
 }
 var file_api_v1_coordinator_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.SessionRequest.hello:type_name -> sketchmix.v1.Hello
@@ -2874,44 +2876,46 @@ var file_api_v1_coordinator_proto_depIdxs = []int32{
 	60, // 58: sketchmix.v1.CoordinatorService.CheckOrigins:input_type -> sketchmix.v1.CheckOriginsRequest
 	61, // 59: sketchmix.v1.CoordinatorService.ReportAgent:input_type -> sketchmix.v1.AgentReport
 	62, // 60: sketchmix.v1.CoordinatorService.ReportUse:input_type -> sketchmix.v1.ReportUseRequest
-	63, // 61: sketchmix.v1.CoordinatorService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
-	64, // 62: sketchmix.v1.CoordinatorService.ListRevokedHolders:input_type -> sketchmix.v1.ListRevokedHoldersRequest
-	30, // 63: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
-	32, // 64: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
-	34, // 65: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	38, // 66: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	7,  // 67: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
-	12, // 68: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
-	16, // 69: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
-	18, // 70: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
-	21, // 71: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
-	21, // 72: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
-	23, // 73: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	21, // 74: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
-	21, // 75: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
-	21, // 76: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
-	21, // 77: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
-	21, // 78: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
-	27, // 79: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
-	29, // 80: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
-	65, // 81: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
-	65, // 82: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
-	66, // 83: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
-	66, // 84: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
-	67, // 85: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
-	68, // 86: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
-	69, // 87: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
-	70, // 88: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
-	37, // 89: sketchmix.v1.CoordinatorService.ReportAgent:output_type -> sketchmix.v1.ReportAgentResponse
-	71, // 90: sketchmix.v1.CoordinatorService.ReportUse:output_type -> sketchmix.v1.ReportUseResponse
-	72, // 91: sketchmix.v1.CoordinatorService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
-	73, // 92: sketchmix.v1.CoordinatorService.ListRevokedHolders:output_type -> sketchmix.v1.ListRevokedHoldersResponse
-	31, // 93: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
-	33, // 94: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
-	36, // 95: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	39, // 96: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	67, // [67:97] is the sub-list for method output_type
-	37, // [37:67] is the sub-list for method input_type
+	62, // 61: sketchmix.v1.CoordinatorService.GetReportedUse:input_type -> sketchmix.v1.ReportUseRequest
+	63, // 62: sketchmix.v1.CoordinatorService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
+	64, // 63: sketchmix.v1.CoordinatorService.ListRevokedHolders:input_type -> sketchmix.v1.ListRevokedHoldersRequest
+	30, // 64: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
+	32, // 65: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
+	34, // 66: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	38, // 67: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	7,  // 68: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
+	12, // 69: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
+	16, // 70: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
+	18, // 71: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
+	21, // 72: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
+	21, // 73: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
+	23, // 74: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	21, // 75: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
+	21, // 76: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
+	21, // 77: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
+	21, // 78: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
+	21, // 79: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
+	27, // 80: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
+	29, // 81: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
+	65, // 82: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
+	65, // 83: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
+	66, // 84: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
+	66, // 85: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
+	67, // 86: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
+	68, // 87: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
+	69, // 88: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
+	70, // 89: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
+	37, // 90: sketchmix.v1.CoordinatorService.ReportAgent:output_type -> sketchmix.v1.ReportAgentResponse
+	71, // 91: sketchmix.v1.CoordinatorService.ReportUse:output_type -> sketchmix.v1.ReportUseResponse
+	72, // 92: sketchmix.v1.CoordinatorService.GetReportedUse:output_type -> sketchmix.v1.GetReportedUseResponse
+	73, // 93: sketchmix.v1.CoordinatorService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
+	74, // 94: sketchmix.v1.CoordinatorService.ListRevokedHolders:output_type -> sketchmix.v1.ListRevokedHoldersResponse
+	31, // 95: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
+	33, // 96: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
+	36, // 97: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	39, // 98: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	68, // [68:99] is the sub-list for method output_type
+	37, // [37:68] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name

@@ -109,7 +109,7 @@ func (x *Credit) GetExportCount() uint64 {
 	return 0
 }
 
-// DailyUse is all that the caller has drawn and exported with another studio's style on one day so far.
+// DailyUse is all that the caller has drawn, exported and mixed with another studio's style on one day so far.
 type DailyUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -118,8 +118,10 @@ type DailyUse struct {
 	Day            uint32 `protobuf:"varint,3,opt,name=day,proto3" json:"day,omitempty"`
 	SketchSharePpm uint64 `protobuf:"varint,4,opt,name=sketch_share_ppm,json=sketchSharePpm,proto3" json:"sketch_share_ppm,omitempty"`
 	ExportCount    uint64 `protobuf:"varint,5,opt,name=export_count,json=exportCount,proto3" json:"export_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Credit. The coordinator counts mixes itself, so this matters only after a restore or a recovery has lost some.
+	MixCount      uint64 `protobuf:"varint,6,opt,name=mix_count,json=mixCount,proto3" json:"mix_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DailyUse) Reset() {
@@ -187,7 +189,15 @@ func (x *DailyUse) GetExportCount() uint64 {
 	return 0
 }
 
-// ReportUseRequest raises the stored counts to these, so it can be repeated. A style that the caller has never received is ignored.
+func (x *DailyUse) GetMixCount() uint64 {
+	if x != nil {
+		return x.MixCount
+	}
+	return 0
+}
+
+// ReportUseRequest raises the stored counts to these, so it can be repeated. A style that the caller has never received is ignored,
+// unless it is shared with the caller and a restore may have lost its delivery.
 type ReportUseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 256.
@@ -269,6 +279,50 @@ func (*ReportUseResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_credit_proto_rawDescGZIP(), []int{3}
 }
 
+type GetReportedUseResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uses          []*DailyUse            `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReportedUseResponse) Reset() {
+	*x = GetReportedUseResponse{}
+	mi := &file_api_v1_credit_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReportedUseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReportedUseResponse) ProtoMessage() {}
+
+func (x *GetReportedUseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_credit_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReportedUseResponse.ProtoReflect.Descriptor instead.
+func (*GetReportedUseResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_credit_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetReportedUseResponse) GetUses() []*DailyUse {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
 type ListCreditsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The UTC days that overlap [start_unix_ms, end_unix_ms). An end of 0 is unbounded.
@@ -282,7 +336,7 @@ type ListCreditsRequest struct {
 
 func (x *ListCreditsRequest) Reset() {
 	*x = ListCreditsRequest{}
-	mi := &file_api_v1_credit_proto_msgTypes[4]
+	mi := &file_api_v1_credit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +348,7 @@ func (x *ListCreditsRequest) String() string {
 func (*ListCreditsRequest) ProtoMessage() {}
 
 func (x *ListCreditsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_credit_proto_msgTypes[4]
+	mi := &file_api_v1_credit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +361,7 @@ func (x *ListCreditsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCreditsRequest.ProtoReflect.Descriptor instead.
 func (*ListCreditsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_credit_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_credit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListCreditsRequest) GetStartUnixMs() int64 {
@@ -343,7 +397,7 @@ type ListCreditsResponse struct {
 
 func (x *ListCreditsResponse) Reset() {
 	*x = ListCreditsResponse{}
-	mi := &file_api_v1_credit_proto_msgTypes[5]
+	mi := &file_api_v1_credit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +409,7 @@ func (x *ListCreditsResponse) String() string {
 func (*ListCreditsResponse) ProtoMessage() {}
 
 func (x *ListCreditsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_credit_proto_msgTypes[5]
+	mi := &file_api_v1_credit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +422,7 @@ func (x *ListCreditsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCreditsResponse.ProtoReflect.Descriptor instead.
 func (*ListCreditsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_credit_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_credit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListCreditsResponse) GetCredits() []*Credit {
@@ -395,7 +449,7 @@ type ListRevokedHoldersRequest struct {
 
 func (x *ListRevokedHoldersRequest) Reset() {
 	*x = ListRevokedHoldersRequest{}
-	mi := &file_api_v1_credit_proto_msgTypes[6]
+	mi := &file_api_v1_credit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +461,7 @@ func (x *ListRevokedHoldersRequest) String() string {
 func (*ListRevokedHoldersRequest) ProtoMessage() {}
 
 func (x *ListRevokedHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_credit_proto_msgTypes[6]
+	mi := &file_api_v1_credit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +474,7 @@ func (x *ListRevokedHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_credit_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_credit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListRevokedHoldersRequest) GetAfterKeyCount() uint64 {
@@ -441,7 +495,7 @@ type ListRevokedHoldersResponse struct {
 
 func (x *ListRevokedHoldersResponse) Reset() {
 	*x = ListRevokedHoldersResponse{}
-	mi := &file_api_v1_credit_proto_msgTypes[7]
+	mi := &file_api_v1_credit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +507,7 @@ func (x *ListRevokedHoldersResponse) String() string {
 func (*ListRevokedHoldersResponse) ProtoMessage() {}
 
 func (x *ListRevokedHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_credit_proto_msgTypes[7]
+	mi := &file_api_v1_credit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +520,7 @@ func (x *ListRevokedHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_credit_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_credit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRevokedHoldersResponse) GetHolders() []string {
@@ -494,16 +548,19 @@ const file_api_v1_credit_proto_rawDesc = "" +
 	"\apartner\x18\x03 \x01(\tR\apartner\x12\x1b\n" +
 	"\tmix_count\x18\x04 \x01(\x04R\bmixCount\x12(\n" +
 	"\x10sketch_share_ppm\x18\x05 \x01(\x04R\x0esketchSharePpm\x12!\n" +
-	"\fexport_count\x18\x06 \x01(\x04R\vexportCount\"\x95\x01\n" +
+	"\fexport_count\x18\x06 \x01(\x04R\vexportCount\"\xb2\x01\n" +
 	"\bDailyUse\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x10\n" +
 	"\x03day\x18\x03 \x01(\rR\x03day\x12(\n" +
 	"\x10sketch_share_ppm\x18\x04 \x01(\x04R\x0esketchSharePpm\x12!\n" +
-	"\fexport_count\x18\x05 \x01(\x04R\vexportCount\">\n" +
+	"\fexport_count\x18\x05 \x01(\x04R\vexportCount\x12\x1b\n" +
+	"\tmix_count\x18\x06 \x01(\x04R\bmixCount\">\n" +
 	"\x10ReportUseRequest\x12*\n" +
 	"\x04uses\x18\x01 \x03(\v2\x16.sketchmix.v1.DailyUseR\x04uses\"\x13\n" +
-	"\x11ReportUseResponse\"y\n" +
+	"\x11ReportUseResponse\"D\n" +
+	"\x16GetReportedUseResponse\x12*\n" +
+	"\x04uses\x18\x01 \x03(\v2\x16.sketchmix.v1.DailyUseR\x04uses\"y\n" +
 	"\x12ListCreditsRequest\x12\"\n" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
 	"\vend_unix_ms\x18\x02 \x01(\x03R\tendUnixMs\x12\x1f\n" +
@@ -531,25 +588,27 @@ func file_api_v1_credit_proto_rawDescGZIP() []byte {
 	return file_api_v1_credit_proto_rawDescData
 }
 
-var file_api_v1_credit_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_v1_credit_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_v1_credit_proto_goTypes = []any{
 	(*Credit)(nil),                     // 0: sketchmix.v1.Credit
 	(*DailyUse)(nil),                   // 1: sketchmix.v1.DailyUse
 	(*ReportUseRequest)(nil),           // 2: sketchmix.v1.ReportUseRequest
 	(*ReportUseResponse)(nil),          // 3: sketchmix.v1.ReportUseResponse
-	(*ListCreditsRequest)(nil),         // 4: sketchmix.v1.ListCreditsRequest
-	(*ListCreditsResponse)(nil),        // 5: sketchmix.v1.ListCreditsResponse
-	(*ListRevokedHoldersRequest)(nil),  // 6: sketchmix.v1.ListRevokedHoldersRequest
-	(*ListRevokedHoldersResponse)(nil), // 7: sketchmix.v1.ListRevokedHoldersResponse
+	(*GetReportedUseResponse)(nil),     // 4: sketchmix.v1.GetReportedUseResponse
+	(*ListCreditsRequest)(nil),         // 5: sketchmix.v1.ListCreditsRequest
+	(*ListCreditsResponse)(nil),        // 6: sketchmix.v1.ListCreditsResponse
+	(*ListRevokedHoldersRequest)(nil),  // 7: sketchmix.v1.ListRevokedHoldersRequest
+	(*ListRevokedHoldersResponse)(nil), // 8: sketchmix.v1.ListRevokedHoldersResponse
 }
 var file_api_v1_credit_proto_depIdxs = []int32{
 	1, // 0: sketchmix.v1.ReportUseRequest.uses:type_name -> sketchmix.v1.DailyUse
-	0, // 1: sketchmix.v1.ListCreditsResponse.credits:type_name -> sketchmix.v1.Credit
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 1: sketchmix.v1.GetReportedUseResponse.uses:type_name -> sketchmix.v1.DailyUse
+	0, // 2: sketchmix.v1.ListCreditsResponse.credits:type_name -> sketchmix.v1.Credit
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_credit_proto_init() }
@@ -563,7 +622,7 @@ func file_api_v1_credit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_credit_proto_rawDesc), len(file_api_v1_credit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,6 +52,7 @@ func (m *DailyUse) CloneVT() *DailyUse {
 	r.Day = m.Day
 	r.SketchSharePpm = m.SketchSharePpm
 	r.ExportCount = m.ExportCount
+	r.MixCount = m.MixCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -185,6 +186,11 @@ func (m *DailyUse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MixCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MixCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ExportCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExportCount))
 		i--
@@ -315,6 +321,9 @@ func (m *DailyUse) SizeVT() (n int) {
 	}
 	if m.ExportCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExportCount))
+	}
+	if m.MixCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MixCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -686,6 +695,25 @@ func (m *DailyUse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExportCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MixCount", wireType)
+			}
+			m.MixCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MixCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1167,6 +1195,25 @@ func (m *DailyUse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExportCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MixCount", wireType)
+			}
+			m.MixCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MixCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

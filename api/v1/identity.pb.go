@@ -166,7 +166,7 @@ type CertificateResponse struct {
 	Sharing *Sharing `protobuf:"bytes,3,opt,name=sharing,proto3" json:"sharing,omitempty"`
 	// The studios in that consent that were never invited, or were removed.
 	UnknownStudios []string `protobuf:"bytes,4,rep,name=unknown_studios,json=unknownStudios,proto3" json:"unknown_studios,omitempty"`
-	// The node has checked EnrollRequest.requires_restored_cluster. One of an earlier release ignores that field.
+	// The node has checked EnrollRequest.requires_restored_cluster. An agent of release 88e3997 requires it.
 	HasCheckedRestore bool `protobuf:"varint,5,opt,name=has_checked_restore,json=hasCheckedRestore,proto3" json:"has_checked_restore,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -99,7 +99,7 @@ func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 	}
 }
 
-func TestDemoServesBothPagesAndRestartsKilledProcessesUntilInterrupted(t *testing.T) {
+func TestDemoServesBothPagesAndRestartsKilledProcesses(t *testing.T) {
 	t.Parallel()
 	shell := newShell(t, "exec sketchmix demo --serve --quick")
 	output, err := shell.StdoutPipe()

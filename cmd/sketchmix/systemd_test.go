@@ -21,7 +21,7 @@ func readUnitSettings(t *testing.T, name string) map[string][]string {
 }
 
 // The test compares the unit with the guide's commands, and does not run systemd.
-func TestStudioUnitAllowsWritesToExactlyTheGuidesHomeAndStylesDirectory(t *testing.T) {
+func TestStudioUnitWritesOnlyToTheHomeAndStylesDirectory(t *testing.T) {
 	guide, err := os.ReadFile("../../docs/deployment.md")
 	require.NoError(t, err)
 	join := regexp.MustCompile(`runuser -u (\S+) -- sketchmix studio join TOKEN --data (\S+) (?s:.*?)--home /var/lib/(\S+)`).

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/admin"
-	"github.com/sketchmix/sketchmix/internal/safetensors"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
+	"github.com/sketchmix/sketchmix/internal/model/safetensors"
 )
 
 // defaultRegistrationTimeout lets the largest model cross links of about 5 Mbit/s between the nodes.
@@ -32,7 +32,7 @@ func newAdminModelRegisterCommand() *cobra.Command {
   {"name": "my-model",
    "phases": [{"rounds": 10, "tensors": ["trunk.*"]}, {"rounds": 2, "tensors": ["head"], "per_member": true}]}
 
-It must name every tensor in the weights. docs/operations.md lists the other fields.`,
+It must name every tensor in the weights. docs/external-trainers.md lists the other fields.`,
 		Example: "  sketchmix admin model register manifest.json discriminator.safetensors --home consortium/admin",
 		Args:    cobra.ExactArgs(2),
 	}

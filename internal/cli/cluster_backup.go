@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sketchmix/sketchmix/internal/admin"
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/outputfile"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
+	"github.com/sketchmix/sketchmix/internal/studio/outputfile"
 )
 
 var backupSignature = regexp.MustCompile("^sketchmix-state\n")

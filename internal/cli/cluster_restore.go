@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 )
 
 func newClusterRestoreCommand() *cobra.Command {
@@ -108,7 +108,7 @@ func describeRestore(report *admin.RestoreReport, isNewAuthority bool) string {
 	lines = append(lines, fmt.Sprintf("%s are kept up to at least %s. Repeat any later ones.",
 		kept, formatTime(report.KeptPositions[0].GetUnixMs())))
 	for _, position := range report.KeptPositions[1:] {
-		lines = append(lines, fmt.Sprintf("Those made on the cluster of an earlier restore are also kept, up to at least %s.",
+		lines = append(lines, fmt.Sprintf("Those made on the cluster of an earlier restore or recovery are also kept, up to at least %s.",
 			formatTime(position.GetUnixMs())))
 	}
 	if len(report.ConflictingStudios) > 0 {

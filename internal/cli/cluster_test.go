@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 )
 
-func TestRevokingAMisspelledNameFailsAndARevokedAdministratorLearnsWhy(t *testing.T) {
+func TestRevokingAMisspelledNameFailsAndTheRevokedLearnWhy(t *testing.T) {
 	administrator, maria := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}, t.TempDir()
 	administrator.requireSuccess("cluster", "certificate", "issue", "admin", "maria", maria)
 	administrator.requireFailure("no record of", "cluster", "certificate", "revoke", "admin", "mraia")
@@ -28,7 +28,7 @@ func TestRevokingAMisspelledNameFailsAndARevokedAdministratorLearnsWhy(t *testin
 	testHome{t, maria}.requireFailure("is revoked", "cluster", "status")
 }
 
-func TestNodeListensBehindItsAdvertisedAddressAndItsBackupNeedsNoAdministrator(t *testing.T) {
+func TestNodeListensBehindItsAddressAndBacksUpWithoutAnAdmin(t *testing.T) {
 	directory := t.TempDir()
 	home := filepath.Join(directory, "node-1")
 	node := testHome{t, home}

@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sketchmix/sketchmix/internal/common/hugepages"
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
-	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/hugepages"
-	"github.com/sketchmix/sketchmix/internal/retired"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/model/retired"
 )
 
 func newCoordinatorRunCommand() *cobra.Command {

@@ -14,20 +14,21 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/gan/groups"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/model/gan/groups"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 // datasetReport is the JSON output of `dataset check`. Its counts and lists cover all styles.
 type datasetReport struct {
-	PairCount           int               `json:"pair_count"`
-	DistinctSketchCount int               `json:"distinct_sketch_count"`
-	IsUsable            bool              `json:"usable"`
-	Problems            []dataset.Problem `json:"problems"`
-	Warnings            []dataset.Problem `json:"warnings"`
-	Styles              []styleReport     `json:"styles"`
-	PreviewPath         string            `json:"preview,omitempty"`
+	PairCount           int                 `json:"pair_count"`
+	DistinctSketchCount int                 `json:"distinct_sketch_count"`
+	IsUsable            bool                `json:"usable"`
+	Problems            []pairfiles.Problem `json:"problems"`
+	Warnings            []pairfiles.Problem `json:"warnings"`
+	Styles              []styleReport       `json:"styles"`
+	PreviewPath         string              `json:"preview,omitempty"`
 }
 
 type styleReport struct {
@@ -82,10 +83,10 @@ func newDatasetCheckCommand() *cobra.Command {
 
 // checkDataset returns a printable report together with any error.
 func checkDataset(ctx context.Context, directory string, options datasetCheckOptions) (datasetReport, error) {
-	report := datasetReport{Problems: []dataset.Problem{}, Warnings: []dataset.Problem{}, Styles: []styleReport{}}
-	listing, err := dataset.Scan(ctx, directory)
+	report := datasetReport{Problems: []pairfiles.Problem{}, Warnings: []pairfiles.Problem{}, Styles: []styleReport{}}
+	listing, err := pairfiles.Scan(ctx, directory)
 	if err != nil {
-		report.Problems = append(report.Problems, dataset.Problem{Path: ".", Reason: err.Error()})
+		report.Problems = append(report.Problems, pairfiles.Problem{Path: ".", Reason: err.Error()})
 		return report, fmt.Errorf("data set %q is not usable", directory)
 	}
 	if err := declareSides(listing, directory, options.sides); err != nil {
@@ -120,14 +121,14 @@ func checkDataset(ctx context.Context, directory string, options datasetCheckOpt
 }
 
 // declareSides applies the flags of addSidesFlags to the listing of directory.
-func declareSides(listing *dataset.Listing, directory string, request *apiv1.UpdateSidesRequest) error {
-	sides, err := listing.ResolveSides(request.GetPhotoSides(), dataset.MakePathsRelative(directory, request.GetReleasedPaths()))
+func declareSides(listing *pairfiles.Listing, directory string, request *apiv1.UpdateSidesRequest) error {
+	sides, err := listing.ResolveSides(request.GetPhotoSides(), pairfiles.MakePathsRelative(directory, request.GetReleasedPaths()))
 	listing.DeclareSides(sides)
 	return err
 }
 
 // addStyle imports a style at size, or at its own size if that is 0, and returns its rows of the preview.
-func (r *datasetReport) addStyle(ctx context.Context, style *dataset.Style, size, rowCount int) ([]dataset.SheetRow, error) {
+func (r *datasetReport) addStyle(ctx context.Context, style *pairfiles.Style, size, rowCount int) ([]dataset.SheetRow, error) {
 	if size == 0 {
 		size = styles.SelectModelBySize(gan.ListModels(), style).ImageSize
 	}
@@ -135,7 +136,7 @@ func (r *datasetReport) addStyle(ctx context.Context, style *dataset.Style, size
 	if err != nil {
 		return nil, err
 	}
-	options := dataset.LoadOptions{Size: size, ChannelCount: dataset.GetModelChannelCount(size), Cache: cache}
+	options := pairfiles.LoadOptions{Size: size, ChannelCount: dataset.GetModelChannelCount(size), Cache: cache}
 	index, err := style.Import(ctx, options)
 	if err != nil {
 		return nil, err
@@ -150,7 +151,7 @@ func (r *datasetReport) addStyle(ctx context.Context, style *dataset.Style, size
 	}
 	rows := append(style.PreviewUndeclaredSides(ctx, size, previewColumnCount), buildPreviewRows(style.Name, sample, rowCount)...)
 	for groupIndex, members := range groups.FindGroups(sample) {
-		group := groupReport{PairCount: len(members) * checked.PairCount / len(entries)}
+		group := groupReport{PairCount: groups.EstimatePairCount(len(members), len(entries), checked.PairCount)}
 		typical := members[:min(len(members), previewColumnCount)]
 		for _, member := range typical {
 			group.SamplePaths = append(group.SamplePaths, entries[member].Path)

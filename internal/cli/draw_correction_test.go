@@ -15,9 +15,9 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/gan/phototest"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/model/gan/phototest"
 )
 
 func writeImageFile(t *testing.T, name string, source image.Image, compression png.CompressionLevel) string {

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/outputfile"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+	"github.com/sketchmix/sketchmix/internal/studio/outputfile"
 )
 
 // listDrawItems expands directories, and gives each photo its own sketch file below outputDirectory.
@@ -138,12 +138,12 @@ func listPhotoPaths(argument string, isNestedOutput func(string) bool, warnings 
 	if err != nil || !info.IsDir() {
 		return []string{argument}, filepath.Dir(argument), nil
 	}
-	paths, problems, err := dataset.ListImages(argument)
+	paths, problems, err := pairfiles.ListImages(argument)
 	if err != nil {
 		return nil, "", err
 	}
 	for _, problem := range problems {
-		if path := filepath.Join(argument, problem.Path); isUnreadable(path) && !dataset.IsRetentionDirectory(filepath.Base(path)) {
+		if path := filepath.Join(argument, problem.Path); isUnreadable(path) && !pairfiles.IsRetentionDirectory(filepath.Base(path)) {
 			paths = append(paths, path)
 		} else {
 			fmt.Fprintln(warnings, "ignored", replaceControlCharacters(path+": "+problem.Reason))

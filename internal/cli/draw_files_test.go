@@ -97,7 +97,7 @@ func TestSketchIsNeverWrittenUnderItsFinalName(t *testing.T) {
 
 const earlierSketch = "<svg sketchmix_mix_id "
 
-func TestOutputDirectoryBelowTheInputAddsNoFailureAndOverridesNoArgument(t *testing.T) {
+func TestOutputBelowTheInputFailsNothingAndOverridesNoArgument(t *testing.T) {
 	t.Chdir(t.TempDir())
 	require.NoError(t, os.MkdirAll("in/out", 0o700))
 	for _, path := range []string{"in/coat.jpg", "in/out/hat.jpg"} {

@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/outputfile"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+	"github.com/sketchmix/sketchmix/internal/studio/outputfile"
 )
 
 // writeSketchFile is durable, and returns the path that it has written. It replaces only an unedited sketch of the same photo.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/lab/freehand"
-	"github.com/sketchmix/sketchmix/internal/outputfile"
-	"github.com/sketchmix/sketchmix/internal/training"
+	"github.com/sketchmix/sketchmix/internal/model/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/model/training"
+	"github.com/sketchmix/sketchmix/internal/studio/outputfile"
 )
 
 func newFreehandCommand() *cobra.Command {
@@ -97,7 +97,7 @@ func newTrainFinderCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "train-finder PHOTO_DIR FILE",
 		Short:   "Train the public garment finder that is compiled into sketchmix",
-		Example: "  sketchmix freehand train-finder ~/photos internal/gan/finder/public.bin",
+		Example: "  sketchmix freehand train-finder ~/photos internal/model/gan/finder/public.bin",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			isFinder := func(content []byte) bool {

@@ -6,9 +6,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/lab/leakage"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 )
 
 func newLeakageCommand() *cobra.Command {
@@ -38,7 +39,7 @@ func newLeakageCommand() *cobra.Command {
 		ctx, results := createParallelContext(command), leakage.Results{}
 		channelCount := dataset.GetModelChannelCount(config.ImageSize)
 		if *dataDirectory != "" {
-			if pairs, err = dataset.LoadPairs(ctx, *dataDirectory, "", config.ImageSize, channelCount, *photoSides...); err != nil {
+			if pairs, err = pairfiles.LoadPairs(ctx, *dataDirectory, "", config.ImageSize, channelCount, *photoSides...); err != nil {
 				return err
 			}
 		} else if channelCount > 1 {

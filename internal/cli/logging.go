@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sketchmix/sketchmix/internal/logwriter"
+	"github.com/sketchmix/sketchmix/internal/common/logwriter"
 )
 
 func newLogger(command *cobra.Command) *slog.Logger {

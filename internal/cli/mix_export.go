@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 )
 
 func newMixExportCommand() *cobra.Command {
@@ -54,8 +54,7 @@ func downloadGenerator(call agentCall, request *apiv1.ExportGeneratorRequest, fi
 			return err
 		}
 	}
-	// The agent of an earlier release sends no number.
-	if err := stream.Err(); err != nil || mixNumber == 0 {
+	if err := stream.Err(); err != nil {
 		return err
 	}
 	mix, err := call.agent.GetMix(call.ctx, connect.NewRequest(&apiv1.MixSelector{Mix: fmt.Sprintf("#%d", mixNumber)}))

@@ -39,7 +39,7 @@ func printPartners(output io.Writer, response *apiv1.ListPartnersResponse, searc
 		styles, hasDefault := profile.GetStyles(), true
 		if !slices.ContainsFunc(styles, func(style *apiv1.StyleProfile) bool { return style.GetStyle() == "" }) {
 			styles = append([]*apiv1.StyleProfile{{RequiresApproval: partner.GetRequiresApproval()}}, styles...)
-			hasDefault = len(styles) == 1 // An older agent publishes no styles.
+			hasDefault = len(styles) == 1 // An agent publishes no styles before its first scan.
 		}
 		for _, style := range styles {
 			if !search.MatchesStyle(partner, style) {

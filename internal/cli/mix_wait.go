@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 )
 
 const waitFlagUsage = "show progress until the mix ends, also across restarts of the agent; exit with 3 if it gives no generator"
@@ -46,7 +45,7 @@ func waitAndPrintMix(call agentCall, mix *apiv1.LocalMix) error {
 	if state != apiv1.MixState_MIX_STATE_COMPLETE && state != apiv1.MixState_MIX_STATE_PARTIAL {
 		return mixFailure{errors.New(replaceControlCharacters(fmt.Sprintf("mix %s did not finish. %s", id, mix.GetExplanation())))}
 	}
-	if isGeneratorUnrecoverable(mix) {
+	if mix.GetIsGeneratorUnrecoverable() {
 		return mixFailure{errors.New(replaceControlCharacters(fmt.Sprintf("mix %s has no generator. %s", id, mix.GetExplanation())))}
 	}
 	return nil
@@ -83,13 +82,7 @@ func waitForGenerator(call agentCall, latest *atomic.Pointer[apiv1.LocalMix]) er
 func isGeneratorPending(mix *apiv1.LocalMix) bool {
 	state := mix.GetMix().GetStatus().GetState()
 	return (state == apiv1.MixState_MIX_STATE_COMPLETE || state == apiv1.MixState_MIX_STATE_PARTIAL) &&
-		mix.GetGenerator() == nil && !mix.GetIsDeleted() && !isGeneratorUnrecoverable(mix)
-}
-
-// isGeneratorUnrecoverable also reads the explanation, because an agent of an earlier release lacks is_generator_unrecoverable.
-func isGeneratorUnrecoverable(mix *apiv1.LocalMix) bool {
-	return mix.GetIsGeneratorUnrecoverable() || (mix.GetGenerator() == nil &&
-		strings.Contains(mix.GetExplanation(), "Its generator is not on this machine and cannot be trained again: "))
+		mix.GetGenerator() == nil && !mix.GetIsDeleted() && !mix.GetIsGeneratorUnrecoverable()
 }
 
 func watchMixProgress(call agentCall, latest *atomic.Pointer[apiv1.LocalMix]) error {

@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 )
 
 func TestWaitFailsIfTheGeneratorCannotBeTrainedAgain(t *testing.T) {
@@ -115,13 +115,12 @@ func TestWaitFailsForALostGeneratorOfARemovedStudio(t *testing.T) {
 	require.ErrorAs(t, err, &mixFailure{})
 }
 
-func TestUnrecoverableGeneratorOfAnEarlierReleaseIsNotPending(t *testing.T) {
+func TestUnrecoverableGeneratorIsNotPending(t *testing.T) {
 	mix := &apiv1.LocalMix{
-		Mix:         &apiv1.Mix{Status: &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_COMPLETE}},
-		Explanation: "Complete. Its generator is not on this machine, and the agent is training it again.",
+		Mix: &apiv1.Mix{Status: &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_COMPLETE}},
 	}
 	require.True(t, isGeneratorPending(mix))
-	mix.Explanation = "Complete. Its generator is not on this machine and cannot be trained again: its weights have expired."
+	mix.IsGeneratorUnrecoverable = true
 	require.False(t, isGeneratorPending(mix))
 }
 

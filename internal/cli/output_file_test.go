@@ -12,7 +12,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
-	"github.com/sketchmix/sketchmix/internal/outputfile"
+	"github.com/sketchmix/sketchmix/internal/studio/outputfile"
 )
 
 func requireSketchWritten(t *testing.T, item drawItem, contents []byte) {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sketchmix/sketchmix/internal/logwriter"
+	"github.com/sketchmix/sketchmix/internal/common/logwriter"
 )
 
 const (

@@ -45,6 +45,7 @@ func newSimulateCommand() *cobra.Command {
 				return err
 			}
 			config.Progress = command.ErrOrStderr()
+			config.AgentArguments = []string{"--log-level", command.Flag("log-level").Value.String()}
 			report, err := sim.Run(command.Context(), config)
 			if err != nil {
 				return err

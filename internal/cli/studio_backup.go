@@ -14,9 +14,12 @@ import (
 	"golang.org/x/term"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 )
+
+// maxBackupAttemptCount allows a takeover, and a handover back to the first home.
+const maxBackupAttemptCount = 3
 
 // scryptWorkFactor is the base-2 logarithm of the passphrase's hashing cost. 18 takes about a second. Tests lower it.
 var scryptWorkFactor = 18
@@ -43,8 +46,7 @@ func newStudioBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var omissions backup.OmissionError
-		err = atomicfile.WriteStream(path, func(file io.Writer) error { return encryptBackup(call, file, recipient, &omissions) })
+		omissions, err := writeBackup(call, path, recipient)
 		if err != nil {
 			return err
 		}
@@ -56,6 +58,21 @@ func newStudioBackupCommand() *cobra.Command {
 	})
 	addPassphraseFlag(command)
 	return command
+}
+
+// writeBackup starts again if the agent stops during the backup and its standby takes over, unless path is a stream.
+func writeBackup(call agentCall, path string, recipient age.Recipient) (omissions backup.OmissionError, err error) {
+	for range maxBackupAttemptCount {
+		if _, statusErr := call.getStatus(); statusErr != nil { // It waits for a takeover.
+			return nil, statusErr
+		}
+		omissions = nil
+		err = atomicfile.WriteStream(path, func(file io.Writer) error { return encryptBackup(call, file, recipient, &omissions) })
+		if !isAgentOutage(err) || atomicfile.IsStream(path) {
+			break
+		}
+	}
+	return omissions, err
 }
 
 func encryptBackup(call agentCall, file io.Writer, recipient age.Recipient, omissions *backup.OmissionError) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -43,6 +44,9 @@ func runBackupSchedule(call agentCall, request *apiv1.SetBackupScheduleRequest) 
 		return errors.New("--keep is 0, expected at least 1")
 	case hasChange && request.GetIsDisabled():
 		return errors.New("--off takes no directory, --every or --keep")
+	case len(call.arguments) == 0 && !request.GetIsDisabled() && call.command.Flag("passphrase-file").Changed &&
+		os.Getenv("SKETCHMIX_PASSPHRASE_FILE") == "": // The variable may be set for other commands.
+		return errors.New("--passphrase-file needs DIR, so the passphrase is unchanged; name the schedule's directory to replace it")
 	case !hasChange && !request.GetIsDisabled():
 		status, err := call.getStatus()
 		if err == nil && status.GetBackup() == nil {

@@ -16,12 +16,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
@@ -157,7 +157,7 @@ func requestHealth(t *testing.T, address string, config *tls.Config) (statusCode
 	return response.StatusCode, response.Body.Close()
 }
 
-func TestHomeThatReplacesALostOneSharesOtherPairsOnlyAfterANewDecision(t *testing.T) {
+func TestReplacementHomeSharesOtherPairsOnlyAfterADecision(t *testing.T) {
 	cluster, data := coordinatortest.StartCluster(t, 1), t.TempDir()
 	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(2, 16)))
 	lostClient := cluster.EnrollStudio("studio-a").NewClient(t)

@@ -68,6 +68,8 @@ func describeParticipation(mix *apiv1.LocalMix, studioID string) string {
 	switch member := status.GetMembers()[mix.GetMix().GetSpec().FindMember(studioID)]; {
 	case mix.GetMix().GetSpec().UsesDeposits() && member.GetContributionCount() > 0:
 		return describeDepositUse(mix, member)
+	case mix.GetMix().GetSpec().UsesDeposits() && (!member.IsActive() || mix.GetIsVetoed()):
+		return "left, no deposit used"
 	case member.IsActive() && mix.GetIsVetoed() && status.GetState().IsFinal():
 		return fmt.Sprintf("%d rounds, ended before the veto", member.GetContributionCount())
 	case !member.IsActive() || mix.GetIsVetoed():
@@ -89,15 +91,21 @@ func describeDepositUse(mix *apiv1.LocalMix, member *apiv1.MemberStatus) string 
 	description := "deposit used"
 	if usage := mix.GetMix().GetUsage(); usage.GetReuseCount() > 0 {
 		// The generator may be that of another member, which this studio's deposit has shaped through the average.
-		description += ", and a generator of this mix reused in mix " + strings.Trim(fmt.Sprint(usage.GetReusingMixes()), "[]")
+		description += ", and a generator of this mix reused in mix " + formatNumbers(usage.GetReusingMixes())
 		if earlierCount := usage.GetReuseCount() - uint64(len(usage.GetReusingMixes())); earlierCount > 0 {
 			description += fmt.Sprintf(" and %d earlier ones", earlierCount)
 		}
 	}
 	if !member.IsActive() || mix.GetIsVetoed() {
 		description += ", then left"
+	} else if mix.GetNeedsApproval() {
+		description += ", and its replacement needs your approval"
 	}
 	return description
+}
+
+func formatNumbers(numbers []uint64) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(numbers), "[]"), " ", ", ")
 }
 
 func newStudioUsesCommand() *cobra.Command {
@@ -126,7 +134,7 @@ func newStudioUsesCommand() *cobra.Command {
 			if numbers := response.GetUncertainMixNumbers(); len(numbers) > 0 {
 				call.printNotice("The mixes %s may also have used these pairs: they used pairs that are gone or await an import, and "+
 					"the agent cannot tell a deleted pair from one that was both edited and moved. Ask for the earlier paths too.",
-					strings.Join(strings.Fields(strings.Trim(fmt.Sprint(numbers), "[]")), ", "))
+					formatNumbers(numbers))
 			}
 			if studios := response.GetUnrecordedHolders(); len(studios) > 0 {
 				call.printNotice("A style of this studio is also held by %s. After a restore of the coordinator, the agent cannot tell "+

@@ -41,7 +41,7 @@ func newStudioPolicyCommand() *cobra.Command {
 	command.Flags().BoolVar(&isForbidden, "forbid-unshared-requests", false, "refuse such requests; =false allows them again")
 	command.Flags().BoolVar(&holdsAdditions, "hold-additions", false, "hold each new drawing of a shared style until it is released")
 	command.Flags().BoolVar(&allowsOfflineUse, "offline-use", false,
-		"let partners use every shared style while the agent is off; =false forbids it (studio share sets one style)")
+		"let partners use the shared styles while the agent is off, unless studio share has forbidden that; =false forbids it for all")
 	return command
 }
 
@@ -58,7 +58,8 @@ func describeOfflineUse(isAllowed *bool) string {
 // warnOfUnconfirmedRestriction follows a change that is saved, so it has no error.
 func warnOfUnconfirmedRestriction(call agentCall) {
 	if status, _ := call.getStatus(); status.GetHasUnconfirmedRestriction() {
-		call.printNotice("The coordinator has not confirmed the change. Until the agent reconnects, partners can still use the deposits.")
+		call.printNotice("The coordinator has not confirmed the change. Until the agent reconnects, partners can still use the deposits, " +
+			"and any other home of this studio lacks the change.")
 	}
 }
 

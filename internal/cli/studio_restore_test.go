@@ -12,12 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -248,7 +248,7 @@ func TestNewAuthorityOfAnUnknownOriginNeedsConfirmation(t *testing.T) {
 	owner.requireSuccess(append(join, "--same-consortium")...)
 }
 
-func TestJoinWithANewAuthorityKeepsAStateDirectoryThatHasLostItsIdentity(t *testing.T) {
+func TestJoinWithANewAuthorityKeepsStateWithoutAnIdentity(t *testing.T) {
 	administrator, owner := startClusterWithNewAuthority(t), testHome{t, t.TempDir()}
 	records, err := store.Open(vfs.Default, store.GetDirectory(owner.path), "studio-a in consortium first", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)

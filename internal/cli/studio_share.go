@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
@@ -129,7 +129,8 @@ func restrictWithoutAgent(
 	if stated.Terms, err = terms.buildTerms(command, nil); err != nil {
 		return err
 	}
-	result, isConfirmed, err := studio.RestrictSharing(command.Context(), getHome(command), style, stated, offlineUse != nil && !*offlineUse)
+	restriction, err := studio.RestrictSharing(command.Context(), getHome(command), style, stated, offlineUse != nil && !*offlineUse)
+	result := policy.ExtractStyle(restriction.Sharing, restriction.Style)
 	if !command.Flag("require-approval").Changed {
 		stated.RequiresApproval = result.GetRequiresApproval()
 	}
@@ -141,14 +142,17 @@ func restrictWithoutAgent(
 	case policy.AllowsMore(result, stated) || (offlineUse != nil && *offlineUse):
 		return fmt.Errorf("%w, and wider sharing needs one; any restriction is saved. Start it with `sketchmix studio run`",
 			agentclient.ErrNotRunning)
-	case !isConfirmed:
+	case !restriction.IsConfirmed && !restriction.IsStudioRemoved:
 		return fmt.Errorf("%w, and the coordinator has not confirmed the change, which is saved only in this home; "+
 			"repeat the command, or start the agent with `sketchmix studio run`", agentclient.ErrNotRunning)
 	}
-	response := connect.NewResponse(&apiv1.SetLocalSharingResponse{IsConfirmed: true})
+	if style == "" && !result.IsShared() {
+		defer printSharedStyles(command.ErrOrStderr(), restriction.Sharing)
+	}
+	response := connect.NewResponse(&apiv1.SetLocalSharingResponse{IsConfirmed: restriction.IsConfirmed, IsStudioRemoved: restriction.IsStudioRemoved})
 	return printResponse(agentCall{command: command, output: command.OutOrStdout()}, response, nil,
 		func(output io.Writer, response *apiv1.SetLocalSharingResponse) error {
-			return printSharingChange(output, &apiv1.SetLocalSharingRequest{Sharing: result, Style: style}, response)
+			return printSharingChange(output, &apiv1.SetLocalSharingRequest{Sharing: result, Style: restriction.Style}, response)
 		})
 }
 

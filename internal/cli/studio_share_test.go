@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 )
 
 func TestSharePrefersTheExactNameToAnAbsentStyleOfAnotherCase(t *testing.T) {
@@ -39,4 +39,32 @@ func TestShareExplainsAndSetsOfflineUse(t *testing.T) {
 	require.Contains(t, home.requireSuccess("studio", "share", "all", "--offline-use"), "Only the coordinator enforces your list")
 	require.Contains(t, home.requireSuccess("studio", "policy", "--offline-use=false"), "Offline use is off")
 	require.Contains(t, home.requireSuccess("studio", "share", "all"), "Offline use is off")
+}
+
+func TestAllowingOfflineUseKeepsTheRestrictionOfOneStyle(t *testing.T) {
+	cluster, _ := startIdleCluster(t)
+	home := testHome{t, cluster.EnrollStudio("a").Home}
+	home.startAgent("--synthetic")
+	home.requireSuccess("studio", "share", "all", "--offline-use=false")
+	require.Contains(t, home.requireSuccess("studio", "policy", "--offline-use"), "except for a style that turns it off")
+	require.Contains(t, home.requireSuccess("studio", "share", "all"), "Offline use is off")
+}
+
+func TestStudioThatHasLeftIsNotWarnedOfItsDeposits(t *testing.T) {
+	cluster, _ := startIdleCluster(t)
+	home := testHome{t, cluster.EnrollStudio("a").Home}
+	stopAgent := home.startAgent("--synthetic")
+	home.requireSuccess("studio", "leave", "a")
+	home.waitForOutput("has left the consortium", "studio", "status")
+	require.NotContains(t, home.requireWarnings("studio", "pause"), "partners can still use")
+	require.NotContains(t, home.requireSuccess("studio", "status"), "partners can still use")
+	stopAgent()
+	require.Contains(t, home.requireSuccess("studio", "share", "none"), "has left the consortium or was removed")
+}
+
+func TestShareWithoutAnAgentNamesTheRevocationOfItsKey(t *testing.T) {
+	cluster, _ := startIdleCluster(t)
+	home := testHome{t, cluster.EnrollStudio("a").Home}
+	require.NoError(t, cluster.Admin.RevokeStudio(t.Context(), "a"))
+	home.requireFailure("was revoked or replaced", "studio", "share", "none")
 }

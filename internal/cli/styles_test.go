@@ -11,8 +11,8 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 )
@@ -138,4 +138,13 @@ func TestStyleThatWasNotLearnedIsReportedAsPoor(t *testing.T) {
 	require.Contains(t, designer.requireSuccess("mix", "list"), "poor")
 	photo := filepath.Join(data, dataset.PhotosDirectory, "000001.png")
 	require.Contains(t, designer.requireWarnings("draw", "dots", photo, "--output", t.TempDir()), "for a/dots, ")
+}
+
+func TestRemovingAStyleDoesNotSilentlyAllowItsOfflineUse(t *testing.T) {
+	owner, _ := startStyledStudio(t, coordinatortest.StartCluster(t, 1, gan.ListDefinitions()...), "a")
+	owner.requireSuccess("studio", "style", "add", "couture", "000000.png")
+	owner.requireSuccess("studio", "share", "all", "--style", "couture", "--offline-use=false")
+	owner.requireFailure("add --allow-wider-sharing", "studio", "style", "remove", "couture")
+	owner.requireSuccess("studio", "policy", "--offline-use=false")
+	owner.requireSuccess("studio", "style", "remove", "couture")
 }

@@ -22,11 +22,11 @@ func newVersionCommand() *cobra.Command {
 			if isJSON {
 				return writeJSON(command.OutOrStdout(), map[string]any{
 					"version": getBuildVersion(), "protocol_version": apiv1.ProtocolVersion, "go_version": runtime.Version(),
-					"platform": platform,
+					"platform": platform, "max_protocol_version": apiv1.MaxProtocolVersion,
 				})
 			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "sketchmix %s (protocol %d, %s, %s)\n", getBuildVersion(), apiv1.ProtocolVersion,
-				runtime.Version(), platform)
+			_, err := fmt.Fprintf(command.OutOrStdout(), "sketchmix %s (protocol %d to %d, %s, %s)\n", getBuildVersion(),
+				apiv1.ProtocolVersion, apiv1.MaxProtocolVersion, runtime.Version(), platform)
 			return err
 		},
 	}

@@ -6,9 +6,9 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
-	"github.com/sketchmix/sketchmix/internal/jsonfile"
-	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 const membershipFormatVersion = 1

@@ -1,4 +1,5 @@
-// Package dataset reads and writes a studio's photo/sketch pairs.
+// Package dataset holds photo/sketch pairs in memory and writes them as images. Package pairfiles reads them from a studio's
+// directory.
 package dataset
 
 import (
@@ -127,7 +128,7 @@ func ConvertToGray(colors []uint8) []uint8 {
 	gray := make([]uint8, len(colors)/ColorChannelCount)
 	for index := range gray {
 		pixel := colors[ColorChannelCount*index:]
-		gray[index] = uint8(computeLuma(uint32(pixel[0]), uint32(pixel[1]), uint32(pixel[2])))
+		gray[index] = uint8(ComputeLuma(uint32(pixel[0]), uint32(pixel[1]), uint32(pixel[2])))
 	}
 	return gray
 }
@@ -135,4 +136,17 @@ func ConvertToGray(colors []uint8) []uint8 {
 func getImage(pixels []uint8, index, size int) []uint8 {
 	end := (index + 1) * size * size
 	return pixels[index*size*size : end : end]
+}
+
+// The ITU-R BT.601 weights, which JPEG uses, in units of 2⁻¹⁶.
+// The weights of the colors in the luma. Their sum is 1<<16.
+const (
+	RedWeight   = 19595
+	GreenWeight = 38470
+	BlueWeight  = 7471
+)
+
+// ComputeLuma takes components of at most 16 bits.
+func ComputeLuma(red, green, blue uint32) uint32 {
+	return (RedWeight*red + GreenWeight*green + BlueWeight*blue + 1<<15) >> 16
 }

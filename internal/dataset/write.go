@@ -8,11 +8,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/sketchmix/sketchmix/internal/common/parallel"
 )
 
 // encoderBuffers reuses the PNG encoder's compressor, which is far larger than a model-size image.
@@ -50,7 +49,7 @@ func buildImage(pixels []uint8, size int) image.Image {
 
 // WriteSketch encodes size×size ink values as a grayscale PNG of dark lines on light paper.
 func WriteSketch(writer io.Writer, sketch []uint8, size int) error {
-	return WritePhoto(writer, invertPixels(sketch), size)
+	return WritePhoto(writer, InvertPixels(sketch), size)
 }
 
 // WritePairs writes pair i to directory/photos/NNNNNN.png and directory/sketches/NNNNNN.png, with NNNNNN = i.
@@ -59,33 +58,36 @@ func WritePairs(directory string, pairs *Pairs) error {
 		pairs.GetChannelCount()); err != nil {
 		return err
 	}
-	return writeImages(filepath.Join(directory, SketchesDirectory), invertPixels(pairs.Sketches), pairs.Size, 1)
+	return writeImages(filepath.Join(directory, SketchesDirectory), InvertPixels(pairs.Sketches), pairs.Size, 1)
 }
 
 func writeImages(directory string, pixels []uint8, size, channelCount int) error {
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return err
 	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
 	length := size * size * channelCount
-	for index := range len(pixels) / length {
-		group.Go(func() error {
-			var encoded bytes.Buffer
-			if err := WritePhoto(&encoded, pixels[index*length:][:length], size); err != nil {
-				return err
-			}
-			return os.WriteFile(filepath.Join(directory, fmt.Sprintf("%06d.png", index)), encoded.Bytes(), 0o600)
-		})
-	}
-	return group.Wait()
+	count := len(pixels) / length
+	return parallel.RunIndexes(count, count, func(index int) error {
+		var encoded bytes.Buffer
+		if err := WritePhoto(&encoded, pixels[index*length:][:length], size); err != nil {
+			return err
+		}
+		return os.WriteFile(filepath.Join(directory, fmt.Sprintf("%06d.png", index)), encoded.Bytes(), 0o600)
+	})
 }
 
-// invertPixels converts ink to luminance or luminance to ink, in a new slice.
-func invertPixels(pixels []uint8) []uint8 {
+// InvertPixels converts ink to luminance or luminance to ink, in a new slice.
+func InvertPixels(pixels []uint8) []uint8 {
 	inverted := make([]uint8, len(pixels))
 	for index, value := range pixels {
 		inverted[index] = 255 - value
 	}
 	return inverted
 }
+
+// Names of a data set's subdirectories. They match in any case.
+const (
+	PhotosDirectory   = "photos"
+	SketchesDirectory = "sketches"
+	StylesDirectory   = "styles"
+)

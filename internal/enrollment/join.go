@@ -17,9 +17,9 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/jsonfile"
-	"github.com/sketchmix/sketchmix/internal/nodepool"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/common/nodepool"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 )
 
 // confirmationTimeout bounds the last call of a join, which has succeeded without it.
@@ -179,10 +179,6 @@ func enrollKey(
 	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.Enroll, enrollRequest)
 	if err != nil {
 		return nil, nil, err
-	} else if enrollRequest.RequiresRestoredCluster && !response.GetHasCheckedRestore() {
-		return nil, nil, fmt.Errorf("the token's nodes run an earlier release, which cannot confirm that this home's mixes are of their "+
-			"consortium: repeat the command with the same token after their upgrade. The token is now redeemed, so a join with "+
-			"another --home needs a new one from `sketchmix admin invite %s --replace`", token.Studio)
 	}
 	credentials, err := pki.NewCredentials(response.GetChain(), key)
 	return credentials, response, err

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 // Each member moves a fifth of the way to one optimum per round. The residuals delay that, and a long delay overshoots.

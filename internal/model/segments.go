@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/parallel"
+	"github.com/sketchmix/sketchmix/internal/common/parallel"
 )
 
 // segmentSize values take about 0.3 ms in each pass of an update. A node processes the segments of a tensor on several cores,

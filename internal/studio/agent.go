@@ -21,9 +21,9 @@ import (
 	"time"
 
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
-	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/retired"
+	"github.com/sketchmix/sketchmix/internal/model/retired"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
@@ -40,7 +40,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
-	"github.com/sketchmix/sketchmix/internal/witness"
+	"github.com/sketchmix/sketchmix/internal/studio/witness"
 )
 
 // Agent is one studio's agent. Any number may run in one process.

@@ -10,7 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/safetensors"
+	"github.com/sketchmix/sketchmix/internal/model/safetensors"
 )
 
 func TestAgentKeepsABoundedNumberOfVersionsOfALiveMix(t *testing.T) {
@@ -48,7 +48,7 @@ func (s *testStudio) reportExternalGenerator(weights []float32) error {
 	return err
 }
 
-func TestGeneratorWithNaNIsRefusedAndALargeOneIsDownloadedInChunks(t *testing.T) {
+func TestGeneratorWithNaNIsRefusedAndALargeOneIsChunked(t *testing.T) {
 	const chunkBytes = 1 << 20
 	requester, member := startExternalMix(t)
 	defer attachExternalTrainers(member)()

@@ -1,8 +1,10 @@
 package studio
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -113,7 +115,7 @@ func planRefreshAfterRemoval(t *testing.T, remainingPairCount int) (*apiv1.Partn
 	return partner, err
 }
 
-func TestRefreshOfAnAbsentDefaultStyleBesidePrivateStylesIsRefused(t *testing.T) {
+func TestRefreshOfAnAbsentDefaultBesidePrivateStylesFails(t *testing.T) {
 	partner, err := planRefreshAfterRemoval(t, 0)
 	require.ErrorContains(t, err, "its default style has no pairs")
 	require.Empty(t, partner.GetProfile().GetStyles())
@@ -124,4 +126,34 @@ func TestRefreshOfAnUndersizedDefaultStyleIsRefused(t *testing.T) {
 	partner, err := planRefreshAfterRemoval(t, 5)
 	require.ErrorContains(t, err, "its default style has too few pairs")
 	require.False(t, partner.GetIsSharedWithCaller())
+}
+
+func TestMixOfAPartnersDeletedNamedStyleIsRefused(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	directory := member.useDefaultAndNamedStyle()
+	startAgents(studios...)
+	callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Style: "anna", Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+	waitUntilOffered := func(isExpected bool) {
+		coordinatortest.WaitUntil(t, fmt.Sprint("the offer of the named style is ", isExpected), func() bool {
+			offered := callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}).GetPartners()[0].GetProfile().GetStyles()
+			hasRevision := slices.ContainsFunc(offered, func(style *apiv1.StyleProfile) bool { return style.GetStyle() == "anna" && style.GetRevision() != 0 })
+			return isExpected && hasRevision || !isExpected && len(offered) == 1
+		})
+	}
+	waitUntilOffered(true)
+	path, movedPath := filepath.Join(directory, dataset.StylesDirectory, "anna"), filepath.Join(t.TempDir(), "anna")
+	require.NoError(t, os.Rename(path, movedPath))
+	waitUntilOffered(false)
+	request := &apiv1.CreateLocalMixRequest{Weights: []*apiv1.StudioWeight{{Studio: "b", Style: "anna"}}}
+	var refusal error
+	// A scan that overlaps the move ends the offer, and only the next one finds the style absent.
+	coordinatortest.WaitUntil(t, "the request is refused", func() bool {
+		refusal = getCallError(requester, requester.api.PlanMix, request)
+		return refusal != nil
+	})
+	require.ErrorContains(t, refusal, "its style anna has no pairs")
+	require.NoError(t, os.Rename(movedPath, path))
+	waitUntilOffered(true)
+	callAgent(requester, requester.api.PlanMix, request)
 }

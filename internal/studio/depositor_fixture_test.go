@@ -16,9 +16,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // ownerPairCount leaves a style usable after a pair is deleted.

@@ -6,13 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
@@ -63,9 +64,9 @@ func (s *depositScenario) waitUntilConfirmed() {
 func (s *depositScenario) restrictStoppedHome(sharing *apiv1.Sharing) {
 	s.owner.stopAgent()
 	coordinatortest.WaitUntil(s.t, "the restriction is confirmed", func() bool {
-		_, isConfirmed, err := RestrictSharing(s.owner.ctx, s.owner.config.Home, "", sharing, false)
+		result, err := RestrictSharing(s.owner.ctx, s.owner.config.Home, "", sharing, false)
 		require.NoError(s.t, err)
-		return isConfirmed
+		return result.IsConfirmed
 	})
 }
 
@@ -459,4 +460,33 @@ func TestUsesListsTheVersionsDepositAndItsReplacement(t *testing.T) {
 	}
 	require.Equal(t, []uint64{first, second}, used)
 	require.False(t, record.GetHasUnrecordedUploads())
+}
+
+func TestStatusShowsThatAnInvitationHasEndedTheDeposits(t *testing.T) {
+	s := newDepositScenario(t)
+	s.addRequester("b")
+	startAgents(s.owner)
+	s.waitForDeposit("", 1)
+	_, err := s.cluster.Admin.InviteAgain(s.owner.ctx, "a", time.Hour)
+	require.NoError(t, err)
+	coordinatortest.WaitUntil(t, "the status names the invitation", func() bool {
+		status := s.owner.getStatus()
+		return len(status.GetDeposits()) == 0 && strings.Contains(status.GetProblem(), "has an invitation that replaces its key")
+	})
+	s.owner.setSharing(&apiv1.Sharing{})
+	coordinatortest.WaitUntil(t, "a private style has no problem", func() bool { return s.owner.getStatus().GetProblem() == "" })
+}
+
+func TestStyleKeepsOfflineUseWhenItsParentForbidsIt(t *testing.T) {
+	s := newDepositScenario(t)
+	s.addRequester("b")
+	startAgents(s.owner)
+	s.addChildStyle()
+	s.waitForDeposit("anna", 1)
+	callAgent(s.owner, s.owner.api.UpdatePolicy, &apiv1.StudioPolicy{StyleOfflineUse: map[string]bool{"": false}})
+	s.owner.waitForBase("anna", ownerPairCount, hasSourceCount(1))
+	coordinatortest.WaitUntil(t, "only anna has a deposit", func() bool {
+		listed := s.owner.getStatus().GetDeposits()
+		return len(listed) == 1 && listed[0].GetStyle() == "anna" && listed[0].GetIsCurrent()
+	})
 }

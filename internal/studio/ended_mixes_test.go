@@ -41,7 +41,7 @@ func (s *testStudio) listMixEvents() map[string][]uint64 {
 	return numbers
 }
 
-func TestNewStoreHasAnEventForExactlyTheMixesThatEndedAfterTheLostOne(t *testing.T) {
+func TestNewStoreHasEventsOnlyForMixesThatEndedSinceTheLoss(t *testing.T) {
 	for _, replacement := range []string{"restart", "restore", "join"} {
 		t.Run(replacement, func(t *testing.T) {
 			cluster, studios := enrollStudios(t, 3)
@@ -137,7 +137,7 @@ func TestSuccessOutlivesTheStoreAndARestoreOfTheCluster(t *testing.T) {
 	}
 }
 
-func TestEndAndDisclosureOutliveTheStateDirectoryAndARestoreOfTheCluster(t *testing.T) {
+func TestEndAndDisclosureOutliveLostStateAndAClusterRestore(t *testing.T) {
 	for name, isRestored := range map[string]bool{"without-backup": false, "with-older-backup": true} {
 		t.Run(name, func(t *testing.T) {
 			cluster, studios := enrollStudios(t, 3)
@@ -222,7 +222,7 @@ func TestAgentRepeatsADeletionThatARestoreOfTheClusterHasLost(t *testing.T) {
 	require.False(t, isDeleted(2))
 }
 
-func TestUsesNameAHolderWhoseMixBothTheClusterAndTheStudioHaveLost(t *testing.T) {
+func TestUsesNameAHolderOfAMixThatClusterAndStudioHaveLost(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	requester, member := studios[0], studios[1]
 	startAgents(studios...)

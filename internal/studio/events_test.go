@@ -30,7 +30,7 @@ func (s *testStudio) waitForHistory() {
 	})
 }
 
-func TestMixThatEndedWhileTheAgentWasStoppedIsAnEventButHistoryIsNot(t *testing.T) {
+func TestEndWhileStoppedIsAnEventButHistoryIsNot(t *testing.T) {
 	_, studios := enrollStudios(t, 3)
 	requester, absent := studios[0], studios[1]
 	startAgents(studios...)
@@ -49,7 +49,7 @@ func TestMixThatEndedWhileTheAgentWasStoppedIsAnEventButHistoryIsNot(t *testing.
 	}))
 }
 
-func TestEventNumbersDoNotRepeatAfterARestoreOrALostStateDirectory(t *testing.T) {
+func TestEventNumbersDoNotRepeatAfterARestoreOrLostState(t *testing.T) {
 	_, studios := enrollStudios(t, 1)
 	studio := studios[0]
 	startAgents(studio)

@@ -170,7 +170,7 @@ func (s *testStudio) waitUntilRemoved() {
 	})
 }
 
-func TestDecisionsOfARemovedStudioSucceedDuringAnOutageUnlessAnotherHomeHasJoined(t *testing.T) {
+func TestRemovedStudioDecidesOfflineUnlessAnotherHomeJoined(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	removed, replaced := studios[0], studios[1]
 	startAgents(studios...)

@@ -20,9 +20,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 const (
@@ -272,10 +272,11 @@ func callAgent[Request, Response any](
 	request *Request,
 ) *Response {
 	studio.t.Helper()
-	response, err := method(studio.ctx, connect.NewRequest(request))
-	for connect.CodeOf(err) == connect.CodeUnavailable && strings.Contains(err.Error(), "repeat the change") && studio.ctx.Err() == nil {
+	ctx := coordinatortest.NewContext(studio.t)
+	response, err := method(ctx, connect.NewRequest(request))
+	for connect.CodeOf(err) == connect.CodeUnavailable && strings.Contains(err.Error(), "repeat the change") && ctx.Err() == nil {
 		studio.t.Logf("repeating a call after the error %v", err)
-		response, err = method(studio.ctx, connect.NewRequest(request))
+		response, err = method(ctx, connect.NewRequest(request))
 	}
 	require.NoError(studio.t, err)
 	return response.Msg

@@ -105,7 +105,7 @@ func TestRequesterLearnsThatAPartnersTeacherIsPoor(t *testing.T) {
 	require.Empty(t, generator.GetStyles()[2].GetQualityProblem())
 }
 
-func TestWarmStartsAreUsedOnlyWithAllTheirStylesAndEndWithTheirMix(t *testing.T) {
+func TestWarmStartsNeedAllTheirStylesAndEndWithTheirMix(t *testing.T) {
 	_, studios := enrollStudios(t, 3)
 	requester := studios[0]
 	startAgents(studios...)

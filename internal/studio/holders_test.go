@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/admin"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 )
 
-func TestLeavingListsAHolderThatTheRestoredCoordinatorHasForgotten(t *testing.T) {
+func TestLeavingListsAHolderThatARestoreHasLost(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	requester, member := studios[0], studios[1]
 	startAgents(studios...)

@@ -18,7 +18,7 @@ func listDependencies(t *testing.T, relativePath string) string {
 func TestProductImportsNothingOfTheLab(t *testing.T) {
 	t.Parallel()
 	const lab = modulePath + "internal/lab/"
-	for _, path := range []string{"internal/studio/...", "internal/coordinator/...", "internal/admin/...", "client"} {
+	for _, path := range []string{"internal/studio/...", "internal/coordinator/...", "internal/coordinator/admin/...", "client"} {
 		require.NotContains(t, listDependencies(t, path), lab, path)
 	}
 	require.Contains(t, listDependencies(t, "internal/cli"), lab, "the check can fail")

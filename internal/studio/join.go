@@ -8,9 +8,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
@@ -72,7 +72,7 @@ func (r *JoinRequest) checkHome() error {
 	}
 	if err := backup.CheckTokensCanEnd(r.Home); err != nil || r.DataDirectory == "" {
 		return err
-	} else if err := dataset.CheckLayout(r.DataDirectory); err != nil {
+	} else if err := pairfiles.CheckLayout(r.DataDirectory); err != nil {
 		return fmt.Errorf("--data: %w", err)
 	}
 	return nil

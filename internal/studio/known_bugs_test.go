@@ -12,7 +12,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 func TestKnownBugOldCopyOfAHomeShowsAnOlderVersionUntilItConnects(t *testing.T) {
@@ -85,7 +85,7 @@ func TestStyleSharedWithoutItsFilesHasItsImageSize(t *testing.T) {
 	require.EqualValues(t, testImageSize, imageSizes["anna"])
 }
 
-func TestKnownBugWithdrawalOnAReplacedHomeSucceedsBeforeItsFirstRefusal(t *testing.T) {
+func TestKnownBugReplacedHomeWithdrawsBeforeItsFirstRefusal(t *testing.T) {
 	cluster, studios := enrollStudios(t, 1)
 	replaced := studios[0]
 	startAgents(replaced)

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sketchmix/sketchmix/internal/common/descriptors"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/descriptors"
 )
 
 // The test is not parallel, because it lowers a limit of the process.

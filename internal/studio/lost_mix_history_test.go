@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sketchmix/sketchmix/internal/common/history"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/lab/checker"
 )
 

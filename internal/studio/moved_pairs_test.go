@@ -57,7 +57,7 @@ func editAndMoveUsedPair(t *testing.T, editedSides ...string) (*testStudio, uint
 	return member, number
 }
 
-func TestUsesListTheMixOfAMovedPairWithAnEditedSketchUnderBothPaths(t *testing.T) {
+func TestUsesListAMovedAndEditedPairUnderBothPaths(t *testing.T) {
 	member, _ := editAndMoveUsedPair(t, "sketches")
 	for _, path := range []string{"photos/moved.png", "photos/000000.png"} {
 		uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Paths: []string{path}})

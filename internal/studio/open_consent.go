@@ -5,6 +5,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
@@ -45,7 +46,7 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 			Style: style.Name, Revision: a.compute.Styles.GetLatestRevision(style.Name), ImageSize: uint32(style.ImageSize),
 		}
 		// Without a revision, partners do not select a default style that is only the remainder of the named ones.
-		if style.Name == dataset.DefaultStyle && style.PairCount < dataset.MinPairCount && len(statuses) > 1 {
+		if style.Name == pairfiles.DefaultStyle && style.PairCount < dataset.MinPairCount && len(statuses) > 1 {
 			published.Revision = 0
 		}
 		if published.GetRevision() == 0 {
@@ -57,10 +58,14 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 	for _, name := range policy.ListStyleNames(a.decisions.GetPolicy().Sharing) {
 		isListed := slices.ContainsFunc(statuses, func(style styles.Status) bool { return style.Name == name })
 		if revision := a.compute.Styles.GetLastKnownRevision(name); !isListed && revision != 0 {
-			profile.Styles = append(profile.Styles, &apiv1.StyleProfile{Style: name, UndersizedRevision: revision})
+			published := &apiv1.StyleProfile{Style: name, UndersizedRevision: revision}
+			if styles.IsEmptyRevision(revision) { // After a failed scan, the style may still exist.
+				published.State = apiv1.StyleState_STYLE_STATE_ABSENT
+			}
+			profile.Styles = append(profile.Styles, published)
 		}
 	}
-	if !slices.ContainsFunc(statuses, func(style styles.Status) bool { return style.Name == dataset.DefaultStyle }) &&
+	if !slices.ContainsFunc(statuses, func(style styles.Status) bool { return style.Name == pairfiles.DefaultStyle }) &&
 		a.compute.Styles.GetScanProblem() == "" {
 		markDefaultStyleAbsent(profile)
 	}
@@ -75,7 +80,7 @@ var publishedStates = map[styles.State]apiv1.StyleState{
 
 func markDefaultStyleAbsent(profile *apiv1.StudioProfile) {
 	for _, style := range profile.GetStyles() {
-		if style.GetStyle() == dataset.DefaultStyle {
+		if style.GetStyle() == pairfiles.DefaultStyle {
 			style.State = apiv1.StyleState_STYLE_STATE_ABSENT
 			return
 		}

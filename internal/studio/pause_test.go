@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
 func TestConfirmedPauseOutlastsARollbackOfTheHome(t *testing.T) {
@@ -45,4 +46,22 @@ func TestHistoryListsAResumeThatNeedsNoCoordinator(t *testing.T) {
 	history := callAgent(studio, studio.api.ListDecisions, &apiv1.ListDecisionsRequest{Limit: 2}).GetDecisions()
 	require.Contains(t, history[0].GetSummary(), "paused")
 	require.Contains(t, history[1].GetSummary(), "resumed")
+}
+
+func TestPauseWithholdsADeltaThatIsAlreadyTrained(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	training := member.blockRounds(0)
+	startAgents(studios...)
+	spec := requester.createMix("coats", "b").GetMix().GetSpec()
+	training.waitUntilReached(t)
+	require.NoError(t, member.pauseTraining())
+	close(training.opened)
+	_, err := member.agent.decisions.GetPolicy().CheckUpload(policy.Upload{Mix: spec})
+	require.ErrorIs(t, err, policy.ErrForbidden)
+	requester.waitForPause("coats", 1, "its owner has paused")
+	member.requireNoUpload()
+
+	callAgent(member, member.api.UpdateLimits, &apiv1.ComputeLimits{IsPaused: new(false)})
+	requester.requireFinalState("coats", stateComplete)
 }

@@ -69,5 +69,6 @@ func TestAbsentStyleOfAPartnerLimitsTheDefaultModel(t *testing.T) {
 		return len(partners[0].GetProfile().GetStyles()) == 1
 	})
 	request := &apiv1.CreateLocalMixRequest{Weights: []*apiv1.StudioWeight{{Studio: "b", Style: "anna"}}}
-	require.Equal(t, testModelName, callAgent(requester, requester.api.PlanMix, request).GetModel())
+	created := callAgent(requester, requester.api.CreateMix, request) // Unlike PlanMix, it accepts live rounds with an absent style.
+	require.Equal(t, testModelName, created.GetMix().GetSpec().GetRequest().GetModel())
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/safetensors"
+	"github.com/sketchmix/sketchmix/internal/model/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -57,7 +57,7 @@ func TestExternalStateOfACommittedRoundSurvivesACrash(t *testing.T) {
 	require.Equal(t, state, granted.GetTask().GetRound().GetLocalState())
 }
 
-func TestExternalHeadIsTrainedAgainIfAPairWasAddedAndDeletedMeanwhile(t *testing.T) {
+func TestExternalHeadIsRetrainedAfterAnAdditionAndDeletion(t *testing.T) {
 	_, studios := enrollStudios(t, 2, newTestModel(t, testModelName, time.Hour), newTestModel(t, externalModelName, time.Hour))
 	requester, member, directory := studios[0], studios[1], t.TempDir()
 	pairs := simdata.NewDrawnSource(0, 0, dataset.MinPairCount+1)[""].RenderPairs(testImageSize)

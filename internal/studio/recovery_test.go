@@ -16,8 +16,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
@@ -69,7 +69,7 @@ func TestRestartResumesMixesAndKeepsGenerators(t *testing.T) {
 	require.Equal(t, 1, requester.trainer.pretrainCount)
 }
 
-func TestCompleteMixHasItsGeneratorAfterACrashWithoutTheCoordinator(t *testing.T) {
+func TestCompleteMixHasItsGeneratorAfterACrashWhileOffline(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	requester := studios[0]
 	startAgents(studios...)
@@ -275,7 +275,7 @@ func TestHighWaterMarkSurvivesRestartAndUnknownMixFails(t *testing.T) {
 	require.Contains(t, requester.requireFinalState("coats", stateFailed).GetExplanation(), "no record of this mix")
 }
 
-func TestMixThatIsCancelledAfterItsGeneratorIsStoredHasNoGenerator(t *testing.T) {
+func TestCancellationRemovesAStoredGenerator(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	requester := studios[0]
 	blocker := requester.blockGenerators()

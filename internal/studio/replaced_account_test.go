@@ -18,7 +18,7 @@ func (s *testStudio) createMixWithoutDesignerID(id, designer string) {
 	require.NoError(s.t, err)
 }
 
-func TestAccountThatIsReplacedBeforeItsMixesReturnDoesNotPassThemOn(t *testing.T) {
+func TestReplacedAccountDoesNotPassOnMixesThatReturnLater(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	requester, account := studios[0], &apiv1.Account{Name: "maria"}
 	startAgents(studios...)

@@ -15,8 +15,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
@@ -198,7 +198,7 @@ func TestRepetitionOfAnEarlierReleasesRequestKeepsItsOwnStyles(t *testing.T) {
 	requester.requireBlend("coats", partnerBlend)
 }
 
-func TestBlendThatWasRequestedBeforeLevel3AndAfterTheBackupIsMarked(t *testing.T) {
+func TestBlendFromBeforeLevel3AndAfterTheBackupIsMarked(t *testing.T) {
 	_, requester := startStudiosWithOwnStyles(t)
 	// This is all that remains of newPartnerRequest if the cluster dropped sealed_own_styles, and no backup has own-styles.json.
 	request := newPartnerRequest().Mix

@@ -14,9 +14,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 )
 
@@ -151,7 +151,7 @@ func TestAgentUploadsNothingBeforeItHasComparedItsConsent(t *testing.T) {
 	requester.requireFinalState("coats", stateComplete)
 }
 
-func TestReconnectedAgentUploadsNothingBeforeItHasComparedItsConsent(t *testing.T) {
+func TestReconnectedAgentComparesItsConsentBeforeUploading(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	requester, member := studios[0], studios[1]
 	member.useDefaultAndNamedStyle()

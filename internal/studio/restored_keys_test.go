@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -83,7 +83,7 @@ func TestMixWithAnUndecryptableBlendIsBlocked(t *testing.T) {
 	require.False(t, status.GetState().IsFinal())
 }
 
-func TestUnverifiedBlendTakesRestoredOwnStylesOnlyWithoutAGenerator(t *testing.T) {
+func TestUnverifiedBlendTakesRestoredStylesOnlyUntilTrained(t *testing.T) {
 	_, requester := startStudiosWithOwnStyles(t)
 	// 178d49d sent no sealed_own_styles, and stored them by ID.
 	createMix := func(id string) *apiv1.Mix {

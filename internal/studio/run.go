@@ -14,15 +14,15 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"
-	"github.com/sketchmix/sketchmix/internal/witness"
+	"github.com/sketchmix/sketchmix/internal/studio/witness"
 )
 
 // reportTimeout bounds one attempt to report to a new generation of the cluster.
@@ -80,6 +80,7 @@ func (r *roleRunner) runAgent(ctx context.Context, run func(context.Context, *Ag
 	agentCtx, stopAgent := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopAgent()
 	defer context.AfterFunc(ctx, func() {
+		agent.localAPI.SaveCredits()
 		r.home.PrepareHandover()
 		stopAgent()
 	})()

@@ -106,7 +106,7 @@ func TestColleaguesSiblingRefreshIsNotTheCallersMix(t *testing.T) {
 	require.Equal(t, marias, studio.resolveSelector("Old"))
 }
 
-func TestOwnRefreshDrawsWithItsOwnPredecessorAndLiveSiblingsAreAmbiguous(t *testing.T) {
+func TestRefreshDrawsWithItsPredecessorAndSiblingsAreAmbiguous(t *testing.T) {
 	_, studio := startStudiosWithOwnStyles(t)
 	original := studio.createNamedMix("owner", "fall-1", "Fall", 0)
 	sibling := studio.createNamedMix("ana", "fall-2", "Fall", original)

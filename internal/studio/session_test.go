@@ -34,7 +34,7 @@ func TestMalformedEventsDoNotEndTheAgent(t *testing.T) {
 	requester.requireFinalState("coats", stateComplete)
 }
 
-func TestRemovedStudioReportsItsDropAndLearnsTheOutcomeAfterItRejoins(t *testing.T) {
+func TestRemovedStudioReportsItsDropAndAfterARejoinTheOutcome(t *testing.T) {
 	cluster, studios := enrollStudios(t, 3)
 	requester, removed := studios[0], studios[1]
 	blocker := removed.blockRounds(1) // A studio that has sent its head reports no drop.

@@ -85,10 +85,10 @@ func TestEarlierHomeConfirmsNoSharingThatIsNotInForce(t *testing.T) {
 	member.setSharing(&apiv1.Sharing{Studios: []string{"b"}})
 	member.stopAgent()
 
-	result, isConfirmed, err := RestrictSharing(t.Context(), stoppedHome, "", all, false)
+	result, err := RestrictSharing(t.Context(), stoppedHome, "", all, false)
 	require.NoError(t, err)
-	require.True(t, isConfirmed)
-	require.Equal(t, []string{"b"}, result.GetStudios())
+	require.True(t, result.IsConfirmed)
+	require.Equal(t, []string{"b"}, result.Sharing.GetStudios())
 
 	member.config.Home = runningHome
 	comparison := newBarrier()

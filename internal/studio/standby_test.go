@@ -15,9 +15,9 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
@@ -261,9 +261,9 @@ func TestStoppedHomeLeavesRevocationsToTheAgent(t *testing.T) {
 		return nil
 	}))
 	require.NoError(t, tables.Close())
-	_, isConfirmed, err := RestrictSharing(laptop.ctx, laptop.config.Home, "", &apiv1.Sharing{}, false)
+	result, err := RestrictSharing(laptop.ctx, laptop.config.Home, "", &apiv1.Sharing{}, false)
 	require.NoError(t, err)
-	require.True(t, isConfirmed)
+	require.True(t, result.IsConfirmed)
 
 	desk.waitUntilReady()
 	require.NoError(t, desk.agent.decisions.Synchronize(desk.ctx))

@@ -9,7 +9,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
@@ -40,27 +41,35 @@ func useDecisionLog(home string, credentials *pki.Credentials, dial client.DialF
 	return use(log, cluster)
 }
 
-// RestrictSharing narrows a style's consent to what it has in common with stated, and returns the result. It needs no agent and
-// no free disk space, so nothing that keeps the agent from running blocks a withdrawal.
-func RestrictSharing(
-	ctx context.Context, home, style string, stated *apiv1.Sharing, forbidsOfflineUse bool,
-) (result *apiv1.Sharing, isConfirmed bool, err error) {
+// Restriction is the result of RestrictSharing.
+type Restriction struct {
+	// Style is the name as the studio spells it.
+	Style string
+	// Sharing is the consent for all of the studio's styles.
+	Sharing     *apiv1.Sharing
+	IsConfirmed bool
+	// IsStudioRemoved is set if the studio has left the consortium or was removed, so that nothing needs a confirmation.
+	IsStudioRemoved bool
+}
+
+// RestrictSharing narrows a style's consent to what it has in common with stated. It needs no agent and no free disk space, so
+// nothing that keeps the agent from running blocks a withdrawal.
+func RestrictSharing(ctx context.Context, home, style string, stated *apiv1.Sharing, forbidsOfflineUse bool) (result Restriction, err error) {
 	credentials, err := pki.OpenRoleCredentials(home, pki.RoleStudio)
 	if err != nil {
-		return nil, false, err
+		return result, err
 	}
 	dial, err := client.NewDialer(credentials.GetProfile().ProxyURL)
 	if err := cmp.Or(err, store.CheckUnlocked(store.GetDirectory(home))); err != nil {
-		return nil, false, err
+		return result, err
 	}
 	err = useDecisionLog(home, credentials, dial, func(log *decisions.Log, _ *client.Client) error {
-		current := log.GetPolicy().Sharing
-		name, isKnown := apiv1.MatchName(policy.ListStyleNames(current), style)
-		if style != "" && !isKnown {
+		name, isKnown := log.GetPolicy().MatchStyleName(style)
+		if !isKnown {
 			return fmt.Errorf("this home shares no style named %q; check its spelling", style)
 		}
-		result = apiv1.IntersectSharing(policy.ExtractStyle(current, name), stated)
-		if err := log.SetSharing(ctx, decisions.SharingCommand{Author: account.OwnerName, Style: name, Sharing: result}); err != nil {
+		narrowed := apiv1.IntersectSharing(policy.ExtractStyle(log.GetPolicy().Sharing, name), stated)
+		if err := log.SetSharing(ctx, decisions.SharingCommand{Author: account.OwnerName, Style: name, Sharing: narrowed}); err != nil {
 			return err
 		}
 		if forbidsOfflineUse {
@@ -71,9 +80,13 @@ func RestrictSharing(
 		ctx, cancel := context.WithTimeout(ctx, decisions.ConfirmationTimeout)
 		defer cancel()
 		log.BeginSession()
-		isConfirmed = log.Synchronize(ctx) == nil && log.GetPolicy().IsConfirmed()
-		result = policy.ExtractStyle(log.GetPolicy().Sharing, name) // Another home may have narrowed it.
+		err := log.Synchronize(ctx)
+		result.IsConfirmed, result.IsStudioRemoved = err == nil && log.GetPolicy().IsConfirmed(), rpc.FindDetail[*apiv1.LeaveResponse](err) != nil
+		if !result.IsStudioRemoved && (errors.Is(err, client.ErrNotAuthorized) || errors.Is(err, client.ErrWrongAuthority)) {
+			return fmt.Errorf("any restriction is saved in this home, but is not in force for the studio if another home acts for it: %w", err)
+		}
+		result.Style, result.Sharing = name, log.GetPolicy().Sharing // Another home may have narrowed it.
 		return nil
 	})
-	return result, isConfirmed, err
+	return result, err
 }

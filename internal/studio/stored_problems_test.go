@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/gan/finder"
-	"github.com/sketchmix/sketchmix/internal/gan/record"
-	"github.com/sketchmix/sketchmix/internal/gan/teacher"
+	"github.com/sketchmix/sketchmix/internal/model/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/model/gan/record"
+	"github.com/sketchmix/sketchmix/internal/model/gan/teacher"
 )
 
 func TestStoredGeneratorWithAnAdaptedFinderIsMarkedPoorAtStart(t *testing.T) {

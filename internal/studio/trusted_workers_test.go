@@ -20,9 +20,10 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // onboardingStudio has one slot and a data directory. Its one-time training returns a digest of its pairs, and where it ran.
@@ -70,11 +71,11 @@ func (s *onboardingStudio) writePairs(pairCount int) {
 	if s.api != nil { // A pause makes the files one revision.
 		s.agent.compute.SetSuspended(true)
 		defer s.agent.compute.SetSuspended(false)
-		defer func() { require.NoError(s.t, s.agent.compute.Styles.WaitForNewScan(s.ctx)) }()
+		defer func() { require.NoError(s.t, s.agent.compute.Styles.WaitForNewScan(coordinatortest.NewContext(s.t))) }()
 	}
 	require.NoError(s.t, dataset.WritePairs(s.config.DataDirectory, synthetic.NewStudio(1, 0).RenderPairs(pairCount, testImageSize)))
 	var err error
-	s.pairs, err = dataset.LoadPairs(s.ctx, s.config.DataDirectory, "", testImageSize, 1)
+	s.pairs, err = pairfiles.LoadPairs(s.t.Context(), s.config.DataDirectory, "", testImageSize, 1)
 	require.NoError(s.t, err)
 }
 
@@ -183,29 +184,43 @@ func TestInputGoesOnlyToTheAllowedHolderOfItsLease(t *testing.T) {
 	studio.requireTraining("agent")
 }
 
+var workerInterruptions = map[string]func(*testWorker){
+	"exit": func(desk *testWorker) { desk.stop() }, "denial": func(desk *testWorker) { desk.setPermission(false) },
+}
+
+// startTrustedWorker starts a worker that may receive sketches. hook is that of setPretrain.
+func (s *onboardingStudio) startTrustedWorker(name string, hook func(context.Context, func(*apiv1.PretrainProgress)) error) *testWorker {
+	started := s.addWorker(name)
+	setPretrain(&started.config.Models[0], name, hook)
+	started.setPermission(true)
+	started.startWorker()
+	started.waitUntilOnline()
+	return started
+}
+
+// holdTraining returns a worker whose training has stored a checkpoint and never finishes.
+func (s *onboardingStudio) holdTraining() (desk *testWorker, isCancelled *atomic.Bool) {
+	isCancelled = new(atomic.Bool)
+	desk = s.startTrustedWorker("desk", func(ctx context.Context, reportProgress func(*apiv1.PretrainProgress)) error {
+		reportProgress(&apiv1.PretrainProgress{CompletedFraction: 0.1, Checkpoint: []byte(" from the checkpoint")})
+		reportProgress(&apiv1.PretrainProgress{CompletedFraction: 0.2})
+		<-ctx.Done()
+		isCancelled.Store(true)
+		return ctx.Err()
+	})
+	s.writePairs(dataset.MinPairCount + 1)
+	coordinatortest.WaitUntil(s.t, "the checkpoint is stored", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(styles.GetBaseDirectory(s.config.Home), "*.checkpoint"))
+		return len(paths) > 0
+	})
+	return desk, isCancelled
+}
+
 func TestInterruptedTrainingResumesInTheAgent(t *testing.T) {
-	for name, interrupt := range map[string]func(*testWorker){
-		"exit": func(desk *testWorker) { desk.stop() }, "denial": func(desk *testWorker) { desk.setPermission(false) },
-	} {
+	for name, interrupt := range workerInterruptions {
 		t.Run(name, func(t *testing.T) {
 			studio := startOnboardingStudio(t)
-			desk := studio.addWorker("desk")
-			var isCancelled atomic.Bool
-			setPretrain(&desk.config.Models[0], "desk", func(ctx context.Context, reportProgress func(*apiv1.PretrainProgress)) error {
-				reportProgress(&apiv1.PretrainProgress{CompletedFraction: 0.1, Checkpoint: []byte(" from the checkpoint")})
-				reportProgress(&apiv1.PretrainProgress{CompletedFraction: 0.2})
-				<-ctx.Done()
-				isCancelled.Store(true)
-				return ctx.Err()
-			})
-			desk.setPermission(true)
-			desk.startWorker()
-			desk.waitUntilOnline()
-			studio.writePairs(dataset.MinPairCount + 1)
-			coordinatortest.WaitUntil(t, "the checkpoint is stored", func() bool {
-				paths, _ := filepath.Glob(filepath.Join(styles.GetBaseDirectory(studio.config.Home), "*.checkpoint"))
-				return len(paths) > 0
-			})
+			desk, isCancelled := studio.holdTraining()
 			interrupt(desk)
 			studio.requireTraining("agent from the checkpoint")
 			coordinatortest.WaitUntil(t, "the worker has stopped its training", isCancelled.Load)
@@ -213,13 +228,37 @@ func TestInterruptedTrainingResumesInTheAgent(t *testing.T) {
 	}
 }
 
+func TestInterruptedTrainingResumesOnAnotherWorker(t *testing.T) {
+	for name, interrupt := range workerInterruptions {
+		t.Run(name, func(t *testing.T) {
+			studio := startOnboardingStudio(t)
+			desk, _ := studio.holdTraining()
+			studio.startTrustedWorker("spare", nil)
+			interrupt(desk)
+			studio.requireTraining("spare from the checkpoint")
+		})
+	}
+}
+
+func TestTrainingThatLosesThreeWorkersStaysInTheAgent(t *testing.T) {
+	studio := startOnboardingStudio(t)
+	var startCount atomic.Int32
+	for index := range 4 {
+		var desk atomic.Pointer[testWorker]
+		desk.Store(studio.startTrustedWorker(fmt.Sprint("desk-", index), func(ctx context.Context, _ func(*apiv1.PretrainProgress)) error {
+			startCount.Add(1)
+			desk.Load().stop()
+			return ctx.Err()
+		}))
+	}
+	studio.writePairs(dataset.MinPairCount + 1)
+	studio.requireTraining("agent")
+	require.EqualValues(t, 3, startCount.Load())
+}
+
 func TestFailingWorkerChangesNoImportOrTraining(t *testing.T) {
 	studio := startOnboardingStudio(t)
-	desk := studio.addWorker("desk")
-	setPretrain(&desk.config.Models[0], "desk", func(context.Context, func(*apiv1.PretrainProgress)) error { return io.ErrShortBuffer })
-	desk.setPermission(true)
-	desk.startWorker()
-	desk.waitUntilOnline()
+	desk := studio.startTrustedWorker("desk", func(context.Context, func(*apiv1.PretrainProgress)) error { return io.ErrShortBuffer })
 	studio.writePairs(2 * dataset.MinPairCount)
 	studio.requireTraining("agent")
 	require.NotZero(t, desk.getStatus().GetTasks().GetFailedCount())

@@ -12,10 +12,10 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
@@ -126,7 +126,7 @@ func TestRecordOfABackupFromTheMiddleOfAnEndedMixHasUnknownPairs(t *testing.T) {
 	require.True(t, requester.requireFinalState("coats", stateComplete).GetHasUnknownPairs())
 }
 
-func TestAccountThatIsAddedBeforeItsPredecessorsMixReturnsDoesNotOwnIt(t *testing.T) {
+func TestNewAccountDoesNotOwnItsPredecessorsReturningMix(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	requester := studios[0]
 	startAgents(studios...)

@@ -16,15 +16,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/process"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/worker"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // testWorker is a worker of one slot that trains as its studio's own trainer would.
@@ -75,7 +75,7 @@ func (s *testStudio) addWorker(name string) *testWorker {
 
 func (w *testWorker) startWorker() {
 	var ctx context.Context
-	ctx, w.stop = context.WithCancel(w.studio.ctx)
+	ctx, w.stop = context.WithCancel(w.studio.t.Context())
 	w.result = make(chan error, 1)
 	go func() {
 		w.result <- worker.Run(ctx, w.config)

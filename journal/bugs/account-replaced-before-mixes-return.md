@@ -11,8 +11,8 @@ account-replaced-offline. Found by a model that reviewed the earlier fixes.
 - **Rejected.** Comparing a mix's time with the account's: a wrong clock would take her own mixes from a designer. Refusing the addition
   offline: local mixes need no coordinator. The deferred list alone: an account that returns from a backup with a pending list would lose
   all its later mixes.
-- **Tests.** `TestAccountThatIsReplacedBeforeItsMixesReturnDoesNotPassThemOn` and
-  `TestDesignerIDAndRefreshAreStoredFromLevel3AndAllowARepetition`.
+- **Tests.** `TestReplacedAccountDoesNotPassOnMixesThatReturnLater` and
+  `TestLevel3StoresDesignerIDAndRefreshAndAllowsRepeats`.
 - **Cost.** Adding an account waits up to 5 s for a coordinator that has just stopped answering. The coordinator and the cohort can tell two
   accounts of one name apart. Below level 3, an account that was added offline and is restored from a backup older than its first request
   does not own those later mixes. An owner can still change them.

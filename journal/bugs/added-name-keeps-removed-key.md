@@ -9,7 +9,7 @@ refused, and the stolen home joined as a voter.
 
 **Fix.** Every admission first revokes the name. A revocation also closes a node's outbound peer connections now, not only the inbound ones.
 
-**Tests.** `TestAdditionRevokesTheNodeOfThatNameWhichAnotherHomeHasRemoved`, `TestRevocationOfANodeClosesOutboundPeerConnections`.
+**Tests.** `TestAdditionRevokesANamesakeThatAnotherHomeRemoved`, `TestRevocationOfANodeClosesOutboundPeerConnections`.
 
 **Cost.** Each addition records a `revoke` of a certificate and makes the peers reconnect. Feature level 1 has no revocations, so a name
 that another home has removed and that is reused at that level needs a `cluster replace` after the upgrade.

@@ -10,4 +10,4 @@ update. The audit never derived one.
 **Fix.** The audit recomputes the merged update from the derived weights, and exempts no field. The new case `merged` always
 vetoes after that round, and requires that the audit has met the field.
 
-**Test.** `TestPromise5CoordinatorGetsOnlySchemaFieldsDeltasAndSealedHeads/merged`, which fails without the recomputation.
+**Test.** `TestPromise5CoordinatorGetsOnlyFieldsDeltasAndSealedHeads/merged`, which fails without the recomputation.

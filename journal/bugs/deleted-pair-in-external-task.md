@@ -6,5 +6,5 @@
 - **Cause.** A task's sources were the revisions at its start and at its end, which are equal after A, B, A.
 - **Fix.** `Library.TrackRevisions` reads the style's history from the task's start on. That covers every page that was served, the
   trainer's cache and a trainer's own loader. A revision that the next one contains is left out, so a slow copy adds one source.
-- **Tests.** `TestExternalHeadIsTrainedAgainIfAPairWasAddedAndDeletedMeanwhile`, `TestTrackedSourcesCoverAPairThatWasAddedAndDeleted`.
+- **Tests.** `TestExternalHeadIsRetrainedAfterAnAdditionAndDeletion`, `TestTrackedSourcesCoverAPairThatWasAddedAndDeleted`.
 - **Cost.** The task is also repeated if the trainer never read that pair.

@@ -6,4 +6,4 @@ review7-files/03, found by an independent tester (a model). It is a regression o
 - **Cause.** The listing of `shoot` claimed every file there that was not a readable sketch.
 - **Fix.** It names and ignores the unreadable files there, and any other argument takes precedence for the rest.
 - **Cost.** An unreadable photo there gives exit status 0, unless it is an argument.
-- **Test.** `TestOutputDirectoryBelowTheInputAddsNoFailureAndOverridesNoArgument`.
+- **Test.** `TestOutputBelowTheInputFailsNothingAndOverridesNoArgument`.

@@ -18,7 +18,7 @@ beyond it is pruned. The old files are imported once. A second file with a check
 atomic with the mix's record.
 
 **Test.** `TestEventOfADurableChangeOutlastsAPowerLoss`, `TestConditionIsComparedAcrossRestarts`,
-`TestMixThatEndedWhileTheAgentWasStoppedIsAnEventButHistoryIsNot`, `TestHookReceivesTheEventsThatARestartInterrupted`,
+`TestEndWhileStoppedIsAnEventButHistoryIsNot`, `TestHookReceivesTheEventsThatARestartInterrupted`,
 `TestEventsAreKeptUntilTheHookHasReceivedThem`, `TestDamagedBitCostsAtMostItsEvent`, `TestFilesOfFormatVersion1AreImported`. The
 script of agent/11 damaged the old file, so it was rerun with the bit flipped in the store. A copy that flips it in whichever of the
 two exists passes after 669826f, and fails on 178d49d.

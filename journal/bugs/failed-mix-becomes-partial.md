@@ -11,6 +11,6 @@ ended for the others.
 
 **Rejected by reasoning.** Keeping the mix unfinished until its outcome is known: a studio that never joins again would wait forever.
 
-**Test.** `TestRemovedStudioReportsItsDropAndLearnsTheOutcomeAfterItRejoins`, which now asserts the state, the reason and a head of the outcome.
+**Test.** `TestRemovedStudioReportsItsDropAndAfterARejoinTheOutcome`, which now asserts the state, the reason and a head of the outcome.
 
 **Cost.** For such a mix, the agent's state differs from the coordinator's.

@@ -12,7 +12,7 @@ All three read "not known yet" as "no problem". A source can now be unknown: it 
 
 **Rejected.** Keeping the aborted task's error in `ExplainDelay` too: that pauses the mix, and a failed preview has no later task that would end the pause.
 
-**Tests.** `TestFailureOfAnAbortedTaskIsAProblemUntilItsMixSucceedsOrEnds`, `TestProblemOfAStyleIsUnknownWhileItsImportIsPending` and
+**Tests.** `TestAbortedTaskIsAProblemUntilItsMixSucceedsOrEnds`, `TestProblemOfAStyleIsUnknownWhileItsImportIsPending` and
 `TestUnknownSourceKeepsItsProblemAcrossARestart`.
 
 **Cost.** `problem_resolved` comes later: with the first success, or after the style's one-time training. `studio status` does not list an unknown source.

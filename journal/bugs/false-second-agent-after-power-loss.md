@@ -16,5 +16,5 @@ was last heard. The period ends only once that has also advanced by 5 s, which a
 
 **Cost.** A restarted copy is reported 15 s later too. One optional field in `Refusal`. Nodes of earlier releases still record the conflict.
 
-**Tests.** `TestTentativePeriodLastsUntilTheActingAgentIsHeard`, `TestTentativeAgentLearnsWhenTheActingOneWasHeardAndReplacesItsPredecessor`.
+**Tests.** `TestTentativePeriodLastsUntilTheActingAgentIsHeard`, `TestTentativeAgentLearnsLastHeardAndReplacesItsPredecessor`.
 `TestOnlyARestartInTheSameDirectoryIsASuccessor` required that a restarted process is not tentative, which was the first case, and now requires that it is.

@@ -9,7 +9,7 @@ false-second-agent, a lead of an independent tester (a model).
 - **Fix.** If the home's inode is unchanged, the agent's claim is tentative until 15 s after its first refusal. A node fences such a claim
   without proposing it. A dead predecessor goes offline within that time, and a live one is reported afterwards.
 - **Rejected.** Naming the predecessor anyway would let a disk image displace a running agent, so the wait of up to 5 s stays.
-- **Tests.** `TestTentativeAgentIsFencedWithoutAConflictAndReplacesADeadOne`, `TestProcessOnAnotherDeviceNumberIsTentativeAndNoSuccessor`,
+- **Tests.** `TestTentativeAgentRaisesNoConflictAndReplacesADeadOne`, `TestProcessOnAnotherDeviceNumberIsTentativeAndNoSuccessor`,
   `TestLastingFenceEndsTheTentativePeriod`.
 - **Cost.** A running disk image is reported 15 s later. Nodes of earlier releases ignore the header, and record the conflict.
 - **Later.** Three cases remained; see false-second-agent-after-power-loss.md.

@@ -6,5 +6,5 @@ review-fourth/02
 - **Symptom.** New pairs of a private style around an unmatched line of the enclosing shared style reached a partner after a rename.
 - **Cause.** The style of the unmatched line was exempt from the check, whatever had brought the pair there.
 - **Fix.** It is exempt only if neither style has an unmatched line, that is, once the line matches again.
-- **Test.** `TestFrozenPairsDoNotFallIntoTheStyleOfTheUnmatchedLine`.
+- **Test.** `TestUnassignedPairsStayOutOfTheStyleOfTheUnmatchedLine`.
 - **Cost.** Pairs that were edited and renamed between two scans need a release if either definition still has another unmatched line.

@@ -7,5 +7,5 @@ review-sixth/01
 - **Cause.** `isLineRestored` exempted the style of the formerly unmatched line from `isUnsafeMove`, without checking that this line selected the pair.
 - **Fix.** The exemption is removed. The membership stores neither the line nor the path, so it cannot show why a frozen pair is in that style.
 - **Failed attempt.** d4361ad only narrowed the exemption.
-- **Test.** `TestFrozenPairsAreHeldIfTheirDirectoryIsReplacedBetweenScans`.
+- **Test.** `TestUnassignedPairsOfAReplacedDirectoryAreHeld`.
 - **Cost.** A pair that was first seen in the enclosing style while a line was unmatched, such as an edited and renamed one, can need `studio style release` after the line is corrected. Known pairs still return without one.

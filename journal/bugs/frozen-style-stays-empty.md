@@ -5,5 +5,5 @@
 - **Cause.** The known pairs were those of the latest revision, which was the empty one.
 - **Fix.** The scan takes the known pairs from the membership file, which keeps absent pairs. A release therefore also works while
   a line is unmatched.
-- **Test.** `TestStyleAroundAnUnmatchedLineKeepsItsPairsThroughAnOutageAndTakesNoNewOnes`.
+- **Test.** `TestStyleAroundAnUnmatchedLineKeepsPairsAndTakesNoNewOnes`.
 - **Cost.** None.

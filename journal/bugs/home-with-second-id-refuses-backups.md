@@ -10,4 +10,4 @@ A lead of an independent tester (a model).
   two have a sealing key in common and their certificates have no different origins.
 - **Rejected.** Giving the home the first ID: that rewrites every generator in place, and the home's own backups would have the same problem.
 - **Limit.** A home without credentials still refuses a backup from before the replacement. Restore a later one first.
-- **Test.** `TestHomeWithoutTheFirstConsortiumIDKeepsAcceptingTheStudiosBackups`, `TestCommonSealingKeyAdmitsNoBackupOfAnotherConsortium`.
+- **Test.** `TestHomeWithoutTheFirstConsortiumIDAcceptsItsBackups`, `TestCommonSealingKeyAdmitsNoBackupOfAnotherConsortium`.

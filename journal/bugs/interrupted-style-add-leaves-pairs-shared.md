@@ -7,4 +7,4 @@ review11-files/01, found by an independent tester (a model). It is a regression 
 - **Fix.** It uses the IDs of the last scan, and records no earlier style for a pair whose longest taken line is another style's.
 - **Failed attempt.** Without that condition, the pairs of a definition that was newer than the scan were recorded as the default style's. After an edit of the line, `style remove` shared them.
 - **Cost.** A `style add` before the agent's first scan records no pairs, so a later removal can hold more: the known issue unrelated-holds.
-- **Tests.** `TestFirstStyleIsDefinedBeforeAnyContentDigestIsComputed` fails without the fix, and `TestRemovedStyleHoldsThePairsOfAnEditedLineOfAnUnscannedDefinition` without the condition.
+- **Tests.** `TestFirstStyleIsDefinedBeforeAnyContentDigestIsComputed` fails without the fix, and `TestRemovedStyleHoldsPairsOfAnEditedUnscannedLine` without the condition.

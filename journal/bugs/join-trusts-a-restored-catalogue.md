@@ -8,4 +8,4 @@ A lead from a model's review, confirmed by the tests below.
 - **Rejected.** Clearing the revisions: every intact home would wait after `--new-authority`, and partners would lose the revisions of offline studios.
 - **Cost.** One field, and a `studio share` per style in such a home.
 - **Limit.** If the home and the cluster are both restored to the same earlier revision, no record of the later holds exists (lost-holds, the expected failure `TestKnownBugRestoringHomeAndClusterToBeforeAHoldReleasesHeldPairs`).
-- **Tests.** `TestRestoreMarksStaleAndMissingCatalogueEntriesUntilTheyArePublished`, `TestRevisionOfARestoredCatalogueNeedsTheHomesHistory`.
+- **Tests.** `TestRestoreMarksStaleProfilesUntilTheyArePublished`, `TestRevisionOfARestoredCatalogueNeedsTheHomesHistory`.

@@ -8,6 +8,6 @@ review-third/01 and its variant 01b, a regression of c21bc2f. Found by an indepe
 - **Fix.** Each attempt to revoke a node reads the members after the revocation list, and refuses a member that the home is not still
   admitting. That does not cover a command that has revoked and not yet admitted, so a home also locks the name. The original script's
   repetition is now refused by that lock, and it was rerun with the stalled command in a copy of the home.
-- **Test.** `TestStalledAdditionDoesNotRevokeTheNodeThatItsRepetitionHasAdded`.
+- **Test.** `TestStalledAdditionKeepsTheNodeOfItsRepetition`.
 - **Cost.** A suspended command must be ended before it is repeated with the same home.
 - Two copies of the home share no lock; see addition-from-two-homes.md.

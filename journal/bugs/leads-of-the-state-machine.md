@@ -40,7 +40,7 @@ some running after the withdrawal has been confirmed.
 
 A round needs its quorum at one time, and an available member stands by until then. The mix is `waiting`, and names the paused member and its
 reason. It fails once it has awaited one member for the absence timeout in sum. E5 and C9 promise just that, and docs/studio.md states the limit.
-Keeping a round open across both shifts would break the deadline of 2 hours (A4). Test: `TestMixWithoutOverlappingActiveHoursFailsOnlyAtTheAbsenceTimeout`.
+Keeping a round open across both shifts would break the deadline of 2 hours (A4). Test: `TestMixWithDisjointHoursFailsOnlyAtTheAbsenceTimeout`.
 
 ## sparse-trunk
 

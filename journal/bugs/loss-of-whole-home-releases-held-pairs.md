@@ -10,4 +10,4 @@ lost-holds. Found by a model that reviewed the earlier fixes.
 - **Rejected.** Sharing nothing after each such join stops the mixes of studios whose pairs are unchanged. Withdrawing the style would leave its mixes permanently. Asking the coordinator at the import would make a new home's own mixes need a connection.
 - **Cost.** One call per first join of a home, and a new file. A studio whose shared pairs changed after the lost home's last import, or whose default style was private, must repeat `studio share` although it held nothing.
 - **Limits.** The owner's `studio share` in the new home shares whatever is in the style, as the join warns. There is no check where the coordinator has no catalogue entry: after a removal, and at feature level 1. Nor is there one after a restore without a join, which needs no connection. Two sets of pairs have the same revision with probability 2^-32.
-- **Tests.** `TestLossOfBothDirectoriesReleasesNoPairUntilTheOwnerDecides`, which replaces the expected failure, `TestRestoredHomeReleasesNoPairThatWasHeldAfterItsBackup`, `TestNewHomeSharesTheUnchangedPairsAndLaterOnes`, `TestHomeThatReplacesALostOneSharesOtherPairsOnlyAfterANewDecision`.
+- **Tests.** `TestLossOfBothDirectoriesReleasesNoPairUntilTheOwnerDecides`, which replaces the expected failure, `TestRestoredHomeReleasesNoPairThatWasHeldAfterItsBackup`, `TestNewHomeSharesTheUnchangedPairsAndLaterOnes`, `TestReplacementHomeSharesOtherPairsOnlyAfterADecision`.

@@ -6,4 +6,4 @@ review5-sides/01, found by an independent tester (a model). It is a regression o
 - **Cause.** Two directories counted as equal if one pair linked them.
 - **Fix.** A line is taken only if the new definition contains all its pairs.
 - **Cost.** Otherwise both lines stay, and the pairs that they share conflict until one is changed.
-- **Test.** `TestNewDefinitionLeavesALineOfTheOtherSideThatHasFurtherPairs`.
+- **Test.** `TestNewDefinitionLeavesAnOtherSideLineWithMorePairs`.

@@ -29,4 +29,4 @@ the mixes that ended while the studio had no machine.
 studio's latest work, because nothing records whether the lost home emitted them.
 
 **Test.** `ended_mixes_test.go` in `internal/studio`. `TestMixThatEndedAfterARestoreIsAnEventButAnEarlierOneIsNot` required that a mix which ended while no agent
-ran has no event, which is this bug. `TestNewStoreHasAnEventForExactlyTheMixesThatEndedAfterTheLostOne` replaces it, and also requires that a reported one has none.
+ran has no event, which is this bug. `TestNewStoreHasEventsOnlyForMixesThatEndedSinceTheLoss` replaces it, and also requires that a reported one has none.

@@ -13,6 +13,6 @@ writes of the committed ones, and the scan then drained the incomplete buffer in
 All entries are applied to the write buffer, which is never drained, and the stream merges it with the store. A replica without
 records is refused. A temporary copy was rejected: it needs the state's size in free space.
 
-**Tests.** `TestOfflineBackupIncludesTheUncommittedEntriesAndChangesNoFile`, `TestOfflineBackupRefusesANodeThatHasNotCopiedTheState`.
+**Tests.** `TestOfflineBackupHasUncommittedEntriesAndChangesNoFile`, `TestOfflineBackupRefusesANodeThatHasNotCopiedTheState`.
 
 **Cost.** The writes since the node's last flush stay in memory. Outside Linux, the lock still needs write access to the empty `LOCK`.

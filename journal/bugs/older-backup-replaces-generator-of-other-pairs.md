@@ -7,4 +7,4 @@ review10-home/04, found by an independent tester (a model). It is a regression o
 - **Cause.** `isRetrainedGenerator` compared versions and members, but a second training uses the requester's current pairs.
 - **Fix.** The styles' revisions must be equal, and the requester's must be known. The warm starts that stay are then of the same revisions too.
 - **Cost.** After a change of the pairs, a restore keeps the retrained generator.
-- **Test.** `TestOriginalReplacesARetrainedGeneratorOnlyWithTheSameRevisions`.
+- **Test.** `TestOriginalReplacesARetrainedGeneratorOfEqualRevisions`.

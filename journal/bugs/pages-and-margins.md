@@ -7,7 +7,7 @@ Found by an independent tester (a model). Every mix was `complete` and not poor.
 | files/05 | A photo with a margin is drawn as a rectangle | The finder takes the margin as the backdrop | The margin is replaced if the picture in it holds a garment; see below | `TestGarmentIsFoundInsideAMargin` |
 | files/06 | A printed border broke outlines into dashes | The border was registered as the garment's outline | The one-time training of a color model erases a thin straight line along all four sides | `TestPrintedBorderIsNotLearned` |
 | files/07 | Uneven light filled garments with gray | One factor scaled the whole paper | The import divides by a polynomial, fitted first to the page's border and then to all bare paper | `TestUnevenlyLitPageGivesTheSketchOfTheCleanFile` |
-| files/03 | Two views were registered onto one garment | The hull spanned both | The leftmost view is used, unless both together have the photo's proportions | `TestSketchWithTwoViewsIsReducedToOneUnlessThePhotoHasTwoGarments` |
+| files/03 | Two views were registered onto one garment | The hull spanned both | The leftmost view is used, unless both together have the photo's proportions | `TestTwoViewsBecomeOneUnlessThePhotoHasTwoGarments` |
 
 No uneven light is found in 1,302 clean sketches of 11 styles.
 

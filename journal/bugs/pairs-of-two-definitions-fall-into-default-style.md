@@ -9,6 +9,6 @@ was renamed, and were later shared with it.
 
 **Fix.** They leave that style without a release only for a definition that encloses no unmatched line.
 
-**Test.** `TestNewPairsOfTwoDefinitionsDoNotFallIntoThePrivateDefaultStyle`.
+**Test.** `TestNewPairsOfTwoDefinitionsStayOutOfTheDefaultStyle`.
 
 **Cost.** After such a rename they need a release, also to enter a corrected definition.

@@ -6,5 +6,5 @@ consent2/08, found by an independent tester (a model).
 - **Cause.** The predecessor's mixes were listed only at the addition, from the store as it was then.
 - **Fix.** A removal also lists them, into the optional `removed_mixes` of `accounts.json`.
 - **Rejected.** A creation time would compare the clocks of two hosts. Waiting for the mix list would refuse accounts offline, and miss an old `state/`.
-- **Test.** `TestAccountThatIsAddedBeforeItsPredecessorsMixReturnsDoesNotOwnIt`.
+- **Test.** `TestNewAccountDoesNotOwnItsPredecessorsReturningMix`.
 - **Cost.** The file keeps those IDs. A mix that the store lacks at both the removal and the addition is still missed.

@@ -11,4 +11,4 @@ rebuilt-counts, the remainder of operator6/05, found by an independent tester (a
 - **Still open.** A failed mix has the status that the restored coordinator reports, with its counts. No fix was tried:
   `TestKnownBugRebuiltFailureHasTheCountsOfTheClusterBackup`.
 - **Tests.** `TestRebuiltRecordHasTheFinalCounts`, `TestRebuiltCancellationHasTheFinalCounts`,
-  `TestReportedCancellationSupersedesARebuiltOneOfTheSameVersion`, `TestStoredEndLogHasTheDropsAndCounts`.
+  `TestReportedCancellationBeatsARebuiltOneOfItsVersion`, `TestStoredEndLogHasTheDropsAndCounts`.

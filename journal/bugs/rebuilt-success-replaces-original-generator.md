@@ -12,5 +12,5 @@ review7-home/01 and review7-home/02, found by an independent tester (a model). T
 - **Rejected by reasoning.** Guarding only unknown drops: a generator that is trained again would still replace the backup's original.
 - **Cost.** Without the file or a backup, such a mix has no generator, even if the cluster's backup has all heads. The file is read under the runner's mutex.
 - **Remainders.** See generator-between-drops.md and restore-keeps-retrained-generator.md.
-- **Tests.** `TestRebuiltSuccessIsNotTrainedAndTakesTheOriginalGenerator`, `TestRebuiltRecordTakesAGeneratorFileUnlessItPrecedesALoggedDrop`,
+- **Tests.** `TestRebuiltSuccessIsNotTrainedAndTakesTheOriginalGenerator`, `TestRebuiltRecordTakesAGeneratorUnlessItPrecedesADrop`,
   `TestGeneratorFromAfterADropSupersedesOneFromBeforeIt`.

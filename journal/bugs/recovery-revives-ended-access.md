@@ -19,6 +19,6 @@ Found by two independent testers (models), on separate processes. Both are gaps 
   could be locked out.
 - **Tests.** `TestRecoveryRevokesOnlyTheKeysThatTheLostHistoryHasEnded` (rewritten: it asserted the comparison of the counts),
   `TestRecoveryRepeatsOnlyTheRemovalsThatTheSurvivorLacks`, `TestRecoveryEndsEveryUnusedInvitation`,
-  `TestUncommittedAuditEventsMoveAboveTheNumbersOfTheLostHistory`, `TestRecoveryReadsTheEndedAccessesOfEveryHistory`.
+  `TestUncommittedAuditEventsMoveAboveTheLostNumbers`, `TestRecoveryReadsTheEndedAccessesOfEveryHistory`.
 - **Cost.** After a recovery that warns, unused invitations must be issued again. A committed event that the survivor did not know to be
   committed shows as `lost` and again under a higher number. Optional fields of feature level 3.

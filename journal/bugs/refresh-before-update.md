@@ -11,7 +11,7 @@ refresh-before-update, a lead of an independent tester (a model).
 - **Rejected.** Waiting only before the final head: the rounds train the head too, so it would name a revision from which it had learned little.
   Waiting in every mix: each added pair would delay all of a studio's mixes.
 - **Tests.** `TestRefreshWaitsForTheTrainingOnTheStudiosNewPairs`, `TestRefreshWaitsForTheTrainingOnAPartnersNewPairs` and
-  `TestDesignerIDAndRefreshAreStoredFromLevel3AndAllowARepetition`.
+  `TestLevel3StoresDesignerIDAndRefreshAndAllowsRepeats`.
 - **Cost.** Such a mix ends later by the rest of the updates, and each partner scans its data set once more. The coordinator and the cohort
   learn that a mix repeats an earlier one, but not which. A partner whose agent or cluster is not upgraded behaves as before.
 - **With two or more partners,** the others are a quorum, so the rounds can end during the wait. The partner then trains its whole head on its new

@@ -8,4 +8,4 @@
 - **Cost.** A partner that offers nothing else is shown as not sharing.
 - **Remainder.** The profile does not distinguish such a partner from one whose default style keeps fewer than 64 pairs, so a mix with the latter still waits:
   the known issue undersized-partner-default.
-- **Tests.** `TestRefreshOfAnAbsentDefaultStyleBesidePrivateStylesIsRefused`, `TestKnownBugRefreshOfAnUndersizedDefaultStyleIsAccepted`.
+- **Tests.** `TestRefreshOfAnAbsentDefaultBesidePrivateStylesFails`, `TestKnownBugRefreshOfAnUndersizedDefaultStyleIsAccepted`.

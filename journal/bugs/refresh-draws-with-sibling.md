@@ -10,4 +10,4 @@ newest mix as a meaning.
 
 **Fix.** The filter covers the whole lineage, and every live mix that the caller may change is a meaning.
 
-**Test.** `TestOwnRefreshDrawsWithItsOwnPredecessorAndLiveSiblingsAreAmbiguous`.
+**Test.** `TestRefreshDrawsWithItsPredecessorAndSiblingsAreAmbiguous`.

@@ -7,5 +7,5 @@ A lead of an independent tester (a model).
 - **Fix.** It records the drop, and says that the mix may have continued. After a new join, the coordinator's final status replaces that
   record. The list cursor stays below such a mix until it has ended.
 - **Also.** A mix that the coordinator does not know was blamed on a restore, although it may only have expired. The reason names both.
-- **Test.** `TestRemovedStudioReportsItsDropAndLearnsTheOutcomeAfterItRejoins`.
+- **Test.** `TestRemovedStudioReportsItsDropAndAfterARejoinTheOutcome`.
 - **Cost.** This one kind of `failed` record changed its state, which broke a promise: see failed-mix-becomes-partial.md.

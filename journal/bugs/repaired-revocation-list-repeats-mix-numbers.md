@@ -11,4 +11,4 @@ A remainder of restore-ignores-damaged-revocation-list.md, noted by its fixer (a
 - **Cost.** One field in the unreleased version 2 of `profile.json`.
 - **Limit.** A restore from another home, or by an earlier release, leaves no count there. Without an intact list or a roster of it, that is the known
   issue K9, K10.
-- **Test.** `TestRestoreReusesNoMixNumberAfterAnOlderRosterHasRepairedTheRevocationList`.
+- **Test.** `TestRestoreReusesNoMixNumberAfterAnOlderRostersRepair`.

@@ -17,5 +17,5 @@ cluster. Identifying a cluster by its `restore` audit event was rejected, becaus
 
 **Cost.** One case cannot be told from a readmission: the unrecorded restore missed a revocation or removal, the studio then changed its
 consent, and no record at hand shows the key before. The later cluster wins there, as in 178d49d
-(`TestMergeKeepsAMissedRevocationOfAKeyThatNoEarlierRecordHolds`, expected to fail). A backup at feature level 1 spares no
+(`TestMergeKeepsAMissedRevocationOfAnUnrecordedKey`, expected to fail). A backup at feature level 1 spares no
 heads from a repeated removal.

@@ -22,7 +22,7 @@ Their division is on no surviving disk, so it cannot return. Such a mix is now m
 the page and `draw`, if the agent has neither its record nor an entry in the file. Refreshes inherit the mark. A request with one own
 style carries a zero byte in `sealed_own_styles`, because the level alone does not show whether an agent of 178d49d sent it.
 
-**Test.** `TestBlendThatWasRequestedBeforeLevel3AndAfterTheBackupIsMarked`, in place of the expected failure. The audit of promise 5
+**Test.** `TestBlendFromBeforeLevel3AndAfterTheBackupIsMarked`, in place of the expected failure. The audit of promise 5
 accepts exactly that byte.
 
 **Rejected.** Refusing to train such a mix would cost every older mix of one style its generator. **Cost.** 3 bytes per request. An

@@ -11,7 +11,7 @@ addresses come from all records (restore-misses-old-nodes.md). `TestReplacedClus
 a later cluster. A change that no backup, roster or home holds is not among its inputs, so it can only warn. An offline backup includes the
 uncommitted entries on purpose: a stopped node cannot tell them from acknowledged ones, and their callers were told that the outcome is unknown.
 A restore of an earlier release did not record which rosters it applied. A revocation that it missed then leaves the same two rosters as a
-revocation followed by a readmission (`TestMergeKeepsAMissedRevocationOfAKeyThatNoEarlierRecordHolds`). Revoking in both cases locked out
+revocation followed by a readmission (`TestMergeKeepsAMissedRevocationOfAnUnrecordedKey`). Revoking in both cases locked out
 readmitted studios (restore-after-earlier-release-restore.md).
 
 **K10.** Mix numbers continue above those of every record, and the count of restores is the highest in any list or roster. Two restores

@@ -19,6 +19,6 @@ in the restore: it would miss a key file that the owner copies back.
 digest only discards a warm start.
 
 **Tests.** `TestLiveMixHasItsBlendAfterItsKeyIsRestored`, `TestGeneratorIsTrainedAgainAfterItsKeyIsRestored`,
-`TestMixWithAnUndecryptableBlendIsBlocked` and `TestUnverifiedBlendTakesRestoredOwnStylesOnlyWithoutAGenerator`.
+`TestMixWithAnUndecryptableBlendIsBlocked` and `TestUnverifiedBlendTakesRestoredStylesOnlyUntilTrained`.
 
 **Cost.** Each start reads the mix records once more.

@@ -10,4 +10,4 @@ start.
 **Fix.** The restore refuses while `store.previous` or `store.removed` exists, and its message says to move the directory out of
 `state/`.
 
-**Test.** `TestRestoreRefusesDirectoriesThatTheStoreWouldReplaceOrDelete`.
+**Test.** `TestRestoreRefusesDirectoriesThatTheStoreWouldDestroy`.

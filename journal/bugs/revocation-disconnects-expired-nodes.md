@@ -13,7 +13,7 @@ either certificate has expired.
 
 **Rejected by reasoning.** Closing only the revoked peer's connections: the other handshakes spread a list that the log does not hold.
 
-**Tests.** `TestRevocationOfAFormerNodeKeepsTheQuorumOfExpiredNodes`, `TestNodeRevocationKeepsOnlyTheConnectionOfAnExpiredPeerThatItDoesNotCover`.
+**Tests.** `TestRevocationOfAFormerNodeKeepsTheQuorumOfExpiredNodes`, `TestRevocationKeepsOnlyAnUncoveredExpiredPeerConnected`.
 
 On separate processes, 9419890 also stopped at `cluster certificate revoke node` and at a repeated `cluster remove`. With the fix, those two and
 `cluster add` exit with 0, and the cluster serves.

@@ -11,8 +11,8 @@ a restored cluster in the same directory. After `--new-authority`, the status re
 them without the removed studios' rows, so a wrong count costs only a read. It renames the roster of an earlier node instead of
 replacing it. Letting the heads age out was rejected, because docs/security.md promises their deletion.
 
-**Tests.** `TestRemovalErasesUnsealedHeadsFromTheScheduledBackupsAndDeletesNone`,
-`TestNodeNeitherCountsNorReplacesTheFilesOfAnEarlierNodeOfItsName`. They replace `TestErasureReplacesTheEarlierBackupsOnce`, which
+**Tests.** `TestRemovalErasesUnsealedHeadsFromBackupsAndDeletesNone`,
+`TestNodeIgnoresTheFilesOfAnEarlierNodeOfItsName`. They replace `TestErasureReplacesTheEarlierBackupsOnce`, which
 asserted the deletion.
 
 **Cost.** The backups of a former node stay until the administrator deletes them. An erasure reads each backup twice.

@@ -7,7 +7,7 @@ Only the failed connection knew that its node held a part, and the next connecti
 that node's address while a large upload is unfinished, for up to 3 further connections without progress. Without this bound, a node that
 closes each connection after the handshake would be dialed forever, with no backoff. The cost is up to 3 more handshakes with such a node.
 
-`TestUploadResumesOnItsNodeAfterASecondFaultBeforeTheBodyIsRequested` sends about 300,000 bytes, and 525,000 without the fix. Its case with resets
+`TestUploadResumesOnItsNodeAfterAnEarlySecondFault` sends about 300,000 bytes, and 525,000 without the fix. Its case with resets
 failed in 3 of 3 runs without the fix, and its silent case in 1 of 3, because the client then picks a node at random.
 
 `hasPartialTransfer` still stays set after a transfer ends. It also exempts a connection that made progress from the backoff, and lets a

@@ -13,5 +13,5 @@ operator6/05 and operator6/04, found by an independent tester (a model).
 - **Rejected by reasoning.** A row for such a holder under every style: it would show private styles as disclosed.
 - **Cost.** Up to three more appends of 24 bytes for each mix, without an fsync. On a restored cluster, `studio uses` reads the records twice.
 - **Limit.** A rebuilt record has the restored coordinator's version, round counts and time of the end, and no reason for a lost drop.
-- **Tests.** `TestEndAndDisclosureOutliveTheStateDirectoryAndARestoreOfTheCluster`, `TestDropOfARemovedStudioOutlivesTheStateDirectory`,
-  `TestUsesNameAHolderWhoseMixBothTheClusterAndTheStudioHaveLost`.
+- **Tests.** `TestEndAndDisclosureOutliveLostStateAndAClusterRestore`, `TestDropOfARemovedStudioOutlivesTheStateDirectory`,
+  `TestUsesNameAHolderOfAMixThatClusterAndStudioHaveLost`.

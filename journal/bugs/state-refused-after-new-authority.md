@@ -9,8 +9,8 @@ tools/12, found by an independent tester (a model).
 **Fix.** `studio join --new-authority` adopts the ID of the same studio's store. A restore adopts that of a backup with the same
 studio and authority.
 
-**Test.** `TestJoinWithANewAuthorityKeepsAStateDirectoryThatHasLostItsIdentity` and
-`TestRestoreAdoptsTheConsortiumIDOfABackupWithTheSameAuthority`.
+**Test.** `TestJoinWithANewAuthorityKeepsStateWithoutAnIdentity` and
+`TestRestoreAdoptsTheConsortiumIDOfTheSameAuthority`.
 
 **Left.** A backup from before the replacement, or a rejoined home that already has new generators, needs another home. The
 message says so.

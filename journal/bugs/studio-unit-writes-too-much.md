@@ -9,7 +9,7 @@ hooks could then change the drawings and any other file there that the user's pe
 
 **Fix.** `ProtectHome=read-only` is back, and only the guide's `/srv/drawings/styles` is writable. Another data directory takes a drop-in.
 
-**Test.** `TestStudioUnitAllowsWritesToExactlyTheGuidesHomeAndStylesDirectory` compares the unit with the guide, and fails for both earlier units. On the
+**Test.** `TestStudioUnitWritesOnlyToTheHomeAndStylesDirectory` compares the unit with the guide, and fails for both earlier units. On the
 real binary, `studio style add` and `remove` worked with a read-only bind mount of the data directory and a writable one of `styles/`.
 `systemd-analyze verify` accepts the unit, which has not run under systemd.
 

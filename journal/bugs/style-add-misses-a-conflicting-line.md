@@ -7,4 +7,4 @@ review6-files/04, found by an independent tester (a model). It is a remainder of
 - **Fix.** It lists them too.
 - **Failed attempt.** That change alone let the new style take the single photos of such a private definition without a hold, because `DefineNewStyle` looked for them under the definition's name. It now looks among all scanned pairs.
 - **Cost.** One pass over all pairs per private definition that loses a line.
-- **Tests.** `TestNewDefinitionSeesLinesWhosePairsAllConflict`, `TestNewStyleHoldsThePhotosOfConflictingOrInvalidPrivateDefinitions`.
+- **Tests.** `TestNewDefinitionSeesLinesWhosePairsAllConflict`, `TestNewStyleHoldsPhotosOfConflictingOrInvalidDefinitions`.

@@ -9,7 +9,7 @@
 **Fix.** The roster carries the holders, and a restore unites them. That alone left the case without a newer roster, so `studio leave` also
 adds the agent's own records. `admin studio remove` has no such source, and says on a restored cluster what its list can lack.
 
-**Tests.** `TestRestoreRepeatsTheRemovalOfAStudioThatJoinedAgainAndKeepsItsStyleHolders`,
-`TestLeavingListsAHolderThatTheRestoredCoordinatorHasForgotten`.
+**Tests.** `TestRestoreRemovesARejoinedStudioAndKeepsItsHolders`,
+`TestLeavingListsAHolderThatARestoreHasLost`.
 
 **Cost.** Each node scans the index once a second, outside the state machine's lock. It has one key for each pair of studios.

@@ -7,4 +7,4 @@ review7-files/01, found by an independent tester (a model).
 - **Fix.** When a definition appears, by a command or as a file, `invalidateOrigins` gives the recorded origins of that name an invalid one. `selectReturnStyle` then [keeps their lines private](style-remove-drops-the-lines-of-an-invalid-definition.md).
 - **Not chosen.** Refusing the name in `style add`: the owner can also write the file.
 - **Cost.** A definition that the owner recreates counts as another one, and so does every definition after a loss of the agent's copy of them. The lines then go to `unlisted-N`.
-- **Test.** `TestRemovedStyleReturnsNoLineToANewStyleWithTheNameOfItsOrigin`.
+- **Test.** `TestRemovedStyleReturnsNoLineToANamesakeOfItsOrigin`.

@@ -10,4 +10,4 @@ clients5/06, 07 and 10, found by an independent tester (a model). 178d49d has th
 - **Fix.** Until a scan succeeds, `ListStyles` has the styles of the earlier process, from the histories and the membership. A name is unknown only after a new scan has succeeded without it, and a wait that ends earlier is `unavailable`. `studio uses` waits for the first scan. `style add` compares the name with its own scan, and withdraws a consent only after that and the check of its paths.
 - **Rejected.** Listing every style that has a history: that of a removed style keeps its last pairs.
 - **Cost.** A start reads the membership once more, and `style add` lists the files twice. An unknown name waits for one scan, up to a minute, instead of 2 s.
-- **Tests.** `TestRefusedDefinitionKeepsTheSharingOfItsName`, `TestRequestDuringTheFirstScanIsNotRefused`, `TestStylesAndSuccessorsSurviveARestartWithoutTheDataDirectory`.
+- **Tests.** `TestRefusedDefinitionKeepsTheSharingOfItsName`, `TestRequestDuringTheFirstScanIsNotRefused`, `TestStylesAndSuccessorsSurviveARestartWithoutTheData`.

@@ -8,7 +8,7 @@ load2/02, found by an independent tester (a model).
 - **Fix.** The tick of the recovery names the last mix number that the source had applied. Each later unfinished mix without a delta is deleted
   with its ID, so a repeated request gets a new number. A delta proves that the creation was committed.
 - **Rejected.** Renumbering, or dropping the log's end. Those entries may have been acknowledged, and their mixes could have progressed.
-- **Test.** `TestRecoveryForgetsTheMixesWhoseNumbersMayNotHaveBeenCommitted`.
+- **Test.** `TestRecoveryForgetsMixesWithUncertainNumbers`.
 - **Cost.** A mix that was acknowledged just before the loss is unknown afterwards instead of failed. A tester (a model) saw that for 2 of
   343 mixes once, while the warning named only the last index. It now also names the index after which a mix is forgotten. Such a mix
   has no delta and would fail anyway, whereas keeping it can give one number to two mixes for good.

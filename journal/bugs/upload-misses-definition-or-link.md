@@ -8,6 +8,6 @@
 - **Fix.** The data directory, the entries of `styles/`, each side's root and each link to a directory are checked under their own
   paths before and during every upload. Recording the link's path in the throttled check alone passed the script of 02, but kept
   the window of 01.
-- **Test.** `TestUploadCheckSeesANewDefinitionBeforeTheCheckOfTheDirectoriesIsDue`,
+- **Test.** `TestUploadCheckSeesANewDefinitionAtOnce`,
   `TestUploadCheckSeesAReplacedLinkOutsideTheDataSet`.
 - **Cost.** A few `stat` calls per style, and one per linked directory, in each check.

@@ -105,6 +105,9 @@ const (
 	// CoordinatorServiceReportUseProcedure is the fully-qualified name of the CoordinatorService's
 	// ReportUse RPC.
 	CoordinatorServiceReportUseProcedure = "/sketchmix.v1.CoordinatorService/ReportUse"
+	// CoordinatorServiceGetReportedUseProcedure is the fully-qualified name of the CoordinatorService's
+	// GetReportedUse RPC.
+	CoordinatorServiceGetReportedUseProcedure = "/sketchmix.v1.CoordinatorService/GetReportedUse"
 	// CoordinatorServiceListCreditsProcedure is the fully-qualified name of the CoordinatorService's
 	// ListCredits RPC.
 	CoordinatorServiceListCreditsProcedure = "/sketchmix.v1.CoordinatorService/ListCredits"
@@ -166,8 +169,10 @@ type CoordinatorServiceClient interface {
 	// CheckOrigins tells a requester which of its kept generators to delete.
 	CheckOrigins(context.Context, *connect.Request[v1.CheckOriginsRequest]) (*connect.Response[v1.CheckOriginsResponse], error)
 	ReportAgent(context.Context, *connect.Request[v1.AgentReport]) (*connect.Response[v1.ReportAgentResponse], error)
-	// ReportUse credits other studios with what the caller has drawn and exported. Feature level 4, like the next two.
+	// ReportUse credits other studios with what the caller has drawn and exported. Feature level 4, like the next three.
 	ReportUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.ReportUseResponse], error)
+	// GetReportedUse returns the stored counts for the styles and days of the request, in its order. It ignores the request's counts.
+	GetReportedUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.GetReportedUseResponse], error)
 	ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error)
 	ListRevokedHolders(context.Context, *connect.Request[v1.ListRevokedHoldersRequest]) (*connect.Response[v1.ListRevokedHoldersResponse], error)
 	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
@@ -335,6 +340,12 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("ReportUse")),
 			connect.WithClientOptions(opts...),
 		),
+		getReportedUse: connect.NewClient[v1.ReportUseRequest, v1.GetReportedUseResponse](
+			httpClient,
+			baseURL+CoordinatorServiceGetReportedUseProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("GetReportedUse")),
+			connect.WithClientOptions(opts...),
+		),
 		listCredits: connect.NewClient[v1.ListCreditsRequest, v1.ListCreditsResponse](
 			httpClient,
 			baseURL+CoordinatorServiceListCreditsProcedure,
@@ -400,6 +411,7 @@ type coordinatorServiceClient struct {
 	checkOrigins       *connect.Client[v1.CheckOriginsRequest, v1.CheckOriginsResponse]
 	reportAgent        *connect.Client[v1.AgentReport, v1.ReportAgentResponse]
 	reportUse          *connect.Client[v1.ReportUseRequest, v1.ReportUseResponse]
+	getReportedUse     *connect.Client[v1.ReportUseRequest, v1.GetReportedUseResponse]
 	listCredits        *connect.Client[v1.ListCreditsRequest, v1.ListCreditsResponse]
 	listRevokedHolders *connect.Client[v1.ListRevokedHoldersRequest, v1.ListRevokedHoldersResponse]
 	setProfile         *connect.Client[v1.SetProfileRequest, v1.SetProfileResponse]
@@ -528,6 +540,11 @@ func (c *coordinatorServiceClient) ReportUse(ctx context.Context, req *connect.R
 	return c.reportUse.CallUnary(ctx, req)
 }
 
+// GetReportedUse calls sketchmix.v1.CoordinatorService.GetReportedUse.
+func (c *coordinatorServiceClient) GetReportedUse(ctx context.Context, req *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.GetReportedUseResponse], error) {
+	return c.getReportedUse.CallUnary(ctx, req)
+}
+
 // ListCredits calls sketchmix.v1.CoordinatorService.ListCredits.
 func (c *coordinatorServiceClient) ListCredits(ctx context.Context, req *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error) {
 	return c.listCredits.CallUnary(ctx, req)
@@ -599,8 +616,10 @@ type CoordinatorServiceHandler interface {
 	// CheckOrigins tells a requester which of its kept generators to delete.
 	CheckOrigins(context.Context, *connect.Request[v1.CheckOriginsRequest]) (*connect.Response[v1.CheckOriginsResponse], error)
 	ReportAgent(context.Context, *connect.Request[v1.AgentReport]) (*connect.Response[v1.ReportAgentResponse], error)
-	// ReportUse credits other studios with what the caller has drawn and exported. Feature level 4, like the next two.
+	// ReportUse credits other studios with what the caller has drawn and exported. Feature level 4, like the next three.
 	ReportUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.ReportUseResponse], error)
+	// GetReportedUse returns the stored counts for the styles and days of the request, in its order. It ignores the request's counts.
+	GetReportedUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.GetReportedUseResponse], error)
 	ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error)
 	ListRevokedHolders(context.Context, *connect.Request[v1.ListRevokedHoldersRequest]) (*connect.Response[v1.ListRevokedHoldersResponse], error)
 	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
@@ -764,6 +783,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("ReportUse")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceGetReportedUseHandler := connect.NewUnaryHandler(
+		CoordinatorServiceGetReportedUseProcedure,
+		svc.GetReportedUse,
+		connect.WithSchema(coordinatorServiceMethods.ByName("GetReportedUse")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceListCreditsHandler := connect.NewUnaryHandler(
 		CoordinatorServiceListCreditsProcedure,
 		svc.ListCredits,
@@ -850,6 +875,8 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceReportAgentHandler.ServeHTTP(w, r)
 		case CoordinatorServiceReportUseProcedure:
 			coordinatorServiceReportUseHandler.ServeHTTP(w, r)
+		case CoordinatorServiceGetReportedUseProcedure:
+			coordinatorServiceGetReportedUseHandler.ServeHTTP(w, r)
 		case CoordinatorServiceListCreditsProcedure:
 			coordinatorServiceListCreditsHandler.ServeHTTP(w, r)
 		case CoordinatorServiceListRevokedHoldersProcedure:
@@ -965,6 +992,10 @@ func (UnimplementedCoordinatorServiceHandler) ReportAgent(context.Context, *conn
 
 func (UnimplementedCoordinatorServiceHandler) ReportUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.ReportUseResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.ReportUse is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) GetReportedUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.GetReportedUseResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.GetReportedUse is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error) {

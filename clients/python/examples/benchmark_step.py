@@ -1,4 +1,4 @@
-"""Times in PyTorch, on one thread, the step that BenchmarkStep/SIZE/distance of internal/gan times in Go.
+"""Times in PyTorch, on one thread, the step that BenchmarkStep/SIZE/distance of internal/model/gan times in Go.
 
 The networks, batches, loss and optimizers are the same. Only Go also updates the variance, in every fourth step.
 """
@@ -12,7 +12,7 @@ import networks
 from optimizer import orthogonalize_update
 from sketchmix.builtin.network import Weights
 
-# Each image size's photo channels, fine width, coarse width, batch size and crop size, from internal/gan/config.go.
+# Each image size's photo channels, fine width, coarse width, batch size and crop size, from internal/model/gan/config.go.
 CONFIGS = {
     16: (6, 16, 16, 1, 16),
     32: (6, 32, 16, 2, 32),

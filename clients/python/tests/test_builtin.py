@@ -1,5 +1,6 @@
 """Exported generators draw in PyTorch what they draw in Go."""
 
+import json
 import subprocess
 import zlib
 from pathlib import Path
@@ -8,6 +9,7 @@ import numpy as np
 import pytest
 import safetensors.torch
 import torch
+from PIL import Image
 
 from sketchmix.builtin import blend, finder, load_generator, network, plane, strokes
 from sketchmix.builtin.generator import PHOTO_SHAPES
@@ -36,12 +38,39 @@ def test_sketches_equal_those_of_go(samples: Path, model: str, name: str, weight
     assert is_equal.sum() >= len(photos) - (photos.ndim == 3 and name != "own")
 
 
+@pytest.mark.parametrize("terms", [[-0.3, 0.2, 0.1, 0, 0.1, -0.05], [0.9, 0.2, 0, 0, 0, 0]])
+def test_proportions_give_the_shape_that_draw_gives(samples: Path, executable: Path, tmp_path: Path, terms: list[float]) -> None:
+    with safetensors.safe_open(samples / "sketch256-v3.safetensors", "pt") as file:
+        header = json.loads(file.metadata()["sketchmix_generator"])
+    tensors = safetensors.torch.load_file(samples / "sketch256-v3.safetensors")
+    # A briefly trained teacher draws blurred lines in a haze, which have no definite bounding box.
+    tensors["style.a.teacher.output.weight"] *= 4
+    tensors["style.a.teacher.output.bias"] = 4 * tensors["style.a.teacher.output.bias"] - 1.5
+    header["members"][0] |= {"proportions": terms, "weight": 20}
+    metadata = {"sketchmix_generator": json.dumps(header), "sketchmix_model": header["model"]}
+    safetensors.torch.save_file(tensors, tmp_path / "mix.safetensors", metadata)
+    photo = np.fromfile(samples / "sketch256-v3.photos", np.uint8).reshape(-1, 256, 256, 3)[0]
+    Image.fromarray(photo).save(tmp_path / "photo.png")
+    subprocess.run([executable, "draw", "mix.safetensors", "photo.png", "--output", "out"], cwd=tmp_path, check=True)
+    expected = fill_rows(255 - np.array(Image.open(tmp_path / "out/photo.png")))
+    generator = load_generator(tmp_path / "mix.safetensors")
+    actual, aligned = (fill_rows(generator.draw_sketch(photo, is_aligned=is_aligned)) for is_aligned in (False, True))
+    # The pen is 10 pixels wide, and only Go keeps that width.
+    assert (actual != expected).sum() < 0.08 * expected.sum() < (aligned != expected).sum() / 2
+
+
+def fill_rows(ink: np.ndarray) -> np.ndarray:
+    """Returns the mask of the pixels between the outermost lines of each row."""
+    counts = (ink > 60).cumsum(1)
+    return np.asarray((counts > 0) & (counts < counts[:, -1:]))
+
+
 @pytest.mark.parametrize("model", PHOTO_SHAPES)
 def test_blend_of_thin_and_thick_lines_equals_that_of_go(samples: Path, model: str) -> None:
     size = PHOTO_SHAPES[model][0]
     lines = torch.from_numpy(np.fromfile(samples / f"{model}.lines", np.uint8).reshape(2, size, size))
     expected = np.fromfile(samples / f"{model}.lines-blend", np.uint8).reshape(size, size).astype(int)
-    blended = plane.encode_bytes(blend.transport_ink(plane.decode_bytes(lines), torch.tensor([0.5, 0.5]))).numpy()
+    blended = plane.encode_bytes(blend.transport_ink(plane.decode_bytes(lines), torch.tensor([0.5, 0.5]), int(model[-1]))).numpy()
     assert np.abs(lines.numpy().mean(0) - expected).max() > 50
     assert np.abs(blended - expected).max() <= 2
 
@@ -69,7 +98,7 @@ def test_mask_rounds_as_that_of_go(samples: Path, name: str, size: int) -> None:
 
 @pytest.mark.parametrize(("size", "expected_checksum"), [(128, 0x83028453), (256, 0x7E69B60B)])
 def test_displacement_rounds_as_that_of_go(size: int, expected_checksum: int) -> None:
-    """TestDisplacementRoundsAsThePythonClient in internal/gan has the same input and checksums."""
+    """TestDisplacementRoundsAsThePythonClient in internal/model/gan has the same input and checksums."""
     photo = (torch.arange(size * size * 3).square() % 251).byte().view(size, size, 3)
     displaced = strokes.displace_photo(photo.permute(2, 0, 1), 7)
     assert zlib.crc32(displaced.permute(1, 2, 0).numpy().tobytes()) == expected_checksum
@@ -87,4 +116,4 @@ def test_mask_inside_a_margin_is_that_of_go(samples: Path, name: str, size: int)
 @pytest.mark.parametrize(("name", "go_path"), [("outline.bin", "outline/weights.bin"), ("finder.bin", "finder/public.bin")])
 def test_packaged_weights_are_those_of_go(name: str, go_path: str) -> None:
     packaged = REPOSITORY / "clients/python/sketchmix/builtin" / name
-    assert packaged.read_bytes() == (REPOSITORY / "internal/gan" / go_path).read_bytes()
+    assert packaged.read_bytes() == (REPOSITORY / "internal/model/gan" / go_path).read_bytes()

@@ -36,10 +36,8 @@ func (s *Server) Invite(
 		ExpiresUnixMs:         s.config.Proposer.GetClusterTime().UnixMilli() + int64(request.Msg.GetLifetimeMs()),
 	}
 	if request.Msg.GetRequiresUnusedId() {
+		invite.ReplacesKey = new(false) // The state machine repeats the check atomically.
 		err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
-			if machine.GetFeatureLevel() >= 2 { // The state machine can repeat the check atomically.
-				invite.ReplacesKey = new(false)
-			}
 			return machine.GetStudio(request.Msg.GetStudio()).CheckUnused()
 		})
 		if err != nil {
@@ -127,7 +125,7 @@ func (s *Server) GetOverview(
 		return err
 	})
 	if err == nil {
-		err = s.endedMixes.addEndedMixes(overview, s.config.StateMachine)
+		err = s.endedMixes.addEndedMixes(ctx, overview, s.config.StateMachine)
 	}
 	overview.Members = s.listMembers()
 	return buildResponse(overview, err)

@@ -3,6 +3,7 @@ package adminserver
 import (
 	"context"
 	"slices"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -61,7 +62,7 @@ func (s *Server) listMixesOfPeriod(ctx context.Context, request *apiv1.ListMixes
 		return mixes, err
 	}
 	response := &apiv1.ListMixesResponse{}
-	return response, s.endedMixes.readUpdatedCounts(s.config.StateMachine, func() (err error) {
+	return response, s.endedMixes.readUpdatedCounts(s.config.StateMachine, time.Time{}, func() (err error) {
 		response.Mixes, err = s.endedMixes.creationTimes.findPage(request, listMixes)
 		return err
 	})

@@ -6,10 +6,10 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
-	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // SetRevocationList implements AdminService.
@@ -53,7 +53,7 @@ func (s *Server) ReplicateRevocations(ctx context.Context) error {
 	return err
 }
 
-// buildForksCommand returns nil if the applied state has all of this node's revocations, or cannot store them.
+// buildForksCommand returns nil if the applied state has all of this node's revocations.
 func (s *Server) buildForksCommand() (*statepb.Command, error) {
 	credentials := s.config.Credentials
 	own := credentials.GetRevocationList()
@@ -62,14 +62,12 @@ func (s *Server) buildForksCommand() (*statepb.Command, error) {
 		return nil, nil
 	}
 	var replicated *statepb.RevocationList
-	var hasLevel3 bool
-	err := s.config.StateMachine.View(func(machine *state.Machine, store kv.Reader) (err error) {
-		hasLevel3 = machine.HasLevel3()
+	err := s.config.StateMachine.View(func(_ *state.Machine, store kv.Reader) (err error) {
 		replicated, err = state.ReadRevocationList(store)
 		return err
 	})
 	forks := &statepb.RevocationForks{SignedLists: state.ListUnreplicatedForms(replicated, own.ListSignedForms())}
-	if err != nil || !hasLevel3 || len(forks.SignedLists) == 0 {
+	if err != nil || len(forks.SignedLists) == 0 {
 		return nil, err
 	}
 	forks.Subjects = credentials.MergeRevocationLists(state.ListSignedForms(replicated)).ListMissingSubjects(own)

@@ -2,10 +2,12 @@ package adminserver
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -27,6 +29,8 @@ type endedMixCounter struct {
 	countedMixes []countedMix
 	// creationTimes covers the mixes up to lastNumber.
 	creationTimes creationIndex
+	// isIncomplete is set if the last update has ended at its deadline.
+	isIncomplete bool
 }
 
 type countedMix struct {
@@ -38,15 +42,21 @@ type countedMix struct {
 // maxRecentMixCount fills one screen of the dashboard.
 const maxRecentMixCount = 20
 
-func (t *endedMixCounter) addEndedMixes(overview *apiv1.Overview, stateMachine *server.StateMachine) error {
-	return t.readUpdatedCounts(stateMachine, func() error {
+// addEndedMixes reads new mixes for at most half of the time that ctx leaves, because a timeout would show the cluster as unavailable.
+func (t *endedMixCounter) addEndedMixes(ctx context.Context, overview *apiv1.Overview, stateMachine *server.StateMachine) error {
+	var deadline time.Time
+	if callDeadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		deadline = time.Now().Add(time.Until(callDeadline) / 2)
+	}
+	return t.readUpdatedCounts(stateMachine, deadline, func() error {
+		overview.AreEndedMixesIncomplete = t.isIncomplete
 		overview.EndedMixCounts, overview.EndedMixes = maps.Clone(t.counts), slices.Clone(t.recentMixes)
 		return nil
 	})
 }
 
-// readUpdatedCounts calls read with the mutex held, and again if the node has loaded another state meanwhile.
-func (t *endedMixCounter) readUpdatedCounts(stateMachine *server.StateMachine, read func() error) error {
+// readUpdatedCounts calls read with the mutex held, and again if the node has loaded another state meanwhile. deadline may be zero.
+func (t *endedMixCounter) readUpdatedCounts(stateMachine *server.StateMachine, deadline time.Time, read func() error) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for {
@@ -54,7 +64,7 @@ func (t *endedMixCounter) readUpdatedCounts(stateMachine *server.StateMachine, r
 			t.loadCount, t.counts, t.liveNumbers = loadCount, map[string]uint32{}, map[uint64]bool{}
 			t.lastNumber, t.recentMixes, t.countedMixes, t.creationTimes = 0, nil, nil, nil
 		}
-		err := t.updateCounts(stateMachine)
+		err := t.updateCounts(stateMachine, deadline)
 		if err == nil {
 			err = read()
 		}
@@ -64,9 +74,13 @@ func (t *endedMixCounter) readUpdatedCounts(stateMachine *server.StateMachine, r
 	}
 }
 
-func (t *endedMixCounter) updateCounts(stateMachine *server.StateMachine) error {
-	err := stateMachine.ViewYielding(t.rereadLiveMixes)
-	for hasMore := true; hasMore && err == nil; {
+func (t *endedMixCounter) updateCounts(stateMachine *server.StateMachine, deadline time.Time) error {
+	var lastNumber uint64 // Later mixes are left to the next call, because a busy cluster adds some during each page.
+	err := stateMachine.ViewYielding(func(machine *state.Machine, store kv.Reader) error {
+		lastNumber = machine.GetLastMixNumber()
+		return t.rereadLiveMixes(machine, store)
+	})
+	for t.isIncomplete = t.lastNumber < lastNumber; t.isIncomplete && err == nil && (deadline.IsZero() || time.Now().Before(deadline)); {
 		err = stateMachine.ViewYielding(func(machine *state.Machine, store kv.Reader) error {
 			mixes, err := machine.ListMixes(store, "", t.lastNumber, mixPageSize)
 			for _, mix := range mixes {
@@ -74,7 +88,7 @@ func (t *endedMixCounter) updateCounts(stateMachine *server.StateMachine) error 
 				t.creationTimes.addMix(mix.GetSpec())
 				t.lastNumber = mix.GetSpec().GetNumber()
 			}
-			hasMore = len(mixes) > 0
+			t.isIncomplete = len(mixes) > 0 && t.lastNumber < lastNumber
 			return err
 		})
 	}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 )

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/common/pki/pkitest"
 )
 
 const testInterval = time.Minute
@@ -50,7 +50,7 @@ func runScheduler(t *testing.T, scheduler *Scheduler, duration time.Duration) {
 	require.NoError(t, scheduler.Run(ctx))
 }
 
-func TestBackupsAreEncryptedAndRotatedAndTheScheduleSurvivesARestart(t *testing.T) {
+func TestBackupsAreEncryptedRotatedAndResumedAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := &fakeSource{write: func(writer io.Writer) error {
 			_, err := io.WriteString(writer, "replicated state")
@@ -83,7 +83,7 @@ func TestBackupsAreEncryptedAndRotatedAndTheScheduleSurvivesARestart(t *testing.
 	})
 }
 
-func TestNodeNeitherCountsNorReplacesTheFilesOfAnEarlierNodeOfItsName(t *testing.T) {
+func TestNodeIgnoresTheFilesOfAnEarlierNodeOfItsName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := &fakeSource{write: func(io.Writer) error { return nil }}
 		earlier, earlierHome := newTestScheduler(t, source)

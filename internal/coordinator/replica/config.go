@@ -1,7 +1,3 @@
-// Package replica replicates an opaque state machine over 1, 3 or 5 nodes with Raft.
-//
-// A Node drives the I/O-free core of package protocol with goroutines, a ticker, the disk of package storage and the
-// network of package transport. docs/replication.md describes its behavior.
 package replica
 
 import (
@@ -14,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/sketchmix/sketchmix/internal/common/generation"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
-	"github.com/sketchmix/sketchmix/internal/generation"
 )
 
 type (

@@ -314,7 +314,7 @@ func TestCorruptionFoundWhileRunningMakesNodeRejoin(t *testing.T) {
 }
 
 // Large commands travel between the followers directly, unless that connection is down.
-func TestLargeCommandsReplicateWithAndWithoutTheConnectionBetweenFollowers(t *testing.T) {
+func TestLargeCommandsReplicateEvenWithoutAFollowerLink(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 3)
 	_, followers := cluster.findRoles()

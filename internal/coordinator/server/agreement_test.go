@@ -8,7 +8,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 func TestHashOfARetiredOrReplacedMemberDoesNotCount(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 )
 
 // The limits of each kind of request, for one studio on one node. journal/overload.md has the measurements.
@@ -17,7 +17,8 @@ const (
 	// callCostBytes is the least cost of a call.
 	callCostBytes      = 2000
 	costBytesPerSecond = callsPerSecond * callCostBytes
-	burstCostBytes     = 4 * costBytesPerSecond
+	// A burst of writes enters the log at once, before the other studios' uploads. A read is also charged for pauses of this process.
+	writeBurstBytes, readBurstBytes = costBytesPerSecond, 4 * costBytesPerSecond
 	// readTimePerCall costs as much as a call, so that a studio's reads hold the state's lock for at most 5% of the time.
 	readTimePerCall = 100 * time.Microsecond
 	// maxRateDelay paces a script with few concurrent calls, which then needs no retries. A refusal takes as long, so that a client that
@@ -34,8 +35,10 @@ type callRates struct {
 
 func newCallRates() *callRates {
 	return &callRates{
-		reads: &readRate{costRate: newCostRate("reads")}, sessions: &readRate{costRate: newCostRate("new sessions")},
-		commands: newCostRate("commands"), uploads: &uploadRate{costRate: newCostRate("uploads that add no delta to a round")},
+		reads:    &readRate{costRate: newCostRate("reads", readBurstBytes)},
+		sessions: &readRate{costRate: newCostRate("new sessions", readBurstBytes)},
+		commands: newCostRate("commands", writeBurstBytes),
+		uploads:  &uploadRate{costRate: newCostRate("uploads that add no delta to a round", writeBurstBytes)},
 	}
 }
 
@@ -45,8 +48,8 @@ type costRate struct {
 	kind    string
 }
 
-func newCostRate(kind string) *costRate {
-	return &costRate{limiter: rate.NewLimiter(costBytesPerSecond, burstCostBytes), kind: kind}
+func newCostRate(kind string, burstBytes int) *costRate {
+	return &costRate{limiter: rate.NewLimiter(costBytesPerSecond, burstBytes), kind: kind}
 }
 
 // admitCost waits until the studio can pay costBytes, which may be 0, or refuses the request.
@@ -68,7 +71,7 @@ func (r *costRate) refuseAfterDelay(ctx context.Context) *apiv1.Refusal {
 }
 
 // chargeCost makes the next requests pay for one that has been served. The cap keeps one large deposit, or one pause of this process,
-// from using the whole burst.
+// from costing more than a second.
 func (r *costRate) chargeCost(costBytes int) {
 	r.limiter.ReserveN(time.Now(), min(costBytes, costBytesPerSecond))
 }

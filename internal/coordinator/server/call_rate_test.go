@@ -25,15 +25,15 @@ func TestReadFloodHoldsTheStateForABoundedTime(t *testing.T) {
 			}
 		}
 		require.InDelta(t, 0.05, heldDuration.Seconds()/floodDuration.Seconds(), 0.005)
-		require.Nil(t, rates.commands.admitCost(t.Context(), burstCostBytes))
-		require.Nil(t, rates.sessions.admitCost(t.Context(), burstCostBytes))
+		require.Nil(t, rates.commands.admitCost(t.Context(), writeBurstBytes))
+		require.Nil(t, rates.sessions.admitCost(t.Context(), readBurstBytes))
 	})
 }
 
 func TestCommandsArePacedAndAFloodIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rates, startTime := newCallRates(), time.Now()
-		for range burstCostBytes/callCostBytes + callsPerSecond {
+		for range writeBurstBytes/callCostBytes + callsPerSecond {
 			require.Nil(t, rates.commands.admitCost(t.Context(), callCostBytes))
 		}
 		require.InDelta(t, 1, time.Since(startTime).Seconds(), 0.01)

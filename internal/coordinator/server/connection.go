@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/rpc"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 )
 
 // receiveWindowBytes is one second of a 1 Mbps uplink. It bounds both the queue that a small upload waits in behind a

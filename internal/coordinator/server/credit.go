@@ -17,6 +17,15 @@ func (s *service) ReportUse(
 	return serveCommand[apiv1.ReportUseResponse](ctx, s, &statepb.Command{Operation: &statepb.Command_ReportUse{ReportUse: request.Msg}})
 }
 
+func (s *service) GetReportedUse(
+	ctx context.Context, request *connect.Request[apiv1.ReportUseRequest],
+) (*connect.Response[apiv1.GetReportedUseResponse], error) {
+	return serveRead(ctx, s, func(_ *state.Machine, store kv.Reader, caller string, response *apiv1.GetReportedUseResponse) (err error) {
+		response.Uses, err = state.ReadReportedUses(store, caller, request.Msg)
+		return err
+	})
+}
+
 func (s *service) ListCredits(
 	ctx context.Context, request *connect.Request[apiv1.ListCreditsRequest],
 ) (*connect.Response[apiv1.ListCreditsResponse], error) {

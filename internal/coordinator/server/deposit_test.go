@@ -61,6 +61,14 @@ func TestDepositsSurviveTheLeaderAndAreVerified(t *testing.T) {
 		cluster.waitUntil(func() bool { return studios[2].getView(mix).status.GetState().IsFinal() })
 		require.Zero(t, studios[2].getView(mix).version)
 
+		// The session has delivered the first mix, so it precedes this one. A small version then costs no further round trip.
+		request.Id = "second"
+		created, err = studios[0].CreateMix(ctx, request)
+		require.NoError(t, err)
+		second := &testMix{number: created.GetSpec().GetNumber()}
+		studios[0].waitForVersion(second, 1)
+		require.Equal(t, deltaBytes == smallDeltaBytes, studios[0].getView(second).firstEventVersionCount == 1)
+
 		_, err = studios[2].CommitDecisions(ctx, point, &apiv1.CommitDecisionsRequest{WithdrawnStyles: []string{""}})
 		require.NoError(t, err)
 		_, err = studios[0].GetDeposit(ctx, mix.number, 2)

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/parallel"
 )
 
 // mixesPerWorker take about 100 µs to publish.

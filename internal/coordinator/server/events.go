@@ -49,13 +49,18 @@ func (m *liveMix) publishStatus(machine *state.Machine, store kv.Reader, mix *ap
 	var versions []*apiv1.Version
 	isReusable, previous, status := false, m.status, mix.GetStatus()
 	m.status = status
-	isRoutine := previous != status && hasSameConditions(previous, status)
+	isNew, publishedVersion := previous == status, previous.GetVersion()
+	isRoutine := !isNew && hasSameConditions(previous, status)
+	if isNew { // A mix of deposits can be created with its version.
+		publishedVersion = 0
+	}
 	for memberIndex, studio := range m.members {
 		studio.wakeOffers(mix.GetSpec().GetNumber(), status)
 		subscribers := studio.listSubscribers()
-		if len(subscribers) > 0 && !isReusable {
+		needsNoVersions := memberIndex > 0 && mix.GetSpec().UsesDeposits()
+		if len(subscribers) > 0 && !isReusable && !needsNoVersions {
 			reader := versionReader{machine: machine, store: store, viewer: studio.id, remainingBytes: maxInlineVersionBytes}
-			versions, isReusable = reader.readVersions(mix, previous.GetVersion()), !reader.hasSeenRows
+			versions, isReusable = reader.readVersions(mix, publishedVersion), !reader.hasSeenRows
 		}
 		change := mixChange{mix: mix, versions: versions}
 		// The requester needs the weights as soon as a preview head arrives.
@@ -66,7 +71,7 @@ func (m *liveMix) publishStatus(machine *state.Machine, store kv.Reader, mix *ap
 				change.versions = nil
 			}
 		}
-		if memberIndex > 0 && mix.GetSpec().UsesDeposits() {
+		if needsNoVersions {
 			change.versions, change.areVersionsDeferred = nil, true
 		}
 		for _, outbox := range subscribers {

@@ -9,12 +9,14 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 )
 
 const (
 	// handshakesPerCoreSecond leaves most of each core to Raft and the open sessions. journal/overload.md has the measurements.
 	handshakesPerCoreSecond = 100
+	// handshakeBurstCount spreads simultaneous handshakes. On two cores, 32 at once delayed all uploads by over 100 ms.
+	handshakeBurstCount = 4
 	// maxHandshakeDelay is below the delay after which a client also dials the next node and may abandon this handshake.
 	maxHandshakeDelay = 200 * time.Millisecond
 )
@@ -26,7 +28,7 @@ var errHandshakeRate = errors.New("the node has reached its rate of handshakes")
 type handshakeRates struct{ anyNode, namedNode *rate.Limiter }
 
 func newHandshakeRates() handshakeRates {
-	newLimiter := func() *rate.Limiter { return rate.NewLimiter(handshakesPerCoreSecond, handshakesPerCoreSecond) }
+	newLimiter := func() *rate.Limiter { return rate.NewLimiter(handshakesPerCoreSecond, handshakeBurstCount) }
 	return handshakeRates{anyNode: newLimiter(), namedNode: newLimiter()}
 }
 

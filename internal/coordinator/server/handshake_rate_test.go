@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 )
 
 func TestHandshakeStormLeavesRoomForAdministrators(t *testing.T) {
@@ -28,6 +28,6 @@ func TestHandshakeStormLeavesRoomForAdministrators(t *testing.T) {
 		_, err := rates.admitHello(&tls.ClientHelloInfo{ServerName: "node-1.node.sketchmix.internal"})
 		require.NoError(t, err)
 		time.Sleep(time.Second)
-		require.InDelta(t, handshakesPerCoreSecond+float64(limit)*maxHandshakeDelay.Seconds(), admittedCount.Load(), 2)
+		require.InDelta(t, handshakeBurstCount+float64(limit)*maxHandshakeDelay.Seconds(), admittedCount.Load(), 2)
 	})
 }

@@ -9,11 +9,11 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
-	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
-func TestTentativeAgentIsFencedWithoutAConflictAndReplacesADeadOne(t *testing.T) {
+func TestTentativeAgentRaisesNoConflictAndReplacesADeadOne(t *testing.T) {
 	t.Parallel()
 	cluster, mix := startMix(t, 1, 2, smallDeltaBytes)
 	original := mix.cohort[0]
@@ -27,7 +27,7 @@ func TestTentativeAgentIsFencedWithoutAConflictAndReplacesADeadOne(t *testing.T)
 	require.Zero(t, cluster.getStudioRecord(original.id).GetInstanceConflictUnixMs())
 }
 
-func TestTentativeAgentLearnsWhenTheActingOneWasHeardAndReplacesItsPredecessor(t *testing.T) {
+func TestTentativeAgentLearnsLastHeardAndReplacesItsPredecessor(t *testing.T) {
 	t.Parallel()
 	cluster, mix := startMix(t, 1, 2, smallDeltaBytes)
 	original := mix.cohort[0]

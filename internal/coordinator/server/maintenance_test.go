@@ -76,7 +76,7 @@ func TestNodeServesOnlyWhileItIsNotDraining(t *testing.T) {
 	})
 }
 
-func TestLaggingNodeResumesOnlyWithPromptProposalsOrEquallySlowPeers(t *testing.T) {
+func TestLaggingNodeResumesOnlyIfPromptOrPeersAreAsSlow(t *testing.T) {
 	for name, endLag := range map[string]func(*delayedFollower){
 		"prompt proposals":   func(node *delayedFollower) { node.proposalDelay.Store(int64(time.Millisecond)) },
 		"equally slow peers": func(node *delayedFollower) { node.isKeepingUp.Store(true) },

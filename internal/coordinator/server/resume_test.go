@@ -15,7 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 // An upload of resumedDeltaBytes with a fault after faultOffsetBytes stays under the budget only if it resumes.
@@ -61,7 +61,7 @@ func TestUploadResumesOnItsNodeAfterAnOutageOfTheLink(t *testing.T) {
 	}
 }
 
-func TestUploadResumesOnItsNodeAfterASecondFaultBeforeTheBodyIsRequested(t *testing.T) {
+func TestUploadResumesOnItsNodeAfterAnEarlySecondFault(t *testing.T) {
 	for _, isReset := range []bool{true, false} {
 		t.Run(fmt.Sprintf("reset %t", isReset), func(t *testing.T) {
 			runOnSimulatedClock(t, func(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/rpc"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 )
 
 // bidiStream is the server's end of a bidirectional call. It reads and writes binary Connect messages itself, with

@@ -16,7 +16,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/common/history"
 	"github.com/sketchmix/sketchmix/internal/lab/checker"
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
@@ -45,6 +45,8 @@ type mixView struct {
 	version         uint32
 	checkpointCount int
 	rowOwners       []uint32
+	// firstEventVersionCount is the number of versions that arrived with the mix's first event.
+	firstEventVersionCount int
 }
 
 func (c *testCluster) listAddresses() []string {
@@ -157,7 +159,7 @@ func (s *testStudio) HandleEvent(event client.Event) {
 	defer s.mutex.Unlock()
 	t, view := s.cluster.t, s.mixes[event.Spec.GetNumber()]
 	if view == nil {
-		view = new(mixView)
+		view = &mixView{firstEventVersionCount: len(event.Versions)}
 		s.mixes[event.Spec.GetNumber()] = view
 	}
 	assert.GreaterOrEqual(t, event.Spec.FindMember(s.id), 0)

@@ -37,7 +37,7 @@ type Result struct {
 type Changes struct {
 	// Mixes are snapshots of the mixes whose status changed in more than a member's delivery.
 	Mixes []*apiv1.Mix
-	// RekeyedStudios have been enrolled, revoked or removed, or have a new instance or commit point.
+	// RekeyedStudios have been enrolled, revoked or removed, or have a new instance, commit point or invitation.
 	RekeyedStudios []string
 	// StateHashes has one entry per tick.
 	StateHashes []*statepb.StateHash

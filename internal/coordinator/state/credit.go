@@ -72,23 +72,49 @@ func (t *transaction) creditMix(mix *mixEntry) {
 
 // reportUse ignores days that have expired or have not begun anywhere, and unknown styles, so that a studio cannot fill the store.
 func (t *transaction) reportUse(caller *studio, request *apiv1.ReportUseRequest) error {
-	if len(request.Uses) > apiv1.MaxReportedUseCount {
-		return apiv1.NewInvalidRequest("the request has %d uses, expected at most %d", len(request.Uses), apiv1.MaxReportedUseCount)
+	if err := checkUseCount(request); err != nil {
+		return err
 	}
 	for _, use := range request.Uses {
-		if use.Day < t.getFirstCreditDay() || use.Day > t.getToday()+1 || !t.holdsStyle(caller.Studio.Id, use.Owner, use.Style) {
+		if use.Day < t.getFirstCreditDay() || use.Day > t.getToday()+1 || !t.mayHoldStyle(caller.Studio.Id, use.Owner, use.Style) {
 			continue
 		}
 		t.updateCredit(use.Owner, use.Style, caller.Studio.Id, use.Day, func(credit *apiv1.Credit) {
 			credit.SketchSharePpm = max(credit.SketchSharePpm, min(use.SketchSharePpm, maxDailyCount))
 			credit.ExportCount = max(credit.ExportCount, min(use.ExportCount, maxDailyCount))
+			credit.MixCount = max(credit.MixCount, min(use.MixCount, maxDailyCount))
 		})
 	}
 	return nil
 }
 
-// holdsStyle also accepts a style that the owner's consent lists if holder has received any below feature level 4, which recorded no style.
-func (t *transaction) holdsStyle(holder, owner, style string) (isHeld bool) {
+func checkUseCount(request *apiv1.ReportUseRequest) error {
+	if len(request.Uses) > apiv1.MaxReportedUseCount {
+		return apiv1.NewInvalidRequest("the request has %d uses, expected at most %d", len(request.Uses), apiv1.MaxReportedUseCount)
+	}
+	return nil
+}
+
+// ReadReportedUses returns what partner has reported for each style and day of request.
+func ReadReportedUses(store kv.Reader, partner string, request *apiv1.ReportUseRequest) (uses []*apiv1.DailyUse, _ error) {
+	if err := checkUseCount(request); err != nil {
+		return nil, err
+	}
+	for _, use := range request.Uses {
+		credit, err := readRecord[apiv1.Credit](store, getCreditDayKey(use.Owner, use.Day).addName(use.Style).addName(partner))
+		if err != nil {
+			return nil, err
+		}
+		uses = append(uses, &apiv1.DailyUse{
+			Owner: use.Owner, Style: use.Style, Day: use.Day, SketchSharePpm: credit.GetSketchSharePpm(), ExportCount: credit.GetExportCount(),
+		})
+	}
+	return uses, nil
+}
+
+// mayHoldStyle also accepts a style that the owner's consent lists if holder has received any below feature level 4, which recorded no
+// style, and one that is shared with holder if a restore may have lost its delivery.
+func (t *transaction) mayHoldStyle(holder, owner, style string) (isHeld bool) {
 	if t.studios[owner] == nil || style != "" && apiv1.CheckStyleName(style) != nil {
 		return false
 	}
@@ -98,8 +124,10 @@ func (t *transaction) holdsStyle(holder, owner, style string) (isHeld bool) {
 		return false
 	}))
 	earlier, err := t.batch.Get(newKey(styleHolderPrefix).addName(owner).addName(holder))
-	t.recordError(err)
-	return isHeld || earlier != nil && (style == "" || t.studios[owner].Studio.Sharing.FindStyle(style) != nil)
+	lastRestore, restoreErr := t.batch.Get(newKey(lastRestorePrefix))
+	t.recordError(cmp.Or(err, restoreErr))
+	sharing := t.studios[owner].Studio.Sharing.FindStyle(style)
+	return isHeld || earlier != nil && (style == "" || sharing != nil) || lastRestore != nil && holder != owner && sharing.IsSharedWith(holder)
 }
 
 // SumCredits returns the credits of one owner in the request's period. It may call YieldLock.

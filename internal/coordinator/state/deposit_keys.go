@@ -111,11 +111,15 @@ func (t *transaction) addDepositKeys(owner *studio, request *apiv1.AddDepositKey
 	return nil
 }
 
-// SummarizeRequester returns a text that changes with what ListDeposits says of a studio, and with each join, which deletes the
-// keys that were wrapped for it.
+// SummarizeRequester returns a text that changes with what ListDeposits says of a studio, with each join, which deletes the
+// keys that were wrapped for it, and with each invitation, which deletes its deposits.
 func (m *Machine) SummarizeRequester(store kv.Reader, studioID string) (string, error) {
 	profile, err := readRecord[apiv1.StudioProfile](store, newKey(profilePrefix).addName(studioID))
-	return fmt.Sprintf("%x %x %d", m.GetStudio(studioID).GetKeyFingerprint(), profile.GetHeadKey(), addImageSizes(nil, profile)), err
+	var invitation []byte
+	if found := m.studios[studioID]; found != nil {
+		invitation = found.Invitation.GetInvitationFingerprint()
+	}
+	return fmt.Sprintf("%x %x %x %d", m.GetStudio(studioID).GetKeyFingerprint(), invitation, profile.GetHeadKey(), addImageSizes(nil, profile)), err
 }
 
 // addImageSizes adds those of profile to the ascending and distinct sizes.

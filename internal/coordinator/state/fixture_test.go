@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -215,7 +216,24 @@ func (f *fixture) reloadMachine() {
 	require.NoError(f.t, err)
 }
 
+// replayOnReplica returns the store of a node that restarts and then applies command.
+func (f *fixture) replayOnReplica(command *statepb.Command) kv.Memory {
+	store := maps.Clone(f.store)
+	machine, err := state.Load(store)
+	require.NoError(f.t, err)
+	_, _, err = machine.Apply(store, []*statepb.Command{command.CloneVT()})
+	require.NoError(f.t, err)
+	return store
+}
+
+// applyCommand also requires that a restarted replica stores the same bytes, as it must from level 3 on. Property tests
+// replay their whole logs instead, and benchmarks and presence reports are left out for speed.
 func (f *fixture) applyCommand(command *statepb.Command) state.Result {
+	_, isExampleTest := f.t.(*testing.T)
+	if isExampleTest && f.machine.HasLevel3() && command.GetPresence() == nil {
+		replica := f.replayOnReplica(command)
+		defer func() { require.Equal(f.t, replica, f.store, "the replicas differ after %v", command) }()
+	}
 	results, changes, err := f.machine.Apply(purgeCounter{f.store, &f.purgeCount}, []*statepb.Command{command.CloneVT()})
 	f.stateHashes = append(f.stateHashes, changes.StateHashes...)
 	require.NoError(f.t, err)

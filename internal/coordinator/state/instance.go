@@ -74,12 +74,12 @@ func (t *transaction) claimInstance(command *statepb.Command, result *Result) er
 		return nil
 	}
 	claim := command.GetClaimInstance()
-	hasRival := claimant.Instance != 0 && !slices.Contains(claim.Predecessors, claimant.Instance)
+	hasOtherInstance := claimant.Instance != 0 && !slices.Contains(claim.Predecessors, claimant.Instance)
 	isOutdated := t.HasLevel3() && claim.ObservedInstance != nil && *claim.ObservedInstance != claimant.Instance
-	if result.IsFenced = hasRival && isOutdated; result.IsFenced {
+	if result.IsFenced = hasOtherInstance && isOutdated; result.IsFenced {
 		return nil
 	}
-	if result.IsFenced = hasRival && claimant.Studio.IsOnline; result.IsFenced {
+	if result.IsFenced = hasOtherInstance && claimant.Studio.IsOnline; result.IsFenced {
 		claimant.Studio.InstanceConflictUnixMs = t.globals.LastTick.GetUnixMs()
 		t.markStudioDirty(claimant)
 		return nil

@@ -31,7 +31,7 @@ func TestRestartAfterATimerResetKeepsTheState(t *testing.T) {
 	require.Error(t, findFork(2), "level 2 serves nothing, and its log is replayed with its own rules")
 }
 
-func TestMixWithoutOverlappingActiveHoursFailsOnlyAtTheAbsenceTimeout(t *testing.T) {
+func TestMixWithDisjointHoursFailsOnlyAtTheAbsenceTimeout(t *testing.T) {
 	const shiftDuration, shiftCount = 10 * time.Second, 3
 	f := newFixture(t, 3, 1)
 	f.requireApplied(newRaiseLevel(3))

@@ -10,9 +10,9 @@ import (
 
 // ListCommittedVersions returns the version of each live mix.
 func (m *Machine) ListCommittedVersions() *statepb.CommittedVersions {
-	committed := &statepb.CommittedVersions{Versions: map[uint64]uint32{}}
-	for number, live := range m.liveMixes {
-		committed.Versions[number] = live.Status.Version
+	committed := new(statepb.CommittedVersions)
+	for _, live := range sortMixes(m.liveMixes) {
+		committed.Versions = append(committed.Versions, &statepb.CommittedVersion{Mix: live.Spec.Number, Version: live.Status.Version})
 	}
 	return committed
 }
@@ -20,7 +20,10 @@ func (m *Machine) ListCommittedVersions() *statepb.CommittedVersions {
 // markUnconfirmedVersion runs before a recovery fails the mix. Only its last version can differ from the lost history's, because
 // a delta proves that a studio has received its base.
 func (t *transaction) markUnconfirmedVersion(mix *mixEntry, committed *statepb.CommittedVersions) error {
-	if committed == nil || mix.Status.Version <= committed.Versions[mix.Spec.Number] {
+	isCommitted := func(known *statepb.CommittedVersion) bool {
+		return known.Mix == mix.Spec.Number && known.Version >= mix.Status.Version
+	}
+	if committed == nil || mix.Status.Version == 0 || slices.ContainsFunc(committed.Versions, isCommitted) {
 		return nil
 	}
 	t.finishVersions()

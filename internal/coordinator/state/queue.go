@@ -62,13 +62,30 @@ func (t *transaction) startAllQueuedMixes() {
 			queued := slices.DeleteFunc(slices.Collect(maps.Values(requester.liveMixes)), func(live *mixEntry) bool {
 				return live.studios[0] != requester || !live.isQueued()
 			})
-			slices.SortFunc(queued, compareMixes)
+			if slices.SortFunc(queued, compareMixes); t.HasLevel4() {
+				interleaveDesigners(requester, queued)
+			}
 			t.startQueuedMixes(requester, queued)
 		}
 	}
 }
 
-// startQueuedMixes starts the requester's queued mixes, oldest first. Waiting mixes do not count against the limit, but
+// interleaveDesigners sorts queued by the number of the same designer's mixes that have started or precede each, and keeps the order of equals.
+func interleaveDesigners(requester *studio, queued []*mixEntry) {
+	counts, ranks := map[string]int{}, map[*mixEntry]int{}
+	for _, live := range requester.liveMixes {
+		if live.studios[0] == requester && !live.isQueued() && !live.Status.State.IsFinal() {
+			counts[live.Spec.Request.Designer]++
+		}
+	}
+	for _, mix := range queued {
+		ranks[mix] = counts[mix.Spec.Request.Designer]
+		counts[mix.Spec.Request.Designer]++
+	}
+	slices.SortStableFunc(queued, func(first, second *mixEntry) int { return ranks[first] - ranks[second] })
+}
+
+// startQueuedMixes starts the requester's queued mixes in the order of queued. Waiting mixes do not count against the limit, but
 // a mix overtakes them only if it would run, so that an outage does not start the whole queue.
 func (t *transaction) startQueuedMixes(requester *studio, queued []*mixEntry) {
 	limit, waits := t.globals.Settings.MaxConcurrentMixCount, waitCounts{}

@@ -93,6 +93,9 @@ func (m *Machine) ListMixes(store kv.Reader, viewer string, afterMix uint64, lim
 	return mixes, nil
 }
 
+// GetLastMixNumber returns a number that no mix exceeds.
+func (m *Machine) GetLastMixNumber() uint64 { return m.globals.LastMixNumber }
+
 // findWeights is findMix for a reader of versions, which a dropped member or one that has not approved the mix still is.
 func (m *Machine) findWeights(store kv.Reader, viewer string, number uint64) (*mixEntry, int, error) {
 	mix, viewerIndex, err := m.findMix(store, viewer, number)

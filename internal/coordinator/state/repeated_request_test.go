@@ -10,7 +10,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
-func TestDesignerIDAndRefreshAreStoredFromLevel3AndAllowARepetition(t *testing.T) {
+func TestLevel3StoresDesignerIDAndRefreshAndAllowsRepeats(t *testing.T) {
 	f := newFixture(t, 1, 1)
 	newRequest := func(id, designerID string, isRefresh bool) *statepb.Command {
 		command := newCreate(id, "a", "b")

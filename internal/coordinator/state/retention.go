@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/sketchmix/sketchmix/internal/parallel"
+	"github.com/sketchmix/sketchmix/internal/common/parallel"
 )
 
 const (

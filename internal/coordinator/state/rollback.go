@@ -96,9 +96,7 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 		if live.Status.State.IsFinal() {
 			continue
 		}
-		// A delta proves that a node has applied the creation, so the number is the same in both histories.
-		isUnconfirmed := lost != nil && lost.CommittedMixNumber != nil && live.Spec.Number > *lost.CommittedMixNumber &&
-			live.Status.Version == 0 && live.Status.Round <= 1 && live.countMembers(live.hasDelivered) == 0
+		isUnconfirmed := lost != nil && lost.CommittedMixNumber != nil && live.Spec.Number > *lost.CommittedMixNumber && !live.hasProofOfNumber()
 		t.recordError(t.markUnconfirmedVersion(live, lost.GetCommittedVersions()))
 		t.endMix(live, apiv1.MixState_MIX_STATE_FAILED, "the coordinator was recovered and may have lost rounds; request the mix again")
 		if isUnconfirmed {
@@ -198,9 +196,22 @@ func (t *transaction) endInvitations() error {
 	return nil
 }
 
-// forgetMix deletes every record of a mix without a version that this command has ended, and frees its ID.
+// hasProofOfNumber reports whether a delta or a delivery shows that a node has applied the creation, so that the number is the same in
+// both histories. A mix of deposits gets its version without any further command.
+func (mix *mixEntry) hasProofOfNumber() bool {
+	if mix.Spec.UsesDeposits() {
+		return len(mix.Usage.GetDeliveryCounts()) > 0
+	}
+	return mix.Status.Version > 0 || mix.Status.Round > 1 || mix.countMembers(mix.hasDelivered) > 0
+}
+
+// forgetMix deletes every record of a mix in its first round that this command has ended, and frees its ID.
 func (t *transaction) forgetMix(mix *mixEntry) {
 	number := mix.Spec.Number
+	if mix.Status.Version > 0 {
+		t.deleteVersions(mix, mix.CheckpointVersion+1, mix.Status.Version)
+		t.batch.Delete(newKey(checkpointPrefix, number))
+	}
 	for index, member := range mix.studios {
 		t.deleteHead(mix, index)
 		t.batch.Delete(getMembershipPrefix(member.Studio.Id).addNumber(number))

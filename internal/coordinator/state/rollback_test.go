@@ -166,7 +166,7 @@ func TestRecoveryEndsEveryUnusedInvitation(t *testing.T) {
 	}
 }
 
-func TestUncommittedAuditEventsMoveAboveTheNumbersOfTheLostHistory(t *testing.T) {
+func TestUncommittedAuditEventsMoveAboveTheLostNumbers(t *testing.T) {
 	f := newFixture(t, 2, 1)
 	f.requireApplied(newRaiseLevel(3))
 	committed := f.readRoster()
@@ -200,7 +200,7 @@ func TestAuditIndexCountsAMovedEventOnce(t *testing.T) {
 	require.Equal(t, before.Histories["b"].RemovalUnixMs, after.Histories["b"].RemovalUnixMs)
 }
 
-func TestRecoveryForgetsTheMixesWhoseNumbersMayNotHaveBeenCommitted(t *testing.T) {
+func TestRecoveryForgetsMixesWithUncertainNumbers(t *testing.T) {
 	f := newFixture(t, 2, 1)
 	f.requireApplied(newRaiseLevel(3))
 	committed, delivered := f.createMix("a", "b"), f.createMix("a", "b")
@@ -217,6 +217,23 @@ func TestRecoveryForgetsTheMixesWhoseNumbersMayNotHaveBeenCommitted(t *testing.T
 		require.Equal(t, expectedCount, f.countKeys(prefix), "prefix %c", prefix)
 	}
 	require.Greater(t, f.requireApplied(creation).Mix.Spec.Number, uint64(5_000_000))
+}
+
+func TestRecoveryForgetsAnUncertainMixOfDepositsDespiteItsVersion(t *testing.T) {
+	f := newDepositFixture(t)
+	committed, delivered := f.createDepositMix("a", "b"), f.createDepositMix("a", "b")
+	f.requireApplied(newDelivery("a", delivered, 1))
+	uncommitted := f.createDepositMix("a", "b")
+	require.EqualValues(t, 1, f.getStatus(uncommitted).Version)
+	f.requireApplied(newRollbackTick(&statepb.LostHistory{CommittedMixNumber: &committed}))
+	f.reloadMachine()
+	for _, number := range []uint64{committed, delivered} {
+		require.Equal(t, apiv1.MixState_MIX_STATE_FAILED, f.getStatus(number).State)
+	}
+	f.requireRefused(newCancel("a", uncommitted), apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN)
+	for prefix, expectedCount := range map[byte]int{'m': 2, 'i': 2, 'b': 4, 'r': 2, 'w': 2, 'v': 2, 'l': 0} {
+		require.Equal(t, expectedCount, f.countKeys(prefix), "prefix %c", prefix)
+	}
 }
 
 func newRollbackTick(lost *statepb.LostHistory) *statepb.Command {

@@ -23,6 +23,7 @@ import (
 //	upload MIX STUDIO[=VALUE]...
 //	preview, approve, complete, cancel, delete or resume MIX STUDIO
 //	pause MIX STUDIO REASON
+//	designer NAME               who requests the following mixes
 //	wait DURATION
 //	disconnect or connect STUDIO
 //	apply COMMAND               any statepb.Command, in the text format of Protobuf
@@ -58,13 +59,17 @@ type scriptRunner struct {
 	output strings.Builder
 	// descriptions holds the last printed line of each mix.
 	descriptions map[uint64]string
+	designer     string
 }
 
 func (r *scriptRunner) runStep(name string, arguments []string) {
 	switch name {
+	case "designer":
+		r.designer = arguments[0]
 	case "create", "create-plain":
 		r.mixCount++
 		command := newCreate(fmt.Sprint("mix-", r.mixCount), arguments...)
+		command.GetCreateMix().Designer = r.designer
 		for _, share := range command.GetCreateMix().Cohort {
 			share.Studio, share.Style, _ = strings.Cut(share.Studio, "/")
 		}

@@ -2,7 +2,7 @@ package state
 
 import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/parallel"
+	"github.com/sketchmix/sketchmix/internal/common/parallel"
 )
 
 // recordsPerWorker take about 100 µs to encode or copy, several times the cost of waking another core.

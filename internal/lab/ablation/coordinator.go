@@ -2,8 +2,8 @@ package ablation
 
 import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 )
 
 // coordinator holds the versions of one trunk.

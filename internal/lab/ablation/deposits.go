@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // TransmitDeposit returns deposit as a requester receives it, and the size of its payloads.

@@ -1,13 +1,15 @@
 package ablation
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/blendscore"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 )
 
 func TestLargeOwnSharePassesOnlyIfItIsExact(t *testing.T) {
@@ -25,15 +27,21 @@ func TestLargeOwnSharePassesOnlyIfItIsExact(t *testing.T) {
 	require.NoError(t, err)
 	evaluator, err := blendscore.NewEvaluator(styles, mix.Weights, config.ImageSize)
 	require.NoError(t, err)
-	measureError := func(ownShare float64) float64 {
+	scoreBlend := func(ownShare float64) blendscore.Score {
 		weights := map[string]float64{GetStudioName(0): ownShare, GetStudioName(1): 1 - ownShare}
 		sketches, err := generator.Draw(evaluator.GetPhotos(), weights, 1)
 		require.NoError(t, err)
 		score, err := evaluator.ScoreSketches(sketches)
 		require.NoError(t, err)
-		return score.TolerantError
+		return score
 	}
-	require.Less(t, measureError(0.9), passingError)
-	require.Greater(t, measureError(1), passingError)
-	require.Greater(t, measureError(0.8), passingError)
+	exact := scoreBlend(0.9)
+	require.Less(t, exact.TolerantError, passingError)
+	require.Greater(t, scoreBlend(1).TolerantError, passingError)
+	require.Greater(t, scoreBlend(0.8).TolerantError, passingError)
+	var violation error
+	if exact.BlendError >= passingError {
+		violation = fmt.Errorf("blend_error is %.2f with an own share of 0.9, expected less than %v", exact.BlendError, passingError)
+	}
+	knownbug.ExpectFailure(t, "K5", violation)
 }

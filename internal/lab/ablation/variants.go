@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 )
 
 // variant is one row of the table. Its zero value is the default method under default conditions.

@@ -1,5 +1,5 @@
 // Package bench drives a running cluster with synthetic studios that use the real client, mutual TLS and the codec.
-// It measures the acknowledgements and checks every version. docs/performance.md describes the workload.
+// It measures the acknowledgements and checks every version.
 package bench
 
 import (
@@ -18,7 +18,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 )
 
 // Report is the result of a run. Except for Checks, it covers the measured duration only.

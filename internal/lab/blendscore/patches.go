@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/sketchmix/sketchmix/internal/nn"
+	"github.com/sketchmix/sketchmix/internal/model/nn"
 )
 
 // maxComparedCount bounds the sketches that the full-resolution metrics read.

@@ -24,26 +24,50 @@ const (
 	maxWorkerCount = 16
 )
 
-// Rule names a property that the checker verifies. docs/formats.md defines each.
+// Rule names a property that the checker verifies.
+//
+// Promise 3 covers every session and every version that is delivered for training. An old version that a studio asks for is no
+// delivery, and two reads that overlap have no order. Versions that no studio downloaded, and the later ones of their phase, cannot be
+// recomputed. For a mix that predates a studio's first record, that studio's absent uploads and versions are excused up to the version
+// that it first sees. The summary counts both cases.
 type Rule string
 
-// The rules, in the order of the promises.
+// The rules, in the order of the promises. Each comment states the violation.
 const (
-	RuleLostDelta      Rule = "lost-delta"
-	RuleChangedAnswer  Rule = "changed-answer"
-	RuleResentBody     Rule = "resent-body"
+	// An acknowledged delta is absent from its round's version or from a later read of the open round, a round with an
+	// acknowledged quorum is refused, or a live mix becomes unknown sooner than the shortest receipt retention.
+	RuleLostDelta Rule = "lost-delta"
+	// The same bytes are both accepted and refused.
+	RuleChangedAnswer Rule = "changed-answer"
+	// An upload above 32 KiB begins after its acknowledgement and sends its body.
+	RuleResentBody Rule = "resent-body"
+	// A studio has two acknowledged deltas in a round, or two contributions in a receipt.
 	RuleDuplicateDelta Rule = "duplicate-delta"
-	RuleForeignDelta   Rule = "foreign-delta"
-	RuleWrongWeights   Rule = "wrong-weights"
-	RuleBrokenChain    Rule = "broken-chain"
-	RuleFork           Rule = "fork"
-	RuleRegression     Rule = "regression"
-	RuleStaleRead      Rule = "stale-read"
-	RuleBelowQuorum    Rule = "below-quorum"
-	RuleOverBudget     Rule = "over-budget"
-	RuleDisclosure     Rule = "disclosure"
-	RuleMissingRow     Rule = "missing-row"
-	RuleMissingRecord  Rule = "missing-record"
+	// A delta is from outside the cohort, or was not sent for that round, base version and phase.
+	RuleForeignDelta Rule = "foreign-delta"
+	// An update, a norm limit or a checkpoint differs from its recomputed value, a head is not its member's
+	// upload, or a committed delta is invalid.
+	RuleWrongWeights Rule = "wrong-weights"
+	// A hash, phase or round number does not follow from the previous version.
+	RuleBrokenChain Rule = "broken-chain"
+	// Studios disagree on a model, a spec, a version or the end of a mix.
+	RuleFork Rule = "fork"
+	// A session's status or a studio's delivered versions go backwards, or a dropped member becomes active again.
+	RuleRegression Rule = "regression"
+	// A read or session is behind what any studio saw before it began.
+	RuleStaleRead Rule = "stale-read"
+	// A version has fewer contributions than a majority of the contributing members. A catch-up round needs 1,
+	// and a round of deposits all.
+	RuleBelowQuorum Rule = "below-quorum"
+	// An accepted delta or an update is not smaller than the budget.
+	RuleOverBudget Rule = "over-budget"
+	// A head, row, deposit or mix reaches a studio that may not have it, a private requester uploads, or a
+	// deposit is used after its confirmed withdrawal.
+	RuleDisclosure Rule = "disclosure"
+	// A mix is complete without every row, or an active member's row is withheld from it or the requester.
+	RuleMissingRow Rule = "missing-row"
+	// A spec, model or payload that the check needs was not recorded.
+	RuleMissingRecord Rule = "missing-record"
 )
 
 // Event is one line of the history.

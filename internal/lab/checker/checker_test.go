@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/common/history"
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
@@ -340,7 +340,7 @@ func TestMissingPayloadFileIsReported(t *testing.T) {
 }
 
 func TestCheckerDoesNotImportTheModelPackage(t *testing.T) {
-	for _, directory := range []string{".", "../../history"} {
+	for _, directory := range []string{".", "../../common/history"} {
 		imported, err := build.ImportDir(directory, 0)
 		require.NoError(t, err)
 		require.NotContains(t, imported.Imports, "github.com/sketchmix/sketchmix/internal/model")

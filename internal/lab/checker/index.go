@@ -7,7 +7,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/common/history"
 )
 
 const maxExcerptBytes = 600

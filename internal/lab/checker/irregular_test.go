@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/common/history"
 )
 
 func TestCorrectHistoriesWithDeparturesPass(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/common/history"
 )
 
 // mixChecker checks the events of one mix.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/common/history"
 )
 
 // progress is what an event proves about its mix. No field ever decreases.
@@ -167,7 +167,7 @@ func (m *mixChecker) checkFinalStatus(final *event) {
 	for i, member := range status.GetMembers() {
 		lacksRow := isPerMemberVersion(m.model.Manifest, status.GetVersion()) &&
 			(member.GetRowCount() == 0 || !m.mayHaveRow(i, status.GetVersion()))
-		if member.IsContributing() && lacksRow || !member.IsActive() && isComplete {
+		if m.showsContributing(final, i) && lacksRow || !member.IsActive() && isComplete {
 			m.reportViolation(RuleMissingRow, []*event{final}, "the mix is %v without a committed row of studio %s",
 				status.GetState(), m.getCohort()[i].GetStudio())
 		}

@@ -22,6 +22,13 @@ func (m *mixChecker) mayBePrivate(memberIndex int, version uint32) bool {
 	return memberIndex == 0 && m.firstPrivateStatus != nil && version >= m.firstPrivateVersion
 }
 
+// showsContributing reports whether a status proves that a member contributes. A record below format version 4 lacks is_private.
+func (m *mixChecker) showsContributing(current *event, memberIndex int) bool {
+	members := current.Status.GetMembers()
+	return memberIndex < len(members) && members[memberIndex].IsContributing() &&
+		(m.index.formatVersions[current.Source] >= 4 || !m.mayBePrivate(memberIndex, current.Status.GetVersion()+1))
+}
+
 // checkPrivateRequester checks that no upload of a requester follows a status which shows it as private: none is on a later
 // version, and none that starts later is accepted.
 func (m *mixChecker) checkPrivateRequester() {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/common/history"
 )
 
 type uploadKey struct {
@@ -133,8 +133,7 @@ func (m *mixChecker) checkAckIsKept(delta *upload, roundAcks []*event) {
 		status := current.Status
 		isOpen := status.GetRound() == delta.round && status.GetVersion() == delta.baseVersion && !status.GetState().IsFinal() &&
 			!status.GetHasFinishedRounds()
-		if isOpen && m.isBefore(delta.ack, current.Source, current.RequestTimeNs) &&
-			memberIndex < len(status.GetMembers()) && status.GetMembers()[memberIndex].IsContributing() &&
+		if isOpen && m.isBefore(delta.ack, current.Source, current.RequestTimeNs) && m.showsContributing(current, memberIndex) &&
 			status.GetMembers()[memberIndex].GetRole() != apiv1.MemberRole_MEMBER_ROLE_DELIVERED {
 			m.reportViolation(RuleLostDelta, []*event{delta.ack, current},
 				"round %d is open and lacks the delta of studio %s that it acknowledged before this read", delta.round, delta.studio)
@@ -158,8 +157,7 @@ func (m *mixChecker) checkAckIsKept(delta *upload, roundAcks []*event) {
 // isActiveThroughRound reports whether no status shows the member as dropped or private, or one of a later round as neither.
 func (m *mixChecker) isActiveThroughRound(memberIndex int, round uint32) bool {
 	return !m.isEverDropped(memberIndex) && !m.mayBePrivate(memberIndex, math.MaxUint32) || slices.ContainsFunc(m.statuses, func(current *event) bool {
-		members := current.Status.GetMembers()
-		return current.Status.GetRound() > round && memberIndex < len(members) && members[memberIndex].IsContributing()
+		return current.Status.GetRound() > round && m.showsContributing(current, memberIndex)
 	})
 }
 

@@ -17,15 +17,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/gan/blend"
-	"github.com/sketchmix/sketchmix/internal/gan/finder"
-	"github.com/sketchmix/sketchmix/internal/gan/network"
-	"github.com/sketchmix/sketchmix/internal/gan/phototest"
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/lab/ablation"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
-	"github.com/sketchmix/sketchmix/internal/safetensors"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/model/gan/blend"
+	"github.com/sketchmix/sketchmix/internal/model/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/model/gan/network"
+	"github.com/sketchmix/sketchmix/internal/model/gan/phototest"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/safetensors"
 )
 
 const pairCount, photoCount, drawingSeed = 8, 3, 7
@@ -119,8 +119,8 @@ func writeFinderSample(pathPrefix string, photo []uint8) error {
 
 // blendLines returns two sketches of concentric black circles, one thin and one thick, and their equal blend. A briefly trained
 // generator draws gray lines, for which TransportInk is a cross-fade.
-func blendLines(size int) (sketches, blended []uint8) {
-	strokeScale := max(1, size/64)
+func blendLines(config *gan.Config) (sketches, blended []uint8) {
+	size, strokeScale := config.ImageSize, max(1, config.ImageSize/64)
 	var layers []blend.Layer
 	for _, lineWidth := range []int{strokeScale, 3 * strokeScale} {
 		ink := plane.Generate(size, size, func(x, y int) float32 {
@@ -130,7 +130,7 @@ func blendLines(size int) (sketches, blended []uint8) {
 		pixels := plane.EncodeBytes(ink)
 		sketches, layers = append(sketches, pixels...), append(layers, blend.Layer{Ink: plane.DecodeBytes(pixels, size)[0], Weight: 0.5})
 	}
-	return sketches, plane.EncodeBytes(blend.TransportInk(layers, strokeScale))
+	return sketches, plane.EncodeBytes(config.TransportInk(layers))
 }
 
 func writeSamples(config *gan.Config, pathPrefix string) error {
@@ -148,7 +148,7 @@ func writeSamples(config *gan.Config, pathPrefix string) error {
 			return err
 		}
 	}
-	files["lines"], files["lines-blend"] = blendLines(config.ImageSize)
+	files["lines"], files["lines-blend"] = blendLines(config)
 	blurred := plane.DecodeBytes(files["lines-blend"], config.ImageSize)[0].Blur(float64(config.ImageSize) / 180)
 	files["lines-blurred"], err = binary.Append(nil, binary.LittleEndian, blurred.Values)
 	for extension, content := range files {

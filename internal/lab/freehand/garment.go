@@ -6,8 +6,8 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"github.com/sketchmix/sketchmix/internal/gan/finder"
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 // garment is an RGB photo with the mask of its garment. Lengths in this package are pixels of a photo whose longer side is

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 // position locates one pixel in a garment. It is computed from the true mask, and shares no code with the models' layout planes.

@@ -3,7 +3,7 @@ package freehand
 import (
 	"math"
 
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 // patternStyles have marks that neither the photo nor the layout determines, or that are faint. The models lose some of them,

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/sketchmix/sketchmix/internal/gan/finder"
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 // TrainPublicFinder trains the finder that ships with the program on the photos under photoDirectory, except those that

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 // site describes one pixel of a garment to a style.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"math"
 
-	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/ablation"
-	"github.com/sketchmix/sketchmix/internal/training"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 )
 
 // matcher searches for the logo whose simulated deltas match observed uploads. It needs no gradients, so it works for any

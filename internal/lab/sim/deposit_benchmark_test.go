@@ -14,9 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/admin"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/lab/sim"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
@@ -71,7 +72,7 @@ func BenchmarkDepositState(b *testing.B) {
 // startDepositBenchmark gives all studios the same pairs, so that they are trained once.
 func startDepositBenchmark(b *testing.B) depositBenchmark {
 	d, load := depositBenchmark{B: b, directory: b.TempDir()}, &scenario.Scenario{CoordinatorNodes: 3}
-	dataDirectory, styles := filepath.Join(d.directory, "data"), []string{dataset.DefaultStyle}
+	dataDirectory, styles := filepath.Join(d.directory, "data"), []string{pairfiles.DefaultStyle}
 	pairs := synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount, sim.ImageSize)
 	require.NoError(b, dataset.WritePairs(filepath.Join(dataDirectory, "source"), pairs))
 	for index := 1; index < depositStyleCount; index++ {

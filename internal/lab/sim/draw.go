@@ -18,8 +18,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/lab/blendscore"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
@@ -48,7 +50,7 @@ type photo struct {
 // listPhotos decodes every photo, so that an unreadable one is refused before the simulation starts. It names the
 // files of other types on warnings.
 func listPhotos(directory string, warnings io.Writer) ([]photo, error) {
-	paths, problems, err := dataset.ListImages(directory)
+	paths, problems, err := pairfiles.ListImages(directory)
 	if err != nil {
 		return nil, fmt.Errorf("--photos: %w", err)
 	}
@@ -66,7 +68,7 @@ func listPhotos(directory string, warnings io.Writer) ([]photo, error) {
 		}
 		content, err := os.ReadFile(path)
 		if err == nil {
-			_, err = dataset.ReadPhoto(bytes.NewReader(content), ImageSize)
+			_, err = decoding.DecodePhoto(context.Background(), content, ImageSize, 1)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("--photos: %s: %w; remove or replace the file", path, err)

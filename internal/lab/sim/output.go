@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"regexp"
 
-	"github.com/sketchmix/sketchmix/internal/outputfile"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+	"github.com/sketchmix/sketchmix/internal/studio/outputfile"
 )
 
 // Names in the output directory.

@@ -24,7 +24,7 @@ const (
 	maxListedFailures = 10
 )
 
-// Report is the content of report.json. docs/simulation.md defines each field.
+// Report is the content of report.json. docs/simulation.md defines the main fields.
 type Report struct {
 	FormatVersion        int         `json:"format_version"`
 	SetupSeconds         float64     `json:"setup_s"`
@@ -33,23 +33,24 @@ type Report struct {
 	MixDurationSeconds   Percentiles `json:"mix_duration_s"`
 	AwakeDurationSeconds Percentiles `json:"awake_duration_s"`
 	// FaultlessDurationSeconds covers the mixes whose requester is the target of no fault.
-	FaultlessDurationSeconds Percentiles         `json:"faultless_requester_duration_s"`
-	LowerBound               bound.LowerBound    `json:"lower_bound"`
-	UploadAckMs              Percentiles         `json:"upload_ack_ms"`
-	AcceptedUploadCount      int                 `json:"accepted_uploads"`
-	MaxUploadBytes           int                 `json:"max_upload_bytes"`
-	ElectionCount            uint64              `json:"elections"`
-	MedianBlendError         *float64            `json:"median_blend_error,omitempty"`
-	PassingBlendCount        int                 `json:"passing_blends,omitempty"`
-	TolerantBlendCount       int                 `json:"tolerant_passing_blends,omitempty"`
-	MedianRetrieval          *float64            `json:"median_retrieval,omitempty"`
-	Violations               []checker.Violation `json:"violations"`
-	Errors                   []string            `json:"errors"`
-	Faults                   []FaultReport       `json:"faults"`
-	Workers                  WorkerReport        `json:"workers,omitzero"`
-	Coordinators             []NodeReport        `json:"coordinators"`
-	Studios                  []StudioReport      `json:"studios"`
-	Mixes                    []MixReport         `json:"mixes"`
+	FaultlessDurationSeconds Percentiles      `json:"faultless_requester_duration_s"`
+	LowerBound               bound.LowerBound `json:"lower_bound"`
+	// UploadAckMs runs from the last byte of an upload's first attempt to its acknowledgement, and includes the setup's uploads.
+	UploadAckMs         Percentiles         `json:"upload_ack_ms"`
+	AcceptedUploadCount int                 `json:"accepted_uploads"`
+	MaxUploadBytes      int                 `json:"max_upload_bytes"`
+	ElectionCount       uint64              `json:"elections"`
+	MedianBlendError    *float64            `json:"median_blend_error,omitempty"`
+	PassingBlendCount   int                 `json:"passing_blends,omitempty"`
+	TolerantBlendCount  int                 `json:"tolerant_passing_blends,omitempty"`
+	MedianRetrieval     *float64            `json:"median_retrieval,omitempty"`
+	Violations          []checker.Violation `json:"violations"`
+	Errors              []string            `json:"errors"`
+	Faults              []FaultReport       `json:"faults"`
+	Workers             WorkerReport        `json:"workers,omitzero"`
+	Coordinators        []NodeReport        `json:"coordinators"`
+	Studios             []StudioReport      `json:"studios"`
+	Mixes               []MixReport         `json:"mixes"`
 }
 
 // Percentiles holds nearest-rank percentiles. A nil value is infinite, or there was no sample.

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 )
 
 const (

@@ -113,7 +113,7 @@ func TestDepositsServeMixesOfLostPartners(t *testing.T) {
 	report, output, err := runSimulation(t, directory, `
 		{"at_s": 0, "action": "kill", "target": "c"}, {"at_s": 0, "action": "pause", "target": "studio-01"},
 		{"at_s": 0, "action": "kill", "target": "coordinator:leader", "duration_s": 1},
-		{"at_s": 0, "action": "pause", "target": "Atelier É", "duration_s": 1}`, "--data", "data")
+		{"at_s": 0, "action": "pause", "target": "Atelier É", "duration_s": 1}`, "--data", "data", "--log-level", "debug")
 	require.NoError(t, err, output)
 	for _, mix := range report.Mixes {
 		require.Equal(t, "complete", mix.State)
@@ -129,6 +129,11 @@ func TestDepositsServeMixesOfLostPartners(t *testing.T) {
 	}
 	require.Positive(t, report.LowerBound.DepositCosts.NewStyleCPUSeconds)
 	require.Positive(t, report.LowerBound.DepositCosts.DepositBytes)
+	requesterLog, err := os.ReadFile(filepath.Join(directory, "results", "logs", "studios", report.Studios[0].EnrolledID+".log"))
+	require.NoError(t, err)
+	for _, step := range []string{"request", "version", "deposit", "task", "write"} {
+		require.Regexp(t, "msg=span .*step="+step+" mix=[1-9]", string(requesterLog))
+	}
 }
 
 func TestColdRunUploadsDepositsInTheTimedPart(t *testing.T) {

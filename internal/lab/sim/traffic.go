@@ -7,7 +7,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/common/history"
 )
 
 // inflightWindow is how long after a fault's start a new upload still counts as in flight. A small upload takes one

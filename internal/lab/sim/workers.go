@@ -6,10 +6,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/admin"
-	"github.com/sketchmix/sketchmix/internal/clock"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/process"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 )
 
 // lastKillProgress is the fraction of the planned rounds that has committed when the last worker is killed.

@@ -5,9 +5,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 func isFilePresent(path string) bool {

@@ -1,8 +1,8 @@
 package simagent
 
 import (
-	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/training"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
 // listShortModels returns the built-in models with about half of the steps of a small style's one-time training. That starts the

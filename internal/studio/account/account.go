@@ -13,7 +13,7 @@ import (
 	"unicode"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
@@ -200,7 +200,7 @@ func (r *Registry) AddAccount(added *apiv1.Account) (string, error) {
 	case name == "" || len(name) > maxNameBytes || name != strings.TrimSpace(name) || strings.ContainsFunc(name, unicode.IsControl):
 		return "", apiv1.NewInvalidRequest("account name %.140q must have 1 to %d bytes, no control character and no surrounding space",
 			name, maxNameBytes)
-	case r.findIndex(name) >= 0:
+	case slices.ContainsFunc(r.accounts, func(existing Account) bool { return isSameName(existing.Name, name) }):
 		return "", apiv1.NewInvalidRequest("account %q exists; choose another name, or reset its token", name)
 	case len(r.accounts) >= maxAccountCount:
 		return "", apiv1.NewInvalidRequest("the studio has %d accounts, which is the limit; remove one first", len(r.accounts))
@@ -263,6 +263,15 @@ func (r *Registry) updateAccount(name string, fill func(*records.Batch, Account)
 	return existing, r.updateLocked(func(batch *records.Batch) { fill(batch, existing) })
 }
 
+// findIndex prefers a name in the same Unicode form, because an earlier release or a merge may have stored both forms.
 func (r *Registry) findIndex(name string) int {
-	return slices.IndexFunc(r.accounts, func(candidate Account) bool { return strings.EqualFold(candidate.Name, name) })
+	if index := slices.IndexFunc(r.accounts, func(candidate Account) bool { return strings.EqualFold(candidate.Name, name) }); index >= 0 {
+		return index
+	}
+	return slices.IndexFunc(r.accounts, func(candidate Account) bool { return isSameName(candidate.Name, name) })
+}
+
+func isSameName(first, second string) bool {
+	_, isMatch := apiv1.MatchName([]string{first}, second)
+	return isMatch
 }

@@ -3,6 +3,7 @@ package account
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -156,5 +157,29 @@ func TestPlaceholderRegainsItsRoleUnlessItHasAToken(t *testing.T) {
 		restored := openRegistry(t, home, mergeRecords(t, registry.records, original.records)).ListAccounts()[1]
 		require.Equal(t, "kenji", restored.Name)
 		require.Equal(t, !isTokenIssued, restored.IsOwner)
+	}
+}
+
+const composedName, decomposedName = "Ren\u00e9e", "Rene\u0301e"
+
+func TestNameMatchesInEitherUnicodeForm(t *testing.T) {
+	registry := openRegistry(t, createHome(t), records.NewInMemory())
+	addAccount(t, registry, decomposedName)
+	_, err := registry.AddAccount(&apiv1.Account{Name: composedName})
+	require.ErrorContains(t, err, "exists")
+	_, err = registry.RemoveAccount(composedName)
+	require.NoError(t, err)
+}
+
+func TestStoredNamesThatDifferInUnicodeFormStayDistinct(t *testing.T) {
+	home := createHome(t)
+	first, second := openRegistry(t, home, records.NewInMemory()), openRegistry(t, home, records.NewInMemory())
+	composedToken, decomposedToken := addAccount(t, first, composedName), addAccount(t, second, decomposedName)
+	for _, name := range []string{composedName, decomposedName} {
+		registry := openRegistry(t, home, mergeRecords(t, first.records, second.records))
+		_, err := registry.RemoveAccount(strings.ToUpper(name))
+		require.NoError(t, err)
+		require.Equal(t, name != composedName, isValid(registry, composedToken))
+		require.Equal(t, name != decomposedName, isValid(registry, decomposedToken))
 	}
 }

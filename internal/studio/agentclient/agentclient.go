@@ -110,8 +110,11 @@ type Client struct {
 	transport *failoverTransport
 }
 
-// HasStandby reports whether the client knows a further address of the studio.
-func (c *Client) HasStandby() bool { return len(c.transport.listEndpoints()) > 1 }
+// HasStandby reports whether the client knows of a further home of the studio, which may have no address.
+func (c *Client) HasStandby() bool {
+	known := knownHomes{header: c.transport.getKnownHeader()}
+	return c.transport.hasFurtherEndpoint() || known.header != "" && len(known.listURLs()) == 0
+}
 
 // IsStandbyKnown reports whether an earlier client of the target has learned of a standby.
 func (t Target) IsStandbyKnown() bool { return len(t.readKnownHomes().listURLs()) > 0 }
@@ -206,7 +209,7 @@ func (t Target) newTransport(config *tls.Config) *http.Transport {
 	timeout := cmp.Or(t.ConnectTimeout, defaultConnectTimeout)
 	transport := &http.Transport{
 		MaxIdleConnsPerHost: maxIdleConnectionCount, DisableCompression: true,
-		TLSClientConfig: config, TLSHandshakeTimeout: timeout, DialContext: (&net.Dialer{Timeout: timeout}).DialContext,
+		TLSClientConfig: config, TLSHandshakeTimeout: timeout, DialContext: NewDiscardingDialer(timeout),
 	}
 	if config == nil {
 		transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
@@ -214,6 +217,18 @@ func (t Target) newTransport(config *tls.Config) *http.Transport {
 		}
 	}
 	return transport
+}
+
+// NewDiscardingDialer returns a dialer whose connections discard their unsent bytes when they are closed, or their process ends. The kernel
+// would otherwise deliver a failed request once the link returns, which could undo a later decision. timeout may be 0.
+func NewDiscardingDialer(timeout time.Duration) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, network, address)
+		if err == nil {
+			_ = connection.(*net.TCPConn).SetLinger(0) // It fails only on a closed connection, and then so does the request.
+		}
+		return connection, err
+	}
 }
 
 // GenerateMixID returns a random mix ID of 50 bits. A caller that chooses the ID can repeat CreateMix safely.

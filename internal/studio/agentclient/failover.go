@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,8 +21,8 @@ import (
 	"time"
 
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
-	"github.com/sketchmix/sketchmix/internal/clock"
-	"github.com/sketchmix/sketchmix/internal/nodepool"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/common/nodepool"
 )
 
 const (
@@ -29,6 +31,8 @@ const (
 	// probeInterval separates the probes of a home that has a request in progress, each of which may take probeTimeout.
 	probeInterval, probeTimeout = time.Second, 3 * time.Second
 	retryInterval               = 250 * time.Millisecond
+	// absenceTimeout is how long a request waits while no home listens. It covers the start of a process.
+	absenceTimeout = 4 * time.Second
 )
 
 // readVerbs begin the names of the procedures that change nothing. Any other counts as a write, including one that is added later.
@@ -62,16 +66,16 @@ func (e endpoint) sendRequest(ctx context.Context, request *http.Request) (*http
 }
 
 // probeHome returns the error of a home that has no agent. A refusal of the token is an answer.
-func (e endpoint) probeHome(ctx context.Context) (isForwarded bool, err error) {
+func (e endpoint) probeHome(ctx context.Context) (http.Header, error) {
 	response, err := e.sendRequest(ctx, &http.Request{Method: http.MethodPost, URL: &url.URL{Path: ProbePath}, Header: http.Header{}})
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	defer response.Body.Close()
 	if _, err = io.Copy(io.Discard, response.Body); response.Header.Get(NotActingHeader) != "" {
 		err = errors.New("it is not the agent")
 	}
-	return response.Header.Get(ForwardedHeader) != "", err
+	return response.Header, err
 }
 
 // failoverTransport sends each request to a home that has an agent. It repeats a request only if that was not executed, or is repeatable.
@@ -79,9 +83,13 @@ type failoverTransport struct {
 	target Target
 	// configured has the target's own URLs.
 	configured []endpoint
+	// requestCount gives each request and probe its ordinal.
+	requestCount atomic.Uint64
 
 	mutex sync.Mutex // guards the fields below
 	known knownHomes
+	// answeredOrdinal is that of the request from which known is.
+	answeredOrdinal uint64
 	// endpoints is configured, and then the other URLs of known.
 	endpoints []endpoint
 }
@@ -114,10 +122,23 @@ func (f *failoverTransport) listEndpoints() []endpoint {
 	return slices.Concat(f.endpoints[index:], f.endpoints[:index])
 }
 
-func (f *failoverTransport) recordAnswer(answered endpoint, response *http.Response) {
+func (f *failoverTransport) hasFurtherEndpoint() bool { return len(f.listEndpoints()) > 1 }
+
+func (f *failoverTransport) getKnownHeader() string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	known := knownHomes{response.Header.Get(HomesHeader), answered.url}
+	return f.known.header
+}
+
+// recordAnswer ignores header if a later request has been answered, because a home sets it when the request arrives.
+func (f *failoverTransport) recordAnswer(answered endpoint, header http.Header, requestOrdinal uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if requestOrdinal < f.answeredOrdinal {
+		return
+	}
+	f.answeredOrdinal = requestOrdinal
+	known := knownHomes{header.Get(HomesHeader), answered.url}
 	if key, _, _ := strings.Cut(f.known.header, " "); known.header == "" && slices.Contains(f.known.listURLs(), answered.url) {
 		known.header = key + " " + answered.url // The other home is removed, and may be the one that the target names.
 	}
@@ -141,13 +162,13 @@ func (f *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 	ctx, current := request.Context(), f.listEndpoints()[0]
 	isRepeatable := request.Method == http.MethodGet || IsReadProcedure(request.URL.Path) || ctx.Value(repeatableKey{}) != nil
 	for deadline := (time.Time{}); ; {
-		hasStandby := len(f.listEndpoints()) > 1
-		response, wasSent, err := f.attemptRequest(current, request, hasStandby)
+		ordinal := f.requestCount.Add(1)
+		response, wasSent, err := f.attemptRequest(current, request)
 		outcome := map[bool]string{false: NotExecuted, true: MaybeExecuted}[wasSent]
 		if err == nil {
-			f.recordAnswer(current, response)
+			f.recordAnswer(current, response.Header, ordinal)
 			outcome = response.Header.Get(NotActingHeader)
-		} else if !hasStandby || ctx.Err() != nil {
+		} else if !f.hasFurtherEndpoint() || ctx.Err() != nil {
 			return nil, err
 		}
 		deadline = cmp.Or(deadline, time.Now().Add(TakeoverTimeout))
@@ -175,18 +196,18 @@ func (f *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 }
 
 // attemptRequest ends the request, also during its response, if another home takes over. A sleeping machine closes no connection.
-func (f *failoverTransport) attemptRequest(current endpoint, request *http.Request, hasStandby bool) (_ *http.Response, wasSent bool, _ error) {
-	if !hasStandby {
-		response, err := current.sendRequest(request.Context(), request)
-		return response, true, err
-	}
+func (f *failoverTransport) attemptRequest(current endpoint, request *http.Request) (_ *http.Response, wasSent bool, _ error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	var hasConnection atomic.Bool
 	go func() {
 		for clock.Sleep(ctx, probeInterval) == nil {
 			probeCtx, cancelProbe := context.WithTimeout(ctx, probeTimeout)
-			_, err := current.probeHome(probeCtx)
+			ordinal := f.requestCount.Add(1)
+			header, err := current.probeHome(probeCtx)
 			if cancelProbe(); err == nil {
+				f.recordAnswer(current, header, ordinal) // A standby may join or move during a long call.
+			}
+			if err == nil || !f.hasFurtherEndpoint() {
 				continue
 			}
 			if found, err := f.findAgent(ctx); err == nil && found.url != current.url && (!found.isForwarded || !hasConnection.Load()) {
@@ -196,13 +217,15 @@ func (f *failoverTransport) attemptRequest(current endpoint, request *http.Reque
 	}()
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }}
 	response, err := current.sendRequest(httptrace.WithClientTrace(ctx, trace), request)
-	// A response is read whole, so that it can be repeated, unless it is a stream of unbounded size or duration.
-	if err == nil && (!strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+") ||
-		request.URL.Path == apiv1connect.AgentServiceDownloadGeneratorProcedure) {
+	// A response is read whole, so that it can be repeated, unless it is a backup, which can have gigabytes, or an endless stream.
+	isDownload := request.URL.Path == apiv1connect.AgentServiceDownloadGeneratorProcedure || request.URL.Path == apiv1connect.AgentServiceReadLedgerProcedure
+	if err == nil && f.hasFurtherEndpoint() && (isDownload || !strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+")) {
 		var content []byte
 		content, err = io.ReadAll(response.Body)
 		_ = response.Body.Close()
-		response.Body = io.NopCloser(bytes.NewReader(content))
+		if response.Body = io.NopCloser(bytes.NewReader(content)); isDownload && readStreamMetadata(content).Get(NotActingHeader) != "" {
+			response.Header.Set(NotActingHeader, MaybeExecuted)
+		}
 	}
 	if err != nil {
 		defer cancel(nil)
@@ -210,6 +233,17 @@ func (f *failoverTransport) attemptRequest(current endpoint, request *http.Reque
 	}
 	response.Body = cancellingBody{response.Body, cancel}
 	return response, true, nil
+}
+
+// readStreamMetadata returns the metadata of the message that ends an uncompressed Connect stream, which has that of its error, or nil.
+func readStreamMetadata(content []byte) http.Header {
+	const prefixBytes, endFlag = 5, 0x02
+	for len(content) >= prefixBytes && content[0] != endFlag {
+		content = content[min(uint64(len(content)), prefixBytes+uint64(binary.BigEndian.Uint32(content[1:]))):]
+	}
+	var end struct{ Metadata http.Header }
+	_ = json.Unmarshal(content[min(len(content), prefixBytes):], &end) // Connect reports a malformed stream.
+	return end.Metadata
 }
 
 type cancellingBody struct {
@@ -227,7 +261,7 @@ type foundAgent struct {
 	isForwarded bool
 }
 
-// findAgent probes the endpoints until one has an agent. It fails at once if no home runs.
+// findAgent probes the endpoints until one has an agent. It fails early if no home has listened for absenceTimeout.
 func (f *failoverTransport) findAgent(ctx context.Context) (*foundAgent, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -236,20 +270,22 @@ func (f *failoverTransport) findAgent(ctx context.Context) (*foundAgent, error) 
 	for index, listed := range f.listEndpoints() {
 		names, endpoints[fmt.Sprint("https://", index)] = append(names, fmt.Sprint(index)), listed
 	}
-	var mutex sync.Mutex // guards isAbsent
-	isAbsent := map[string]bool{}
+	var mutex sync.Mutex // guards isAbsent and presenceTime
+	isAbsent, presenceTime := map[string]bool{}, time.Now()
 	pool := nodepool.New(nil, nil, func() []string { return names })
 	return nodepool.CallAnyNode(ctx, pool, 0, func(ctx context.Context, name string) (*foundAgent, error) {
-		isForwarded, err := endpoints[name].probeHome(ctx)
+		header, err := endpoints[name].probeHome(ctx)
 		if err == nil {
-			return &foundAgent{endpoints[name], isForwarded}, nil
+			return &foundAgent{endpoints[name], header.Get(ForwardedHeader) != ""}, nil
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		if delete(isAbsent, name); isDialError(err) {
 			isAbsent[name] = true
+		} else {
+			presenceTime = time.Now()
 		}
-		if len(isAbsent) == len(names) {
+		if len(isAbsent) == len(names) && time.Since(presenceTime) >= absenceTimeout {
 			cancel()
 		}
 		return nil, errors.New(err.Error()) // No status code of one home ends the search.

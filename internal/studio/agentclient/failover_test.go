@@ -3,17 +3,25 @@ package agentclient
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"math"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 )
 
 // fakeHome answers every call with an empty message. All servers of httptest have one key, like a studio's homes.
@@ -21,18 +29,22 @@ type fakeHome struct {
 	*httptest.Server
 	// isAsleep holds each request, and isStandby refuses it.
 	isAsleep, isStandby atomic.Bool
+	// header holds the HomesHeader of both homes.
+	header *atomic.Value
 	// isAlone omits HomesHeader.
 	isAlone atomic.Bool
 	// writeCount counts the received writes, and onWrite runs for each.
 	writeCount atomic.Int64
 	onWrite    func()
+	// download, if set, answers DownloadGenerator.
+	download http.Handler
 }
 
 // startHomes returns a target whose cache knows both homes, as after an earlier command.
 func startHomes(t *testing.T, formatKey func(key []byte) string) (agent, standby *fakeHome, target Target) {
 	var header atomic.Value
 	startHome := func() *fakeHome {
-		home := &fakeHome{onWrite: func() {}}
+		home := &fakeHome{header: &header, onWrite: func() {}}
 		home.Server = httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if !home.isAlone.Load() {
 				writer.Header().Set(HomesHeader, header.Load().(string))
@@ -40,6 +52,9 @@ func startHomes(t *testing.T, formatKey func(key []byte) string) (agent, standby
 			if home.isStandby.Load() {
 				writer.Header().Set(NotActingHeader, NotExecuted)
 				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			} else if home.download != nil && path.Base(request.URL.Path) == "DownloadGenerator" {
+				home.download.ServeHTTP(writer, request)
 				return
 			} else if path.Dir(request.URL.Path) != "/" && !IsReadProcedure(request.URL.Path) {
 				home.writeCount.Add(1)
@@ -134,7 +149,7 @@ func TestServerWithAnotherKeyGetsNoToken(t *testing.T) {
 	require.ErrorContains(t, err, "no home of this studio")
 }
 
-func TestCallFailsWithoutWaitingIfNoHomeRuns(t *testing.T) {
+func TestCallFailsEarlyIfNoHomeRuns(t *testing.T) {
 	t.Parallel()
 	agent, standby, target := startHomes(t, formatDigest)
 	agent.Close()
@@ -186,4 +201,96 @@ func TestDownloadIsRepeatedAfterHalfAResponse(t *testing.T) {
 	defer stream.Close()
 	require.False(t, stream.Receive())
 	require.NoError(t, stream.Err())
+}
+
+func TestCallOutlastsAMomentWithoutARunningHome(t *testing.T) {
+	t.Parallel()
+	agent, standby, target := startHomes(t, formatDigest)
+	standby.Close()
+	client := newTestClient(t, target)
+	var dialCount atomic.Int64
+	client.transport.listEndpoints()[0].transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if dialCount.Add(1) <= 3 {
+			return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	require.NoError(t, addAccount(t.Context(), client))
+	require.EqualValues(t, 1, agent.writeCount.Load())
+}
+
+func TestLongCallLearnsAndKeepsANewAddress(t *testing.T) {
+	t.Parallel()
+	const newURL = "https://127.0.0.1:1"
+	agent, _, target := startHomes(t, formatDigest)
+	isKnown := func() bool { return slices.Contains(target.readKnownHomes().listURLs(), newURL) }
+	agent.onWrite = func() { // The response already has the earlier header.
+		agent.header.Store(agent.header.Load().(string) + " " + newURL)
+		assert.Eventually(t, isKnown, TakeoverTimeout, 10*time.Millisecond)
+	}
+	require.NoError(t, addAccount(t.Context(), newTestClient(t, target)))
+	require.True(t, isKnown())
+}
+
+func TestStandbyWithoutAnAddressIsKnown(t *testing.T) {
+	t.Parallel()
+	agent, _, target := startHomes(t, formatDigest)
+	client := newTestClient(t, target)
+	agent.header.Store(formatDigest(agent.Certificate().RawSubjectPublicKeyInfo))
+	for _, isAlone := range []bool{false, true} {
+		agent.isAlone.Store(isAlone)
+		require.NoError(t, addAccount(t.Context(), client))
+		require.Equal(t, !isAlone, client.HasStandby())
+	}
+}
+
+func TestLongCallFollowsAStandbyThatJoinsMeanwhile(t *testing.T) {
+	t.Parallel()
+	agent, standby, target := startHomes(t, formatDigest)
+	target.writeKnownHomes(knownHomes{})
+	agent.isAlone.Store(true)
+	agent.onWrite = func() {
+		agent.isAlone.Store(false)
+		assert.Eventually(t, target.IsStandbyKnown, TakeoverTimeout, 10*time.Millisecond)
+		agent.isAsleep.Store(true)
+		standby.isStandby.Store(false)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), TakeoverTimeout)
+	defer cancel()
+	_, err := newTestClient(t, target).CreateMix(ctx, connect.NewRequest(&apiv1.CreateLocalMixRequest{Id: "coats"}))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, standby.writeCount.Load())
+}
+
+func TestDownloadIsRepeatedIfItsAgentIsCutOffMidway(t *testing.T) {
+	t.Parallel()
+	agent, standby, target := startHomes(t, formatDigest)
+	standby.isStandby.Store(false)
+	agent.download = connect.NewServerStreamHandler(apiv1connect.AgentServiceDownloadGeneratorProcedure,
+		func(_ context.Context, _ *connect.Request[apiv1.ExportGeneratorRequest], stream *connect.ServerStream[apiv1.ExportGeneratorResponse]) error {
+			assert.NoError(t, stream.Send(&apiv1.ExportGeneratorResponse{Safetensors: []byte("first part")}))
+			agent.isStandby.Store(true)
+			cutOff := connect.NewError(connect.CodeUnavailable, errors.New("cut off"))
+			cutOff.Meta().Set(NotActingHeader, MaybeExecuted)
+			return cutOff
+		}, connect.WithCompressMinBytes(math.MaxInt))
+	stream, err := newTestClient(t, target).DownloadGenerator(t.Context(), connect.NewRequest(&apiv1.ExportGeneratorRequest{}))
+	require.NoError(t, err)
+	defer stream.Close()
+	require.False(t, stream.Receive())
+	require.NoError(t, stream.Err())
+}
+
+func TestLateResponseDoesNotRemoveAReplacedStandby(t *testing.T) {
+	t.Parallel()
+	agent, standby, target := startHomes(t, formatDigest)
+	client := newTestClient(t, target)
+	agent.isAlone.Store(true)
+	agent.onWrite = func() { // The new standby has the address of the removed one.
+		agent.isAlone.Store(false)
+		_, err := client.GetStatus(t.Context(), connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+		assert.NoError(t, err)
+	}
+	require.NoError(t, addAccount(t.Context(), client))
+	require.Contains(t, target.readKnownHomes().listURLs(), standby.URL)
 }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
@@ -41,7 +41,7 @@ func TestCommonSealingKeyAdmitsNoBackupOfAnotherConsortium(t *testing.T) {
 	require.ErrorContains(t, err, "restore into another --home")
 }
 
-func TestHomeWithoutTheFirstConsortiumIDKeepsAcceptingTheStudiosBackups(t *testing.T) {
+func TestHomeWithoutTheFirstConsortiumIDAcceptsItsBackups(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 1)
 	first := cluster.EnrollStudio("studio-a")

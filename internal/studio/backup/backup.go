@@ -47,13 +47,18 @@ func (a *archiveWriter) reportOmission(cause error) {
 // WriteArchive writes the archive of home, while its agent may run. The archive is also valid if the error is an OmissionError.
 // A file is stored before a record lists it, so the records are written first.
 func WriteArchive(output io.Writer, home string, tables *records.Store, database *store.Store, excludedFiles ...string) error {
+	return WriteSnapshot(output, home, tables, tables, database, excludedFiles...)
+}
+
+// WriteSnapshot is WriteArchive with the records of snapshot. Only tables can tell a file that is removed meanwhile from a lost one.
+func WriteSnapshot(output io.Writer, home string, snapshot, tables *records.Store, database *store.Store, excludedFiles ...string) error {
 	archive := &archiveWriter{output: output}
-	snapshot, err := records.EncodeFile(tables.ListRecords())
+	encoded, err := records.EncodeFile(snapshot.ListRecords())
 	if err := cmp.Or(err, archive.writeRecord(&storepb.BackupRecord{FormatVersion: store.FormatVersion, Owner: database.GetOwner()})); err != nil {
 		return err
 	}
 	for _, writePart := range []func() error{
-		func() error { return archive.writeFile(records.FileName, snapshot) },
+		func() error { return archive.writeFile(records.FileName, encoded) },
 		func() error {
 			return database.ExportRecords(func(key, value []byte) error {
 				return archive.writeRecord(&storepb.BackupRecord{Key: key, Value: value})

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -66,7 +66,7 @@ func TestRestoreReplacesNothing(t *testing.T) {
 	require.Equal(t, "generator", string(generator.GetGenerator()))
 }
 
-func TestRestoreRefusesDirectoriesThatTheStoreWouldReplaceOrDelete(t *testing.T) {
+func TestRestoreRefusesDirectoriesThatTheStoreWouldDestroy(t *testing.T) {
 	t.Parallel()
 	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	archive := archiveHome(t, home)
@@ -89,7 +89,7 @@ func TestRestoreSucceedsAfterAFailedJoin(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestRestoreAdoptsTheConsortiumIDOfABackupWithTheSameAuthority(t *testing.T) {
+func TestRestoreAdoptsTheConsortiumIDOfTheSameAuthority(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 1)
 	original := cluster.EnrollStudio("studio-a")

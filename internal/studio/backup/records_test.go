@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -216,7 +216,7 @@ func TestRestoreMergesIntoAStoreOfFormatVersion1ThatNoAgentUses(t *testing.T) {
 	require.Equal(t, []uint64{10}, readLedger(t, studio.Home))
 }
 
-func TestRestoreMergesIntoNoStoreOfAnotherOwnerOrWithAReusedNumber(t *testing.T) {
+func TestRestoreMergesIntoNoForeignStoreOrReusedNumber(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 1)
 	archive := archiveStore(t, cluster.EnrollStudio("studio-a").Home, func(records *store.Store) {

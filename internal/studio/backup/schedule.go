@@ -20,8 +20,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
@@ -31,6 +31,8 @@ const (
 	// checkInterval is also the shortest interval of a schedule. A longer timer would not count the time that a laptop sleeps.
 	checkInterval = time.Minute
 	retryInterval = 10 * time.Minute
+	// maxBackupDuration is far above the time for a large studio's backup to a network share.
+	maxBackupDuration = 6 * time.Hour
 	// incompleteSuffix marks a backup that lacks a lost or damaged file.
 	incompleteSuffix = "-incomplete.age"
 )
@@ -42,7 +44,7 @@ var ScheduleTable = records.NewMessageTable[*apiv1.BackupStatus]("backup_schedul
 type Scheduler struct {
 	Home, Studio string
 	Records      *records.Store
-	// WriteArchive is the function of that name, for this home.
+	// WriteArchive is WriteSnapshot for this home.
 	WriteArchive func(io.Writer, *records.Store) error
 
 	// mutex is held during a backup or a change of the schedule, and guards failureTime.
@@ -50,6 +52,8 @@ type Scheduler struct {
 	failureTime time.Time
 	// failure describes the latest attempt if that wrote no backup.
 	failure atomic.Pointer[string]
+	// startTime is set during a backup. A write to a stalled share does not return an error.
+	startTime atomic.Pointer[time.Time]
 }
 
 // GetStatus returns the schedule, without its key, and its latest result.
@@ -61,6 +65,9 @@ func (s *Scheduler) GetStatus() *apiv1.BackupStatus {
 	status.Schedule.Recipient, status.Schedule.WrappedIdentity = "", nil
 	if failure := s.failure.Load(); failure != nil {
 		status.Problem = *failure
+	}
+	if startTime := s.startTime.Load(); startTime != nil && time.Since(*startTime) > maxBackupDuration {
+		status.Problem = "the scheduled backup that began at " + startTime.Format(time.DateTime) + " has not ended; check its disk"
 	}
 	return status
 }
@@ -140,6 +147,8 @@ func (s *Scheduler) writeBackupIfDue(ctx context.Context) {
 func (s *Scheduler) writeBackupLocked(ctx context.Context, schedule *apiv1.BackupSchedule) error {
 	// The key's digest keeps a new home from deleting the backups of a lost one.
 	prefix, now := fmt.Sprintf("%.4x-", sha256.Sum256([]byte(schedule.GetRecipient()))), time.Now()
+	s.startTime.Store(&now)
+	defer s.startTime.Store(nil)
 	stem := filepath.Join(s.getSubdirectory(schedule), prefix+now.UTC().Format("2006-01-02T150405Z"))
 	status := &apiv1.BackupStatus{Schedule: schedule, LatestPath: stem + ".age", LatestUnixMs: now.UnixMilli()}
 	putStatus := func(batch *records.Batch) error {

@@ -115,3 +115,26 @@ func TestFirstScheduledBackupHasItsSchedule(t *testing.T) {
 	require.NoError(t, setSchedule(t.Context(), scheduler, directory))
 	require.Equal(t, directory, archivedDirectory)
 }
+
+func TestScheduleReportsABackupThatDoesNotEnd(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, directory, diskResponds := startScheduler(t), t.TempDir(), make(chan struct{})
+		require.NoError(t, setSchedule(t.Context(), scheduler, directory))
+		scheduler.mutex.Lock()
+		scheduler.WriteArchive = func(io.Writer, *records.Store) error {
+			<-diskResponds
+			return nil
+		}
+		scheduler.mutex.Unlock()
+		listBackupsAfter(t, time.Hour+10*time.Minute, directory)
+		earlyProblem := scheduler.GetStatus().GetProblem()
+		listBackupsAfter(t, 12*time.Hour, directory)
+		lateProblem := scheduler.GetStatus().GetProblem()
+		close(diskResponds)
+		synctest.Wait()
+		require.Empty(t, earlyProblem)
+		require.Contains(t, lateProblem, "has not ended")
+		require.Empty(t, scheduler.GetStatus().GetProblem())
+	})
+}

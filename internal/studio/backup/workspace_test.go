@@ -16,6 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
@@ -176,5 +177,23 @@ func TestOldAccountsOfOneNameKeepTheirOwnMixes(t *testing.T) {
 				require.Equal(t, listed.ID == requesterID, listed.HasRequested(request), "account %s, request %s", listed.ID, request.GetId())
 			}
 		}
+	})
+}
+
+func TestPhotoThatIsRemovedDuringABackupIsNoOmission(t *testing.T) {
+	t.Parallel()
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	_, photoPath := addDesigner(t, home, "maria")
+	tables, err := records.Open(home, discardLogger)
+	require.NoError(t, err)
+	defer tables.Close()
+	workspaces, err := workspace.Open(home, tables, workspace.DefaultQuotaBytes, discardLogger)
+	require.NoError(t, err)
+	snapshot := tables.CopyToMemory()
+	_, err = workspaces.RemoveFiles(filepath.Base(filepath.Dir(photoPath)), []string{filepath.Base(photoPath)})
+	require.NoError(t, err)
+	useStore(t, home, func(database *store.Store) {
+		require.ErrorContains(t, WriteArchive(io.Discard, home, snapshot, database), "Été.png")
+		require.NoError(t, WriteSnapshot(io.Discard, home, snapshot, tables, database))
 	})
 }

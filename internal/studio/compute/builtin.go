@@ -3,10 +3,10 @@ package compute
 import (
 	"context"
 
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // AcquireDrawingSlot bounds an external model's generators in memory. Each model has its own slots, so a wait for its

@@ -12,9 +12,9 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // ErrModelDiffers means that the coordinator has another model under the same name.

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lru"
+	"github.com/sketchmix/sketchmix/internal/common/lru"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 )
 
@@ -101,7 +101,7 @@ func (d *dispatcher) yieldSlot(ctx context.Context, job *scheduler.Job) error {
 	}
 	grant := make(chan struct{})
 	d.grants[job] = grant
-	d.dispatchJobs(now)
+	d.dispatchJobsLocked(now)
 	d.mutex.Unlock()
 	return d.waitForGrant(ctx, job, grant)
 }
@@ -115,7 +115,7 @@ func (d *dispatcher) releaseIfNeeded(helper *scheduler.Job) bool {
 		return false
 	}
 	d.scheduler.Remove(helper)
-	d.dispatchJobs(now)
+	d.dispatchJobsLocked(now)
 	return true
 }
 
@@ -161,11 +161,10 @@ func (d *dispatcher) updateScheduler(update func(now time.Time)) {
 	defer d.mutex.Unlock()
 	now := time.Now()
 	update(now)
-	d.dispatchJobs(now)
+	d.dispatchJobsLocked(now)
 }
 
-// dispatchJobs requires the mutex.
-func (d *dispatcher) dispatchJobs(now time.Time) {
+func (d *dispatcher) dispatchJobsLocked(now time.Time) {
 	d.changeCount.Add(1)
 	for _, job := range slices.Concat(d.scheduler.Dispatch(now)) {
 		close(d.grants[job])

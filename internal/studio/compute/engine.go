@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
@@ -22,7 +23,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // builtInPool is the scheduler pool of all built-in models. An external model's is its name.
@@ -103,6 +103,8 @@ type Engine struct {
 	// transfers bounds the one-time trainings whose pairs or results are in the agent's memory on their way to or from a worker, and
 	// fallbacks the files that the agent decodes without a slot of its own, because their worker has failed.
 	transfers, fallbacks *semaphore.Weighted
+	// trainerCallTimes maps the key fingerprint of a worker to the time.Time of the last trainer call that it has relayed.
+	trainerCallTimes sync.Map
 	// modelMutex orders the changes of the enabled models.
 	modelMutex sync.Mutex
 }

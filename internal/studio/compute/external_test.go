@@ -13,12 +13,13 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/safetensors"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/model/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions/decisionstest"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
@@ -47,7 +48,7 @@ func testWithExternalHead(t *testing.T, test func(*testing.T, *externalFixture))
 		engine, err := Open(Config{
 			Decisions: decisionstest.NewCoordinator().OpenLog(t, records.NewInMemory()),
 			Home:      home, Records: records.NewInMemory(), MaxScanInterval: time.Hour, Models: gan.ListTestModels()[:1], PreparedModels: []string{},
-			Data: styles.RenderedSource{dataset.DefaultStyle: {PairCount: pairCount, RenderPairs: func(size int) *dataset.Pairs {
+			Data: styles.RenderedSource{pairfiles.DefaultStyle: {PairCount: pairCount, RenderPairs: func(size int) *dataset.Pairs {
 				return synthetic.NewStudio(1, 0).RenderPairs(pairCount, size)
 			}}},
 			Group: group, Observer: client.NopObserver{}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),

@@ -65,7 +65,7 @@ func (e *Engine) openLimits() error {
 			return err
 		}
 	}
-	e.applyLimits(stored, effective)
+	e.applyLimitsLocked(stored, effective)
 	return nil
 }
 
@@ -130,16 +130,16 @@ func (e *Engine) setLimitsLocked(change *apiv1.ComputeLimits) (*apiv1.ComputeLim
 	if err := e.storeLimits(stored); err != nil {
 		return nil, err
 	}
-	e.applyLimits(stored, effective)
+	e.applyLimitsLocked(stored, effective)
 	return proto.CloneOf(effective), nil
 }
 
-// applyLimits takes validated limits. It requires the mutex of e.limits, except during Open.
-func (e *Engine) applyLimits(stored, effective *apiv1.ComputeLimits) {
+// applyLimitsLocked takes validated limits. It requires the mutex of e.limits, except during Open.
+func (e *Engine) applyLimitsLocked(stored, effective *apiv1.ComputeLimits) {
 	addedSlotCount := int(effective.GetSlotCount()) - int(e.limits.effective.GetSlotCount())
 	e.limits.stored, e.limits.effective = stored, effective
 	e.limits.activeHours, _ = executor.ParseActiveHours(effective.GetActiveHours())
-	e.updatePause(time.Now())
+	e.updatePauseLocked(time.Now())
 	e.addSlots(builtInPool, scheduler.SlotLocal, addedSlotCount)
 	_ = e.config.SetUplinkLimit(int(effective.GetMaxUplinkKbps()) * bytesPerKilobit) // It fails only below minUplinkKbps.
 }
@@ -147,11 +147,11 @@ func (e *Engine) applyLimits(stored, effective *apiv1.ComputeLimits) {
 func (e *Engine) applyActiveHours(now time.Time) {
 	e.limits.mutex.Lock()
 	defer e.limits.mutex.Unlock()
-	e.updatePause(now)
+	e.updatePauseLocked(now)
 }
 
-// updatePause requires the mutex of e.limits.
-func (e *Engine) updatePause(now time.Time) {
+// updatePauseLocked requires the mutex of e.limits.
+func (e *Engine) updatePauseLocked(now time.Time) {
 	reason := ""
 	if e.limits.effective.GetIsPaused() {
 		reason = "its owner has paused training"

@@ -8,9 +8,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // GetPool returns the scheduler pool whose slots can run a model's tasks.

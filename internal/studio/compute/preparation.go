@@ -1,7 +1,7 @@
 package compute
 
 // An import or a one-time training always runs in the agent, which alone reads and writes the studio's files. If its slot is a
-// trusted worker's, its two heavy and pure functions, dataset.ImportImage and training.Model.Pretrain, are leased to that worker.
+// trusted worker's, its two heavy and pure functions, importing.ImportImage and training.Model.Pretrain, are leased to that worker.
 
 import (
 	"bytes"
@@ -14,10 +14,12 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/span"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/importing"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 const (
@@ -31,6 +33,9 @@ const (
 	importProgressTimeout, pretrainProgressTimeout = time.Minute, 5 * time.Minute
 	// offerTimeout is how long a granted task waits for its worker, which is between two polls unless it has left.
 	offerTimeout = time.Second
+	// maxLostLeaseCount is the number of lost leases after which a one-time training stays in the agent. It bounds the delay from workers
+	// that stall, or that the training itself terminates by exhausting their memory.
+	maxLostLeaseCount = 3
 )
 
 // errWorkerFailed ends the attempt of a job whose worker has left, died or failed.
@@ -75,17 +80,27 @@ func (e *Engine) runBackgroundWork(ctx context.Context, kind string, isAwaited f
 	job.IsFingerprinting = kind == apiv1.TaskFingerprint
 	if kind == apiv1.TaskPretrain {
 		job.Kind, job.MinSlotClass = scheduler.KindPretrain, scheduler.SlotTraining
-		class := e.selectTrainingClass()
-		e.updateScheduler(func(time.Time) { e.scheduler.SetTrainingClass(class) })
 	}
-	for {
+	for lostLeaseCount := 0; ; {
+		if job.Kind == scheduler.KindPretrain {
+			class := e.selectTrainingClass()
+			e.updateScheduler(func(time.Time) { e.scheduler.SetTrainingClass(class) })
+		}
 		err := e.runWithGrant(ctx, job, func() (string, time.Duration, error) {
+			start := time.Now()
 			cpuTime, err := e.runPreparation(ctx, job, work)
+			span.Log(e.logger, "task", 0, start, "kind", kind, "cpu_us", cpuTime.Microseconds())
 			return kind, cpuTime, err
 		})
 		e.RemoveJob(job)
 		if ctx.Err() != nil || !errors.Is(err, errWorkerFailed) {
 			return err
+		}
+		if errors.Is(err, lease.ErrLost) {
+			if lostLeaseCount++; lostLeaseCount < maxLostLeaseCount {
+				e.logger.Warn("a worker's one-time training resumes in the next free slot", "error", err)
+				continue
+			}
 		}
 		e.excludeWorkers(job, err)
 	}
@@ -155,9 +170,9 @@ func (r *preparationRun) pretrainOnWorker(
 
 // withImporter returns a context that decodes each file where the slot of holder, the run's job or a helper of it, is at that time.
 func (r *taskRun) withImporter(ctx context.Context, holder *scheduler.Job) context.Context {
-	return dataset.WithImporter(ctx, func(ctx context.Context, request []byte, content *io.SectionReader) ([]byte, error) {
+	return importing.WithImporter(ctx, func(ctx context.Context, request []byte, content *io.SectionReader) ([]byte, error) {
 		if holder.GetSlotClass() == scheduler.SlotLocal {
-			return dataset.ImportImage(ctx, request, content)
+			return importing.ImportImage(ctx, request, content)
 		}
 		if content.Size() <= maxRemoteFileBytes {
 			report, err := r.leasePreparation(ctx, holder, io.NewSectionReader(content, 0, content.Size()), func() {}, lease.Task{
@@ -173,7 +188,7 @@ func (r *taskRun) withImporter(ctx context.Context, holder *scheduler.Job) conte
 			return nil, err
 		}
 		defer r.engine.fallbacks.Release(1)
-		return dataset.ImportImage(ctx, request, content)
+		return importing.ImportImage(ctx, request, content)
 	})
 }
 

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 )
 
 // dataSource is the Problem.Source of the data directory as a whole.
@@ -40,7 +40,7 @@ func (e *Engine) listStyleProblems(neededStyles []string) (problems []Problem) {
 		statuses := e.Styles.ListStyles()
 		for _, status := range statuses {
 			// A default style whose pairs have all moved to named styles is a problem only while a mix needs it.
-			if status.Name != dataset.DefaultStyle || status.HasFiles || len(statuses) == 1 {
+			if status.Name != pairfiles.DefaultStyle || status.HasFiles || len(statuses) == 1 {
 				// Only the import and the one-time training show whether a style can train.
 				_, importProgress := e.Styles.ExplainDelay("", status.Name)
 				isPending[status.Name] = importProgress.Stage != "" || (status.Revision == 0 && status.Progress.Stage != "")
@@ -54,7 +54,7 @@ func (e *Engine) listStyleProblems(neededStyles []string) (problems []Problem) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(messages)) {
 		if message := messages[name]; message != "" || isPending[name] {
-			if message != "" && name != dataset.DefaultStyle {
+			if message != "" && name != pairfiles.DefaultStyle {
 				message = "style " + name + ": " + message
 			}
 			problems = append(problems, Problem{Source: dataSource + "/" + name, Message: message})

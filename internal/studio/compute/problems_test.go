@@ -12,7 +12,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 )
 
-func TestFailureOfAnAbortedTaskIsAProblemUntilItsMixSucceedsOrEnds(t *testing.T) {
+func TestAbortedTaskIsAProblemUntilItsMixSucceedsOrEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var abortTask context.CancelFunc
 		remainingFailureCount := 0

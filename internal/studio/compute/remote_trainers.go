@@ -3,9 +3,12 @@ package compute
 import (
 	"errors"
 	"net/http"
+	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
 
@@ -14,9 +17,12 @@ import (
 func (e *Engine) admitTrainers(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch ctx := request.Context(); {
-		case request.Header.Get(workerport.TrainerHeader) == "":
+		if request.Header.Get(workerport.TrainerHeader) == "" {
 			next.ServeHTTP(writer, request)
+			return
+		}
+		writer.Header().Set(workerport.StandbyHeader, strings.Join(e.listStandbyAddresses(), " "))
+		switch ctx := request.Context(); {
 		case e.config.IsCutOff != nil && e.config.IsCutOff():
 			_ = errorWriter.Write(writer, request, newCutOffError())
 		case !e.config.Decisions.GetPolicy().AllowsSketches(workerport.GetKeyFingerprint(ctx)):
@@ -26,9 +32,18 @@ func (e *Engine) admitTrainers(next http.Handler) http.Handler {
 			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable,
 				errors.New("the agent has not confirmed this worker's permission with the coordinator yet")))
 		default:
+			if request.Method == http.MethodPost { // A relay polls with HEAD also without a trainer.
+				e.trainerCallTimes.Store(string(workerport.GetKeyFingerprint(ctx)), time.Now())
+			}
 			next.ServeHTTP(writer, request.WithContext(workerport.WithoutWorker(ctx)))
 		}
 	})
+}
+
+// relaysTrainer reports whether a trainer has called through the worker recently. An idle trainer calls once per lease.PollTimeout.
+func (e *Engine) relaysTrainer(keyFingerprint []byte) bool {
+	callTime, hasCalled := e.trainerCallTimes.Load(string(keyFingerprint))
+	return hasCalled && time.Since(callTime.(time.Time)) < 2*lease.PollTimeout
 }
 
 func newCutOffError() error {

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // preemptionInterval is the longest time for which running work does not consult an unchanged scheduler. A training step can

@@ -11,7 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/common/span"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
@@ -96,9 +97,13 @@ func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
 		isStateSuspect := wasRejected || counter.errorCount.Load() >= maxStatefulFailureCount
 		current.result.IsClean = isStateSuspect || e.Styles.CheckSources(ctx, request.Style, request.StateSources) != nil
 		err := e.runWithGrant(ctx, request.Job, func() (string, time.Duration, error) {
+			start := time.Now()
 			cpuTime, err := current.runTask(ctx)
 			current.result.CPUTime = cpuTime
-			return e.getTaskKind(current.result.Task), cpuTime, err
+			kind := e.getTaskKind(current.result.Task)
+			span.Log(e.logger, "task", request.Job.Mix, start, "kind", kind, "cpu_us", cpuTime.Microseconds(),
+				"is_reused", current.result.Output.GetPartner().GetIsReused(), "is_local", request.Job.GetSlotClass() == scheduler.SlotLocal)
+			return kind, cpuTime, err
 		})
 		switch {
 		case ctx.Err() != nil:

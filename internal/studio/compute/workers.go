@@ -6,12 +6,12 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // workerQueues holds the lease queue of each class of worker. An external model's queue is its name, which has no space.
@@ -69,6 +69,9 @@ func (e *Engine) ListWorkers() (workers []*apiv1.Worker) {
 		}
 		// After a change of the permission, a slot is in two queues for a moment.
 		worker.SlotCount = uint32(max(e.countSlots(registered.Name, scheduler.SlotRemote), e.countTrustedSlots(registered.Name)))
+		if worker.AllowsSketches && e.relaysTrainer(registered.KeyFingerprint) {
+			worker.SlotCount = max(worker.SlotCount, 1)
+		}
 		for _, queue := range workerQueues {
 			activity := e.broker.GetActivity(getWorkerHolder(queue, registered.Name))
 			worker.Tasks.CompletedCount += activity.Tasks.GetCompletedCount()

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/gan/phototest"
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/gan/phototest"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 const testSize = 200

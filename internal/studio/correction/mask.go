@@ -7,9 +7,9 @@ import (
 	"math"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/gan/finder"
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
-	"github.com/sketchmix/sketchmix/internal/gan/segmentation"
+	"github.com/sketchmix/sketchmix/internal/model/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/gan/segmentation"
 )
 
 // PhotoSize is the size of the photo that FindMask takes.

@@ -8,9 +8,9 @@ import (
 	"image/color"
 	"slices"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
-	"github.com/sketchmix/sketchmix/internal/nn/kernel"
+	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
 // ReadMaskFile returns the Correction.marks of an image file, which is one of:
@@ -19,11 +19,11 @@ import (
 //   - green strokes on the garment and red ones on the backdrop: on transparency, on a gray, white or black canvas, or on the photo;
 //   - white strokes on the garment and black ones on the backdrop: on transparency or on gray.
 func ReadMaskFile(ctx context.Context, maskFile, photoFile []byte) ([]byte, error) {
-	maskSize, err := dataset.ReadDisplayedSize(maskFile)
+	maskSize, err := decoding.ReadDisplayedSize(maskFile)
 	if err != nil {
 		return nil, fmt.Errorf("the mask cannot be read: %w", err)
 	}
-	photoSize, err := dataset.ReadDisplayedSize(photoFile)
+	photoSize, err := decoding.ReadDisplayedSize(photoFile)
 	if err == nil {
 		err = checkAspectRatio(maskSize, photoSize)
 	}
@@ -32,10 +32,10 @@ func ReadMaskFile(ctx context.Context, maskFile, photoFile []byte) ([]byte, erro
 	}
 	size := min(MaxMarksSize, max(maskSize.X, maskSize.Y))
 	var file maskImage
-	if file.mask, err = dataset.DecodeLayer(ctx, maskFile, size); err != nil {
+	if file.mask, err = decoding.DecodeLayer(ctx, maskFile, size); err != nil {
 		return nil, fmt.Errorf("the mask cannot be read: %w", err)
 	}
-	if file.photo, err = dataset.DecodeLayer(ctx, photoFile, size); err != nil {
+	if file.photo, err = decoding.DecodeLayer(ctx, photoFile, size); err != nil {
 		return nil, err
 	}
 	marks, err := file.interpretPixels()

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/image/draw"
 
-	"github.com/sketchmix/sketchmix/internal/gan/phototest"
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/gan/phototest"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 // requireMarks reads mask as a PNG file, as a larger one and, if it is opaque, as a JPEG file.

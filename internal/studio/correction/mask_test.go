@@ -9,13 +9,14 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan/finder"
-	"github.com/sketchmix/sketchmix/internal/gan/phototest"
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
+	"github.com/sketchmix/sketchmix/internal/model/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/model/gan/phototest"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 func decodeWornShirt(t *testing.T, area image.Rectangle) []uint8 {
-	photo, err := dataset.DecodeCrop(t.Context(), encodePNG(t, phototest.DrawWornShirt(testSize)), area, PhotoSize, dataset.ColorChannelCount)
+	photo, err := decoding.DecodeCrop(t.Context(), encodePNG(t, phototest.DrawWornShirt(testSize)), area, PhotoSize, dataset.ColorChannelCount)
 	require.NoError(t, err)
 	return photo.Pixels
 }

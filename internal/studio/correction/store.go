@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
@@ -41,7 +41,7 @@ func NewStore(tables *records.Store) *Store {
 func (s *Store) GetVersion() int64 { return s.version.Load() }
 
 // GetCorrection returns the correction of a photo, or nil.
-func (s *Store) GetCorrection(digest dataset.PixelDigest) (*apiv1.Correction, error) {
+func (s *Store) GetCorrection(digest decoding.PixelDigest) (*apiv1.Correction, error) {
 	if s == nil {
 		return nil, nil
 	}
@@ -50,7 +50,7 @@ func (s *Store) GetCorrection(digest dataset.PixelDigest) (*apiv1.Correction, er
 }
 
 // SetCorrection durably replaces the correction of a photo with a result of Normalize. An empty one deletes it.
-func (s *Store) SetCorrection(digest dataset.PixelDigest, correction *apiv1.Correction) error {
+func (s *Store) SetCorrection(digest decoding.PixelDigest, correction *apiv1.Correction) error {
 	if s == nil {
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
@@ -16,7 +16,7 @@ func TestFullStoreRefusesAndKeepsItsCorrections(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		store, large := NewStore(records.NewInMemory()), &apiv1.Correction{Marks: make([]byte, maxStoredBytes*2/5)}
-		first, second, third := dataset.PixelDigest{1}, dataset.PixelDigest{2}, dataset.PixelDigest{3}
+		first, second, third := decoding.PixelDigest{1}, decoding.PixelDigest{2}, decoding.PixelDigest{3}
 		require.NoError(t, store.SetCorrection(first, large))
 		time.Sleep(time.Hour)
 		require.NoError(t, store.SetCorrection(second, large))
@@ -29,7 +29,7 @@ func TestFullStoreRefusesAndKeepsItsCorrections(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []int{1, 1}, []int{forgottenCount, keptCount})
 		require.NoError(t, store.SetCorrection(third, large))
-		for digest, isKept := range map[dataset.PixelDigest]bool{first: false, second: true, third: true} {
+		for digest, isKept := range map[decoding.PixelDigest]bool{first: false, second: true, third: true} {
 			stored, err := store.GetCorrection(digest)
 			require.NoError(t, err)
 			require.Equal(t, isKept, stored != nil)

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
@@ -26,11 +26,17 @@ const (
 // useTable is keyed by a style's label. Its counts are totals, so no repetition, restore or takeover counts a use twice.
 var useTable = records.NewMessageTable[*apiv1.ReportUseRequest]("partner-style-uses")
 
+// Coordinator is the reporter's part of client.Client.
+type Coordinator interface {
+	ReportUse(ctx context.Context, uses []*apiv1.DailyUse) error
+	GetReportedUse(ctx context.Context, uses []*apiv1.DailyUse) ([]*apiv1.DailyUse, error)
+}
+
 // Reporter is safe for concurrent use.
 type Reporter struct {
 	studio      string
 	store       *records.Store
-	reportUse   func(context.Context, []*apiv1.DailyUse) error
+	coordinator Coordinator
 	saveTrigger chan struct{}
 
 	mutex sync.Mutex
@@ -38,6 +44,8 @@ type Reporter struct {
 	unsaved map[useKey]*apiv1.DailyUse
 	// unreported holds the stored totals that this process has not reported.
 	unreported map[useKey]*apiv1.DailyUse
+	// initialTotals holds each stored total before this process first raised it, and nil once recoverLostCounts has compared that.
+	initialTotals map[useKey]*apiv1.DailyUse
 }
 
 type useKey struct {
@@ -45,15 +53,15 @@ type useKey struct {
 	day   uint32
 }
 
-// NewReporter returns the reporter of studio. reportUse is client.Client.ReportUse.
-func NewReporter(studio string, store *records.Store, reportUse func(context.Context, []*apiv1.DailyUse) error) *Reporter {
+// NewReporter returns the reporter of studio.
+func NewReporter(studio string, store *records.Store, coordinator Coordinator) *Reporter {
 	return &Reporter{
-		studio: studio, store: store, reportUse: reportUse, saveTrigger: make(chan struct{}, 1),
-		unsaved: map[useKey]*apiv1.DailyUse{}, unreported: map[useKey]*apiv1.DailyUse{},
+		studio: studio, store: store, coordinator: coordinator, saveTrigger: make(chan struct{}, 1),
+		unsaved: map[useKey]*apiv1.DailyUse{}, unreported: map[useKey]*apiv1.DailyUse{}, initialTotals: map[useKey]*apiv1.DailyUse{},
 	}
 }
 
-// loadUnreported marks every stored total as unreported. It excludes saveCounts, whose totals may be newer.
+// loadUnreported marks every stored total as unreported. It excludes SaveCounts, whose totals may be newer.
 func (r *Reporter) loadUnreported() error {
 	return r.store.Update(func(batch *records.Batch) error {
 		stored, _ := useTable.List(batch) // An unreadable record is replaced at its next use.
@@ -74,7 +82,7 @@ func (r *Reporter) AddSketches(shares map[string]float64, sketchCount int) {
 	defer r.mutex.Unlock()
 	for label, share := range shares {
 		if parts := uint64(sketchCount) * uint64(math.Round(share*apiv1.PartsPerSketch)); parts > 0 {
-			r.getIncrementLocked(label).SketchSharePpm += parts
+			r.getIncrementLocked(label, getToday()).SketchSharePpm += parts
 		}
 	}
 }
@@ -83,15 +91,17 @@ func (r *Reporter) AddSketches(shares map[string]float64, sketchCount int) {
 func (r *Reporter) AddExport(styles []*apiv1.GeneratorStyle) error {
 	r.mutex.Lock()
 	for _, style := range styles {
-		r.getIncrementLocked(apiv1.FormatLabel(style)).ExportCount++
+		r.getIncrementLocked(apiv1.FormatLabel(style), getToday()).ExportCount++
 	}
 	r.mutex.Unlock()
-	return r.saveCounts()
+	return r.SaveCounts()
 }
 
+func getToday() uint32 { return apiv1.ComputeDay(time.Now().UnixMilli()) }
+
 // getIncrementLocked returns a value that is discarded for one of the studio's own styles.
-func (r *Reporter) getIncrementLocked(label string) *apiv1.DailyUse {
-	key := useKey{label, apiv1.ComputeDay(time.Now().UnixMilli())}
+func (r *Reporter) getIncrementLocked(label string, day uint32) *apiv1.DailyUse {
+	key := useKey{label, day}
 	owner, style, _ := strings.Cut(label, "/")
 	if owner == r.studio {
 		return &apiv1.DailyUse{}
@@ -114,7 +124,16 @@ func addIncrement(days []*apiv1.DailyUse, increment *apiv1.DailyUse) ([]*apiv1.D
 	return append(days[max(0, len(days)-keptDayCount+1):], total), total
 }
 
-func (r *Reporter) saveCounts() error {
+// subtractCounts returns total with each count lowered by that of other, to at least 0.
+func subtractCounts(total, other *apiv1.DailyUse) *apiv1.DailyUse {
+	difference := total.CloneVT()
+	difference.SketchSharePpm -= min(total.GetSketchSharePpm(), other.GetSketchSharePpm())
+	difference.ExportCount -= min(total.GetExportCount(), other.GetExportCount())
+	return difference
+}
+
+// SaveCounts stores the counts before their interval has ended.
+func (r *Reporter) SaveCounts() error {
 	r.mutex.Lock()
 	increments := r.unsaved
 	r.unsaved = map[useKey]*apiv1.DailyUse{}
@@ -131,6 +150,9 @@ func (r *Reporter) saveCounts() error {
 				r.mutex.Lock()
 				defer r.mutex.Unlock()
 				r.unreported[key] = total
+				if _, isKnown := r.initialTotals[key]; !isKnown {
+					r.initialTotals[key] = subtractCounts(total, increment)
+				}
 			})
 		}
 		return nil
@@ -141,7 +163,7 @@ func (r *Reporter) saveCounts() error {
 func (r *Reporter) RunSaveLoop(ctx context.Context) error {
 	for isRunning := true; isRunning; {
 		isRunning = lifecycle.WaitForTrigger(ctx, r.saveTrigger) == nil && clock.Sleep(ctx, saveInterval) == nil
-		if err := r.saveCounts(); err != nil {
+		if err := r.SaveCounts(); err != nil {
 			return err
 		}
 	}
@@ -159,15 +181,45 @@ func (r *Reporter) RunReportLoop(ctx context.Context, getGeneration func() uint6
 			}
 			loadedGeneration = &generation
 		}
-		r.mutex.Lock()
-		sent := maps.Clone(r.unreported)
-		r.mutex.Unlock()
-		if delay = time.Minute; r.reportUse(ctx, slices.Collect(maps.Values(sent))) == nil {
-			r.mutex.Lock()
-			maps.DeleteFunc(r.unreported, func(key useKey, total *apiv1.DailyUse) bool { return sent[key] == total })
-			r.mutex.Unlock()
+		if delay = time.Minute; r.recoverLostCounts(ctx) == nil && r.reportTotals(ctx) == nil {
 			delay = saveInterval
 		}
 	}
+	return nil
+}
+
+// recoverLostCounts adds what the coordinator has beyond the initial totals, as after a rollback of the home. Otherwise the new uses of
+// that day would not count until they exceed the lost ones.
+func (r *Reporter) recoverLostCounts(ctx context.Context) error {
+	r.mutex.Lock()
+	initial := maps.Clone(r.initialTotals)
+	r.mutex.Unlock()
+	maps.DeleteFunc(initial, func(_ useKey, total *apiv1.DailyUse) bool { return total == nil })
+	reported, err := r.coordinator.GetReportedUse(ctx, slices.Collect(maps.Values(initial)))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, use := range reported {
+		key := useKey{apiv1.FormatLabel(&apiv1.Share{Studio: use.GetOwner(), Style: use.GetStyle()}), use.GetDay()}
+		if lost := subtractCounts(use, initial[key]); lost.GetSketchSharePpm()+lost.GetExportCount() > 0 {
+			increment := r.getIncrementLocked(key.label, key.day)
+			increment.SketchSharePpm, increment.ExportCount = increment.SketchSharePpm+lost.SketchSharePpm, increment.ExportCount+lost.ExportCount
+		}
+		r.initialTotals[key] = nil
+	}
+	return err
+}
+
+// reportTotals omits a total that recoverLostCounts has yet to compare, because that would take this report for lost counts.
+func (r *Reporter) reportTotals(ctx context.Context) error {
+	r.mutex.Lock()
+	sent := maps.Clone(r.unreported)
+	maps.DeleteFunc(sent, func(key useKey, _ *apiv1.DailyUse) bool { return r.initialTotals[key] != nil })
+	r.mutex.Unlock()
+	if err := r.coordinator.ReportUse(ctx, slices.Collect(maps.Values(sent))); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.unreported, func(key useKey, total *apiv1.DailyUse) bool { return sent[key] == total })
 	return nil
 }

@@ -41,6 +41,8 @@ type withdrawal struct {
 	subject     string
 	recordID    uint64
 	isConfirmed bool
+	// namesStyle is set for a restriction of offlineUse that a decision on all styles does not override.
+	namesStyle bool
 }
 
 // sentUpload is an upload in the network. Its subjects are its recipient and its pairs.
@@ -90,15 +92,17 @@ func (s *simulation) shareStyle(t *rapid.T) {
 
 func (s *simulation) setOfflineUse(t *rapid.T) {
 	home, isAllowed := *s.drawHome(t), rapid.Bool().Draw(t, "isAllowed")
-	before := home.GetPolicy()
-	_ = home.SetOfflineUse(context.Background(), "owner", rapid.SampledFrom([]*string{nil, new("")}).Draw(t, "style"), isAllowed)
+	before, style := home.GetPolicy(), rapid.SampledFrom([]*string{nil, new("")}).Draw(t, "style")
+	_ = home.SetOfflineUse(context.Background(), "owner", style, isAllowed)
 	for id, record := range home.GetPolicy().Records {
 		switch {
 		case before.Records[id] != nil || record.GetAuthor() == "":
 		case isAllowed:
-			s.withdrawals = slices.DeleteFunc(s.withdrawals, func(earlier *withdrawal) bool { return earlier.subject == offlineUse })
+			s.withdrawals = slices.DeleteFunc(s.withdrawals, func(earlier *withdrawal) bool {
+				return earlier.subject == offlineUse && (style != nil || !earlier.namesStyle)
+			})
 		default:
-			s.withdrawals = append(s.withdrawals, &withdrawal{subject: offlineUse, recordID: id})
+			s.withdrawals = append(s.withdrawals, &withdrawal{subject: offlineUse, recordID: id, namesStyle: style != nil})
 		}
 	}
 }
@@ -212,7 +216,7 @@ func (s *simulation) checkResumption(t *rapid.T) {
 	home := *s.drawHome(t)
 	for index, err := range []error{
 		home.connectSession(), home.shareWith("a"), home.shareWith("a"), home.admitPairs('z'),
-		home.SetOfflineUse(context.Background(), "owner", nil, true),
+		home.SetOfflineUse(context.Background(), "owner", new(""), true),
 	} {
 		if err != nil {
 			t.Fatalf("step %d without faults: %v", index, err)

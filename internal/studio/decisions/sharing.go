@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -60,7 +61,7 @@ type SharingCommand struct {
 	Author, Style string
 	// Sharing keeps the present terms if it has none. Empty ones remove them.
 	Sharing *apiv1.Sharing
-	// BaseTag, if set, is the policy.ComputeTag of the consent that the owner has seen.
+	// BaseTag, if set, is the policy.ComputeTag or the ComputeStatementTag of the consent that the owner has seen.
 	BaseTag string
 	// MayConfirm lets the command confirm the style in a stale home.
 	MayConfirm bool
@@ -75,9 +76,9 @@ func (c SharingCommand) Resolve(sharing *apiv1.Sharing) *apiv1.Sharing {
 	return stated
 }
 
-// CheckBase fails if sharing has changed since the owner saw it.
-func (c SharingCommand) CheckBase(sharing *apiv1.Sharing) error {
-	if c.BaseTag != "" && c.BaseTag != policy.ComputeTag(sharing, c.Style) {
+// CheckBase fails if the consent has changed since the owner saw it.
+func (c SharingCommand) CheckBase(current *policy.Policy) error {
+	if !slices.Contains([]string{"", policy.ComputeTag(current.Sharing, c.Style), current.ComputeStatementTag(c.Style)}, c.BaseTag) {
 		return apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_SHARING_CHANGED,
 			"someone has changed this style's sharing meanwhile, so nothing was saved")
 	}
@@ -99,7 +100,7 @@ func (l *Log) SetSharing(ctx context.Context, command SharingCommand) error {
 	if policy.AllowsMore(stated, previous) {
 		restriction.Summary = describeSharing(style, apiv1.IntersectSharing(previous, stated))
 	}
-	if err := l.RestrictWith(restriction, func(*records.Batch) error { return command.CheckBase(l.GetPolicy().Sharing) }); err != nil {
+	if err := l.RestrictWith(restriction, func(*records.Batch) error { return command.CheckBase(l.GetPolicy()) }); err != nil {
 		return err
 	}
 	build := func(current *policy.Policy) *policypb.Record {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // encodeDeposit takes the manifest's tensors and the head's status bit, and nothing else. With the sealing, both parts have fewer than

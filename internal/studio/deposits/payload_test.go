@@ -8,8 +8,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 func TestDepositFitsEveryBudgetThatAMixMayHave(t *testing.T) {

@@ -2,7 +2,9 @@ package deposits
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,8 +25,9 @@ import (
 const (
 	// listingIntervalPerStudio spaces the listings that other studios' joins cause, whose cost at a node grows with the consortium.
 	listingIntervalPerStudio = 10 * time.Millisecond
-	// deferralDuration follows a refusal that a new listing does not explain, and a failure to encode or to store a deposit.
-	deferralDuration = 30 * time.Second
+	// A deferral follows a refusal that a new listing does not explain, and a failure to encode or to store a deposit. Its duration
+	// doubles, because each attempt uploads the whole deposit, and a refusal can last for days.
+	minDeferralDuration, maxDeferralDuration = 30 * time.Second, time.Hour
 )
 
 // Config holds the dependencies of a Publisher.
@@ -59,6 +62,20 @@ type settlement struct {
 	baseVersions []string
 }
 
+// deferral is the latest failure of a slot. It ends with a success, and with the session or the commit point that it names.
+type deferral struct {
+	session, commitToken uint64
+	cause                error
+	duration             time.Duration
+	endTime              time.Time
+}
+
+// extend returns the deferral that follows d, which may be the zero value.
+func (d deferral) extend(current *policy.Policy, cause error, now time.Time) deferral {
+	duration := min(max(2*d.duration, minDeferralDuration), maxDeferralDuration)
+	return deferral{current.Session, current.Point.GetToken(), cause, duration, now.Add(duration)}
+}
+
 // Publisher executes the plans. It is safe for concurrent use.
 type Publisher struct {
 	config  Config
@@ -67,12 +84,13 @@ type Publisher struct {
 	isListingOutdated atomic.Bool
 	status            atomic.Pointer[[]*apiv1.StyleDeposit]
 	settled           atomic.Pointer[settlement]
+	problem           atomic.Pointer[string]
 
 	// The remaining fields belong to Run. listing is nil after an error, and after the upload of a new key set.
 	listing *listing
 	records map[slot]record
-	// retryTimes holds the end of each slot's deferral.
-	retryTimes map[slot]time.Time
+	// deferrals keeps that of a standing slot after its end, for the next duration.
+	deferrals map[slot]deferral
 	// baseWaits cancels the call that gives precedence to each missing base.
 	baseWaits map[slot]context.CancelFunc
 	// wakeTime is when the next step is due without any event, or zero.
@@ -81,9 +99,10 @@ type Publisher struct {
 
 // NewPublisher returns a publisher that sends nothing before Run.
 func NewPublisher(config Config) *Publisher {
-	publisher := &Publisher{config: config, trigger: make(chan struct{}, 1), retryTimes: map[slot]time.Time{}, baseWaits: map[slot]context.CancelFunc{}}
+	publisher := &Publisher{config: config, trigger: make(chan struct{}, 1), deferrals: map[slot]deferral{}, baseWaits: map[slot]context.CancelFunc{}}
 	publisher.status.Store(new([]*apiv1.StyleDeposit))
 	publisher.settled.Store(&settlement{})
+	publisher.problem.Store(new(""))
 	return publisher
 }
 
@@ -98,6 +117,9 @@ func (p *Publisher) RequestListing() {
 
 // ListDeposits returns the value of AgentStatus.deposits, which the caller must not modify.
 func (p *Publisher) ListDeposits() []*apiv1.StyleDeposit { return *p.status.Load() }
+
+// GetProblem says why a style lacks its standing deposit, or returns "".
+func (p *Publisher) GetProblem() string { return *p.problem.Load() }
 
 // IsReady is false while the agent is connected and has yet to upload a standing deposit, or its keys, for the present bases and
 // decisions. After that, the owner can turn the machine off.
@@ -201,8 +223,6 @@ func (p *Publisher) updateListing(ctx context.Context, current *policy.Policy, i
 			p.scheduleStep(dueTime)
 			return nil
 		}
-	} else if held != nil {
-		clear(p.retryTimes)
 	}
 	p.isListingOutdated.Store(false)
 	response, err := p.config.Client.ListDeposits(ctx)
@@ -245,11 +265,13 @@ func (p *Publisher) collectInputs(current *policy.Policy, bases []*styles.Base, 
 			}
 		}
 	}
-	for deferred, retryTime := range p.retryTimes {
-		if in.isDeferred[deferred] = time.Now().Before(retryTime); in.isDeferred[deferred] {
-			p.scheduleStep(retryTime)
-		} else {
-			delete(p.retryTimes, deferred)
+	for target, deferred := range p.deferrals {
+		if isCurrent := deferred.session == current.Session && deferred.commitToken == current.Point.GetToken(); isCurrent &&
+			time.Now().Before(deferred.endTime) {
+			in.isDeferred[target] = true
+			p.scheduleStep(deferred.endTime)
+		} else if !isCurrent || target.Mix != 0 {
+			delete(p.deferrals, target)
 		}
 	}
 	return in
@@ -273,6 +295,12 @@ func (p *Publisher) publishStatus(next plan) {
 		return compareSlots(slot{Style: first.GetStyle(), Model: first.GetModel()}, slot{Style: second.GetStyle(), Model: second.GetModel()})
 	})
 	p.status.Store(&listed)
+	problem := ""
+	if deferred := slices.SortedFunc(maps.Keys(p.deferrals), compareSlots); len(deferred) > 0 && deferred[0].Mix == 0 {
+		problem = fmt.Sprintf("the agent cannot deposit %s, so partners' mixes may have to wait for it: %v",
+			policy.DescribeStyle(deferred[0].Style), p.deferrals[deferred[0]].cause)
+	}
+	p.problem.Store(&problem)
 }
 
 // waitForBases starts the one-time training of missing, and gives it precedence until the plan no longer lists it.

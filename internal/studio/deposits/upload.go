@@ -10,12 +10,12 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // errDeferred wraps a failure that an immediate retry would repeat.
@@ -31,8 +31,10 @@ func (p *Publisher) runTask(ctx context.Context, current *policy.Policy, next ta
 	if errors.Is(err, errDeferred) ||
 		(refusal != nil && !decisions.IsOutdated(err) && refusal.GetCode() != apiv1.RefusalCode_REFUSAL_CODE_DEPOSIT_ENDED) {
 		p.config.Logger.Warn("cannot deposit a style", "style", next.slot.Style, "model", next.slot.Model, "mix", next.slot.Mix, "error", err)
-		p.retryTimes[next.slot] = time.Now().Add(deferralDuration)
+		p.deferrals[next.slot] = p.deferrals[next.slot].extend(current, err, time.Now())
 		return nil
+	} else if err == nil {
+		delete(p.deferrals, next.slot)
 	}
 	return err
 }

@@ -4,15 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"runtime"
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/parallel"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 )
 
 const (
@@ -178,12 +176,7 @@ func (j drawJob) encodeItem(item *drawItem) (err error) {
 }
 
 func runInParallel(ctx context.Context, items []*drawItem, run func(*drawItem) error) error {
-	var group errgroup.Group
-	group.SetLimit(min(maxThreadCount, runtime.GOMAXPROCS(0)))
-	for index := 0; index < len(items) && ctx.Err() == nil; index++ {
-		group.Go(func() error { return run(items[index]) })
-	}
-	return cmp.Or(group.Wait(), ctx.Err())
+	return parallel.RunUntilError(ctx, len(items), maxThreadCount, func(_ context.Context, index int) error { return run(items[index]) })
 }
 
 // EncodePhoto returns size×size gray or color pixels as a PNG file.

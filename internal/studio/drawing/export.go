@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/retired"
-	"github.com/sketchmix/sketchmix/internal/safetensors"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/model/retired"
+	"github.com/sketchmix/sketchmix/internal/model/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 

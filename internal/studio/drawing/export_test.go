@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/retired"
-	"github.com/sketchmix/sketchmix/internal/safetensors"
+	"github.com/sketchmix/sketchmix/internal/model/retired"
+	"github.com/sketchmix/sketchmix/internal/model/safetensors"
 )
 
 func TestExportOfTheFirstReleaseDrawsAsALaterExportDoes(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"image"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/gan/proportion"
-	"github.com/sketchmix/sketchmix/internal/vectorizer"
+	"github.com/sketchmix/sketchmix/internal/model/gan/proportion"
+	"github.com/sketchmix/sketchmix/internal/model/vectorizer"
 )
 
 const (

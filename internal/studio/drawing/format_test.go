@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
 )
 
 const formatModelSize = 128
@@ -82,7 +82,7 @@ func parseSVG(t *testing.T, file []byte) (document svgDocument, pathCounts map[s
 
 func TestSVGHasNamedLayersAndDetailRemovesShortStrokes(t *testing.T) {
 	t.Parallel()
-	output := selectFrame(&dataset.Photo{Width: 300, Height: 400}, formatModelSize, nil)
+	output := selectFrame(&decoding.Photo{Width: 300, Height: 400}, formatModelSize, nil)
 	document, pathCounts := parseSVG(t, encodeFile(t, buildGarmentInk(), output, &apiv1.SketchFormat{IsSvg: true}, nil))
 	require.Equal(t, image.Pt(300, 400), image.Pt(document.Width, document.Height))
 	require.Equal(t, map[string]int{"paper": 0, "washes": 1, "lines": 2, "fills": 1, "outline": 1}, pathCounts)
@@ -94,12 +94,12 @@ func TestSVGHasNamedLayersAndDetailRemovesShortStrokes(t *testing.T) {
 func TestPNGFromCurvesHasTheDPIOfItsPage(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
-		photo                dataset.Photo
+		photo                decoding.Photo
 		page                 string
 		expectedLongerSideMM float64
 	}{
-		{dataset.Photo{Width: 600, Height: 1000}, "", 277}, {dataset.Photo{Width: 1000, Height: 600}, "A3", 400},
-		{dataset.Photo{Width: 1000, Height: 1000}, "letter", 195.9}, {dataset.Photo{Width: 1000, Height: 600}, "100x150", 80},
+		{decoding.Photo{Width: 600, Height: 1000}, "", 277}, {decoding.Photo{Width: 1000, Height: 600}, "A3", 400},
+		{decoding.Photo{Width: 1000, Height: 1000}, "letter", 195.9}, {decoding.Photo{Width: 1000, Height: 600}, "100x150", 80},
 	} {
 		file := encodeFile(t, buildGarmentInk(), selectFrame(&test.photo, formatModelSize, nil), &apiv1.SketchFormat{Page: test.page}, nil)
 		_, chunk, _ := bytes.Cut(file, []byte("pHYs"))
@@ -118,7 +118,7 @@ func decodeGray(t *testing.T, file []byte) *image.Gray {
 func TestPNGOfTheModelsSizeHasTheModelsPixels(t *testing.T) {
 	t.Parallel()
 	ink := buildGarmentInk()
-	output := selectFrame(&dataset.Photo{Width: 96, Height: 128}, formatModelSize, nil)
+	output := selectFrame(&decoding.Photo{Width: 96, Height: 128}, formatModelSize, nil)
 	for index, luminance := range decodeGray(t, encodeFile(t, ink, output, nil, nil)).Pix {
 		require.Equal(t, ink[index/96*formatModelSize+index%96+16], ^luminance)
 	}

@@ -6,8 +6,8 @@ import (
 	"math"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/curve"
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
+	"github.com/sketchmix/sketchmix/internal/model/curve"
 )
 
 const (
@@ -26,7 +26,7 @@ type frame struct {
 	size int
 }
 
-func selectFrame(photo *dataset.Photo, modelSize int, format *apiv1.SketchFormat) frame {
+func selectFrame(photo *decoding.Photo, modelSize int, format *apiv1.SketchFormat) frame {
 	if format.GetIsModelFrame() {
 		return frame{modelSize, float64(modelSize), float64(modelSize), modelSize}
 	}

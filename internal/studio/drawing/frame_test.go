@@ -14,7 +14,7 @@ import (
 	"go.uber.org/goleak"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lru"
+	"github.com/sketchmix/sketchmix/internal/common/lru"
 )
 
 const testImageSize = 32

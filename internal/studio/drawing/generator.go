@@ -9,11 +9,11 @@ import (
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/lru"
+	"github.com/sketchmix/sketchmix/internal/common/lru"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 )
 
-// The keys of the provenance in a sketch and in an export. mixIDKey sorts first, where dataset.IsGeneratedSketch expects it.
+// The keys of the provenance in a sketch and in an export. mixIDKey sorts first, where decoding.IsGeneratedSketch expects it.
 const (
 	mixIDKey     = "sketchmix_mix_id"
 	mixNumberKey = "sketchmix_mix_number"

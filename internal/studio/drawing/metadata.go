@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
 )
 
 // SketchPrefixBytes is how much of a file IsSketch and HasSamePhoto need.
@@ -34,7 +34,7 @@ func (g *Generator) buildSketchMetadata(weights map[string]float64, seed uint64)
 }
 
 // addPhotoDigest returns a copy of metadata for the sketch of photo.
-func addPhotoDigest(metadata map[string]string, photo *dataset.Photo) map[string]string {
+func addPhotoDigest(metadata map[string]string, photo *decoding.Photo) map[string]string {
 	const digestBytes = 12
 	metadata = maps.Clone(metadata)
 	metadata[photoKey] = hex.EncodeToString(photo.Digest[:digestBytes])
@@ -44,7 +44,7 @@ func addPhotoDigest(metadata map[string]string, photo *dataset.Photo) map[string
 // IsSketch reports whether a file that begins with prefix is a PNG, SVG or PDF sketch from DrawSketches.
 func IsSketch(prefix []byte) bool {
 	isVector := bytes.HasPrefix(prefix, []byte("<svg ")) || bytes.HasPrefix(prefix, []byte(pdfSignature))
-	return dataset.IsGeneratedSketch(prefix) || (isVector && bytes.Contains(prefix, []byte(mixIDKey)))
+	return decoding.IsGeneratedSketch(prefix) || (isVector && bytes.Contains(prefix, []byte(mixIDKey)))
 }
 
 // HasSamePhoto reports whether two sketches were drawn from the same picture.
@@ -56,7 +56,7 @@ func HasSamePhoto(first, second []byte) bool {
 // earlier names no style. Both are zero if file needs no change.
 func RemoveStyleNames(file []byte) (header []byte, replacedBytes int) {
 	const firstChunkOffset, chunkDataOffset, chunkOverheadBytes, maxHeaderBytes = 33, 8, 12, 64 << 10
-	if !dataset.IsGeneratedSketch(file) {
+	if !decoding.IsGeneratedSketch(file) {
 		return nil, 0
 	}
 	header, replacedBytes = bytes.Clone(file[:firstChunkOffset]), firstChunkOffset

@@ -10,8 +10,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan/finder"
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
+	"github.com/sketchmix/sketchmix/internal/model/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/studio/correction"
 )
 
@@ -72,7 +73,7 @@ func fillMask(outline *apiv1.Outline, photo *Photo) error {
 }
 
 // EncodePicture returns a color photo of size pixels as a JPEG file without its padding.
-func EncodePicture(photo *dataset.Photo, size int) ([]byte, error) {
+func EncodePicture(photo *decoding.Photo, size int) ([]byte, error) {
 	picture := image.NewRGBA(correction.GetPictureArea(image.Pt(photo.Width, photo.Height), size))
 	for y := picture.Rect.Min.Y; y < picture.Rect.Max.Y; y++ {
 		for x := picture.Rect.Min.X; x < picture.Rect.Max.X; x++ {

@@ -10,7 +10,7 @@ import (
 
 	"codeberg.org/go-pdf/fpdf"
 
-	"github.com/sketchmix/sketchmix/internal/curve"
+	"github.com/sketchmix/sketchmix/internal/model/curve"
 )
 
 const pdfSignature = "%PDF-"

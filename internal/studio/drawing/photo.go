@@ -7,16 +7,17 @@ import (
 	"image"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/lru"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
-	"github.com/sketchmix/sketchmix/internal/lru"
+	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/studio/correction"
 )
 
 // Photo is what a model draws: a whole file, or its crop with the Digest of the whole.
 type Photo struct {
-	*dataset.Photo
+	*decoding.Photo
 	// mask replaces the finder's result, unless it has no values.
 	mask        plane.Plane
 	isCorrected bool
@@ -87,9 +88,9 @@ func (f photoFile) decodeArea(crop image.Rectangle, size, channelCount int) (*Ph
 		photo := &Photo{}
 		err := f.visitContent(func(content []byte) (err error) {
 			if crop.Empty() {
-				photo.Photo, err = dataset.DecodePhoto(f.ctx, content, size, channelCount)
+				photo.Photo, err = decoding.DecodePhoto(f.ctx, content, size, channelCount)
 			} else {
-				photo.Photo, err = dataset.DecodeCrop(f.ctx, content, crop, size, channelCount)
+				photo.Photo, err = decoding.DecodeCrop(f.ctx, content, crop, size, channelCount)
 			}
 			return err
 		})

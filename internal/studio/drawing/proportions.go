@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/curve"
-	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/gan/proportion"
-	"github.com/sketchmix/sketchmix/internal/vectorizer"
+	"github.com/sketchmix/sketchmix/internal/model/curve"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/model/gan/proportion"
+	"github.com/sketchmix/sketchmix/internal/model/vectorizer"
 )
 
 // proportionBlender is a Drawer whose styles can have proportions.

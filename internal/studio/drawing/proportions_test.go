@@ -9,14 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
-	"github.com/sketchmix/sketchmix/internal/gan/proportion"
+	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/gan/proportion"
 )
 
 func TestProportionsChangeTheShapeButNotThePenOrTheFrame(t *testing.T) {
 	t.Parallel()
-	output := selectFrame(&dataset.Photo{Width: 1, Height: 1}, formatModelSize, nil)
+	output := selectFrame(&decoding.Photo{Width: 1, Height: 1}, formatModelSize, nil)
 	for widthFactor, expected := range map[float64]image.Point{0.75: {60, 110}, 1.49: {116, 108}} {
 		var sketch apiv1.Sketch
 		content := sketchContent{ink: buildGarmentInk(), proportions: proportion.Parameters{math.Log(widthFactor)}}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/sketchmix/sketchmix/internal/curve"
+	"github.com/sketchmix/sketchmix/internal/model/curve"
 )
 
 // encodeSVG returns one group per layer. Illustrator names a layer after its id, and Inkscape after its label.

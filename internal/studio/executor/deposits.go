@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/training"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
 // runDepositTask is RunTask for a model with deposits.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/training"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
 // Work is a computation that calls training.Yield between its steps.

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"github.com/sketchmix/sketchmix/internal/clock"
-	"github.com/sketchmix/sketchmix/internal/training"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
 const workCPUTime = 10 * time.Millisecond
@@ -25,7 +25,7 @@ func consumeCPUTime(ctx context.Context) error {
 	return training.Yield(ctx)
 }
 
-func TestSlowdownHoldsSlotForMultipleOfCPUTimeWithoutThePreemptedTime(t *testing.T) {
+func TestSlowdownMultipliesCPUTimeButNotPreemptedTime(t *testing.T) {
 	const factor = 3
 	run := AddSlowdown(NewThreadRunner(t.Context().Done()), factor, nil)
 	var urgentCPUTime time.Duration

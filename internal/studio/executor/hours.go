@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 )
 
 // ActiveHours is a daily interval of local time, which may span midnight. Its zero value is the whole day.

@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/training"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
 // slowdownYieldInterval stands for one training step while slowed work sleeps.

@@ -11,7 +11,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/safetensors"
+	"github.com/sketchmix/sketchmix/internal/model/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 )
 

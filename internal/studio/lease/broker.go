@@ -83,7 +83,7 @@ func NewBroker(addSlots func(queue string, count int), shutdown <-chan struct{})
 func (b *Broker) RecordRequest(holder Holder, request *apiv1.AcquireTaskRequest) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.getHolderState(holder).latestRequest = request
+	b.getHolderStateLocked(holder).latestRequest = request
 }
 
 // AcquireLease waits for a task of the holder's queue. It returns nil after PollTimeout, or once ctx or interrupt ends.
@@ -162,7 +162,7 @@ func (b *Broker) FindTask(holder Holder, leaseID string) Task {
 func (b *Broker) GetActivity(holder Holder) Activity {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	state := b.getHolderState(holder)
+	state := b.getHolderStateLocked(holder)
 	liveSlotCount := state.slotCount
 	for _, held := range b.leases {
 		if held.holder == holder && !held.isRenewed.Load() && time.Since(held.grantTime) >= firstHeartbeatTimeout {
@@ -175,8 +175,7 @@ func (b *Broker) GetActivity(holder Holder) Activity {
 	}
 }
 
-// getHolderState requires the mutex.
-func (b *Broker) getHolderState(holder Holder) *holderState {
+func (b *Broker) getHolderStateLocked(holder Holder) *holderState {
 	if b.holders[holder] == nil {
 		b.holders[holder] = &holderState{}
 	}
@@ -186,7 +185,7 @@ func (b *Broker) getHolderState(holder Holder) *holderState {
 // addSlot counts the slot of a call of AcquireLease, unless that slot is returning.
 func (b *Broker) addSlot(holder Holder) {
 	b.mutex.Lock()
-	state := b.getHolderState(holder)
+	state := b.getHolderStateLocked(holder)
 	for len(state.returnTimers) > 0 {
 		timer := state.returnTimers[0]
 		if state.returnTimers = state.returnTimers[1:]; timer.Stop() {
@@ -202,7 +201,7 @@ func (b *Broker) addSlot(holder Holder) {
 // removeSlot first waits for returnTimeout if isReturning is set.
 func (b *Broker) removeSlot(holder Holder, isReturning bool) {
 	b.mutex.Lock()
-	state := b.getHolderState(holder)
+	state := b.getHolderStateLocked(holder)
 	if isReturning {
 		state.returnTimers = append(state.returnTimers, time.AfterFunc(returnTimeout, func() { b.removeSlot(holder, false) }))
 		b.mutex.Unlock()

@@ -156,7 +156,7 @@ func (l *lease) waitForOutcome(broker *Broker) outcome {
 func (b *Broker) endLease(held *lease, result outcome) {
 	b.mutex.Lock()
 	delete(b.leases, held.task.Lease.GetId())
-	switch tasks := &b.getHolderState(held.holder).tasks; {
+	switch tasks := &b.getHolderStateLocked(held.holder).tasks; {
 	case errors.Is(result.err, ErrLost):
 		tasks.LostCount++
 	case result.err == nil:

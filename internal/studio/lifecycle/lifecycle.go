@@ -8,7 +8,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 )
 
 // RetryInterval separates the attempts of a coordinator call that failed although the client retries by itself.

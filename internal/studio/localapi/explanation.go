@@ -61,6 +61,9 @@ func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, pro
 	}
 	if view.GetIsVetoed() && s.getOwnMember(mix).IsActive() && !mix.GetStatus().GetState().IsFinal() {
 		sentences = []string{"Vetoed. The agent already enforces the veto, and sends it to the coordinator when it reconnects."}
+		if mix.GetSpec().UsesDeposits() {
+			sentences = append(sentences, "Until then, the mix can still use this studio's deposit.")
+		}
 	} else if progress.Departure != "" && !mixes.IsLocal(mix.GetSpec()) {
 		sentences = []string{fmt.Sprintf("This studio has left the mix: %s. The coordinator has not confirmed that yet.", progress.Departure)}
 	}

@@ -95,10 +95,10 @@ func (g *Gateway) BeginForwarding(lanAddress string, tables *records.Store) (*Fo
 }
 
 // ForwardRequests passes the requests to the agent at baseURL until ctx ends. Each has a connection of its own: on that of the
-// replication, a large body that waits for a confirmation would block that confirmation.
+// replication, a large body that waits for a confirmation would block that confirmation. None is reused, so that a request is sent only
+// to an agent that has just answered a handshake, and does not wait in a socket while this machine sleeps or the link is down.
 func (f *Forwarder) ForwardRequests(ctx context.Context, config *tls.Config, baseURL string) {
-	transport := &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 16, IdleConnTimeout: transferIdleTimeout, DisableCompression: true}
-	defer transport.CloseIdleConnections()
+	transport := &http.Transport{TLSClientConfig: config, DialContext: agentclient.NewDiscardingDialer(0), DisableKeepAlives: true, DisableCompression: true}
 	target, _ := url.Parse(baseURL + ForwardedPrefix) // The client has connected to it.
 	proxy := &httputil.ReverseProxy{
 		Transport: transport, FlushInterval: -1, ErrorLog: slog.NewLogLogger(f.gateway.config.Logger.Handler(), slog.LevelDebug),

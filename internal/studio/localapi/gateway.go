@@ -17,8 +17,8 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/web"
@@ -177,23 +177,34 @@ func (g *Gateway) serveBackend(ctx context.Context, handler http.Handler) {
 	current.requests.Lock()
 }
 
-// acquireBackend returns nil if there is none within backendTimeout. The caller releases the read lock of requests.
-func (g *Gateway) acquireBackend(ctx context.Context) *backend {
+// acquireBackend waits up to backendTimeout, also for an agent that was off and may just be starting.
+// The caller releases the read lock of requests.
+func (g *Gateway) acquireBackend(ctx context.Context) (*backend, error) {
 	for timeout := time.After(backendTimeout); ; {
 		g.mutex.Lock()
 		current, changed := g.backend, g.changed
 		g.mutex.Unlock()
 		if current != nil && current.ctx.Err() == nil && current.requests.TryRLock() {
-			return current
+			return current, nil
 		}
 		select {
 		case <-changed:
+			continue
 		case <-timeout:
-			return nil
 		case <-ctx.Done():
-			return nil
+		}
+		return nil, g.newMissingAgentError(ctx)
+	}
+}
+
+// newMissingAgentError lets the client wait only for an agent that can come.
+func (g *Gateway) newMissingAgentError(ctx context.Context) error {
+	if g.config.ExplainMissingAgent != nil {
+		if explanation := g.config.ExplainMissingAgent(ctx); explanation != "" {
+			return apiv1.NewAgentError(codeAgentOff, "%s", explanation)
 		}
 	}
+	return apiv1.NewAgentError(codeNotActing, "this home is not the studio's agent, and cannot reach it; a takeover needs the coordinator")
 }
 
 func (g *Gateway) serveAPI(writer http.ResponseWriter, request *http.Request) {
@@ -205,9 +216,9 @@ func (g *Gateway) serveAPI(writer http.ResponseWriter, request *http.Request) {
 
 // passToBackend aborts a request when its backend ends, unless its response says so, so that the client gets no error that only the abort has caused.
 func (g *Gateway) passToBackend(writer http.ResponseWriter, request *http.Request) {
-	current := g.acquireBackend(request.Context())
-	if current == nil {
-		writeError(writer, request, g.newMissingAgentError(request.Context()))
+	current, err := g.acquireBackend(request.Context())
+	if err != nil {
+		writeError(writer, request, err)
 		return
 	}
 	defer current.requests.RUnlock()
@@ -230,16 +241,6 @@ func (g *Gateway) passToBackend(writer http.ResponseWriter, request *http.Reques
 		}
 	}()
 	current.handler.ServeHTTP(writer, request.WithContext(ctx))
-}
-
-// newMissingAgentError lets the client wait only for a takeover that can come.
-func (g *Gateway) newMissingAgentError(ctx context.Context) error {
-	if g.config.ExplainMissingAgent != nil {
-		if explanation := g.config.ExplainMissingAgent(ctx); explanation != "" {
-			return apiv1.NewAgentError(codeAgentOff, "%s", explanation)
-		}
-	}
-	return apiv1.NewAgentError(codeNotActing, "this home is not the studio's agent, and cannot reach it")
 }
 
 func (g *Gateway) listPeerURLs() []string {

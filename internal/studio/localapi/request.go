@@ -56,6 +56,8 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	plan := &apiv1.MixPlan{}
 	if plan.Weights, err = normalizeWeights(own, requested); err != nil {
 		return nil, err
+	} else if isRepetition || !hasWeights(request.GetWeights()) { // The designer has stated no share.
+		s.limitWeights(ctx, plan.GetWeights(), existing.GetMix().GetSpec())
 	}
 	if existing != nil { // Runner.CreateMix returns that mix or refuses the ID, so the current data and policy do not apply.
 		plan.Model = cmp.Or(request.GetModel(), existing.GetMix().GetSpec().GetRequest().GetModel())
@@ -158,6 +160,10 @@ func validateName(name string) error {
 	return nil
 }
 
+func hasWeights(weights []*apiv1.StudioWeight) bool {
+	return slices.ContainsFunc(weights, func(entry *apiv1.StudioWeight) bool { return entry.GetWeight() != 0 })
+}
+
 // normalizeWeights adds own unless it is listed, and scales the weights to a sum of 1. It puts own first and sorts the rest,
 // partners first, so that the order of the weights does not change a request. It modifies its arguments.
 func normalizeWeights(own *apiv1.StudioWeight, weights []*apiv1.StudioWeight) ([]*apiv1.StudioWeight, error) {
@@ -174,10 +180,9 @@ func normalizeWeights(own *apiv1.StudioWeight, weights []*apiv1.StudioWeight) ([
 		return cmp.Or(getRank(first)-getRank(second),
 			strings.Compare(first.GetStudio(), second.GetStudio()), strings.Compare(first.GetStyle(), second.GetStyle()))
 	})
-	hasWeights := slices.ContainsFunc(weights, func(entry *apiv1.StudioWeight) bool { return entry.GetWeight() != 0 })
-	total := 0.0
+	total, areEqual := 0.0, !hasWeights(weights)
 	for _, entry := range weights {
-		if !hasWeights {
+		if areEqual {
 			entry.Weight = 1
 		}
 		if total += entry.GetWeight(); !(entry.GetWeight() > 0 && entry.GetWeight() <= apiv1.MaxRelativeWeight) {

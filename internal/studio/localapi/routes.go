@@ -39,6 +39,7 @@ func (s *Server) Serve() {
 	group.StartLoop(s.withdrawals.Run)
 	group.StartLoop(s.credits.RunSaveLoop)
 	group.StartLoop(s.reportCredits)
+	group.StartLoop(s.reportMixCredits)
 	group.StartLoop(s.watchHolders)
 	group.StartLoop(s.runAgentReportLoop)
 	s.gateway.serveBackend(group.GetContext(), s.newRouter())

@@ -11,7 +11,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/lru"
+	"github.com/sketchmix/sketchmix/internal/common/lru"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
@@ -107,7 +107,7 @@ func Listen(config Config) (_ *Server, err error) {
 		config: config, gateway: config.Gateway, studio: config.Studio, store: config.Store, client: config.Client,
 		compute: config.Compute, decisions: config.Decisions, mixes: config.Mixes,
 		events:      config.Events,
-		credits:     credit.NewReporter(config.Studio, config.Records, config.Client.ReportUse),
+		credits:     credit.NewReporter(config.Studio, config.Records, config.Client),
 		withdrawals: terms.NewWithdrawals(config.Records, config.Client.ListNamedPartners),
 		corrections: correction.NewStore(config.Records),
 		generators:  lru.NewCache[generatorKey, *drawing.Generator](maxCachedGeneratorCount),

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -61,8 +60,11 @@ func (s *Server) buildTokenResponse(ctx context.Context, token string) (_ *token
 func (s *agentService) SetDefaultStyle(ctx context.Context, request *accountRequest) (*connect.Response[apiv1.Account], error) {
 	caller := getCaller(ctx)
 	name := cmp.Or(request.Msg.GetName(), caller.Name)
-	if !caller.IsOwner && !strings.EqualFold(name, caller.Name) {
-		return nil, newOwnerError(caller, "change another account")
+	if !caller.IsOwner {
+		var isOwnName bool
+		if name, isOwnName = apiv1.MatchName([]string{caller.Name}, name); !isOwnName {
+			return nil, newOwnerError(caller, "change another account")
+		}
 	}
 	style, err := s.resolveStyle(ctx, request.Msg.GetDefaultStyle())
 	if err != nil {

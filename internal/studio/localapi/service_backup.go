@@ -18,8 +18,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
-func (s *Server) writeArchive(output io.Writer, tables *records.Store) error {
-	err := backup.WriteArchive(output, s.config.Home, tables, s.store)
+func (s *Server) writeArchive(output io.Writer, snapshot *records.Store) error {
+	err := backup.WriteSnapshot(output, s.config.Home, snapshot, s.config.Records, s.store)
 	omissions, isWritten := errors.AsType[backup.OmissionError](err)
 	missingPaths := s.compute.ListMissingFiles()
 	if s.gateway.lanIdentity != nil || len(s.compute.ListWorkers()) > 0 { // Browsers and workers trust only this key.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,8 +13,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
-	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
@@ -93,7 +94,7 @@ func (s *agentService) SetSharing(
 	next := proto.CloneOf(s.getSharing())
 	policy.ReplaceStyle(next, style, command.Resolve(next))
 	response.EndedMixes, err = s.listForbiddenMixes(ctx, next)
-	if err = cmp.Or(command.CheckBase(s.getSharing()), err); err != nil || change.GetIsDryRun() {
+	if err = cmp.Or(command.CheckBase(s.decisions.GetPolicy()), err); err != nil || change.GetIsDryRun() {
 		return buildResponse(response, err)
 	}
 	if err := s.decisions.SetSharing(ctx, command); err != nil {
@@ -170,21 +171,18 @@ func (s *agentService) UpdatePolicy(
 		}
 		descriptions[style] = text
 	}
-	if err := s.updateOfflineUse(ctx, request.Msg); err != nil {
+	restrictions, widenings, err := s.listPolicyDecisions(ctx, request.Msg)
+	if err != nil {
 		return nil, err
 	}
-	if request.Msg.HoldsAdditions != nil {
-		if err := s.compute.Styles.SetHoldsAdditions(ctx, getCaller(ctx).Name, request.Msg.GetHoldsAdditions()); err != nil {
+	for _, decide := range slices.Concat(restrictions, widenings) { // A widening fails without the coordinator.
+		if err := decide(); err != nil {
 			return nil, s.explainWideningError(ctx, err)
 		}
 	}
-	err := s.config.Catalog.UpdateDescriptions(request.Msg.Description, descriptions)
-	switch {
+	switch err = s.config.Catalog.UpdateDescriptions(request.Msg.Description, descriptions); {
 	case err != nil:
-	case request.Msg.ForbidsUnsharedRequests != nil:
-		if err := s.decisions.SetForbidsPrivateRequests(ctx, getCaller(ctx).Name, request.Msg.GetForbidsUnsharedRequests()); err != nil {
-			return nil, s.explainWideningError(ctx, err)
-		}
+	case len(restrictions)+len(widenings) > 0:
 		s.decisions.WaitForConfirmation(ctx)
 		err = s.checkActiveAgent(ctx, recheckTimeout)
 	case request.Msg.Description != nil || len(descriptions) > 0:
@@ -193,30 +191,33 @@ func (s *agentService) UpdatePolicy(
 	return buildResponse(s.getStudioPolicy(), err)
 }
 
-// updateOfflineUse applies the decision on all styles before those on single ones.
-func (s *Server) updateOfflineUse(ctx context.Context, change *apiv1.StudioPolicy) error {
-	var decided []*policypb.OfflineUseDecision
-	if change.AllowsOfflineUse != nil {
-		decided = append(decided, &policypb.OfflineUseDecision{IsAllowed: change.GetAllowsOfflineUse()})
+// listPolicyDecisions returns a function that stores each decision of change.
+func (s *Server) listPolicyDecisions(ctx context.Context, change *apiv1.StudioPolicy) (restrictions, widenings []func() error, _ error) {
+	author := getCaller(ctx).Name
+	addDecision := func(isRestriction bool, decide func() error) {
+		if isRestriction {
+			restrictions = append(restrictions, decide)
+		} else {
+			widenings = append(widenings, decide)
+		}
+	}
+	if isAllowed := change.AllowsOfflineUse; isAllowed != nil {
+		addDecision(!*isAllowed, func() error { return s.decisions.SetOfflineUse(ctx, author, nil, *isAllowed) })
 	}
 	for name, isAllowed := range change.GetStyleOfflineUse() {
 		style, err := s.resolveStyle(ctx, name, policy.ListStyleNames(s.getSharing())...)
 		if err != nil {
-			return err
-		} else if change.GetAllowsOfflineUse() && !isAllowed { // The style's deposit would be uploaded between the two.
-			return apiv1.NewInvalidRequest("allows_offline_use is true and style_offline_use forbids %.80q; allow single styles instead", name)
+			return nil, nil, err
 		}
-		decided = append(decided, &policypb.OfflineUseDecision{Style: &style, IsAllowed: isAllowed})
+		addDecision(!isAllowed, func() error { return s.decisions.SetOfflineUse(ctx, author, &style, isAllowed) })
 	}
-	for _, decision := range decided {
-		if err := s.decisions.SetOfflineUse(ctx, getCaller(ctx).Name, decision.Style, decision.GetIsAllowed()); err != nil {
-			return s.explainWideningError(ctx, err)
-		}
+	if isHeld := change.HoldsAdditions; isHeld != nil {
+		addDecision(*isHeld, func() error { return s.compute.Styles.SetHoldsAdditions(ctx, author, *isHeld) })
 	}
-	if len(decided) == 0 || s.decisions.WaitForConfirmation(ctx) {
-		return nil
+	if isForbidden := change.ForbidsUnsharedRequests; isForbidden != nil {
+		addDecision(*isForbidden, func() error { return s.decisions.SetForbidsPrivateRequests(ctx, author, *isForbidden) })
 	}
-	return s.checkActiveAgent(ctx, recheckTimeout)
+	return restrictions, widenings, nil
 }
 
 func (s *agentService) ApproveMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {
@@ -273,6 +274,9 @@ func (s *agentService) Leave(
 	}
 	holders, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeOutcomeUnknown, s.client.Leave)
 	if err != nil {
+		if hasErrorCode(err, codeOutcomeUnknown) {
+			err = apiv1.NewAgentError(codeOutcomeUnknown, "all styles are now private, but %v", err)
+		}
 		return nil, cmp.Or(s.checkActiveAgent(ctx, recheckTimeout), err)
 	}
 	if err := s.mixes.EndLiveMixes(mixes.ReasonLeftConsortium); err != nil {

@@ -18,9 +18,18 @@ func (s *agentService) ListCredits(
 		}))
 }
 
+// SaveCredits precedes a handover, after which the standby gets no write. The store logs a failure.
+func (s *Server) SaveCredits() { _ = s.credits.SaveCounts() }
+
 func (s *Server) reportCredits(ctx context.Context) error {
-	return s.credits.RunReportLoop(ctx, func() uint64 { return s.decisions.GetPolicy().Point.GetGeneration() })
+	return s.credits.RunReportLoop(ctx, s.getGeneration)
 }
+
+func (s *Server) reportMixCredits(ctx context.Context) error {
+	return credit.ReportMixCounts(ctx, s.studio, s.store.VisitMixes, s.client, s.getGeneration)
+}
+
+func (s *Server) getGeneration() uint64 { return s.decisions.GetPolicy().Point.GetGeneration() }
 
 func (s *Server) watchHolders(ctx context.Context) error {
 	return credit.WatchHolders(ctx, s.config.Records, s.client.ListRevokedHolders, s.config.Detector.ReportEvent)

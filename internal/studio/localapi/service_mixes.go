@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/span"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -45,6 +47,7 @@ func (s *Server) showMix(ctx context.Context, mix *apiv1.Mix) (*localMixResponse
 func (s *Server) createMix(
 	ctx context.Context, request *apiv1.CreateLocalMixRequest, repeatedMix uint64,
 ) (*localMixResponse, error) {
+	start := time.Now()
 	plan, err := s.planMix(ctx, request, repeatedMix != 0)
 	if err != nil {
 		return nil, err
@@ -62,6 +65,7 @@ func (s *Server) createMix(
 	if err != nil {
 		return nil, err
 	}
+	span.Log(s.config.Logger, "request", mix.GetSpec().GetNumber(), start)
 	return s.showMix(ctx, mix)
 }
 

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 )
 
 func (s *agentService) UpdateSides(
@@ -23,7 +23,7 @@ func (s *agentService) UpdateSides(
 	sides, err := s.compute.Styles.GetSides()
 	response := &apiv1.DeclaredSides{ReleasedPaths: sides.ReleasedPaths}
 	for _, styleName := range slices.Sorted(maps.Keys(sides.PhotoSides)) {
-		response.PhotoSides = append(response.PhotoSides, dataset.FormatPhotoSide(styleName, sides.PhotoSides[styleName]))
+		response.PhotoSides = append(response.PhotoSides, pairfiles.FormatPhotoSide(styleName, sides.PhotoSides[styleName]))
 	}
 	return buildResponse(response, err)
 }

@@ -23,7 +23,10 @@ func (s *agentService) GetStatus(
 		LiveMixCount: uint32(session.LiveMixCount),
 		SentBytes:    s.config.ByteCounts.Sent.Load(), ReceivedBytes: s.config.ByteCounts.Received.Load(),
 		PageUrls: arrived.PageURLs, PageCertificateFingerprint: arrived.Fingerprint,
-		Deposits: s.config.Deposits.ListDeposits(), HasUnconfirmedRestriction: !s.decisions.GetPolicy().IsConfirmed(),
+	}
+	status.HasUnconfirmedRestriction = !session.IsRemoved && !s.decisions.GetPolicy().IsConfirmed() // A removal ends all sharing.
+	if !session.IsKeyRejected {                                                                     // The deposits end with the key.
+		status.Deposits = s.config.Deposits.ListDeposits()
 	}
 	status.Standby = s.config.Standby.GetStatus()
 	s.compute.FillStatus(status)
@@ -43,7 +46,7 @@ func (s *agentService) GetStatus(
 // listProblems returns all problems of the agent, those of the session first.
 func (s *Server) listProblems() []compute.Problem {
 	return slices.Concat(s.mixes.ListSessionProblems(), s.compute.ListProblems(s.mixes.ListUnusableStyles(), s.mixes.ListNeededModels()),
-		s.mixes.ListMixProblems(time.Now()), s.listStandbyProblems(), s.listStalenessProblems())
+		s.mixes.ListMixProblems(time.Now()), s.listStandbyProblems(), s.listStalenessProblems(), s.listDepositProblems())
 }
 
 func (s *Server) listStalenessProblems() []compute.Problem {
@@ -51,6 +54,13 @@ func (s *Server) listStalenessProblems() []compute.Problem {
 		if err := current.CheckOfflineUse(); err != nil {
 			return []compute.Problem{{Source: "stale home", Message: err.Error()}}
 		}
+	}
+	return nil
+}
+
+func (s *Server) listDepositProblems() []compute.Problem {
+	if message := s.config.Deposits.GetProblem(); message != "" {
+		return []compute.Problem{{Source: "deposits", Message: message}}
 	}
 	return nil
 }

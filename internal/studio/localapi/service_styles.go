@@ -14,7 +14,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan/groups"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
+	"github.com/sketchmix/sketchmix/internal/model/gan/groups"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -37,7 +38,7 @@ type stylesResponse = connect.Response[apiv1.ListStylesResponse]
 // styleGroup is one of the clearly different groups in a style's pairs.
 type styleGroup struct {
 	// The paths of entries are outdated after a rename.
-	entries        []dataset.Entry
+	entries        []pairfiles.Entry
 	sampleSketches [][]byte
 }
 
@@ -87,7 +88,8 @@ func newScanPendingError(cause error) error {
 }
 
 func (s *Server) listStyles() (listed []*apiv1.LocalStyle) {
-	sharing, descriptions := s.getSharing(), s.config.Catalog.GetDescriptions().Styles
+	current := s.decisions.GetPolicy()
+	sharing, descriptions := current.Sharing, s.config.Catalog.GetDescriptions().Styles
 	statuses, names := s.compute.Styles.ListStyles(), s.listStyleNames()
 	for _, name := range policy.ListStyleNames(sharing) {
 		if !slices.Contains(names, name) && ((name != "" && !policy.IsPrivate(sharing, name)) || (name == "" && s.compute.Styles.IsDefaultStyleMissing())) {
@@ -97,13 +99,13 @@ func (s *Server) listStyles() (listed []*apiv1.LocalStyle) {
 	for _, status := range statuses {
 		style := &apiv1.LocalStyle{
 			Name: status.Name, PairCount: uint32(status.PairCount), Revision: s.compute.Styles.GetRevision(status.Name),
-			Sharing: policy.ExtractStyle(sharing, status.Name), SharingTag: policy.ComputeTag(sharing, status.Name),
-			OfflineUse:  s.decisions.GetPolicy().GetOfflineUse(status.Name),
+			Sharing: policy.ExtractStyle(sharing, status.Name), SharingTag: current.ComputeStatementTag(status.Name),
+			OfflineUse:  current.GetOfflineUse(status.Name),
 			Description: descriptions[status.Name], Problem: strings.ToValidUTF8(status.Problem, "?"),
 			Activity: status.Progress.Describe(), FileProblemCount: uint32(len(status.Holds) + len(status.FileProblems)),
 			QualityProblem: status.QualityProblem, TrainedPairCount: uint32(status.TrainedPairCount),
 		}
-		if status.Name == dataset.DefaultStyle && status.PairCount < dataset.MinPairCount && len(names) > 1 && slices.Contains(names, status.Name) {
+		if status.Name == pairfiles.DefaultStyle && status.PairCount < dataset.MinPairCount && len(names) > 1 && slices.Contains(names, status.Name) {
 			style.IsEmptied = s.decisions.GetPolicy().Membership.CountUnmovedSketches(status.Name, 0) < dataset.MinPairCount
 		}
 		for _, problem := range slices.Concat(status.Holds[:min(len(status.Holds), maxHoldCount)],
@@ -161,7 +163,7 @@ func (s *agentService) ListStyles(ctx context.Context, _ *connect.Request[apiv1.
 			sampleCount += len(group.entries)
 		}
 		for _, group := range found {
-			pairCount := uint32(len(group.entries) * int(style.GetPairCount()) / sampleCount)
+			pairCount := uint32(groups.EstimatePairCount(len(group.entries), sampleCount, int(style.GetPairCount())))
 			style.Groups = append(style.Groups, &apiv1.StyleGroup{
 				PairCount: pairCount, SampleSketches: group.sampleSketches,
 				SamplePath: strings.ToValidUTF8(s.compute.Styles.FindPhotoPath(style.GetName(), group.entries[0].ID), "?"),
@@ -298,9 +300,9 @@ func (s *agentService) RemoveStyle(
 	if err != nil {
 		return nil, err
 	}
-	sharing := s.getSharing()
-	for _, other := range policy.ListStyleNames(sharing) { // A style whose directory is absent may return.
-		if !request.Msg.GetAllowsWiderSharing() && policy.IsWider(sharing, other, style) {
+	current := s.decisions.GetPolicy()
+	for _, other := range policy.ListStyleNames(current.Sharing) { // A style whose directory is absent may return.
+		if !request.Msg.GetAllowsWiderSharing() && current.GetConsent(other).IsWiderThan(current.GetConsent(style)) {
 			return nil, apiv1.NewAgentError(codeSharingWouldWiden,
 				"the pairs of style %q would return to their earlier style, which may be shared more widely", style)
 		}

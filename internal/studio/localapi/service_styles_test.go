@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 )
 
 func newStyleGroup(directory string, ids ...uint64) (group styleGroup) {
 	for _, id := range ids {
-		group.entries = append(group.entries, dataset.Entry{ID: id, Path: fmt.Sprint(directory, "/", id)})
+		group.entries = append(group.entries, pairfiles.Entry{ID: id, Path: fmt.Sprint(directory, "/", id)})
 	}
 	return group
 }

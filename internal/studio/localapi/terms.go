@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -40,6 +43,36 @@ func (s *Server) listWithdrawnStyles(spec *apiv1.MixSpec) (labels []string) {
 		}
 	}
 	return labels
+}
+
+// limitDefaultBlend returns info with the shares that a sketch has under the terms of spec. It does not modify info.
+func limitDefaultBlend(info *apiv1.GeneratorInfo, spec *apiv1.MixSpec, withdrawnLabels []string) *apiv1.GeneratorInfo {
+	if info == nil || len(spec.GetMemberTerms()) == 0 {
+		return info
+	}
+	shares := drawing.NewGenerator(nil, spec, info).WithoutStyles(withdrawnLabels...).ComputeShares(nil)
+	info = proto.CloneOf(info)
+	for _, style := range info.GetStyles() {
+		style.Weight = shares[apiv1.FormatLabel(style)]
+	}
+	return info
+}
+
+// limitWeights gives the first style, which is the studio's own, what exceeds the partners' terms. Those of existing, if it is not
+// nil, replace the present ones, so that a repeated request has the same weights.
+func (s *Server) limitWeights(ctx context.Context, weights []*apiv1.StudioWeight, existing *apiv1.MixSpec) {
+	if existing == nil {
+		s.refreshPartners(ctx, listStudios(weights))
+	}
+	for _, entry := range weights {
+		terms := s.findPublishedStyle(entry).GetTerms()
+		if existing != nil {
+			terms = existing.GetTerms(existing.FindMember(entry.GetStudio()))
+		}
+		if excess := entry.GetWeight() - terms.GetMaxShare(); excess > 0 && entry.GetStudio() != s.studio {
+			entry.Weight, weights[0].Weight = terms.GetMaxShare(), weights[0].GetWeight()+excess
+		}
+	}
 }
 
 // explainTerms returns "" for a mix without terms.

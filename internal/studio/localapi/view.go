@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/retired"
+	"github.com/sketchmix/sketchmix/internal/model/retired"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -64,6 +64,7 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 	for _, style := range view.GetStyles() {
 		style.IsWithdrawn = slices.Contains(withdrawnLabels, apiv1.FormatLabel(style))
 	}
+	view.Generator = limitDefaultBlend(view.GetGenerator(), spec, withdrawnLabels)
 	view.QualityProblem = describeQuality(view.GetGenerator())
 	view.Explanation = s.explainMix(record, view, progress)
 	return view

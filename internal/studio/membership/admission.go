@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/resemblance"
 	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 )
 
@@ -19,6 +18,8 @@ const (
 	NewDirectoryDelay = time.Hour
 	// fileNameRetention is how long the name of a pair that has disappeared holds others. Cameras and scanners reuse names.
 	fileNameRetention = 7 * 24 * time.Hour
+	// minCopyCount is the number of resembling sketches from which a directory is judged as a whole.
+	minCopyCount = 4
 )
 
 // admission judges the unknown sketches of one style.
@@ -57,6 +58,33 @@ func newAdmission(d *decider, style *scannedStyle) *admission {
 		}
 	}
 	return a
+}
+
+// judgeSketches returns a verdict for each of sketches. Resemblance misses some edits, so a directory in which it holds most sketches
+// holds its other first pairs too.
+func (a *admission) judgeSketches(sketches []*scannedSketch) (verdicts []Verdict) {
+	verdictsByPair := slices.Clone(a.decision.Verdicts[a.style.Name])
+	for index, sketch := range sketches {
+		verdicts = append(verdicts, a.judgeSketch(sketch))
+		verdictsByPair[sketch.pairIndexes[0]] = verdicts[index]
+	}
+	copyHolds, otherCounts := map[string][]Verdict{}, map[string]int{}
+	for _, sketch := range a.style.sketches {
+		verdict, directory := verdictsByPair[sketch.pairIndexes[0]], path.Dir(sketch.Path)
+		if verdict.Reason == pb.Reason_REASON_RESEMBLANCE {
+			copyHolds[directory] = append(copyHolds[directory], newVerdict(Held, pb.Reason_REASON_HELD_DIRECTORY, verdict.OtherStyleID, sketch.Path))
+		} else if verdict.Outcome >= Admitted {
+			otherCounts[directory]++
+		}
+	}
+	for index, sketch := range sketches {
+		holds := copyHolds[path.Dir(sketch.Path)]
+		if len(holds) >= minCopyCount && len(holds) > otherCounts[path.Dir(sketch.Path)] && verdicts[index].Outcome == Assigned &&
+			a.style.sharing.IsShared() && !a.isAddition(sketch) && !a.isCommanded(sketch) {
+			verdicts[index] = holds[0]
+		}
+	}
+	return verdicts
 }
 
 // judgeSketch applies the first rule that matches.
@@ -122,6 +150,9 @@ func (a *admission) judgeAddition(sketch *scannedSketch) Verdict {
 	own := a.state.findAssignment(sketch.key, a.style.id)
 	if a.isCommanded(sketch) {
 		return Verdict{Outcome: Assigned}
+	}
+	if deleted, isFound := a.getEvidence().undecodedByName[path.Base(foldPath(sketch.Path))]; isFound && !a.isDeferred(a.style, sketch) {
+		return deleted
 	}
 	for _, name := range a.style.UnmatchedInnerStyles {
 		if styleID := a.state.findStyleID(name); a.style.sharing.IsWiderThan(a.getSharing(styleID)) {
@@ -219,107 +250,4 @@ func (d *decider) getPathIndex() *pathIndex {
 		}
 	}
 	return d.pathIndex
-}
-
-// evidence indexes the sketches that may not enter one style. Each value is the hold of a pair that is related to such a sketch.
-type evidence struct {
-	byDigest, vanishedByName map[string]Verdict
-	collections              []*collection
-	// undecodedOrigin is the zero value unless such a sketch has recently disappeared before its decoding. Any new one may be its copy.
-	undecodedOrigin Verdict
-	// acceptedSignatures are those of the style's own sketches.
-	acceptedSignatures, allSignatures []resemblance.Signature
-}
-
-// collection holds the signatures from one other style. holds is parallel to them.
-type collection struct {
-	*resemblance.Collection
-	signatures []resemblance.Signature
-	holds      []Verdict
-}
-
-func (v Verdict) withReason(reason pb.Reason) Verdict {
-	v.Reason = reason
-	return v
-}
-
-func (a *admission) collectEvidence() *evidence {
-	e := &evidence{byDigest: map[string]Verdict{}, vanishedByName: map[string]Verdict{}}
-	collections, ownPhotos := map[string]*collection{}, map[string]bool{}
-	for _, key := range slices.Sorted(maps.Keys(a.state.assignments)) {
-		signature, assignments := a.state.signatures[key], a.state.assignments[key]
-		if signature != nil {
-			e.allSignatures = append(e.allSignatures, *signature)
-		}
-		if own := a.state.findAssignment(key, a.style.id); isInUse(own) {
-			for _, location := range own.GetLocations() {
-				ownPhotos[string(location.GetPhotoDigest())] = true
-			}
-			if signature != nil {
-				e.acceptedSignatures = append(e.acceptedSignatures, *signature)
-			}
-			for _, other := range assignments { // A less shared copy of the sketch may have another photo.
-				for _, location := range other.GetLocations() {
-					if a.style.sharing.IsWiderThan(a.getSharing(other.GetStyleId())) && !a.isRemoved(other) {
-						e.byDigest[string(location.GetPhotoDigest())] = newVerdict(Held, 0, other.GetStyleId(), location.GetPhotoPath())
-					}
-				}
-			}
-			continue
-		}
-		origin := a.findNarrowerOrigin(a.style, key)
-		if origin == nil {
-			continue
-		}
-		hold := newHold(origin)
-		for _, location := range origin.GetLocations() {
-			hold.RelatedPath = location.GetPhotoPath()
-			e.byDigest[string(key)], e.byDigest[string(location.GetPhotoDigest())] = hold, hold
-			if location.GetContentId() == 0 {
-				continue // A candidate's path may be that of the other side.
-			}
-			if name := foldPath(hold.RelatedPath); a.getPathIndex().presentPairs[name].pair == nil && !slices.ContainsFunc(assignments, a.isScanned) &&
-				(!origin.GetIsAbsent() || a.scan.Time.Sub(time.Unix(0, origin.GetChangeTimeNs())) < fileNameRetention) {
-				if e.vanishedByName[path.Base(name)] = hold; !key.isDigest() {
-					e.undecodedOrigin = hold.withReason(pb.Reason_REASON_UNDECODED_ORIGIN)
-				}
-			}
-		}
-		if signature == nil {
-			continue
-		}
-		if collections[hold.OtherStyleID] == nil {
-			collections[hold.OtherStyleID] = &collection{}
-			e.collections = append(e.collections, collections[hold.OtherStyleID])
-		}
-		target := collections[hold.OtherStyleID]
-		target.signatures, target.holds = append(target.signatures, *signature), append(target.holds, hold)
-	}
-	maps.DeleteFunc(e.byDigest, func(digest string, _ Verdict) bool { return ownPhotos[digest] })
-	for _, target := range e.collections {
-		target.Collection = resemblance.NewCollection(target.signatures)
-	}
-	return e
-}
-
-// findRelatedPair returns the hold of a pair that has the photo of an indexed one, or resembles it. A studio's designers often draw the
-// same garments, so a common photo holds only an addition, and none of a style's first pairs.
-func (e *evidence) findRelatedPair(pair *Pair, isAddition bool) (hold Verdict, isFound bool) {
-	if hold, isFound = e.byDigest[pair.SketchDigest]; isFound { // The other pair's sides are exchanged or undeclared.
-		return hold.withReason(pb.Reason_REASON_RESEMBLANCE), true
-	}
-	photoHold, hasPhoto := e.byDigest[pair.PhotoDigest]
-	if hasPhoto && isAddition {
-		return photoHold.withReason(pb.Reason_REASON_SAME_PHOTO), true
-	}
-	if pair.Signature == nil {
-		return Verdict{}, false
-	}
-	for _, candidates := range e.collections {
-		// Two tracings of one photo resemble each other like an edit.
-		if index, isCopy := candidates.FindOriginal(pair.Signature, e.acceptedSignatures, e.allSignatures); isCopy || (index >= 0 && !hasPhoto) {
-			return candidates.holds[index].withReason(pb.Reason_REASON_RESEMBLANCE), true
-		}
-	}
-	return Verdict{}, false
 }

@@ -10,8 +10,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 	"google.golang.org/protobuf/proto"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/resemblance"
+	"github.com/sketchmix/sketchmix/internal/dataset/resemblance"
 	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 )
 
@@ -65,7 +64,7 @@ type decider struct {
 type scannedStyle struct {
 	*Style
 	id      string
-	sharing *apiv1.Sharing
+	sharing Consent
 	// sketches is in the order of Style.Pairs.
 	sketches      []*scannedSketch
 	sketchesByKey map[sketchKey]*scannedSketch
@@ -170,8 +169,8 @@ func (d *decider) decideStyle(style *scannedStyle) {
 	for _, sketch := range withNewPhoto {
 		admission.decidePhotos(sketch, true)
 	}
-	for _, sketch := range unknown {
-		if verdict := admission.judgeSketch(sketch); verdict.Outcome == Assigned {
+	for index, verdict := range admission.judgeSketches(unknown) {
+		if sketch := unknown[index]; verdict.Outcome == Assigned {
 			admission.decidePhotos(sketch, false)
 		} else {
 			d.recordVerdict(style, sketch, verdict)
@@ -314,7 +313,7 @@ func (d *decider) isReleased(style *scannedStyle, sketch *scannedSketch) bool {
 func (d *decider) hasRestrictedSketch() bool {
 	isRestricted := map[string]bool{}
 	for styleID := range d.state.stylesByID {
-		isRestricted[styleID] = IsRestricted(d.getSharing(styleID))
+		isRestricted[styleID] = d.getSharing(styleID).IsRestricted()
 	}
 	for _, assignments := range d.state.assignments {
 		if slices.ContainsFunc(assignments, func(other *pb.Assignment) bool {
@@ -324,11 +323,6 @@ func (d *decider) hasRestrictedSketch() bool {
 		}
 	}
 	return false
-}
-
-// IsRestricted reports whether another style could be shared more widely than one with sharing, and so hold copies of its sketches.
-func IsRestricted(sharing *apiv1.Sharing) bool {
-	return (&apiv1.Sharing{IsSharedWithAll: true}).IsWiderThan(sharing)
 }
 
 // isDeferred reports whether an earlier scan has deferred the sketch in a style that is still shared.

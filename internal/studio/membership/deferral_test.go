@@ -3,6 +3,7 @@ package membership
 import (
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"testing"
 
@@ -19,7 +20,7 @@ func (s *studio) runLazyScan(random *rand.Rand) (deferredCount int) {
 	s.isPaused = true
 	s.runScan(setSampleSize)
 	for _, photoPath := range slices.Sorted(maps.Keys(s.files)) {
-		if !s.verdicts[photoPath].IsDeferred || IsRestricted(s.sharing[s.findStyleName(photoPath)]) || random.IntN(8) == 0 {
+		if !s.verdicts[photoPath].IsDeferred || (Consent{Sharing: s.sharing[s.findStyleName(photoPath)]}).IsRestricted() || random.IntN(8) == 0 {
 			s.isDecoded[s.files[photoPath]] = true
 		} else {
 			deferredCount++
@@ -44,7 +45,7 @@ func TestLateDecodingSharesNoRestrictedDrawing(t *testing.T) {
 		for step := range stepCount {
 			deferredCount += s.runLazyScan(s.random)
 			for photoPath, pair := range s.files {
-				isWidelyUsed := s.isUsed(photoPath) && !IsRestricted(s.sharing[s.findStyleName(photoPath)])
+				isWidelyUsed := s.isUsed(photoPath) && !(Consent{Sharing: s.sharing[s.findStyleName(photoPath)]}).IsRestricted()
 				require.False(t, isWidelyUsed && isRestricted[pair.drawing], "seed %d, step %d: %s", seed, step, photoPath)
 			}
 			source := s.selectDirectory()
@@ -96,6 +97,54 @@ func TestUndecodedSketchThatDisappearsHoldsAdditions(t *testing.T) {
 			s.requireVerdict(t, earlierPath, "used")
 			s.releasePair(convertedPath)
 			s.requireVerdict(t, convertedPath, "used")
+		})
+	}
+}
+
+// Both styles are shared with all, so nothing has caused the deleted pair to be decoded.
+func TestDeletedUndecodedPairIsHeldInAnotherStyle(t *testing.T) {
+	t.Parallel()
+	const convertedPath = "photos/main/secret.tif"
+	for name, testCase := range map[string]struct {
+		// change precedes a scan, after which the pair is saved again at path.
+		change         func(*studio)
+		path, expected string
+	}{
+		"deleted":              {func(s *studio) { s.deletePairs(secretPath) }, convertedPath, "held SAME_FILE_NAME"},
+		"deleted and returned": {func(s *studio) { s.deletePairs(secretPath) }, path.Dir(secretPath) + "/secret.tif", "used"},
+		"present":              {func(*studio) {}, convertedPath, "used"},
+		"moved":                {func(s *studio) { s.movePairs(secretPath, convertedPath, changeMetadata) }, convertedPath, "used"},
+		"deleted long ago": {func(s *studio) {
+			s.deletePairs(secretPath)
+			s.runScan()
+			s.now = s.now.Add(fileNameRetention)
+		}, convertedPath, "used"},
+		"deleted, withdrawn and renamed": {func(s *studio) {
+			s.deletePairs(secretPath)
+			s.runScan()
+			delete(s.sharing, "anna")
+		}, "photos/main/renamed.tif", "held UNDECODED_ORIGIN"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStudio(publicPath, "styles/anna/photos/anchor.png")
+			s.sharing["anna"] = sharedWithAll
+			s.runScan()
+			s.isPaused = true
+			s.addPairs(secretPath)
+			s.runScan()
+			require.True(t, s.verdicts[secretPath].IsDeferred)
+			pair := s.files[secretPath]
+			changeMetadata(&pair)
+			testCase.change(s)
+			s.runScan()
+			s.files[testCase.path] = pair
+			s.runScan()
+			s.isDecoded[pair] = true
+			s.runScan()
+			s.requireVerdict(t, testCase.path, testCase.expected)
+			s.releasePair(testCase.path)
+			s.requireVerdict(t, testCase.path, "used")
 		})
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/resemblance"
+	"github.com/sketchmix/sketchmix/internal/dataset/resemblance"
 )
 
 // testPair is the content of two files. Sketches with one drawing and different edits resemble each other.

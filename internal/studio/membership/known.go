@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 )
 
@@ -58,12 +57,12 @@ func newHold(origin *pb.Assignment) Verdict {
 	return Verdict{Outcome: Held, Reason: pb.Reason_REASON_OTHER_STYLE, OtherStyleID: origin.GetStyleId()}
 }
 
-// getSharing returns nil for a style that has ended, or is withdrawn by this decision.
-func (d *decider) getSharing(styleID string) *apiv1.Sharing {
+// getSharing returns the zero value for a style that has ended, or is withdrawn by this decision.
+func (d *decider) getSharing(styleID string) Consent {
 	if style := d.state.findLiveStyle(styleID); style != nil && !slices.Contains(d.decision.WithdrawnStyles, style.GetName()) {
-		return d.scan.Sharing.FindStyle(style.GetName())
+		return Consent{d.scan.Sharing.FindStyle(style.GetName()), slices.Contains(d.scan.OnlineOnlyStyles, style.GetName())}
 	}
-	return nil
+	return Consent{}
 }
 
 // getRemovedStyle returns nil unless the scan's command removes a style.
@@ -161,5 +160,5 @@ func getLayoutRoot(filePath string) string {
 func (d *decider) hasWidenedSinceTaken(style *scannedStyle, key sketchKey) bool {
 	removed := d.getRemovedStyle()
 	return removed != nil && removed.InitialSharing != nil && d.state.findAssignment(key, FormatStyleID(removed)) != nil &&
-		style.sharing.IsWiderThan(removed.GetInitialSharing().FindStyle(style.Name))
+		style.sharing.Sharing.IsWiderThan(removed.GetInitialSharing().FindStyle(style.Name))
 }

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/sketchmix/sketchmix/internal/resemblance"
+	"github.com/sketchmix/sketchmix/internal/dataset/resemblance"
 	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 )
 

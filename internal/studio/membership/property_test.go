@@ -144,14 +144,20 @@ func TestNoFileChangeSharesAPrivatePhoto(t *testing.T) {
 func TestNewDrawingIsSharedAfterAnyHistory(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(sequenceCount / 4) {
-		s := newSimulation(seed)
+		s, hasLostUndecodedPair := newSimulation(seed), false
 		for range stepCount {
 			s.runScan()
+			scanned := maps.Clone(s.files)
 			s.applyRandomChange()
+			for photoPath, pair := range scanned {
+				hasLostUndecodedPair = hasLostUndecodedPair || !s.isDecoded[pair] && s.files[photoPath] != pair
+			}
 		}
 		s.isPaused, s.isOffline = false, false
-		s.runScan()
-		s.now = s.now.Add(fileNameRetention) // Until then, it may be a less shared pair that has disappeared during a pause.
+		if hasLostUndecodedPair { // For fileNameRetention, a new drawing may be a copy of that pair.
+			s.runScan()
+			s.now = s.now.Add(fileNameRetention)
+		}
 		s.addPairs("styles/open/photos/new.png")
 		s.runScan()
 		s.requireVerdict(t, "styles/open/photos/new.png", "used")

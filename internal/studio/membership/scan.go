@@ -4,7 +4,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/resemblance"
+	"github.com/sketchmix/sketchmix/internal/dataset/resemblance"
 	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 )
 
@@ -12,7 +12,9 @@ import (
 type Scan struct {
 	Styles  []Style
 	Sharing *apiv1.Sharing
-	Time    time.Time
+	// OnlineOnlyStyles names the styles whose offline use is forbidden.
+	OnlineOnlyStyles []string
+	Time             time.Time
 	// UnreadablePaths is the set of the files and directories of photos that could not be listed. Their pairs are not deleted.
 	UnreadablePaths map[string]bool
 	Command         Command

@@ -17,7 +17,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/sketchmix/sketchmix/internal/resemblance"
+	"github.com/sketchmix/sketchmix/internal/dataset/resemblance"
 	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 )
 
@@ -305,4 +305,15 @@ func (b *Builder) putAssignment(next *pb.Assignment) {
 	if b.state.assignments[key] = assignments; len(assignments) == 0 {
 		delete(b.state.assignments, key)
 	}
+}
+
+// ListContentIDsInUse returns the set of the pairs that a style may use.
+func (s *State) ListContentIDsInUse(styleName string) map[uint64]bool {
+	contentIDs, styleID := map[uint64]bool{}, s.findStyleID(styleName)
+	for _, key := range s.listKeysInUse(styleName) {
+		for _, location := range s.findAssignment(key, styleID).GetLocations() {
+			contentIDs[location.GetContentId()] = true
+		}
+	}
+	return contentIDs
 }

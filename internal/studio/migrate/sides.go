@@ -1,7 +1,7 @@
 package migrate
 
 import (
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -10,13 +10,13 @@ import (
 // styles used both sides, or if only release 178d49d has imported it, which took the darker side as the photos.
 func migratePhotoSides(home string, batch *records.Batch) error {
 	histories, err := readOldHistories(home)
-	usedSides := map[string]map[dataset.Side]bool{}
+	usedSides := map[string]map[pairfiles.Side]bool{}
 	for _, history := range histories {
 		for id, digests := range history.FileDigests {
 			for _, photoPath := range history.latestPairs[id] {
-				styleName, side := dataset.Entry{Path: photoPath, FileDigests: digests}.FindPhotoSide()
+				styleName, side := pairfiles.Entry{Path: photoPath, FileDigests: digests}.FindPhotoSide()
 				if usedSides[styleName] == nil {
-					usedSides[styleName] = map[dataset.Side]bool{}
+					usedSides[styleName] = map[pairfiles.Side]bool{}
 				}
 				usedSides[styleName][side] = true
 			}

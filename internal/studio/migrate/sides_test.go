@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
@@ -30,5 +30,5 @@ func TestLastUsedPhotoSideBecomesTheDeclaration(t *testing.T) {
 	defer store.Close()
 	sides, err := styles.PhotoSides.List(store)
 	require.NoError(t, err)
-	require.Equal(t, map[string]dataset.Side{"": dataset.SideB, "halves": dataset.SideRight}, sides)
+	require.Equal(t, map[string]pairfiles.Side{"": pairfiles.SideB, "halves": pairfiles.SideRight}, sides)
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
@@ -40,12 +40,12 @@ type oldMembership struct {
 	FrozenPairs   map[uint64]oldHold   `json:"frozen_pairs"`
 	AbsentStyles  map[string]bool      `json:"absent_styles"`
 	// TakenLines and OriginPairs are by the style of a `style add`, and then by the style from which that took them.
-	TakenLines  map[string]dataset.Definitions `json:"taken_lines"`
+	TakenLines  map[string]pairfiles.Definitions `json:"taken_lines"`
 	OriginPairs map[string]map[string]struct {
 		TakenPaths map[uint64][]string `json:"taken_paths"`
 	} `json:"origin_pairs"`
 	// Definitions is from definitionsFile.
-	Definitions dataset.Definitions `json:"definitions"`
+	Definitions pairfiles.Definitions `json:"definitions"`
 }
 
 // readOldMembership returns the later of a home's two copies, or their intersection if they have no order. isLost is set if a

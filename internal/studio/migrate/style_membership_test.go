@@ -10,25 +10,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions/decisionstest"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 )
 
 func TestMigrationGivesNoPairAnotherStyle(t *testing.T) {
 	heldCount := 0
-	for _, fixture := range []string{"88e3997", "88e3997/taken", "6021c4e", "f385925"} {
+	for _, fixture := range []string{"88e3997", "88e3997/taken"} {
 		home := t.TempDir()
-		require.NoError(t, os.CopyFS(home, os.DirFS("../../compatibility/upgrade/testdata/identity/"+fixture)))
+		require.NoError(t, os.CopyFS(home, os.DirFS("../../lab/compatibility/upgrade/testdata/identity/"+fixture)))
 		old, _, err := readOldMembership(home)
 		require.NoError(t, err)
 		store, err := OpenHome(home, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
 		migrated := decisionstest.NewCoordinator().OpenLog(t, store).GetPolicy()
 		require.NoError(t, store.Close())
-		listing, err := dataset.ScanWithDefinitions(t.Context(), filepath.Join(home, "pairs"), migrated.Membership.ListDefinitions(), nil)
+		listing, err := pairfiles.ScanWithDefinitions(t.Context(), filepath.Join(home, "pairs"), migrated.Membership.ListDefinitions(), nil)
 		require.NoError(t, err)
-		identified, err := listing.IdentifyPairs(t.Context(), dataset.DecodeFingerprints(nil), time.Time{})
+		identified, err := listing.IdentifyPairs(t.Context(), pairfiles.DecodeFingerprints(nil), time.Time{})
 		require.NoError(t, err)
 		scan := &membership.Scan{Sharing: migrated.Sharing}
 		for _, source := range identified {

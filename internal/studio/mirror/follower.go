@@ -15,9 +15,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/clock"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror/mirrorpb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"

@@ -64,7 +64,7 @@ func (r *Runner) EndLiveMixes(reason string) error {
 			status.Members[mix.memberIndex].DropReason = dropReasonLeft
 			err = errors.Join(err, mix.saveStatus(status))
 		}
-		err = errors.Join(err, r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reason))
+		err = errors.Join(err, r.endMixLocallyLocked(mix, apiv1.MixState_MIX_STATE_FAILED, reason))
 	}
 	r.mutex.Unlock()
 	return errors.Join(err, r.store.Sync(), r.partners.DeleteStyles())

@@ -175,7 +175,7 @@ func (r *Runner) registerRequest(request Request) (*apiv1.Mix, error) {
 	case existing != nil:
 		return existing.GetMix(), nil
 	case len(request.Mix.GetCohort()) == 1:
-		return r.createLocalMix(request)
+		return r.createLocalMixLocked(request)
 	}
 	return nil, nil
 }
@@ -187,8 +187,7 @@ func repeatsOtherMix(record *storepb.MixRecord, request Request) bool {
 	return request.RepeatedMix != 0 && request.RepeatedMix != record.GetRepeatedMix() && !isRefreshOfName
 }
 
-// createLocalMix requires the mutex.
-func (r *Runner) createLocalMix(request Request) (*apiv1.Mix, error) {
+func (r *Runner) createLocalMixLocked(request Request) (*apiv1.Mix, error) {
 	if err := apiv1.CheckMixID(request.Mix.GetId()); err != nil {
 		return nil, err
 	}
@@ -216,8 +215,8 @@ func (r *Runner) createLocalMix(request Request) (*apiv1.Mix, error) {
 		},
 	}
 	mix := r.addLiveMix(record)
-	defer mix.reconcileWork()
-	return record.GetMix(), r.saveRecord(record)
+	defer mix.reconcileWorkLocked()
+	return record.GetMix(), r.saveRecordLocked(record)
 }
 
 // CancelMix ends a live mix of this studio and returns its final state.
@@ -231,7 +230,7 @@ func (r *Runner) CancelMix(ctx context.Context, number uint64) (*apiv1.Mix, erro
 	}
 	err = r.runLocked(ctx, func() (err error) {
 		if mix := r.liveMixes[number]; mix != nil {
-			if err := r.endLocally(mix, apiv1.MixState_MIX_STATE_CANCELLED, reasonCancelled); err != nil {
+			if err := r.endMixLocallyLocked(mix, apiv1.MixState_MIX_STATE_CANCELLED, reasonCancelled); err != nil {
 				return err
 			}
 		}

@@ -38,7 +38,7 @@ func (r *Runner) recordReportedUploads(mix *apiv1.Mix) error {
 		return err
 	}
 	record.Disclosure, record.DisclosureUnixMs, record.HasUnrecordedUploads = reported, 0, true
-	return r.saveRecord(record)
+	return r.saveRecordLocked(record)
 }
 
 // markUnrecordedUploads notes that status, which is about to enter record, counts deltas that the record cannot have seen. The

@@ -27,14 +27,14 @@ func (r *Runner) ListKnownMixes() []client.KnownMix {
 func (r *Runner) HandleEvent(event client.Event) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	mix, err := r.trackMix(&apiv1.Mix{Spec: event.Spec, Status: event.Status})
+	mix, err := r.trackMixLocked(&apiv1.Mix{Spec: event.Spec, Status: event.Status})
 	if mix != nil && err == nil {
 		err = mix.applyEvent(event)
 	} else if errors.Is(err, errNumberReused) {
 		r.group.StartGoroutine(func() { r.leaveUnrecordedMix(event, errNumberReused.Error()) })
 		return
 	} else if err == nil && !event.Status.GetState().IsFinal() {
-		err = r.leaveRevivedMix(event)
+		err = r.leaveRevivedMixLocked(event)
 	} else if errors.Is(err, errMalformedMix) {
 		r.logger.Error("an event is ignored", "error", err)
 		return
@@ -63,7 +63,7 @@ func (r *Runner) HandleSynchronized(unknownMixes []uint64) {
 	defer r.mutex.Unlock()
 	for _, number := range unknownMixes {
 		if mix := r.liveMixes[number]; mix != nil {
-			r.group.StopOnError(r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reasonUnknownMix))
+			r.group.StopOnError(r.endMixLocallyLocked(mix, apiv1.MixState_MIX_STATE_FAILED, reasonUnknownMix))
 		}
 	}
 	r.logger.Info("session synchronized", "live_mix_count", len(r.liveMixes))
@@ -79,5 +79,5 @@ func (r *Runner) HandleDisconnect(cause error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.recordDisconnect(cause)
-	r.interruptUploads()
+	r.interruptUploadsLocked()
 }

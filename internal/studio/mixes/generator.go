@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/span"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -34,10 +35,12 @@ const ReasonOwnStylesUnsupported = "an external model takes one style from each 
 
 // deliverGenerator stores the generator of the final version and the current members, and then completes the mix.
 func (m *liveMix) deliverGenerator(ctx context.Context) error {
+	start := time.Now()
 	inputs, err := m.collectGeneratorInputs(ctx)
 	if err != nil {
 		return err
 	}
+	span.Log(m.runner.logger, "version", m.spec.GetNumber(), start)
 	if len(inputs.record.GetOwnStyles()) > 1 && m.runner.compute.GetImageSize(m.spec.GetRequest().GetModel()) == 0 {
 		return m.dropMember(ctx, m.runner.studio, ReasonOwnStylesUnsupported)
 	}
@@ -84,7 +87,7 @@ func (m *liveMix) waitForUpdates(ctx context.Context, record *storepb.MixRecord)
 		}
 		err := m.runner.runLocked(ctx, func() error {
 			m.awaitedUpdate = &name
-			m.reconcileWork()
+			m.reconcileWorkLocked()
 			return nil
 		})
 		if err = cmp.Or(err, m.runner.compute.Styles.WaitForUpdate(ctx, m.getModelName(), name)); err != nil {
@@ -93,7 +96,7 @@ func (m *liveMix) waitForUpdates(ctx context.Context, record *storepb.MixRecord)
 	}
 	return m.runner.runLocked(ctx, func() error {
 		m.awaitedUpdate = nil
-		m.reconcileWork()
+		m.reconcileWorkLocked()
 		return nil
 	})
 }
@@ -121,7 +124,7 @@ func (m *liveMix) waitForPartnerUpdate(ctx context.Context) error {
 
 func (m *liveMix) completeMix(ctx context.Context, status *apiv1.MixStatus) error {
 	if IsLocal(m.spec) {
-		return m.runner.runLocked(ctx, func() error { return m.runner.endLocally(m, apiv1.MixState_MIX_STATE_COMPLETE, "") })
+		return m.runner.runLocked(ctx, func() error { return m.runner.endMixLocallyLocked(m, apiv1.MixState_MIX_STATE_COMPLETE, "") })
 	}
 	request := &apiv1.CompleteMixRequest{
 		Mix:         m.spec.GetNumber(),
@@ -136,6 +139,7 @@ func (m *liveMix) completeMix(ctx context.Context, status *apiv1.MixStatus) erro
 		}
 	}
 	m.runner.mutex.Unlock()
+	defer span.Log(m.runner.logger, "completion", m.spec.GetNumber(), time.Now())
 	ended, err := lifecycle.CallWithRetry(ctx, func() (*apiv1.Mix, error) { return m.runner.client.CompleteMix(ctx, request) })
 	if err != nil {
 		return err
@@ -164,6 +168,7 @@ func (r *Runner) createGenerator(ctx context.Context, kind scheduler.Kind, input
 		return err
 	}
 	number := inputs.record.GetMix().GetSpec().GetNumber()
+	defer span.Log(r.logger, "write", number, time.Now())
 	r.mutex.Lock()
 	if mix := r.liveMixes[number]; mix != nil {
 		mix.computeTime += result.CPUTime

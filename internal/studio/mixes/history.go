@@ -15,8 +15,8 @@ import (
 // maxUnlistedMixCount is the number of mixes that the session reports between two calls of CopyMixList. They have about 20 KB.
 const maxUnlistedMixCount = 100
 
-// countUnlistedMix is called for each mix that the runner learns of. The caller holds the mutex.
-func (r *Runner) countUnlistedMix() {
+// countUnlistedMixLocked is called for each mix that the runner learns of.
+func (r *Runner) countUnlistedMixLocked() {
 	if r.unlistedMixCount++; r.unlistedMixCount%maxUnlistedMixCount == 0 {
 		lifecycle.SendTrigger(r.listTrigger)
 	}

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
 )
 
 const (
@@ -60,7 +60,7 @@ type Instance struct {
 func (i *Instance) IsTentative() bool { return i.isTentative.Load() }
 
 // recordRefusal ends the tentative period once the fence has lasted, and the acting agent has been heard meanwhile. lastHeardMs is
-// that of the apiv1.Refusal. Nodes of earlier releases send 0, and only the duration counts then.
+// that of the apiv1.Refusal. If it is 0, only the duration counts.
 func (i *Instance) recordRefusal(now time.Time, lastHeardMs uint64) {
 	i.firstRefusalTime, i.firstHeardMs = cmp.Or(i.firstRefusalTime, now), cmp.Or(i.firstHeardMs, lastHeardMs)
 	wasHeard := lastHeardMs == 0 || lastHeardMs >= i.firstHeardMs+minHeardIntervalMs

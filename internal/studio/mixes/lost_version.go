@@ -18,19 +18,19 @@ func (m *liveMix) abandonLostVersion() {
 	r, number, reason := m.runner, m.spec.GetNumber(), describeLostVersion(m.getKnownMix().Version)
 	r.logger.Error("leaving a mix", "mix", number, "reason", reason)
 	m.isCurrent = false
-	m.reconcileWork()
+	m.reconcileWorkLocked()
 	r.group.StartGoroutine(func() {
 		_, err := r.client.DropMembers(r.group.GetContext(), &apiv1.DropMembersRequest{Mix: number, Studios: []string{r.studio}, Reason: reason})
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if r.liveMixes[number] == m && (err == nil || apiv1.FindRefusal(err) != nil) {
-			r.group.StopOnError(r.endLocally(m, apiv1.MixState_MIX_STATE_FAILED, reason))
+			r.group.StopOnError(r.endMixLocallyLocked(m, apiv1.MixState_MIX_STATE_FAILED, reason))
 		}
 	})
 }
 
-// leaveRevivedMix leaves a live mix that has ended here at a later version. The caller holds the mutex.
-func (r *Runner) leaveRevivedMix(event client.Event) error {
+// leaveRevivedMixLocked leaves a live mix that has ended here at a later version.
+func (r *Runner) leaveRevivedMixLocked(event client.Event) error {
 	stored, err := r.store.GetMix(event.Spec.GetNumber())
 	if version := stored.GetMix().GetStatus().GetVersion(); version > event.Status.GetVersion() {
 		r.group.StartGoroutine(func() { r.leaveUnrecordedMix(event, describeLostVersion(version)) })

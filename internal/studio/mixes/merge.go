@@ -22,11 +22,11 @@ func (r *Runner) MergeMix(other store.OtherMix) error {
 	}
 	defer lifecycle.SendTrigger(r.recoveryTrigger)
 	live, isFinal := r.liveMixes[merged.GetMix().GetSpec().GetNumber()], merged.GetMix().GetStatus().GetState().IsFinal()
-	if live != nil && isFinal { // trackMix ends the work in progress.
+	if live != nil && isFinal { // trackMixLocked ends the work in progress.
 		ended := merged.GetMix()
 		merged.Mix = existing.GetMix()
-		saveErr := r.saveRecord(merged)
-		_, err := r.trackMix(ended)
+		saveErr := r.saveRecordLocked(merged)
+		_, err := r.trackMixLocked(ended)
 		return errors.Join(saveErr, err)
 	}
 	if live == nil && !isFinal {
@@ -35,7 +35,7 @@ func (r *Runner) MergeMix(other store.OtherMix) error {
 		}
 	}
 	if live != nil {
-		defer live.reconcileWork()
+		defer live.reconcileWorkLocked()
 	}
-	return r.saveRecord(merged)
+	return r.saveRecordLocked(merged)
 }

@@ -61,7 +61,7 @@ func rebuildWithGeneratorFile(t *testing.T, loggedDrops uint32) *apiv1.Generator
 	return GetCurrentGenerator(record)
 }
 
-func TestRebuiltRecordTakesAGeneratorFileUnlessItPrecedesALoggedDrop(t *testing.T) {
+func TestRebuiltRecordTakesAGeneratorUnlessItPrecedesADrop(t *testing.T) {
 	require.NotNil(t, rebuildWithGeneratorFile(t, 1<<3))
 	require.Nil(t, rebuildWithGeneratorFile(t, 1<<3|1<<2))
 }

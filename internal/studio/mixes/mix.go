@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
@@ -136,7 +136,7 @@ func (m *liveMix) getMembership() scheduler.Membership {
 	}
 }
 
-// saveStatus replaces the status. The caller then calls reconcileWork.
+// saveStatus replaces the status. The caller then calls reconcileWorkLocked.
 func (m *liveMix) saveStatus(status *apiv1.MixStatus) error {
 	record := proto.CloneOf(m.record)
 	m.markUnrecordedUploads(record, status)
@@ -149,7 +149,7 @@ func (m *liveMix) saveStatus(status *apiv1.MixStatus) error {
 	if hasDroppedStyle(m.preview.GetInfo(), record.GetMix()) {
 		m.preview = nil
 	}
-	return m.runner.saveRecord(record)
+	return m.runner.saveRecordLocked(record)
 }
 
 // getRoundDuration is as in mixInputs.
@@ -194,11 +194,11 @@ func (m *liveMix) collectInputs() mixInputs {
 	return inputs
 }
 
-// reconcileWork aborts the work that the mix no longer needs and starts the work that it does. The caller holds the mutex.
+// reconcileWorkLocked aborts the work that the mix no longer needs and starts the work that it does.
 // So a goroutine that holds the mutex and whose ctx is not done knows that its work is still needed.
-func (m *liveMix) reconcileWork() {
+func (m *liveMix) reconcileWorkLocked() {
 	inputs := m.collectInputs()
-	m.updateProblem(inputs)
+	m.updateProblemLocked(inputs)
 	previous, next := m.decision, decideWork(inputs)
 	if m.hasWorkFailed && next.work != previous.work {
 		m.hasWorkFailed = false
@@ -211,11 +211,11 @@ func (m *liveMix) reconcileWork() {
 	}
 	close(m.changed)
 	m.changed = make(chan struct{})
-	if _, differsFromStatus := m.getPauseReason(); differsFromStatus {
+	if _, differsFromStatus := m.getPauseReasonLocked(); differsFromStatus {
 		lifecycle.SendTrigger(m.runner.pauseTrigger)
 	}
 	if next.reason != previous.reason {
-		m.runner.notifyWatchers(m.spec)
+		m.runner.notifyWatchersLocked(m.spec)
 		if next.reason != "" && next.work.kind != workWithdrawal {
 			m.runner.logger.Warn("a mix is paused at this studio", "mix", m.spec.GetNumber(), "reason", next.reason)
 		}
@@ -264,7 +264,7 @@ func (m *liveMix) startWork(ctx context.Context, work func() error) {
 			m.runner.logger.Warn("the work for a mix failed and is repeated", "mix", m.spec.GetNumber(), "error", err)
 			_ = m.runner.runLocked(ctx, func() error {
 				m.hasWorkFailed = true
-				m.reconcileWork()
+				m.reconcileWorkLocked()
 				return nil
 			})
 		}

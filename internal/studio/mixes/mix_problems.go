@@ -13,9 +13,9 @@ import (
 // minProblemDuration is how long a mix cannot train before that is a problem. The restart of a trainer is shorter.
 const minProblemDuration = time.Minute
 
-// updateProblem sets needsTraining and problem. A model that is not enabled and a pending approval are the owner's decisions, and
-// no problems. The caller holds the mutex.
-func (m *liveMix) updateProblem(inputs mixInputs) {
+// updateProblemLocked sets needsTraining and problem. A model that is not enabled and a pending approval are the owner's decisions, and
+// no problems.
+func (m *liveMix) updateProblemLocked(inputs mixInputs) {
 	var problem compute.Problem
 	m.needsTraining = m.getMember().IsActive() && inputs.ownerRefusal == "" && !inputs.hasFinishedUploads()
 	switch reason, name := inputs.blockingReason, m.getModelName(); {
@@ -40,8 +40,8 @@ func newTrainerProblem(modelName string) compute.Problem {
 	return compute.Problem{Source: "trainer/" + modelName, Message: "a mix needs model " + modelName + ", to which no trainer is attached"}
 }
 
-// updateRecoveryProblems sets blockedRecoveryTimes. The caller holds the mutex.
-func (r *Runner) updateRecoveryProblems() {
+// updateRecoveryProblemsLocked sets blockedRecoveryTimes.
+func (r *Runner) updateRecoveryProblemsLocked() {
 	startTimes := map[string]time.Time{}
 	r.recoveringMixes.Range(func(number, value any) bool {
 		modelName, _ := value.(string)
@@ -74,7 +74,7 @@ func (r *Runner) ListMixProblems(now time.Time) (problems []compute.Problem) {
 	for _, mix := range r.liveMixes {
 		addProblem(mix.problem, mix.problemTime)
 	}
-	r.updateRecoveryProblems()
+	r.updateRecoveryProblemsLocked()
 	for modelName, startTime := range r.blockedRecoveryTimes {
 		addProblem(newTrainerProblem(modelName), startTime)
 	}

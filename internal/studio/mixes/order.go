@@ -7,10 +7,10 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
-// deliverVersion makes the weights' version available to the mix's work. After a crash, or with a lost or old state
+// deliverVersionLocked makes the weights' version available to the mix's work. After a crash, or with a lost or old state
 // directory, the weights are behind what an earlier process used. resumeVersion is not, because it comes from a linearizable
-// read of this process. So the versions below it are only replayed, and no fsync is needed. The caller holds the mutex.
-func (m *liveMix) deliverVersion() {
+// read of this process. So the versions below it are only replayed, and no fsync is needed.
+func (m *liveMix) deliverVersionLocked() {
 	if m.isCurrent && m.weights != nil && m.weights.GetVersion() >= m.resumeVersion &&
 		m.weights.GetVersion() > m.deliveredVersion {
 		m.deliveredVersion = m.weights.GetVersion()

@@ -8,8 +8,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 )
 
-// getPauseReason returns the pause_reason that the coordinator should have. The caller holds the mutex.
-func (m *liveMix) getPauseReason() (reason string, differsFromStatus bool) {
+// getPauseReasonLocked returns the pause_reason that the coordinator should have.
+func (m *liveMix) getPauseReasonLocked() (reason string, differsFromStatus bool) {
 	member := m.getMember()
 	canPause := m.isCurrent && member.IsActive() && m.spec.GetFeatureLevel() >= 2 && m.decision.work.kind != workWithdrawal
 	return m.decision.reason, canPause && m.decision.reason != member.GetPauseReason()
@@ -21,7 +21,7 @@ func (r *Runner) runPauseLoop(ctx context.Context) error {
 		numbersByReason := map[string][]uint64{}
 		r.mutex.Lock()
 		for number, mix := range r.liveMixes {
-			reason, differsFromStatus := mix.getPauseReason()
+			reason, differsFromStatus := mix.getPauseReasonLocked()
 			if differsFromStatus && (reason != mix.sentPauseReason || time.Since(mix.sentPauseTime) >= lifecycle.RetryInterval) {
 				mix.sentPauseReason, mix.sentPauseTime = reason, time.Now()
 				numbersByReason[reason] = append(numbersByReason[reason], number)
@@ -47,7 +47,9 @@ func (m *liveMix) dropMember(ctx context.Context, studio, reason string) error {
 	if IsLocal(m.spec) {
 		return m.runner.runLocked(
 			ctx,
-			func() error { return m.runner.endLocally(m, apiv1.MixState_MIX_STATE_FAILED, studio+": "+reason) },
+			func() error {
+				return m.runner.endMixLocallyLocked(m, apiv1.MixState_MIX_STATE_FAILED, studio+": "+reason)
+			},
 		)
 	}
 	request := &apiv1.DropMembersRequest{Mix: m.spec.GetNumber(), Studios: []string{studio}, Reason: reason}

@@ -69,7 +69,7 @@ func (m *liveMix) setPreview(ctx context.Context, generator *storepb.Generator, 
 		if len(generator.GetGenerator()) > 0 {
 			m.preview = generator
 		}
-		m.runner.notifyWatchers(m.spec)
+		m.runner.notifyWatchersLocked(m.spec)
 		return nil
 	})
 }

@@ -56,20 +56,20 @@ func (r *Runner) GetProgress(number uint64) Progress {
 		return Progress{}
 	}
 	progress := Progress{
-		Preview: mix.preview, GeneratorFraction: mix.generatorFraction, Problem: mix.findProblem(),
+		Preview: mix.preview, GeneratorFraction: mix.generatorFraction, Problem: mix.findProblemLocked(),
 	}
 	if inputs := mix.collectInputs(); mix.getMember().IsActive() {
 		progress.IsApprovalPending, progress.Departure = inputs.isApprovalPending && !inputs.hasFinishedUploads(), inputs.ownerRefusal
 		progress.HasKeyChanged = mix.hasKeyChanged() && !inputs.hasFinishedUploads() && inputs.ownerRefusal == ""
 	}
 	if progress.Problem == "" {
-		progress.RemainingMs = mix.estimateRemainingMs()
+		progress.RemainingMs = mix.estimateRemainingMsLocked()
 	}
 	return progress
 }
 
-// estimateRemainingMs uses the mix's own pace and the measured time of a generator. The caller holds the mutex.
-func (m *liveMix) estimateRemainingMs() *uint64 {
+// estimateRemainingMsLocked uses the mix's own pace and the measured time of a generator.
+func (m *liveMix) estimateRemainingMsLocked() *uint64 {
 	generatorTime := m.runner.compute.EstimateCompute(scheduler.NewGeneratorJob(m.record.GetMix(), ""))
 	if m.spec.UsesDeposits() {
 		partnerTime := m.runner.compute.EstimateCompute(scheduler.NewPartnerJob(m.record.GetMix(), scheduler.KindGenerator, false))
@@ -86,8 +86,8 @@ func (m *liveMix) estimateRemainingMs() *uint64 {
 	return new(uint64(remaining.Milliseconds()))
 }
 
-// findProblem returns Progress.Problem. The caller holds the mutex.
-func (m *liveMix) findProblem() string {
+// findProblemLocked returns Progress.Problem.
+func (m *liveMix) findProblemLocked() string {
 	reason := m.decision.reason
 	switch delay := m.explainDelay(); {
 	case reason == "" || m.decision.work.kind == workWithdrawal:

@@ -54,7 +54,7 @@ func (r *Runner) loadLiveMixes() error {
 func (r *Runner) RecordResponse(mix *apiv1.Mix) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	live, err := r.trackMix(mix)
+	live, err := r.trackMixLocked(mix)
 	if live == nil || err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (r *Runner) RecordResponse(mix *apiv1.Mix) error {
 			return nil
 		}
 	}
-	defer live.reconcileWork()
+	defer live.reconcileWorkLocked()
 	return live.saveStatus(status)
 }
 
@@ -81,16 +81,16 @@ func mergeDrops(status, other *apiv1.MixStatus) *apiv1.MixStatus {
 	return status
 }
 
-// trackMix records a mix that is new or has ended, and returns it if it is live. It does not update a live mix's status.
-// A final record never changes its state again, nor its status unless IsOutcomeUnknown. The caller holds the mutex.
-func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
+// trackMixLocked records a mix that is new or has ended, and returns it if it is live. It does not update a live mix's status.
+// A final record never changes its state again, nor its status unless IsOutcomeUnknown.
+func (r *Runner) trackMixLocked(latest *apiv1.Mix) (*liveMix, error) {
 	number, isFinal := latest.GetSpec().GetNumber(), latest.GetStatus().GetState().IsFinal()
-	if err := r.validateMix(latest); err != nil {
+	if err := r.validateMixLocked(latest); err != nil {
 		return nil, err
 	}
 	mix := r.liveMixes[number]
 	if mix != nil && !isSameMix(mix.spec, latest.GetSpec()) {
-		return nil, cmp.Or(r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reasonReplacedMix), errNumberReused)
+		return nil, cmp.Or(r.endMixLocallyLocked(mix, apiv1.MixState_MIX_STATE_FAILED, reasonReplacedMix), errNumberReused)
 	}
 	if mix != nil && !isFinal {
 		return mix, nil
@@ -111,26 +111,26 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 		return nil, errNumberReused
 	} else if isFinal && IsOutcomeUnknown(stored, r.studio) && len(stored.Mix.Status.Members) == len(latest.Status.Members) {
 		stored.Mix.Status = mergeFinalStatus(stored.GetMix().GetStatus(), latest.GetStatus())
-		return nil, r.saveRecord(stored)
+		return nil, r.saveRecordLocked(stored)
 	} else if latest.GetStatus().GetIsDeleted() && stored != nil && !stored.GetIsDeleted() {
 		stored.Mix.Status.IsDeleted = true // The record is of a backup.
-		return nil, r.saveRecord(stored)
+		return nil, r.saveRecordLocked(stored)
 	} else if stored != nil || err != nil {
 		return nil, err
 	} else if err := r.applyPendingRequest(record, latest.GetSpec()); err != nil {
 		return nil, err
 	}
 	if mix == nil && !IsLocal(latest.GetSpec()) {
-		r.countUnlistedMix()
+		r.countUnlistedMixLocked()
 	}
 	if record.Mix = latest; !isFinal {
-		return r.addLiveMix(record), r.saveRecord(record)
+		return r.addLiveMix(record), r.saveRecordLocked(record)
 	}
 	if !HasSucceeded(reported) {
 		r.getMigratedFacts(latest.GetSpec()).completeRecord(record)
 		_ = r.recoverRebuiltRecord(record) // runRecoveryLoop retries.
 	}
-	err := r.saveRecord(record)
+	err := r.saveRecordLocked(record)
 	if r.NeedsRecovery(record) {
 		lifecycle.SendTrigger(r.recoveryTrigger) // After the write, because the recovery loop reads the store without the mutex.
 	}
@@ -155,16 +155,16 @@ func mergeFinalStatus(held, reported *apiv1.MixStatus) *apiv1.MixStatus {
 	return merged
 }
 
-// endLocally ends a mix that the coordinator will report no further state of. The caller holds the mutex.
-func (r *Runner) endLocally(mix *liveMix, state apiv1.MixState, reason string) error {
+// endMixLocallyLocked ends a mix that the coordinator will report no further state of.
+func (r *Runner) endMixLocallyLocked(mix *liveMix, state apiv1.MixState, reason string) error {
 	status := proto.CloneOf(mix.getStatus())
 	status.State, status.Reason, status.EndedUnixMs = state, reason, time.Now().UnixMilli()
-	_, err := r.trackMix(&apiv1.Mix{Spec: mix.spec, Status: status})
+	_, err := r.trackMixLocked(&apiv1.Mix{Spec: mix.spec, Status: status})
 	return err
 }
 
-// validateMix checks the properties that the agent indexes by. The caller holds the mutex.
-func (r *Runner) validateMix(mix *apiv1.Mix) error {
+// validateMixLocked checks the properties that the agent indexes by.
+func (r *Runner) validateMixLocked(mix *apiv1.Mix) error {
 	spec, status := mix.GetSpec(), mix.GetStatus()
 	isValid := spec.FindMember(r.studio) >= 0 && len(spec.GetGenesisHash()) >= 8 &&
 		len(status.GetMembers()) == len(spec.GetRequest().GetCohort())
@@ -177,13 +177,13 @@ func (r *Runner) validateMix(mix *apiv1.Mix) error {
 	return nil
 }
 
-// isRejectedMix reports whether an error of trackMix is caused by the coordinator's message instead of the store.
+// isRejectedMix reports whether an error of trackMixLocked is caused by the coordinator's message instead of the store.
 func isRejectedMix(err error) bool {
 	return errors.Is(err, errMalformedMix) || errors.Is(err, errNumberReused)
 }
 
-// saveRecord stores record, which must not change afterwards, and notifies the watchers. The caller holds the mutex.
-func (r *Runner) saveRecord(record *storepb.MixRecord) (err error) {
+// saveRecordLocked stores record, which must not change afterwards, and notifies the watchers.
+func (r *Runner) saveRecordLocked(record *storepb.MixRecord) (err error) {
 	spec := record.GetMix().GetSpec()
 	var previous *storepb.MixRecord
 	if mix := r.liveMixes[spec.GetNumber()]; mix == nil {
@@ -193,7 +193,7 @@ func (r *Runner) saveRecord(record *storepb.MixRecord) (err error) {
 	} else if mix.record != record {
 		previous, mix.record = mix.record, record
 	}
-	defer r.notifyWatchers(spec)
+	defer r.notifyWatchersLocked(spec)
 	return r.putRecord(previous, record)
 }
 
@@ -208,5 +208,5 @@ func (r *Runner) UpdateRecord(number uint64, update func(*storepb.MixRecord) err
 	if err := update(record); err != nil {
 		return err
 	}
-	return r.saveRecord(record)
+	return r.saveRecordLocked(record)
 }

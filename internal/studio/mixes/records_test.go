@@ -14,7 +14,7 @@ func TestDropIsProgressThatMustBeDurableBeforeItIsShown(t *testing.T) {
 	runner.config.OnChange = func(_, _ *storepb.MixRecord, _ bool) []*storepb.Event { return nil }
 	for _, dropReason := range []string{"", "the requester finished without it"} {
 		earlierCount := runner.progressWriteCount
-		require.NoError(t, runner.saveRecord(&storepb.MixRecord{Mix: &apiv1.Mix{
+		require.NoError(t, runner.saveRecordLocked(&storepb.MixRecord{Mix: &apiv1.Mix{
 			Spec: &apiv1.MixSpec{Number: 1, Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: "a"}, {Studio: "b"}}}},
 			Status: &apiv1.MixStatus{
 				State: apiv1.MixState_MIX_STATE_WAITING, Members: []*apiv1.MemberStatus{{}, {DropReason: dropReason}},

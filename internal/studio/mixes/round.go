@@ -91,7 +91,7 @@ func (m *liveMix) computePayload(ctx context.Context, key workKey, job *schedule
 			if !isPreview {
 				m.training.alignResidual(m.getMember().GetContributionCount())
 			}
-			task, residual = m.buildTask(key, localState, isPreview), m.training.residual
+			task, residual = m.buildTaskLocked(key, localState, isPreview), m.training.residual
 			if m.plan.IsPerMember(key.phase) && m.getMember().GetRowCount() == 0 {
 				residual = nil // It is the trunk's.
 			}
@@ -128,7 +128,7 @@ func (m *liveMix) computePayload(ctx context.Context, key workKey, job *schedule
 		}
 		// The sync before the upload then covers the state, so a crash cannot lose that of a committed round.
 		if result.IsExternal || result.CPUTime >= stateWriteInterval {
-			if err := m.writeTrainingState(); err != nil {
+			if err := m.writeTrainingStateLocked(); err != nil {
 				return err
 			}
 		}
@@ -136,8 +136,8 @@ func (m *liveMix) computePayload(ctx context.Context, key workKey, job *schedule
 	})
 }
 
-// buildTask gives each attempt a new seed. The caller holds the mutex.
-func (m *liveMix) buildTask(key workKey, localState []byte, isPreview bool) *apiv1.TrainingTask {
+// buildTaskLocked gives each attempt a new seed.
+func (m *liveMix) buildTaskLocked(key workKey, localState []byte, isPreview bool) *apiv1.TrainingTask {
 	_, roundCount := m.plan.CountAveragedRounds()
 	headSeed := m.runner.config.Keyring.DeriveHeadSeed(m.spec)
 	cohort := listMembers(listGeneratorStyles(&storepb.MixRecord{Mix: m.record.GetMix()}))

@@ -1,6 +1,6 @@
 // Package mixes runs a studio's part in its mixes: rounds, uploads, the generator and its recovery.
 //
-// The package is level-triggered. Each event replaces a mix's status, and reconcileWork compares the work that this status asks
+// The package is level-triggered. Each event replaces a mix's status, and reconcileWorkLocked compares the work that this status asks
 // for with the work in progress. Nothing depends on having seen earlier events, so a restart and a wiped or rolled-back state
 // directory take the normal path.
 package mixes
@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
@@ -92,7 +92,7 @@ type Runner struct {
 	depositUploads map[*openUpload]struct{}
 	// blockedRecoveryTimes holds, by model, since when a recovery has lacked a trainer.
 	blockedRecoveryTimes map[string]time.Time
-	// unlistedMixCount counts the calls of countUnlistedMix.
+	// unlistedMixCount counts the calls of countUnlistedMixLocked.
 	unlistedMixCount uint64
 }
 
@@ -143,7 +143,7 @@ func (r *Runner) ReconcileMixes() {
 				r.restartSession()
 			}
 		}
-		mix.reconcileWork()
+		mix.reconcileWorkLocked()
 	}
 }
 

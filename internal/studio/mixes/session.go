@@ -3,14 +3,15 @@ package mixes
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/clock"
-	"github.com/sketchmix/sketchmix/internal/rpc"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -30,8 +31,8 @@ type session struct {
 	// hasSynchronized stays set once isConnected has been.
 	isConnected, hasSynchronized    bool
 	sessionProblem, conflictProblem string
-	// isRemoved reports whether sessionProblem is the studio's removal.
-	isRemoved bool
+	// isRemoved reports whether sessionProblem is the studio's removal, and isKeyRejected whether it is any end of its key.
+	isRemoved, isKeyRejected bool
 	// sessionRefusal is a tentative fence, or else sessionProblem, unless that is the studio's removal.
 	sessionRefusal string
 }
@@ -57,7 +58,8 @@ func (s *session) runSessionLoop(ctx context.Context, handler client.SessionHand
 		}
 		handler.HandleDisconnect(nil)
 		s.mutex.Lock()
-		s.setSessionProblem(err.Error(), isRemoval)
+		s.setSessionProblemLocked(err.Error(), isRemoval)
+		s.isKeyRejected = errors.Is(err, client.ErrNotAuthorized)
 		s.mutex.Unlock()
 		if clock.Sleep(ctx, sessionRetryInterval) != nil {
 			return nil
@@ -77,8 +79,8 @@ func (s *session) restartSession() {
 func (s *session) recordSynchronization() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isConnected, s.hasSynchronized = true, true
-	s.setSessionProblem("", false)
+	s.isConnected, s.hasSynchronized, s.isKeyRejected = true, true, false
+	s.setSessionProblemLocked("", false)
 	s.config.Instance.isTentative.Store(false)
 }
 
@@ -93,9 +95,9 @@ func (s *session) recordDisconnect(cause error) {
 	}
 	s.config.Instance.recordRefusal(time.Now(), refusal.GetLastHeardMs())
 	if s.config.Instance.IsTentative() {
-		s.setSessionRefusal(refusal.GetMessage()) // It is no evidence of a second agent, but does not exclude one.
+		s.setSessionRefusalLocked(refusal.GetMessage()) // It is no evidence of a second agent, but does not exclude one.
 	} else if s.sessionProblem != refusal.GetMessage() {
-		s.setSessionProblem(refusal.GetMessage(), false)
+		s.setSessionProblemLocked(refusal.GetMessage(), false)
 		s.config.Logger.Error("another agent acts as this studio, so this one uploads nothing", "error", refusal)
 	}
 }
@@ -105,7 +107,7 @@ func (s *session) getStatus() SessionStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return SessionStatus{
-		IsConnected: s.isConnected, HasSynchronized: s.hasSynchronized,
+		IsConnected: s.isConnected, HasSynchronized: s.hasSynchronized, IsRemoved: s.isRemoved, IsKeyRejected: s.isKeyRejected,
 		Problem: cmp.Or(s.sessionProblem, s.conflictProblem, s.config.Decisions.GetProblem()),
 	}
 }
@@ -125,8 +127,12 @@ type SessionStatus struct {
 	// HasSynchronized stays set once IsConnected has been.
 	IsConnected, HasSynchronized bool
 	// Problem says why the coordinator refuses the session.
-	Problem      string
-	LiveMixCount int
+	Problem string
+	// IsRemoved is set if that is because the studio has left the consortium or was removed.
+	IsRemoved bool
+	// IsKeyRejected is set after a removal, a revocation or a new invitation.
+	IsKeyRejected bool
+	LiveMixCount  int
 }
 
 // GetSessionRefusal returns why the coordinator has refused the session, or "". It outlasts the process: only a synchronized
@@ -162,16 +168,16 @@ func (s *session) GetDownloadRefusal(record *storepb.MixRecord) (message string,
 	return s.sessionProblem, s.isRemoved
 }
 
-// setSessionProblem also sets the result of GetSessionRefusal. The caller holds the mutex.
-func (s *session) setSessionProblem(message string, isRemoval bool) {
+// setSessionProblemLocked also sets the result of GetSessionRefusal.
+func (s *session) setSessionProblemLocked(message string, isRemoval bool) {
 	if s.sessionProblem, s.isRemoved = message, isRemoval; isRemoval {
 		message = ""
 	}
-	s.setSessionRefusal(message)
+	s.setSessionRefusalLocked(message)
 }
 
-// setSessionRefusal also stores message for the next process, which may get no answer. The caller holds the mutex.
-func (s *session) setSessionRefusal(message string) {
+// setSessionRefusalLocked also stores message for the next process, which may get no answer.
+func (s *session) setSessionRefusalLocked(message string) {
 	s.sessionRefusal = message
 	s.config.Group.StopOnError(s.config.Store.PutSessionRefusal(s.config.Credentials.GetIdentity().KeyFingerprint, s.sessionRefusal))
 }

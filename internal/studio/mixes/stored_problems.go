@@ -1,7 +1,7 @@
 package mixes
 
 import (
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -62,8 +62,8 @@ func (m *liveMix) loadTrainingState() error {
 	return err
 }
 
-// writeTrainingState does not sync the store. The caller holds the mutex.
-func (m *liveMix) writeTrainingState() error {
+// writeTrainingStateLocked does not sync the store.
+func (m *liveMix) writeTrainingStateLocked() error {
 	state := &m.training
 	state.isDirty = false
 	return m.runner.store.PutTrainingState(m.spec.GetNumber(), &storepb.TrainingState{
@@ -90,7 +90,7 @@ func (r *Runner) writeTrainingStates() (err error) {
 	for _, mix := range live {
 		r.mutex.Lock()
 		if mix.training.isDirty && r.liveMixes[mix.spec.GetNumber()] == mix {
-			err = errors.Join(err, mix.writeTrainingState())
+			err = errors.Join(err, mix.writeTrainingStateLocked())
 			writeCount = r.store.GetWriteCount()
 		}
 		r.mutex.Unlock()

@@ -14,7 +14,7 @@ func TestWaitForAKeyIsAProblemOnlyInAMixWithoutAPauseReason(t *testing.T) {
 	for featureLevel, expectedSource := range map[uint32]string{0: "mix/7", 2: ""} {
 		spec := &apiv1.MixSpec{Number: 7, FeatureLevel: featureLevel}
 		mix := &liveMix{spec: spec, memberIndex: 1, record: &storepb.MixRecord{Mix: &apiv1.Mix{Spec: spec, Status: status}}}
-		mix.updateProblem(mixInputs{spec: spec, status: status, memberIndex: 1, blockingReason: ReasonKeyChanged})
+		mix.updateProblemLocked(mixInputs{spec: spec, status: status, memberIndex: 1, blockingReason: ReasonKeyChanged})
 		require.Equal(t, expectedSource, mix.problem.Source)
 	}
 }

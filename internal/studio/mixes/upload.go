@@ -33,7 +33,7 @@ type openUpload struct {
 	contributionCount uint32
 	ctx               context.Context
 	cancel            context.CancelFunc
-	// isInterrupted is set by interruptUploads.
+	// isInterrupted is set by interruptUploadsLocked.
 	isInterrupted bool
 }
 
@@ -44,8 +44,8 @@ func (m *liveMix) describeUpload(delta *storepb.Delta) policy.Upload {
 	return policy.Upload{Mix: m.spec, Style: m.getStyle(), Sources: delta.GetSources(), IsEmpty: isEmpty}
 }
 
-// interruptUploads keeps the client from repeating uploads on its next connection. Training continues. The caller holds the mutex.
-func (r *Runner) interruptUploads() {
+// interruptUploadsLocked keeps the client from repeating uploads on its next connection. Training continues.
+func (r *Runner) interruptUploadsLocked() {
 	r.config.Decisions.EndSession()
 	for _, mix := range r.liveMixes {
 		for upload := range mix.uploads {
@@ -169,7 +169,7 @@ func (m *liveMix) uploadInSession(ctx context.Context, job *scheduler.Job, delta
 			}
 			upload.round, upload.contributionCount = header.GetRound(), m.getMember().GetContributionCount()
 			m.uploads[upload], m.unansweredUploads[upload] = struct{}{}, struct{}{}
-			return m.recordDisclosure(delta)
+			return m.recordDisclosureLocked(delta)
 		})
 		if err = cmp.Or(err, upload.ctx.Err()); err != nil {
 			return err
@@ -194,8 +194,8 @@ func (r *Runner) runWhileValid(upload *openUpload, send func(context.Context) er
 	})
 }
 
-// recordDisclosure adds what delta reveals to the mix's record. The caller holds the mutex.
-func (m *liveMix) recordDisclosure(delta *storepb.Delta) error {
+// recordDisclosureLocked adds what delta reveals to the mix's record.
+func (m *liveMix) recordDisclosureLocked(delta *storepb.Delta) error {
 	disclosure := apiv1.Disclosure_DISCLOSURE_DELTAS
 	if m.plan.IsPerMember(delta.GetPhase()) && m.memberIndex != 0 {
 		disclosure = apiv1.Disclosure_DISCLOSURE_STYLE
@@ -211,7 +211,7 @@ func (m *liveMix) recordDisclosure(delta *storepb.Delta) error {
 	}
 	record.Disclosure, record.UsedRevisions = max(disclosure, record.GetDisclosure()), usedRevisions
 	record.UploadedRevisionCount = uint32(len(usedRevisions))
-	return m.runner.saveRecord(record)
+	return m.runner.saveRecordLocked(record)
 }
 
 // sendPayload is the only function that uploads weights. One fsync, shared with other mixes, first makes the delta, the mix's

@@ -69,8 +69,8 @@ func (m *liveMix) applyEvent(event client.Event) error {
 		}
 		err = errors.Join(err, m.saveStatus(event.Status))
 	}
-	m.deliverVersion()
-	m.reconcileWork()
+	m.deliverVersionLocked()
+	m.reconcileWorkLocked()
 	return err
 }
 

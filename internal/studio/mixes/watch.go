@@ -25,8 +25,7 @@ type Watcher struct {
 	trigger, endTrigger chan struct{}
 }
 
-// notifyWatchers is called with the mutex held.
-func (r *Runner) notifyWatchers(spec *apiv1.MixSpec) {
+func (r *Runner) notifyWatchersLocked(spec *apiv1.MixSpec) {
 	for stream := range r.watchers {
 		if stream.mix == spec.GetNumber() || (stream.mix == 0 && r.isRequester(spec)) {
 			stream.changed[spec.GetNumber()] = struct{}{}

@@ -10,11 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -49,6 +51,9 @@ func newStyleKey(mix *apiv1.Mix, memberIndex int) styleKey {
 // flight is one mix's training of a partner's style, in progress or finished.
 type flight struct {
 	originMix uint64
+	// designer has requested that mix. isShared is set once another designer's mix waits for the flight.
+	designer string
+	isShared atomic.Bool
 	// digest is that of the deposit that the mix uses.
 	digest []byte
 	// sources is empty unless the flight was read from a file.
@@ -59,7 +64,7 @@ type flight struct {
 }
 
 func newFlight(spec *apiv1.MixSpec, digest []byte) *flight {
-	return &flight{originMix: spec.GetNumber(), digest: digest, done: make(chan struct{})}
+	return &flight{originMix: spec.GetNumber(), designer: spec.GetRequest().GetDesigner(), digest: digest, done: make(chan struct{})}
 }
 
 func (f *flight) waitForResult(ctx context.Context) (*storepb.KeptStyle, error) {
@@ -110,6 +115,7 @@ func (c *cache) acquireSource(key styleKey, own *flight, isUsable func(*flight) 
 	if running := c.flights[key]; running == nil {
 		c.flights[key] = own
 	} else if isUsable(running) {
+		running.isShared.CompareAndSwap(false, running.designer != own.designer)
 		return kept, running
 	}
 	return kept, own
@@ -159,7 +165,7 @@ func (c *cache) evictFiles() error {
 	}
 	slices.SortFunc(files, func(first, second fs.FileInfo) int { return second.ModTime().Compare(first.ModTime()) })
 	for _, file := range files[maxKeptCount:] {
-		err = errors.Join(err, os.Remove(filepath.Join(c.directory, file.Name())))
+		err = errors.Join(err, atomicfile.RemoveAll(filepath.Join(c.directory, file.Name())))
 	}
 	return err
 }
@@ -170,7 +176,7 @@ func (c *cache) removeFiles(isRemoved func(*storepb.KeptStyle) bool) error {
 	for _, entry := range entries {
 		c.mutex.Lock()
 		if kept := c.readFile(entry.Name()); kept == nil || isRemoved(kept) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(c.directory, entry.Name())))
+			err = errors.Join(err, atomicfile.RemoveAll(filepath.Join(c.directory, entry.Name())))
 		}
 		c.mutex.Unlock()
 	}

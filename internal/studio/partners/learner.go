@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/span"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
@@ -129,6 +130,7 @@ type partnerRun struct {
 	// isDelivered is set once the coordinator has recorded a delivery for this run. download is nil until the run has the deposit.
 	isDelivered bool
 	download    *apiv1.GetDepositResponse
+	isShared    func() bool
 }
 
 func (r *partnerRun) getSpec() *apiv1.MixSpec { return r.task.Mix.GetSpec() }
@@ -155,6 +157,7 @@ func (r *partnerRun) learnStyle(ctx context.Context) (*Style, error) {
 		return style, err
 	}
 	key, own := newStyleKey(r.task.Mix, r.memberIndex), newFlight(r.getSpec(), r.digest)
+	r.isShared = own.isShared.Load
 	var refusedOrigins []uint64
 	for {
 		kept, source := r.cache.acquireSource(key, own, func(candidate *flight) bool {
@@ -213,7 +216,9 @@ func (r *partnerRun) requestDelivery(ctx context.Context, source *flight) (isAll
 	if r.download != nil || source != nil && bytes.Equal(source.digest, r.digest) {
 		request.HeldDigest = r.digest
 	}
+	start := time.Now()
 	response, err := r.config.Coordinator.UseDeposit(ctx, request)
+	span.Log(r.config.Logger, "deposit", request.GetMix(), start, "bytes", len(response.GetDelta())+len(response.GetSealedHead()))
 	switch {
 	case apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_DEPOSIT_ENDED:
 		return false, r.newUnusableError(err)
@@ -256,6 +261,7 @@ func (r *partnerRun) trainStyle(ctx context.Context, kept *storepb.KeptStyle) (*
 		return nil, nil, err
 	}
 	job := scheduler.NewPartnerJob(r.task.Mix, r.task.Kind, len(kept.GetGenerator()) > 0)
+	job.IsShared = r.isShared
 	defer r.config.Trainer.RemoveJob(job)
 	result, err := r.config.Trainer.Train(ctx, compute.Request{
 		Job: job, Style: r.getSpec().GetRequest().GetCohort()[0].GetStyle(), CheckResult: checkResult,

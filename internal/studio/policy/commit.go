@@ -57,7 +57,7 @@ func (p *Policy) buildDigests(base fold, withdrawnStyles []string) *apiv1.Decisi
 		}
 	}
 	digests := &apiv1.DecisionDigests{Tokens: revocations[0], Workers: revocations[1], Models: revocations[2]}
-	digests.OnlineOnlyStyles, digests.IsPaused = slices.DeleteFunc(p.listOnlineOnlyStyles(), p.isSecret), p.IsPaused()
+	digests.OnlineOnlyStyles, digests.IsPaused = slices.DeleteFunc(p.ListOnlineOnlyStyles(), p.isSecret), p.IsPaused()
 	for _, style := range ListStyleNames(p.Sharing) {
 		if IsPrivate(p.Sharing, style) {
 			continue

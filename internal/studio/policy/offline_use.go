@@ -2,9 +2,11 @@ package policy
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
 
@@ -19,7 +21,7 @@ const (
 
 // offlineUse accumulates the policypb.OfflineUseDecision values.
 type offlineUse struct {
-	// byStyle overrides forAllStyles, which is nil before the first such decision.
+	// byStyle overrides forAllStyles, which is nil before the first such decision. That ends no restriction of a single style.
 	byStyle      map[string]*policypb.OfflineUseDecision
 	forAllStyles *policypb.OfflineUseDecision
 	// isUpgraded is set if the home has a consent from a release without deposits.
@@ -31,7 +33,8 @@ func (o *offlineUse) applyRecord(record *policypb.Record) {
 	switch decision := record.GetOfflineUse(); {
 	case decision == nil || (decision.GetIsAllowed() && record.GetKind() != policypb.Kind_KIND_WIDENING):
 	case decision.Style == nil:
-		o.forAllStyles, o.byStyle = decision, nil
+		o.forAllStyles = decision
+		maps.DeleteFunc(o.byStyle, func(_ string, single *policypb.OfflineUseDecision) bool { return single.GetIsAllowed() })
 	case o.byStyle == nil:
 		o.byStyle = map[string]*policypb.OfflineUseDecision{decision.GetStyle(): decision}
 	default:
@@ -52,6 +55,11 @@ func (p *Policy) GetOfflineUse(style string) apiv1.OfflineUse {
 		return apiv1.OfflineUse_OFFLINE_USE_ALLOWED
 	}
 	return apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN
+}
+
+// GetConsent returns the restrictions of a style.
+func (p *Policy) GetConsent(style string) membership.Consent {
+	return membership.Consent{Sharing: p.Sharing.FindStyle(style), ForbidsOfflineUse: p.GetOfflineUse(style) == apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN}
 }
 
 // GetDefaultOfflineUse returns the value of StudioPolicy.allows_offline_use.
@@ -102,8 +110,8 @@ func (p *Policy) BuildOfflineUse(style *string, isAllowed bool) *policypb.Record
 	return record
 }
 
-// listOnlineOnlyStyles returns the value of DecisionDigests.online_only_styles. The coordinator learns no name of a private style.
-func (p *Policy) listOnlineOnlyStyles() []string {
+// ListOnlineOnlyStyles returns those of ListStyleNames whose offline use is forbidden.
+func (p *Policy) ListOnlineOnlyStyles() []string {
 	return slices.DeleteFunc(ListStyleNames(p.Sharing), func(style string) bool {
 		return p.GetOfflineUse(style) != apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN
 	})

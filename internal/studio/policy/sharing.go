@@ -32,11 +32,6 @@ func IsPrivate(sharing *apiv1.Sharing, style string) bool {
 	return !found.GetIsSharedWithAll() && len(found.GetStudios()) == 0
 }
 
-// IsWider reports whether the consent for style allows something that the consent for other does not.
-func IsWider(sharing *apiv1.Sharing, style, other string) bool {
-	return isWiderConsent(ExtractStyle(sharing, style), ExtractStyle(sharing, other))
-}
-
 // IsNarrowed reports whether previous allows something for style that next does not.
 func IsNarrowed(previous, next *apiv1.Sharing, style string) bool {
 	return isWiderConsent(ExtractStyle(previous, style), ExtractStyle(next, style))
@@ -73,12 +68,40 @@ func ListStyleNames(sharing *apiv1.Sharing) []string {
 	return names
 }
 
+// MatchStyleName is apiv1.MatchName for the styles of the consent, and then for those of any record. The consent omits a private
+// style, whose withdrawal may still be unconfirmed.
+func (p *Policy) MatchStyleName(typed string) (name string, isFound bool) {
+	names := ListStyleNames(p.Sharing)
+	if name, isFound = apiv1.MatchName(names, typed); isFound {
+		return name, true
+	}
+	for _, record := range p.Records {
+		for _, stated := range record.GetSharing() {
+			names = append(names, stated.GetStyle())
+		}
+	}
+	return apiv1.MatchName(slices.Compact(slices.Sorted(slices.Values(names))), typed)
+}
+
 // ComputeTag returns a short text that changes whenever the consent for style does.
 func ComputeTag(sharing *apiv1.Sharing, style string) string {
 	extracted := ExtractStyle(sharing, style)
 	hash := sha256.Sum256(fmt.Append(nil, extracted.GetIsSharedWithAll(), extracted.GetRequiresApproval(), extracted.GetStudios(),
 		extracted.GetTerms().Describe()))
 	return hex.EncodeToString(hash[:8])
+}
+
+// ComputeStatementTag extends ComputeTag by the style's last statement that took full effect, so repeating the present consent changes it too.
+func (p *Policy) ComputeStatementTag(style string) string {
+	var recordID uint64
+	for _, next := range p.final.steps {
+		for _, stated := range next.record.GetSharing() {
+			if stated.GetStyle() == style && !AllowsMore(ExtractStyle(next.sharing, style), stated.GetSharing()) {
+				recordID = next.record.GetId()
+			}
+		}
+	}
+	return fmt.Sprintf("%s-%x", ComputeTag(p.Sharing, style), recordID)
 }
 
 // AllowsMore reports whether next, a consent for one style, has a studio that previous lacks, or relaxes a safeguard.

@@ -39,8 +39,8 @@ func (p *Policy) CheckUpload(upload Upload) (commitToken uint64, err error) {
 }
 
 func (p *Policy) checkContent(upload Upload) error {
-	if p.IsPaused() && (upload.Mix == nil || upload.Mix.UsesDeposits()) {
-		return fmt.Errorf("%w: a paused studio has no deposits", ErrForbidden)
+	if p.IsPaused() {
+		return fmt.Errorf("%w: a paused studio uploads nothing", ErrForbidden)
 	}
 	if upload.Mix != nil {
 		decision := p.DecideMix(upload.Mix)

@@ -8,6 +8,7 @@ package records
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,11 +17,12 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gofrs/flock"
 
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 )
 
 // FormatVersion is the version of the files and of the tables' values.
@@ -29,7 +31,10 @@ const FormatVersion = 4
 // FileName is the name of the file in both the identity directory and the state directory.
 const FileName = "records"
 
-// ErrLocked is wrapped by the error of Open if another Store has the home.
+// lockTimeout exceeds the time for which a command, such as `studio share` without an agent, waits for the coordinator.
+const lockTimeout, lockRetryInterval = 15 * time.Second, 20 * time.Millisecond
+
+// ErrLocked is wrapped by the error of Open if another Store has the home for lockTimeout.
 var ErrLocked = errors.New("an agent or another command is running with the same --home")
 
 // Record is the latest value of one key.
@@ -119,8 +124,10 @@ func Open(home string, logger *slog.Logger) (*Store, error) {
 	if err := atomicfile.CreateDirectory(home, 0o700); err != nil {
 		return nil, err
 	}
-	if isLocked, err := store.lock.TryLock(); !isLocked {
-		return nil, fmt.Errorf("lock %s: %w", home, cmp.Or(err, ErrLocked))
+	ctx, cancel := context.WithTimeoutCause(context.Background(), lockTimeout, ErrLocked)
+	defer cancel()
+	if isLocked, err := store.lock.TryLockContext(ctx, lockRetryInterval); !isLocked {
+		return nil, fmt.Errorf("lock %s: %w", home, cmp.Or(context.Cause(ctx), err))
 	}
 	if err := store.loadFiles(ListPaths(home)); err != nil {
 		return nil, errors.Join(err, store.Close())

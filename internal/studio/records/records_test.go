@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -129,10 +130,12 @@ func TestNewerFormatIsRefusedUnchanged(t *testing.T) {
 
 func TestOpenLocksTheHome(t *testing.T) {
 	t.Parallel()
-	home := t.TempDir()
-	openStore(t, home)
-	_, err := Open(home, slog.New(slog.DiscardHandler))
-	require.ErrorIs(t, err, ErrLocked)
+	synctest.Test(t, func(t *testing.T) {
+		home := t.TempDir()
+		openStore(t, home)
+		_, err := Open(home, slog.New(slog.DiscardHandler))
+		require.ErrorIs(t, err, ErrLocked)
+	})
 }
 
 func TestCompactionBoundsTheFile(t *testing.T) {

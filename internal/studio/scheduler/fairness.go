@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -20,6 +21,14 @@ func (j *Job) getAccount() account {
 
 // foreignAccount has the sum of all accounts but that of the studio's own mixes.
 var foreignAccount = account{kind: -1}
+
+// getDesignerAccount returns the part of the own mixes' account that the job uses. The jobs that several designers await are one more part.
+func (j *Job) getDesignerAccount() account {
+	if j.IsShared != nil && j.IsShared() {
+		return account{kind: -2}
+	}
+	return account{requester: j.Designer, kind: -2}
+}
 
 // resource is the uplink, or the slots of one pool.
 type resource struct {
@@ -53,7 +62,9 @@ type usageTable struct {
 
 func (u *usageTable) addUsage(used resource, job *Job, duration time.Duration) {
 	u.seconds[usageKey{used, job.getAccount()}] += duration.Seconds()
-	if !u.isOwn(job) {
+	if u.isOwn(job) {
+		u.seconds[usageKey{used, job.getDesignerAccount()}] += duration.Seconds()
+	} else {
 		u.seconds[usageKey{used, foreignAccount}] += duration.Seconds()
 	}
 }
@@ -119,6 +130,31 @@ func (s *Scheduler) chargeSlots(now time.Time) {
 	s.chargeTime = now
 }
 
+// removeBackloggedDesigners removes the candidates of each designer with a backlog who has used the resource more than another candidate's.
+func (s *Scheduler) removeBackloggedDesigners() {
+	getUsage := func(job *Job) float64 { return s.usage.seconds[usageKey{job.getResource(), job.getDesignerAccount()}] }
+	minUsage, maxUsage := math.Inf(1), 0.0
+	for _, job := range s.candidates {
+		if s.usage.isOwn(job) && !job.isOptional() {
+			usage := getUsage(job)
+			minUsage, maxUsage = min(minUsage, usage), max(maxUsage, usage)
+		}
+	}
+	if maxUsage <= minUsage+usageTolerance.Seconds() {
+		return
+	}
+	isCounted, mixCounts := map[uint64]bool{}, map[string]int{}
+	for _, job := range s.jobs {
+		if s.usage.isOwn(job) && !isCounted[job.Mix] {
+			isCounted[job.Mix] = true
+			mixCounts[job.Designer]++
+		}
+	}
+	s.candidates = slices.DeleteFunc(s.candidates, func(job *Job) bool {
+		return s.usage.isOwn(job) && mixCounts[job.getDesignerAccount().requester] > maxOrderedMixCount && getUsage(job) > minUsage+usageTolerance.Seconds()
+	})
+}
+
 // selectFirst returns the most urgent eligible job among those whose account does not exceed its share, or nil. All eligible
 // jobs must compete for one resource.
 func (s *Scheduler) selectFirst(isEligible func(*Job) bool) (first *Job) {
@@ -130,6 +166,7 @@ func (s *Scheduler) selectFirst(isEligible func(*Job) bool) (first *Job) {
 			s.candidates, isPreparationAwaited = append(s.candidates, job), isPreparationAwaited || (job.isPreparation() && job.isAwaited())
 		}
 	}
+	s.removeBackloggedDesigners()
 	for _, job := range s.candidates {
 		if !job.isOptional() && (!isPreparationAwaited || !job.isPreparation() || job.isAwaited()) {
 			s.usage.addClaimant(&found, job.getResource(), job)

@@ -2,6 +2,8 @@ package scheduler
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,7 +43,7 @@ func TestNewAccountPassesABacklogAndThenSharesTheSlotEqually(t *testing.T) {
 	}
 }
 
-func TestLargeDeltaOfAnotherRequesterSharesAnUplinkThatABacklogFills(t *testing.T) {
+func TestLargeDeltaSharesTheUplinkWithAnotherRequestersBacklog(t *testing.T) {
 	scheduler := New(1)
 	for mix := range uint64(10) {
 		scheduler.QueueUpload(&Job{Kind: KindRound, Mix: mix, Requester: "busy"}, largeBytes, startTime)
@@ -60,7 +62,7 @@ func TestLargeDeltaOfAnotherRequesterSharesAnUplinkThatABacklogFills(t *testing.
 	}
 }
 
-func TestBacklogOfSmallUploadsLeavesTheLinkShortWhileAnotherRequesterHasARunningMix(t *testing.T) {
+func TestBacklogKeepsTheLinkShortDuringAnotherRequestersMix(t *testing.T) {
 	const sizeBytes = minAccountWindowBytes / 4
 	scheduler := New(1)
 	scheduler.usage.addUsage(uplinkResource, &Job{Kind: KindRound, Requester: "busy"}, 2*usageTolerance)
@@ -120,4 +122,35 @@ func TestManyRequestersLeaveTheUplinkToAnOwnMix(t *testing.T) {
 	_, uploads = scheduler.Dispatch(startTime)
 	require.Equal(t, []*Job{own}, uploads)
 	require.True(t, own.IsInterleaved())
+}
+
+// listFinishOrder runs a job of 1 s for each designer, in the order of their requests, and returns their indexes as they end.
+func listFinishOrder(t *testing.T, designers []string, sharedIndex int) (indexes []int) {
+	scheduler, now := New(1), startTime
+	scheduler.SetStudio("own")
+	for index, designer := range designers {
+		queueJobs(scheduler, &Job{
+			Kind: KindGenerator, Requester: "own", Designer: designer, Mix: uint64(index), RequestTime: startTime.Add(time.Duration(index)),
+			IsShared: func() bool { return index == sharedIndex },
+		})
+	}
+	for range designers {
+		jobs, _ := scheduler.Dispatch(now)
+		require.Len(t, jobs, 1)
+		now = now.Add(time.Second)
+		scheduler.FinishCompute(jobs[0], true, now)
+		scheduler.Remove(jobs[0])
+		indexes = append(indexes, int(jobs[0].Mix))
+	}
+	return indexes
+}
+
+func TestOnlyADesignersBacklogIsOvertaken(t *testing.T) {
+	backlog := slices.Repeat([]string{"busy"}, 50)
+	require.IsIncreasing(t, listFinishOrder(t, backlog, -1))
+	require.IsIncreasing(t, listFinishOrder(t, slices.Concat(backlog[:maxOrderedMixCount], strings.Split("abcdefghijklmno", "")), -1))
+	require.Less(t, slices.Index(listFinishOrder(t, append(backlog, "colleague"), -1), 50), 5)
+	require.Less(t, slices.Index(listFinishOrder(t, backlog, 49), 49), 5, "the job that a colleague awaits")
+	firstHalf := listFinishOrder(t, slices.Concat(backlog, slices.Repeat([]string{"other"}, 50)), -1)[:50]
+	require.InDelta(t, 25, len(slices.DeleteFunc(firstHalf, func(index int) bool { return index < 50 })), 5)
 }

@@ -23,8 +23,8 @@ type Membership struct {
 func (m Membership) NewRoundJob(status *apiv1.MixStatus, baseVersion uint32) *Job {
 	phase := m.Layout.FindPhase(baseVersion)
 	job := &Job{
-		Requester: m.Spec.GetRequester(),
-		Kind:      KindRound, Mix: m.Spec.GetNumber(), Model: m.Spec.GetRequest().GetModel(), Pool: m.Pool, Phase: phase,
+		Requester: m.Spec.GetRequester(), Designer: m.Spec.GetRequest().GetDesigner(),
+		Kind: KindRound, Mix: m.Spec.GetNumber(), Model: m.Spec.GetRequest().GetModel(), Pool: m.Pool, Phase: phase,
 		RequestTime:         time.UnixMilli(m.Spec.GetCreatedUnixMs()),
 		RoundCount:          int(m.Layout.GetRoundCount()),
 		LaterRoundCount:     max(0, int(m.Layout.GetRoundCount())-int(baseVersion)-1),
@@ -62,7 +62,7 @@ func NewPartnerJob(mix *apiv1.Mix, kind Kind, hasKeptGenerator bool) *Job {
 func NewGeneratorJob(mix *apiv1.Mix, pool string) *Job {
 	spec := mix.GetSpec()
 	job := &Job{
-		Kind: KindGenerator, Requester: spec.GetRequester(), Mix: spec.GetNumber(),
+		Kind: KindGenerator, Requester: spec.GetRequester(), Designer: spec.GetRequest().GetDesigner(), Mix: spec.GetNumber(),
 		Model: spec.GetRequest().GetModel(), Pool: pool,
 		RequestTime: time.UnixMilli(spec.GetCreatedUnixMs()), PartnerCount: mix.GetStatus().CountActiveMembers() - 1,
 	}

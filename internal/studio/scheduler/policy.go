@@ -41,6 +41,8 @@ const (
 	// foreignWeight is the share of all other accounts together, relative to that of the studio's own mixes. Those go first, without a
 	// tolerance, while they are below their share. A weight of 1 raises the p99 of live rounds at 128 pixels by 15%, and this one by 7%.
 	foreignWeight = 2
+	// maxOrderedMixCount is the number of scheduled mixes up to which a designer's run in the order of their requests, which has the lowest p99.
+	maxOrderedMixCount = 10
 	// busyUplinkUsage is the other accounts' usage from which their small uploads fill only two round trips.
 	busyUplinkUsage = 2 * time.Second
 	// usageHalfLife bounds how long an account that had a resource alone waits for a new one to catch up. A resource's total

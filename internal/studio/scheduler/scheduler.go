@@ -3,7 +3,7 @@
 //
 // Jobs run earliest deadline first, which minimizes the longest mix. A requester that has recently used a resource more than
 // another waiting one, beyond a tolerance, waits until the two are level again. The studio's own mixes are weighed
-// against the sum of all other work.
+// against the sum of all other work, and a designer with a backlog of them against the other designers.
 //
 // A job moves through these stages, and Remove takes it out of any of them:
 //
@@ -56,6 +56,9 @@ type Job struct {
 	Model string
 	// Requester is the studio whose share of the slots and the uplink the job uses.
 	Requester string
+	// Designer is the account that has requested the mix. IsShared, if set, reports whether another designer's mix waits for the job too.
+	Designer string
+	IsShared func() bool
 	// Pool names the slots that can run the job. The slots given to New are the local ones of the pool "".
 	Pool string
 	// MinSlotClass is the lowest class of slot that may run the job.

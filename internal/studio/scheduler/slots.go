@@ -33,7 +33,7 @@ func (j *Job) GetSlotClass() SlotClass { return j.slotClass }
 // NewHelper returns a job that holds a further slot, of at least minSlotClass, for the task of j.
 func (j *Job) NewHelper(minSlotClass SlotClass) *Job {
 	return &Job{
-		Kind: j.Kind, Mix: j.Mix, Requester: j.Requester, Pool: j.Pool, MinSlotClass: minSlotClass,
+		Kind: j.Kind, Mix: j.Mix, Requester: j.Requester, Designer: j.Designer, IsShared: j.IsShared, Pool: j.Pool, MinSlotClass: minSlotClass,
 		RequestTime: j.RequestTime, IsAwaited: j.IsAwaited, IsFingerprinting: j.IsFingerprinting, isHelper: true,
 	}
 }

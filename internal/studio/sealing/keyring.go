@@ -22,9 +22,9 @@ import (
 	"sync/atomic"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 const (
@@ -135,7 +135,7 @@ func (k *Keyring) MarkKeyUsed() error {
 	defer k.mutex.Unlock()
 	next := *k.file.Load()
 	next.IsUnused = false
-	return k.storeFile(next)
+	return k.storeFileLocked(next)
 }
 
 // DeriveHeadSeed returns the seed of the studio's head in a mix. No other party can compute it.
@@ -156,8 +156,7 @@ func (k *Keyring) DeriveAncestryDigest(style string, sources []*apiv1.PairSource
 	return max(1, binary.BigEndian.Uint32(deriveBytes(k.seedSecret, label)))
 }
 
-// storeFile requires mutex.
-func (k *Keyring) storeFile(next keyringFile) error {
+func (k *Keyring) storeFileLocked(next keyringFile) error {
 	err := writeKeyringFile(k.home, next)
 	if err == nil {
 		k.file.Store(&next)

@@ -16,8 +16,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
-	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/rpc"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 )
@@ -67,7 +67,8 @@ func (h *Home) AddStandby(ctx context.Context, name string) (string, error) {
 		}
 		return h.updateFile(func(file *leaseFile) {
 			file.Invitation = &invitation{
-				Name: name, Fingerprint: token.GetFingerprint(), ExpiryTime: time.Now().Add(invitationLifetime), DirectoryID: h.directoryID,
+				Name: name, Fingerprint: token.GetFingerprint(), DirectoryID: h.directoryID,
+				ExpiryTime: time.Now().Round(0).Add(invitationLifetime), // The monotonic clock stops while the machine sleeps.
 			}
 		})
 	})

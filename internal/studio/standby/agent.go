@@ -12,8 +12,8 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
-	"github.com/sketchmix/sketchmix/internal/rpc"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 )
 

@@ -15,9 +15,9 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/common/nodepool"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
-	"github.com/sketchmix/sketchmix/internal/nodepool"
-	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // callTimeout covers an election.
@@ -98,6 +98,7 @@ func (h *Home) synchronizeLease(ctx context.Context, decide func(*apiv1.AgentLea
 		} else if err := h.storeLease(lease, false); err != nil {
 			return nil, err
 		}
+		h.recordExpiry(lease)
 		request := decide(lease)
 		if request == nil {
 			return lease, nil

@@ -6,10 +6,14 @@ import (
 	"syscall"
 )
 
+// describeFileCreation includes the file's index, because robocopy and backup programs keep its creation time.
 func describeFileCreation(path string) (string, error) {
-	info, err := os.Stat(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return "", err
 	}
-	return fmt.Sprint(info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds()), nil
+	defer file.Close()
+	var info syscall.ByHandleFileInformation
+	err = syscall.GetFileInformationByHandle(syscall.Handle(file.Fd()), &info)
+	return fmt.Sprint(info.FileIndexHigh, info.FileIndexLow, info.CreationTime.Nanoseconds()), err
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 )
 
@@ -62,7 +62,7 @@ func (h *Home) RunStandbyLoop(ctx context.Context, standby Standby) {
 		lease, err := h.updateLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
 			return decideStandbyUpdate(lease, h.describeSelf())
 		})
-		if h.GetRole() != RoleStandby {
+		if h.isOffline.Store(err != nil); h.GetRole() != RoleStandby {
 			return
 		}
 		if problem := h.explainStandby(lease, err); problem != lastProblem && ctx.Err() == nil {

@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -27,8 +28,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/jsonfile"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 )
 
 const leaseFormatVersion = 1
@@ -85,8 +86,11 @@ type Home struct {
 
 	mutex sync.Mutex // guards the fields below, whose messages are replaced and never modified
 	file  leaseFile
-	// counterTime is when this process first knew the counter of file.Lease.
-	counterTime time.Time
+	// expiryTime is when this process first read the lease with expiredCounter as expired. It is zero while the lease is valid.
+	expiryTime     time.Time
+	expiredCounter uint64
+	// isOffline is set while the last read of the lease by RunStandbyLoop has failed. It needs no mutex.
+	isOffline atomic.Bool
 	// term is nil unless an agent runs.
 	term *term
 	// workerAddresses and pageAddresses are those of the present role.
@@ -145,7 +149,7 @@ func newHome(keyFingerprint []byte, directoryID uint64, file leaseFile, cluster 
 	}
 	peerCtx, cancelPeer := context.WithCancel(context.Background())
 	return &Home{
-		coordinator: cluster, keyFingerprint: keyFingerprint, directoryID: directoryID, file: file, counterTime: time.Now(),
+		coordinator: cluster, keyFingerprint: keyFingerprint, directoryID: directoryID, file: file,
 		trigger: make(chan struct{}, 1), exchange: semaphore.NewWeighted(1), peerCtx: peerCtx, cancelPeer: cancelPeer,
 	}
 }
@@ -178,9 +182,6 @@ func (h *Home) updateFile(change func(*leaseFile)) error {
 	if !bytes.Equal(h.file.getPeer().GetKeyFingerprint(), next.getPeer().GetKeyFingerprint()) {
 		h.cancelPeer()
 		h.peerCtx, h.cancelPeer = context.WithCancel(context.Background())
-	}
-	if h.file.Lease.GetCounter() != next.Lease.GetCounter() {
-		h.counterTime = time.Now()
 	}
 	h.file = next
 	return nil

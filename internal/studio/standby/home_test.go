@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
 )
 
 func TestKilledHomesKeepTheirRoles(t *testing.T) {

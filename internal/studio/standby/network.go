@@ -5,14 +5,13 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/nodepool"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/nodepool"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 )
 
 const peerConnectTimeout = 3 * time.Second
@@ -23,32 +22,15 @@ var errUnreachable = errors.New("the agent's worker port does not answer")
 func connectToPeer(ctx context.Context, config *tls.Config, addresses []string) (_ *http.Client, baseURL string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, peerConnectTimeout)
 	defer cancel()
-	type attempt struct {
-		address string
-		err     error
+	connection, address, err := nodepool.DialFirst(ctx, addresses, 0, (&tls.Dialer{Config: config}).DialContext)
+	if connection == nil {
+		return nil, "", errors.Join(errUnreachable, err)
 	}
-	attempts := make(chan attempt, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			connection, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
-			if err == nil {
-				_ = connection.Close()
-			}
-			attempts <- attempt{address, err}
-		}()
+	_ = connection.Close()
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
-	err = errUnreachable
-	for range addresses {
-		result := <-attempts
-		if result.err == nil {
-			dial := func(ctx context.Context, address string) (net.Conn, error) {
-				return new(net.Dialer).DialContext(ctx, "tcp", address)
-			}
-			return nodepool.NewHTTPClient(config, dial), "https://" + result.address, nil
-		}
-		err = errors.Join(err, fmt.Errorf("  %s: %w", result.address, result.err))
-	}
-	return nil, "", err
+	return nodepool.NewHTTPClient(config, dial), "https://" + address, nil
 }
 
 // Connect returns a client of the worker port of holder. A copy of that directory refuses its requests. The caller closes its idle

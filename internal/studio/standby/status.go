@@ -10,8 +10,8 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
-// maxStartDuration is the time that a holder has between a takeover or a release and its next acquisition before it counts as off.
-const maxStartDuration = 10 * time.Second
+// restartTimeout is how long a holder with an expired or released lease may be restarting, before it counts as off.
+const restartTimeout = 12 * time.Second
 
 const promotionAdvice = "if that home is lost, run `sketchmix studio standby promote` in this one"
 
@@ -60,24 +60,41 @@ func explainMissingReport(peer *apiv1.StudioHome) string {
 		peer.GetName(), promotionAdvice)
 }
 
-// ExplainMissingAgent returns why a request to this home must not wait for a takeover, or "". It reads the lease. h may be nil.
+// ExplainMissingAgent returns why a request to this home must not wait for a takeover, or "". h may be nil.
 func (h *Home) ExplainMissingAgent(ctx context.Context) string {
 	if !h.HasStandby() {
+		return ""
+	} else if h.isOffline.Load() && h.GetRole() == RoleStandby && h.getFile().Report.GetIsHolder() {
+		return "this home is a copy or a backup of a studio with a standby, so it acts only with the coordinator, which does not answer " +
+			"or refuses its key; if both homes are lost, run `sketchmix studio join` with a new invitation"
+	} else if !h.isHolderOff() {
 		return ""
 	}
 	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
 	defer cancel()
-	lease, err := h.coordinator.GetLease(ctx)
-	if err != nil || !lease.HasStandby() || !lease.IsExpired || lease.AwaitsReports || isComplete(lease, h.describeSelf()) {
+	lease, err := h.coordinator.GetLease(ctx) // The holder may have returned since the last read.
+	if err != nil {
 		return ""
-	}
-	h.mutex.Lock()
-	mayBeStarting := lease.Instance == 0 && (lease.Counter != h.file.Lease.GetCounter() || time.Since(h.counterTime) < maxStartDuration)
-	h.mutex.Unlock()
-	if mayBeStarting {
+	} else if h.recordExpiry(lease); !h.isHolderOff() || !lease.HasStandby() || lease.AwaitsReports || isComplete(lease, h.describeSelf()) {
 		return ""
 	}
 	return h.explainStandby(lease, nil)
+}
+
+func (h *Home) isHolderOff() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return !h.expiryTime.IsZero() && time.Since(h.expiryTime) >= restartTimeout
+}
+
+func (h *Home) recordExpiry(lease *apiv1.AgentLease) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !lease.IsExpired {
+		h.expiryTime = time.Time{}
+	} else if h.expiryTime.IsZero() || h.expiredCounter != lease.Counter {
+		h.expiryTime, h.expiredCounter = time.Now(), lease.Counter
+	}
 }
 
 // explainStandby returns what needs the owner of a home in RoleStandby, or "". err is that of reading lease.

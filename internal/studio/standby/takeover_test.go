@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -230,10 +231,30 @@ func TestOnlyAStandbyOutOfSyncAdvisesAPromotion(t *testing.T) {
 				home.RefreshRole(s.t.Context())
 				require.Empty(s.t, home.ExplainMissingAgent(s.t.Context()), "the agent may be restarting")
 				time.Sleep(simulatedLeaseDuration)
+				home.RefreshRole(s.t.Context())
+				require.Empty(s.t, home.ExplainMissingAgent(s.t.Context()), "its machine may be restarting")
+				time.Sleep(restartTimeout)
 				require.Contains(s.t, home.ExplainMissingAgent(s.t.Context()), "standby promote")
 				require.NoError(s.t, home.Promote(s.t.Context(), home.Summarize(s.t.Context()).Lease))
 				require.Empty(s.t, home.ExplainMissingAgent(s.t.Context()))
 			})
 		})
 	}
+}
+
+func TestOfflineCopyOfTheAgentEndsRequests(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		for original, expected := range map[*machine]bool{laptop: true, desk: false} {
+			copied := getLocked(s, original.copyDirectoryLocked)
+			s.runLocked(func() { copied.isOffline = true })
+			home := newHome(copied.key, copied.directoryID, copied.file, copied)
+			home.config.Logger, home.writeFile = slog.New(slog.DiscardHandler), func(leaseFile) error { return nil }
+			ctx, cancel := context.WithTimeout(s.t.Context(), 2*callTimeout)
+			home.RunStandbyLoop(ctx, Standby{
+				Follow: func(context.Context, *apiv1.StudioHome, string) error { return errUnreachable }, ListAddresses: listNoAddresses,
+			})
+			cancel()
+			require.Equal(s.t, expected, strings.Contains(home.ExplainMissingAgent(s.t.Context()), "is a copy or a backup"))
+		}
+	})
 }

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/pebblelog"
+	"github.com/sketchmix/sketchmix/internal/common/pebblelog"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 

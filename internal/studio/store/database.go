@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/sketchmix/sketchmix/internal/pebblelog"
+	"github.com/sketchmix/sketchmix/internal/common/pebblelog"
 )
 
 const (

@@ -17,7 +17,7 @@ func TestGeneratorFromAfterADropSupersedesOneFromBeforeIt(t *testing.T) {
 	require.False(t, isGeneratorSuperseded(later, earlier))
 }
 
-func TestReportedCancellationSupersedesARebuiltOneOfTheSameVersion(t *testing.T) {
+func TestReportedCancellationBeatsARebuiltOneOfItsVersion(t *testing.T) {
 	newRecord := func(endedUnixMs int64) *storepb.MixRecord {
 		return &storepb.MixRecord{Mix: &apiv1.Mix{Status: &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_CANCELLED, EndedUnixMs: endedUnixMs}}}
 	}
@@ -26,7 +26,7 @@ func TestReportedCancellationSupersedesARebuiltOneOfTheSameVersion(t *testing.T)
 	require.False(t, isStatusSuperseded(reported, rebuilt))
 }
 
-func TestOriginalReplacesARetrainedGeneratorOnlyWithTheSameRevisions(t *testing.T) {
+func TestOriginalReplacesARetrainedGeneratorOfEqualRevisions(t *testing.T) {
 	newRecord := func(state apiv1.MixState, revision uint64) *storepb.MixRecord {
 		spec := &apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: "a"}, {Studio: "b"}}}}
 		return &storepb.MixRecord{

@@ -52,7 +52,7 @@ func (m *Mixes) PutMix(record *storepb.MixRecord, events ...*storepb.Event) erro
 	if err != nil {
 		return err
 	}
-	if m.addPendingSummary(record); !record.GetIsDeleted() {
+	if m.addPendingSummary(record, len(events) > 0); !record.GetIsDeleted() {
 		return nil
 	}
 	return m.generators.removeMixFiles(mix)

@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/sketchmix/sketchmix/internal/pebblelog"
+	"github.com/sketchmix/sketchmix/internal/common/pebblelog"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 

@@ -35,16 +35,20 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 )
 
 // FormatVersion is the version of the keys, records and files that this release writes.
 const FormatVersion = 4
+
+// lockTimeout is how long Open waits for the lock, which another process's CheckUnlocked holds for a moment.
+const lockTimeout, lockRetryInterval = 2 * time.Second, 20 * time.Millisecond
 
 const (
 	prefixFormat    = 'f'
@@ -103,10 +107,13 @@ type database struct {
 // unique only within a cluster, so a store of another owner is refused.
 func Open(fileSystem vfs.FS, directory, owner string, logger *slog.Logger) (*Store, error) {
 	store := newStore(fileSystem, directory, owner, logger.With("directory", directory))
-	if err := store.lockDirectory(); err != nil {
-		return nil, err
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockRetryInterval) {
+		if err := store.lockDirectory(); err == nil {
+			return store.openParts()
+		} else if time.Now().After(deadline) {
+			return nil, err
+		}
 	}
-	return store.openParts()
 }
 
 // openParts returns s, or releases its lock.

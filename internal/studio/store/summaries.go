@@ -31,10 +31,12 @@ type summaryWriter struct {
 	pending           map[uint64]*pendingSummary
 }
 
-// pendingSummary is a record that its summary may lack. It is durable once the database has synced writeCount writes.
+// pendingSummary is a record that its summary may lack.
 type pendingSummary struct {
-	record     *storepb.MixRecord
-	writeCount uint64
+	record *storepb.MixRecord
+	// The mix's events and its end are durable once the database has synced eventWriteCount writes. An earlier summary would lose them in a
+	// crash, because the change that causes them would not occur again.
+	eventWriteCount uint64
 	// isProgress is set once writeSummaries has found that only a display needs the record.
 	isProgress bool
 }
@@ -52,7 +54,7 @@ func (s *Store) AttachTables(tables *records.Store) error {
 	}
 	s.summaries.tables, s.summaries.pending = tables, map[uint64]*pendingSummary{}
 	return errors.Join(err, s.VisitMixes(func(record *storepb.MixRecord) error {
-		s.addPendingSummary(record)
+		s.addPendingSummary(record, false)
 		return nil
 	}), s.SyncForDisplay(s.GetWriteCount()))
 }
@@ -63,12 +65,19 @@ func (s *Store) SyncForDisplay(writeCount uint64) error {
 	return s.SyncThrough(writeCount)
 }
 
-func (m *Mixes) addPendingSummary(record *storepb.MixRecord) {
+func (m *Mixes) addPendingSummary(record *storepb.MixRecord, hasEvents bool) {
 	m.summaries.mutex.Lock()
 	defer m.summaries.mutex.Unlock()
-	if m.summaries.tables != nil {
-		m.summaries.pending[record.GetMix().GetSpec().GetNumber()] = &pendingSummary{record: record, writeCount: m.GetWriteCount()}
+	if m.summaries.tables == nil {
+		return
 	}
+	number, added := record.GetMix().GetSpec().GetNumber(), &pendingSummary{record: record}
+	if hasEvents || record.GetMix().GetStatus().GetState().IsFinal() {
+		added.eventWriteCount = m.GetWriteCount()
+	} else if previous := m.summaries.pending[number]; previous != nil {
+		added.eventWriteCount = previous.eventWriteCount
+	}
+	m.summaries.pending[number] = added
 }
 
 // writeSummaries keeps the records pending after a failure, which package records logs, because the database has them.
@@ -89,9 +98,7 @@ func (m *Mixes) writeSummaries(isForDisplay bool) {
 				summary, _, _ := SummaryTable.Get(batch, key)
 				pending.isProgress = differsOnlyInProgress(pending.record, summary)
 			}
-			// A final summary that is ahead of the database would cost the events of that end.
-			isAhead := pending.writeCount > m.syncedCount.Load() && pending.record.GetMix().GetStatus().GetState().IsFinal()
-			if isAhead || (!isForDisplay && pending.isProgress) {
+			if pending.eventWriteCount > m.syncedCount.Load() || (!isForDisplay && pending.isProgress) {
 				delete(written, number)
 			} else {
 				SummaryTable.PutIfChanged(batch, key, pending.record)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestUnreadableSubdirectoryPausesItsStyleUntilItIsRestoredOrRemoved(t *testing.T) {
+func TestUnreadableDirectoryPausesItsStyleUntilFixedOrRemoved(t *testing.T) {
 	for _, side := range []string{"photos", "sketches"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writeDirectory(".", "season", "linked")

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/training"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
 const (
@@ -138,7 +139,7 @@ func (m *progressMeter) reportProgress(stage Stage, fraction float64) {
 }
 
 // buildLoadOptions returns options that decode in the caller's slot and in idle ones. meter, if not nil, shows the progress.
-func (s *state) buildLoadOptions(size int, meter *progressMeter, stage Stage) dataset.LoadOptions {
+func (s *state) buildLoadOptions(size int, meter *progressMeter, stage Stage) pairfiles.LoadOptions {
 	runParallel := func(ctx context.Context, count int, process func(context.Context, int) error) error {
 		var completedCount atomic.Int64
 		return training.RunParallel(ctx, count, func(ctx context.Context, index int) error {
@@ -151,5 +152,5 @@ func (s *state) buildLoadOptions(size int, meter *progressMeter, stage Stage) da
 			return training.Yield(ctx)
 		})
 	}
-	return dataset.LoadOptions{Size: size, ChannelCount: dataset.GetModelChannelCount(size), Cache: s.cache, RunParallel: runParallel}
+	return pairfiles.LoadOptions{Size: size, ChannelCount: dataset.GetModelChannelCount(size), Cache: s.cache, RunParallel: runParallel}
 }

@@ -14,7 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
@@ -26,7 +26,7 @@ var errDecisionsChanged = errors.New("the owner's decisions have changed during 
 // assignment describes the pairs of one style that a scan could not assign. It is immutable.
 type assignment struct {
 	// listed has all of the style's files.
-	listed *dataset.Style
+	listed *pairfiles.Style
 	// isInvalid marks the pairs of a definition that gives no style. They are decoded, but not imported.
 	isInvalid    bool
 	hasReadError bool
@@ -44,7 +44,7 @@ type assignment struct {
 	// that the studio's own mixes need no coordinator. Nothing that is learned from it may be uploaded then.
 	admissionErr error
 	// holds is as in Status.
-	holds []dataset.Problem
+	holds []pairfiles.Problem
 }
 
 // ownerCommand is the zero value for a periodic scan.
@@ -54,15 +54,15 @@ type ownerCommand struct {
 }
 
 // listDefinitions returns the definitions of the latest scan, which stay in force if their files are deleted.
-func (s *scanner) listDefinitions() dataset.Definitions {
+func (s *scanner) listDefinitions() pairfiles.Definitions {
 	return s.config.Decisions.GetPolicy().Membership.ListDefinitions()
 }
 
 // identifyPairs lists the data directory. watcher may be nil.
 func (s *scanner) identifyPairs(
-	ctx context.Context, definitions dataset.Definitions, watcher *dataset.Watcher,
-) (*dataset.Listing, []dataset.IdentifiedStyle, error) {
-	listing, err := dataset.ScanWithDefinitions(ctx, s.directory, definitions, watcher)
+	ctx context.Context, definitions pairfiles.Definitions, watcher *pairfiles.Watcher,
+) (*pairfiles.Listing, []pairfiles.IdentifiedStyle, error) {
+	listing, err := pairfiles.ScanWithDefinitions(ctx, s.directory, definitions, watcher)
 	if err == nil {
 		err = s.declareSides(listing)
 	}
@@ -73,9 +73,9 @@ func (s *scanner) identifyPairs(
 	return listing, identified, err
 }
 
-// assignPairs scans the data directory, records the styles of its pairs, and returns those that the styles may use. It requires
+// assignPairsLocked scans the data directory, records the styles of its pairs, and returns those that the styles may use. It requires
 // decisionMutex.
-func (s *scanner) assignPairs(ctx context.Context, definitions dataset.Definitions, command ownerCommand) (*Snapshot, error) {
+func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.Definitions, command ownerCommand) (*Snapshot, error) {
 	if !s.isEvidence.Load() {
 		return nil, errUnverifiedCopy
 	}
@@ -86,7 +86,7 @@ func (s *scanner) assignPairs(ctx context.Context, definitions dataset.Definitio
 	s.recordScan(identified)
 	base := s.config.Decisions.GetPolicy()
 	scan := buildScan(listing, identified)
-	scan.Sharing, scan.Command = base.Sharing, command.Command
+	scan.Sharing, scan.OnlineOnlyStyles, scan.Command = base.Sharing, base.ListOnlineOnlyStyles(), command.Command
 	for index, style := range identified {
 		s.measureNewStyle(style.Name, style.Style)
 		current := s.getView()
@@ -144,7 +144,9 @@ func (s *scanner) commitAdmission(ctx context.Context, base *policy.Policy, rest
 		}
 	}
 	return s.config.Decisions.Widen(ctx, func(current *policy.Policy) (*policypb.Record, error) {
-		if !proto.Equal(current.Sharing, policy.ApplySharing(base.Sharing, restriction)) {
+		hasOtherOfflineUse := func(name string) bool { return current.GetOfflineUse(name) != base.GetOfflineUse(name) }
+		if !proto.Equal(current.Sharing, policy.ApplySharing(base.Sharing, restriction)) ||
+			slices.ContainsFunc(policy.ListStyleNames(current.Sharing), hasOtherOfflineUse) {
 			s.requestScan()
 			return nil, errDecisionsChanged
 		}
@@ -152,14 +154,14 @@ func (s *scanner) commitAdmission(ctx context.Context, base *policy.Policy, rest
 	})
 }
 
-func buildScan(listing *dataset.Listing, identified []dataset.IdentifiedStyle) *membership.Scan {
+func buildScan(listing *pairfiles.Listing, identified []pairfiles.IdentifiedStyle) *membership.Scan {
 	scan := &membership.Scan{Time: time.Now(), UnreadablePaths: map[string]bool{}}
 	for name := range maps.Keys(listing.UnreadablePaths) {
 		scan.UnreadablePaths[formatPath(name)] = true
 	}
 	for _, source := range identified {
 		style := membership.Style{
-			Name: formatPath(source.Name), IsDefinition: source.IsDefinition, Lines: source.Lines, IsConflict: source.Name == dataset.ConflictStyle,
+			Name: formatPath(source.Name), IsDefinition: source.IsDefinition, Lines: source.Lines, IsConflict: source.Name == pairfiles.ConflictStyle,
 			HasUnmatchedLine: source.HasUnmatchedLine, UnmatchedInnerStyles: source.UnmatchedInnerStyles,
 			UnreadableDirectory: formatPath(source.UnreadableDirectory), Pairs: convertPairs(source.Pairs),
 		}
@@ -168,7 +170,7 @@ func buildScan(listing *dataset.Listing, identified []dataset.IdentifiedStyle) *
 	return scan
 }
 
-func convertPairs(identified []dataset.IdentifiedPair) []membership.Pair {
+func convertPairs(identified []pairfiles.IdentifiedPair) []membership.Pair {
 	pairs := make([]membership.Pair, len(identified))
 	for index, pair := range identified {
 		pairs[index] = membership.Pair{
@@ -195,7 +197,7 @@ func (v *view) listWithdrawnStyles(decision *membership.Decision, isCurrent bool
 
 // applyVerdicts removes from the style the pairs that it may not use, and those that no training reads.
 func (s *scanner) applyVerdicts(
-	style dataset.IdentifiedStyle, report styleReport, decision *membership.Decision, listDecodedContent func() map[uint64]bool,
+	style pairfiles.IdentifiedStyle, report styleReport, decision *membership.Decision, listDecodedContent func() map[uint64]bool,
 ) assignment {
 	sampleLimit := report.style.SamplePairCount
 	result := assignment{
@@ -223,11 +225,11 @@ func (s *scanner) applyVerdicts(
 			result.hasUnknownHeldSketch = result.hasUnknownHeldSketch || verdict.Outcome == membership.Held
 		}
 	}
-	var roles []dataset.PairRole
+	var roles []pairfiles.PairRole
 	result.selection, roles = sampler{
 		style: style, verdicts: report.verdicts, isUsed: isUsed, limit: sampleLimit,
-		isRestricted: membership.IsRestricted(current.getSharing().FindStyle(style.Name)), hasRestrictedSketch: decision.HasRestrictedSketch,
-		mayHaveBeenRead: func(pair *dataset.IdentifiedPair) bool {
+		isRestricted: s.config.Decisions.GetPolicy().GetConsent(style.Name).IsRestricted(), hasRestrictedSketch: decision.HasRestrictedSketch,
+		mayHaveBeenRead: func(pair *pairfiles.IdentifiedPair) bool {
 			// An import of the previous scan's pairs may be running.
 			return previous.selectedContentIDs[pair.ContentID] ||
 				current.hasReadPair(func(read *pairIndex) bool {

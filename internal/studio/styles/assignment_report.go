@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
@@ -61,7 +61,7 @@ func (r styleReport) groupVerdicts(isSelected func(membership.Verdict) bool, isL
 }
 
 // describeHolds lists the pairs that the style does not use. It names a held photo itself if its directory also has a used one.
-func (r styleReport) describeHolds() (problems []dataset.Problem) {
+func (r styleReport) describeHolds() (problems []pairfiles.Problem) {
 	var hasUsedPair map[string]bool
 	groups := r.groupVerdicts(func(verdict membership.Verdict) bool {
 		return !isDecodingReason(verdict.Reason) && (verdict.Outcome < membership.Admitted || (verdict.Outcome == membership.Admitted && r.admissionErr != nil))
@@ -77,7 +77,7 @@ func (r styleReport) describeHolds() (problems []dataset.Problem) {
 		return hasUsedPair[directory]
 	})
 	for _, group := range groups {
-		problems = append(problems, dataset.Problem{Path: group.path, Reason: r.describeGroup(group)})
+		problems = append(problems, pairfiles.Problem{Path: group.path, Reason: r.describeGroup(group)})
 	}
 	return problems
 }

@@ -30,7 +30,7 @@ func TestCopyOfPrivatePairsDoesNotEnterTheStyleThatTheyEmptied(t *testing.T) {
 	}
 }
 
-func TestFrozenPairsDoNotFallIntoTheStyleOfTheUnmatchedLine(t *testing.T) {
+func TestUnassignedPairsStayOutOfTheStyleOfTheUnmatchedLine(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.writeDirectory(".", "work/main", "public")
 		f.writeDirectory(".", "work/client/released", "released")
@@ -87,7 +87,7 @@ func TestCorrectedLineRegainsOnlyThePairsThatHaveNotMovedAgain(t *testing.T) {
 	})
 }
 
-func TestFrozenPairsAreHeldIfTheirDirectoryIsReplacedBetweenScans(t *testing.T) {
+func TestUnassignedPairsOfAReplacedDirectoryAreHeld(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "work/main", "public")
 		f.writeDirectory(".", "work/client/released", "released")

@@ -8,7 +8,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/training"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
 // maxLoadedBaseBytes admits two bases of 256 pixels. Loading another takes about 0.1 seconds.

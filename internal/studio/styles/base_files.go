@@ -10,7 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 )
 
@@ -64,16 +65,9 @@ func (c *Config) writeStoredBase(key baseKey, extension string, stored *apiv1.St
 func (c *Config) removeBases(styleName, retainedModel string) (err error) {
 	for _, candidate := range c.Models {
 		if name := candidate.GetName(); name != retainedModel {
-			err = errors.Join(err, removeFile(c.getBasePath(styleName, name, baseExtension)),
-				removeFile(c.getBasePath(styleName, name, checkpointExtension)))
+			err = errors.Join(err, atomicfile.RemoveAll(c.getBasePath(styleName, name, baseExtension)),
+				atomicfile.RemoveAll(c.getBasePath(styleName, name, checkpointExtension)))
 		}
 	}
 	return err
-}
-
-func removeFile(path string) error {
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lru"
+	"github.com/sketchmix/sketchmix/internal/common/lru"
 	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 )
 

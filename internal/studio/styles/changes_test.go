@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 )
 
-func TestRenamedDirectoryOfAPrivateStyleDoesNotJoinTheEnclosingStyle(t *testing.T) {
-	for _, enclosingStyle := range []string{dataset.DefaultStyle, "archive"} {
+func TestRenamedPrivateDirectoryStaysOutOfTheEnclosingStyle(t *testing.T) {
+	for _, enclosingStyle := range []string{pairfiles.DefaultStyle, "archive"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writePairs("incoming", pairCount+1)
 			for _, side := range []string{"photos", "sketches"} {
@@ -24,9 +24,9 @@ func TestRenamedDirectoryOfAPrivateStyleDoesNotJoinTheEnclosingStyle(t *testing.
 				f.renameFile("archive", side+"/archive")
 				f.renameFile("incoming/"+side, side+"/archive/client")
 			}
-			require.NoError(t, dataset.DefineStyle(t.Context(), f.directory, "client", []string{"archive/client"}))
-			if enclosingStyle != dataset.DefaultStyle {
-				require.NoError(t, dataset.DefineStyle(t.Context(), f.directory, enclosingStyle, []string{"archive"}))
+			f.defineStyle("client", "archive/client")
+			if enclosingStyle != pairfiles.DefaultStyle {
+				f.defineStyle(enclosingStyle, "archive")
 			}
 			f.restartLibrary()
 			revision := f.GetRevision(enclosingStyle)
@@ -75,7 +75,7 @@ func (f *fixture) defineClientStyle() {
 	for _, side := range []string{"photos", "sketches"} {
 		f.renameFile("incoming/"+side, side+"/client")
 	}
-	require.NoError(f.t, dataset.DefineStyle(f.t.Context(), f.directory, "client", []string{"client"}))
+	f.defineStyle("client", "client")
 	f.restartLibrary()
 }
 
@@ -86,13 +86,13 @@ func TestDeletedDefinitionStaysInForceUntilTheStyleIsRemoved(t *testing.T) {
 			require.NoError(t, os.RemoveAll(filepath.Join(f.directory, deletedPath)))
 			for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
 				observeChange()
-				require.Equal(t, pairCount, f.countPairs(dataset.DefaultStyle))
+				require.Equal(t, pairCount, f.countPairs(pairfiles.DefaultStyle))
 				require.Equal(t, pairCount+1, f.countPairs("client"))
 				require.Contains(t, f.ListStyles()[0].FileProblems[0].Reason, "studio style remove client")
 			}
 			require.NoError(t, f.RemoveStyle(t.Context(), "owner", "client"))
 			f.restartLibrary()
-			require.Equal(t, 2*pairCount+1, f.countPairs(dataset.DefaultStyle))
+			require.Equal(t, 2*pairCount+1, f.countPairs(pairfiles.DefaultStyle))
 		})
 	}
 }
@@ -156,19 +156,19 @@ func TestOneTimeTrainingIsAwaitedWhileAMixNeedsItAsAParent(t *testing.T) {
 	})
 }
 
-func TestRemovedLineOfADefinitionStaysPrivateUntilItsStyleIsRemoved(t *testing.T) {
+func TestRemovedLineStaysPrivateUntilItsStyleIsRemoved(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.defineClientStyle()
 		f.writeDefinition("client.txt", "client/000000.png")
 		for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
 			observeChange()
-			require.Equal(t, pairCount, f.countPairs(dataset.DefaultStyle))
+			require.Equal(t, pairCount, f.countPairs(pairfiles.DefaultStyle))
 			require.Equal(t, pairCount, f.countPairs("unlisted-1"))
 			require.Contains(t, f.ListStyles()[0].FileProblems[0].Reason, "studio style remove unlisted-1")
 		}
 		require.NoError(t, f.RemoveStyle(t.Context(), "owner", "unlisted-1"))
 		f.restartLibrary()
-		require.Equal(t, 2*pairCount, f.countPairs(dataset.DefaultStyle))
+		require.Equal(t, 2*pairCount, f.countPairs(pairfiles.DefaultStyle))
 	})
 }
 
@@ -202,4 +202,12 @@ func TestOverwrittenFileIsSeenBeforeTheNextCheckIsDue(t *testing.T) {
 			require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "", sources), ErrInvalidSources)
 		})
 	}
+}
+
+// defineStyle is `studio style add` without the library.
+func (f *fixture) defineStyle(name string, paths ...string) {
+	listing, err := pairfiles.Scan(f.t.Context(), f.directory)
+	require.NoError(f.t, err)
+	_, err = listing.DefineStyle(f.directory, name, paths, func(string) bool { return true })
+	require.NoError(f.t, err)
 }

@@ -15,8 +15,9 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
@@ -67,7 +68,7 @@ func (c *Config) openDirectory() (isEvidence bool, err error) {
 }
 
 // computeScanDigest is equal for two copies of a data set, whatever their files' times and whichever of them have been decoded.
-func computeScanDigest(identified []dataset.IdentifiedStyle) []byte {
+func computeScanDigest(identified []pairfiles.IdentifiedStyle) []byte {
 	hash := sha256.New()
 	for _, style := range identified {
 		fmt.Fprintf(hash, "%q %q %d\n", style.Name, style.Lines, style.FileSum)
@@ -81,7 +82,7 @@ func (s *scanner) getLastChange() directoryRecord {
 }
 
 // recordScan precedes the decisions of a scan, so that no earlier copy of the directory matches a log that has them.
-func (s *scanner) recordScan(identified []dataset.IdentifiedStyle) {
+func (s *scanner) recordScan(identified []pairfiles.IdentifiedStyle) {
 	if digest := computeScanDigest(identified); !slices.Equal(s.getLastChange().Digest, digest) {
 		_ = s.config.Records.Update(func(batch *records.Batch) error { // A full disk must not block a withdrawal, and the store logs it.
 			directoryTable.Put(batch, s.config.Identity.formatKey(lastChangeKey), directoryRecord{s.config.Identity.Own, digest})
@@ -124,7 +125,7 @@ func (s *scanner) acceptDirectory(last directoryRecord) error {
 func (s *scanner) AdoptPairs(ctx context.Context) error {
 	if s.directory != "" && !s.isEvidence.Load() {
 		_, identified, err := s.identifyPairs(ctx, s.listDefinitions(), nil)
-		if err == nil && !slices.ContainsFunc(identified, func(style dataset.IdentifiedStyle) bool { return len(style.Pairs) > 0 }) {
+		if err == nil && !slices.ContainsFunc(identified, func(style pairfiles.IdentifiedStyle) bool { return len(style.Pairs) > 0 }) {
 			err = fmt.Errorf("%s has no pair", s.directory)
 		}
 		if err != nil {
@@ -140,7 +141,7 @@ func (s *scanner) AdoptPairs(ctx context.Context) error {
 func (v *view) buildRecordedSnapshot(directory string) *Snapshot {
 	snapshot := &Snapshot{
 		Styles: map[string]StyleSnapshot{}, assignments: map[string]assignment{},
-		Problems: []dataset.Problem{{Path: directory, Reason: errUnverifiedCopy.Error()}},
+		Problems: []pairfiles.Problem{{Path: directory, Reason: errUnverifiedCopy.Error()}},
 	}
 	state := v.config.Decisions.GetPolicy().Membership
 	for name, target := range v.styles {
@@ -154,10 +155,10 @@ func (v *view) buildRecordedSnapshot(directory string) *Snapshot {
 		}
 		for id, paths := range pathsByID {
 			for _, photoPath := range paths {
-				recorded.entries = append(recorded.entries, dataset.Entry{ID: id, Path: photoPath, ContentID: contentIDs[id]})
+				recorded.entries = append(recorded.entries, pairfiles.Entry{ID: id, Path: photoPath, ContentID: contentIDs[id]})
 			}
 		}
-		slices.SortStableFunc(recorded.entries, func(first, second dataset.Entry) int {
+		slices.SortStableFunc(recorded.entries, func(first, second pairfiles.Entry) int {
 			return cmp.Or(cmp.Compare(first.ID, second.ID), slices.Index(pathsByID[first.ID], first.Path)-slices.Index(pathsByID[first.ID], second.Path))
 		})
 		snapshot.Styles[name] = recorded
@@ -170,32 +171,32 @@ func (v *view) buildRecordedSnapshot(directory string) *Snapshot {
 type recordedStyle struct {
 	name      string
 	imageSize int
-	entries   []dataset.Entry
+	entries   []pairfiles.Entry
 	decisions *decisions.Log
 }
 
 // isAssigned is false if the log has withdrawn one of the pairs, as the other home may have done just before it stopped.
 func (r *recordedStyle) isAssigned() bool {
 	isInUse := r.decisions.GetPolicy().Membership.ListContentIDsInUse(r.name)
-	return !slices.ContainsFunc(r.entries, func(entry dataset.Entry) bool { return !isInUse[entry.ContentID] && !isInUse[entry.ID] })
+	return !slices.ContainsFunc(r.entries, func(entry pairfiles.Entry) bool { return !isInUse[entry.ContentID] && !isInUse[entry.ID] })
 }
 
 func (r *recordedStyle) GetPairCount() int { return len(r.entries) }
 
 func (r *recordedStyle) GetFingerprint() string { return fmt.Sprint("recorded ", r.isAssigned()) }
 
-func (r *recordedStyle) ContainsIndex(*dataset.Index) bool { return r.isAssigned() }
+func (r *recordedStyle) ContainsIndex(*pairfiles.Index) bool { return r.isAssigned() }
 
 func (r *recordedStyle) SelectImageSize([]int) int { return r.imageSize }
 
-func (r *recordedStyle) Import(context.Context, dataset.LoadOptions) (*dataset.Index, error) {
+func (r *recordedStyle) Import(context.Context, pairfiles.LoadOptions) (*pairfiles.Index, error) {
 	if !r.isAssigned() {
 		return nil, fmt.Errorf("the style has lost a pair and must be trained again, but %w", errUnverifiedCopy)
 	}
-	return &dataset.Index{Entries: r.entries, DistinctSketchCount: len(slices.Compact(dataset.ListIDs(r.entries)))}, nil
+	return &pairfiles.Index{Entries: r.entries, DistinctSketchCount: len(slices.Compact(pairfiles.ListIDs(r.entries)))}, nil
 }
 
-func (r *recordedStyle) ReadPairs(context.Context, []dataset.Entry, dataset.LoadOptions) (*dataset.Pairs, []dataset.Entry, error) {
+func (r *recordedStyle) ReadPairs(context.Context, []pairfiles.Entry, pairfiles.LoadOptions) (*dataset.Pairs, []pairfiles.Entry, error) {
 	return nil, nil, fmt.Errorf("the style's pairs are needed, but %w", errUnverifiedCopy)
 }
 

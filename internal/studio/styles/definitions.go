@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
@@ -18,7 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
 
-// DefineStyle makes the pairs at paths a new, private style, as in dataset.Listing.DefineStyle.
+// DefineStyle makes the pairs at paths a new, private style, as in pairfiles.Listing.DefineStyle.
 func (s *scanner) DefineStyle(ctx context.Context, author, name string, paths []string) error {
 	return s.runCommand(ctx, func(current *Snapshot) error {
 		if existing, isFound := apiv1.MatchName(slices.Sorted(maps.Keys(current.Styles)), name); isFound {
@@ -30,11 +30,11 @@ func (s *scanner) DefineStyle(ctx context.Context, author, name string, paths []
 		if err != nil {
 			return err
 		}
-		named := dataset.NewPathSet(dataset.MakePathsRelative(s.directory, paths))
+		named := pairfiles.NewPathSet(pairfiles.MakePathsRelative(s.directory, paths))
 		command := membership.Command{AddedStyle: name, TakenLines: taken, HeldPaths: map[string]bool{}}
 		for originName, lines := range taken {
 			// A scan drops the lines that the new file lists. It would keep those below them in force.
-			implied := dataset.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath))
+			implied := pairfiles.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath))
 			if definitions[originName] = slices.DeleteFunc(definitions[originName], implied.HasPath); len(definitions[originName]) == 0 {
 				delete(definitions, originName)
 			}
@@ -44,7 +44,7 @@ func (s *scanner) DefineStyle(ctx context.Context, author, name string, paths []
 				}
 			}
 		}
-		_, err = s.assignPairs(ctx, definitions, ownerCommand{command, author, "added style " + name})
+		_, err = s.assignPairsLocked(ctx, definitions, ownerCommand{command, author, "added style " + name})
 		return err
 	})
 }
@@ -54,7 +54,7 @@ func (s *scanner) DefineStyle(ctx context.Context, author, name string, paths []
 func (s *scanner) RemoveStyle(ctx context.Context, author, name string) error {
 	return s.runCommand(ctx, func(current *Snapshot) error {
 		definitions, files := s.listDefinitions(), current.listing.ListDefinitionFiles()
-		lines := current.listing.AddCounterparts(dataset.NewPathSet(definitions[name]))
+		lines := current.listing.AddCounterparts(pairfiles.NewPathSet(definitions[name]))
 		taken := current.membership.ListTakenLines(name)
 		command := membership.Command{RemovedStyle: name}
 		var err error
@@ -66,12 +66,12 @@ func (s *scanner) RemoveStyle(ctx context.Context, author, name string) error {
 			originName = s.selectReturnStyle(originName, current)
 			// Lines without a file stay in force too.
 			if files[originName] != nil || definitions[originName] == nil {
-				err = errors.Join(err, dataset.WriteStyleDefinition(s.directory, originName, slices.Concat(files[originName], returned)))
+				err = errors.Join(err, pairfiles.WriteStyleDefinition(s.directory, originName, slices.Concat(files[originName], returned)))
 			}
 			definitions[originName] = slices.Concat(definitions[originName], returned)
 		}
 		if isFileMissing := definitions[name] != nil && files[name] == nil; err == nil && !isFileMissing {
-			err = dataset.RemoveStyleDefinition(s.directory, name)
+			err = pairfiles.RemoveStyleDefinition(s.directory, name)
 		}
 		if err != nil {
 			return err
@@ -88,14 +88,14 @@ func (s *scanner) RemoveStyle(ctx context.Context, author, name string) error {
 func (s *scanner) selectReturnStyle(originName string, current *Snapshot) string {
 	definitions := s.listDefinitions()
 	isUsed := func(name string) bool {
-		return slices.ContainsFunc(current.listing.Styles, func(other *dataset.Style) bool { return dataset.IsSameStyleName(other.Name, name) })
+		return slices.ContainsFunc(current.listing.Styles, func(other *pairfiles.Style) bool { return pairfiles.IsSameStyleName(other.Name, name) })
 	}
-	if dataset.ValidateStyleName(originName) == nil && (definitions[originName] != nil || !isUsed(originName)) &&
+	if pairfiles.ValidateStyleName(originName) == nil && (definitions[originName] != nil || !isUsed(originName)) &&
 		!current.membership.MayBeRenamed(originName) {
 		return originName
 	}
 	for number := 1; ; number++ {
-		name := fmt.Sprint(dataset.UnlistedStylePrefix, number)
+		name := fmt.Sprint(pairfiles.UnlistedStylePrefix, number)
 		if !isUsed(name) && !current.membership.IsEmptied(name) && policy.IsPrivate(s.getView().getSharing(), name) {
 			return name
 		}
@@ -103,7 +103,7 @@ func (s *scanner) selectReturnStyle(originName string, current *Snapshot) string
 }
 
 // ReleasePairs lets the held or delayed pairs at or below paths join the styles in which they are, and take their sharing. paths are
-// as in dataset.DefineStyle.
+// as in pairfiles.Listing.DefineStyle.
 func (s *scanner) ReleasePairs(ctx context.Context, author string, paths []string) error {
 	return s.runCommand(ctx, func(current *Snapshot) error {
 		isUnused := map[string]bool{}
@@ -114,8 +114,8 @@ func (s *scanner) ReleasePairs(ctx context.Context, author string, paths []strin
 				}
 			}
 		}
-		paths := dataset.MakePathsRelative(s.directory, paths)
-		set, isMatched := dataset.ResolvePaths(paths, maps.Keys(isUnused))
+		paths := pairfiles.MakePathsRelative(s.directory, paths)
+		set, isMatched := pairfiles.ResolvePaths(paths, maps.Keys(isUnused))
 		if index := slices.Index(isMatched, false); index >= 0 {
 			return fmt.Errorf("no pair at %q is held back; expected a photo or a directory of photos that "+
 				"`sketchmix studio style list` names", paths[index])
@@ -138,9 +138,9 @@ func (s *scanner) SetHoldsAdditions(ctx context.Context, author string, isHeld b
 	return s.config.Decisions.Widen(ctx, func(*policy.Policy) (*policypb.Record, error) { return record, nil })
 }
 
-// admitPairs is assignPairs, and fails with consequence if an admission is not committed.
-func (s *scanner) admitPairs(ctx context.Context, definitions dataset.Definitions, command ownerCommand, consequence string) error {
-	snapshot, err := s.assignPairs(ctx, definitions, command)
+// admitPairs is assignPairsLocked, and fails with consequence if an admission is not committed.
+func (s *scanner) admitPairs(ctx context.Context, definitions pairfiles.Definitions, command ownerCommand, consequence string) error {
+	snapshot, err := s.assignPairsLocked(ctx, definitions, command)
 	if err != nil {
 		return err
 	}
@@ -158,7 +158,7 @@ func (s *scanner) runCommand(ctx context.Context, command func(current *Snapshot
 		return apiv1.NewInvalidRequest("the studio's pairs are not in a directory")
 	}
 	s.decisionMutex.Lock()
-	current, err := s.assignPairs(ctx, s.listDefinitions(), ownerCommand{})
+	current, err := s.assignPairsLocked(ctx, s.listDefinitions(), ownerCommand{})
 	if err == nil {
 		err = command(current)
 	}

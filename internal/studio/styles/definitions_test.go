@@ -62,7 +62,7 @@ func TestRemovedStyleReturnsItsPairsToTheDefinitionThatHadThem(t *testing.T) {
 	}
 }
 
-func TestStyleAroundAnUnmatchedLineKeepsItsPairsThroughAnOutageAndTakesNoNewOnes(t *testing.T) {
+func TestStyleAroundAnUnmatchedLineKeepsPairsAndTakesNoNewOnes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithClient()
 		f.writeDefinition("client.txt", "client", "deleted")
@@ -78,7 +78,7 @@ func TestStyleAroundAnUnmatchedLineKeepsItsPairsThroughAnOutageAndTakesNoNewOnes
 	})
 }
 
-func TestNewStyleHoldsThePhotosOfConflictingOrInvalidPrivateDefinitions(t *testing.T) {
+func TestNewStyleHoldsPhotosOfConflictingOrInvalidDefinitions(t *testing.T) {
 	for _, fileNames := range [][]string{{"first.txt", "second.txt"}, {"bad name!.txt"}} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writeDirectory(".", "client", "public")
@@ -95,7 +95,7 @@ func TestNewStyleHoldsThePhotosOfConflictingOrInvalidPrivateDefinitions(t *testi
 	}
 }
 
-func TestRemovedStyleReturnsNoLineToANewStyleWithTheNameOfItsOrigin(t *testing.T) {
+func TestRemovedStyleReturnsNoLineToANamesakeOfItsOrigin(t *testing.T) {
 	for _, newName := range []string{"client", "Client"} {
 		for _, creation := range []string{"command", "scanned file", "unscanned file", "command after removal"} {
 			t.Run(newName+"/"+creation, func(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 )
 
 // ClassifySources is CheckSourcesOnDisk for the latest scan, without any wait. Neither result is set while a scan or an import has yet to

@@ -74,7 +74,7 @@ func TestCheckImportedSeesPairsThatWereAddedDuringAPause(t *testing.T) {
 	})
 }
 
-func TestNewPairsOfTwoDefinitionsDoNotFallIntoThePrivateDefaultStyle(t *testing.T) {
+func TestNewPairsOfTwoDefinitionsStayOutOfTheDefaultStyle(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "main", "public")
 		f.writeDirectory(".", "client", "secret")

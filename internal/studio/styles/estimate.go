@@ -49,12 +49,11 @@ func (v *view) updateBatch() {
 // estimateBatchDuration returns the time until every style has its base, or 0 while that is unknown.
 func (v *view) estimateBatchDuration() time.Duration {
 	var totalCost, completedCost float64
-	sharing := v.getSharing()
 	for name := range v.batch.styleNames {
 		target, trainingCost, importFraction, trainingFraction := v.styles[name], firstCost, 1.0, 0.0
 		for _, other := range v.styles {
-			if other != target && other.countProposedPairs() > 0 && canInherit(sharing, other.name, name) &&
-				(!v.batch.styleNames[other.name] || !canInherit(sharing, name, other.name) || other.name < name) {
+			if other != target && other.countProposedPairs() > 0 && v.canInherit(other.name, name) &&
+				(!v.batch.styleNames[other.name] || !v.canInherit(name, other.name) || other.name < name) {
 				trainingCost = childCost
 			}
 		}

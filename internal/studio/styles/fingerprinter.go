@@ -7,8 +7,8 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 )
 
@@ -23,9 +23,9 @@ func getFingerprintPath(home string) string {
 }
 
 // readFingerprints returns an empty cache if the file is unusable.
-func readFingerprints(home string) *dataset.Fingerprints {
+func readFingerprints(home string) *pairfiles.Fingerprints {
 	encoded, _ := blobfile.Read(getFingerprintPath(home))
-	return dataset.DecodeFingerprints(encoded)
+	return pairfiles.DecodeFingerprints(encoded)
 }
 
 func (s *state) saveFingerprints() {
@@ -37,12 +37,12 @@ func (s *state) saveFingerprints() {
 }
 
 // decodeFiles requests a scan after the last sketch, because more widely shared styles wait only for the sketches.
-func (s *state) decodeFiles(ctx context.Context, listed *dataset.Style, files []dataset.PendingFile, options dataset.LoadOptions) error {
+func (s *state) decodeFiles(ctx context.Context, listed *pairfiles.Style, files []pairfiles.PendingFile, options pairfiles.LoadOptions) error {
 	defer s.saveFingerprints()
 	var sketchCount, savedIntervalCount atomic.Int64
 	sketchCount.Store(int64(len(listSketches(files))))
 	startTime := time.Now()
-	return listed.DecodeFiles(ctx, files, s.fingerprints, options, func(file dataset.PendingFile) {
+	return listed.DecodeFiles(ctx, files, s.fingerprints, options, func(file pairfiles.PendingFile) {
 		if file.MayBeSketch() && sketchCount.Add(-1) == 0 {
 			s.requestScan()
 		}
@@ -57,9 +57,9 @@ func (v *view) blocksStyle(blocker *style, styleName string) bool {
 	if blocker.unknownSketchCount == 0 {
 		return false
 	}
-	sharing := v.getSharing()
-	own := sharing.FindStyle(styleName)
-	return (blocker.hasUnknownHeldSketch && own.IsShared()) || own.IsWiderThan(sharing.FindStyle(blocker.name))
+	current := v.config.Decisions.GetPolicy()
+	own := current.GetConsent(styleName)
+	return (blocker.hasUnknownHeldSketch && own.IsShared()) || own.IsWiderThan(current.GetConsent(blocker.name))
 }
 
 // isBlocked reports whether a style waits for the fingerprints of any sketch.

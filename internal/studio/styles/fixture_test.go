@@ -23,13 +23,14 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/importing"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions/decisionstest"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 const (
@@ -204,11 +205,11 @@ func (f *fixture) restartLibrary() {
 			if hook := f.beforeWork.Swap(nil); hook != nil {
 				(*hook)()
 			}
-			return work(dataset.WithImporter(ctx, func(ctx context.Context, request []byte, content *io.SectionReader) ([]byte, error) {
+			return work(importing.WithImporter(ctx, func(ctx context.Context, request []byte, content *io.SectionReader) ([]byte, error) {
 				if f.decodedFileCount.Add(1); f.beforeDecoding != nil {
 					f.beforeDecoding()
 				}
-				return dataset.ImportImage(ctx, request, content)
+				return importing.ImportImage(ctx, request, content)
 			}))
 		},
 		ReportEvent: func(kind, message string) {

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
@@ -37,7 +37,7 @@ type Change struct {
 	// Added holds the photos' paths by pair ID, for the new and the renamed pairs. Copies of one pair share an ID.
 	Added   map[uint64][]string `json:"added,omitempty"`
 	Removed []uint64            `json:"removed,omitempty"`
-	// ContentIDs holds dataset.Entry.ContentID by the ID of a pair that is added for the first time. A pair that an earlier release stored without one is added again.
+	// ContentIDs holds pairfiles.Entry.ContentID by the ID of a pair that is added for the first time. A pair that an earlier release stored without one is added again.
 	ContentIDs map[uint64]uint64 `json:"content_ids,omitempty"`
 	// PhotoKeys and SketchKeys hold, by pair ID, hashes that other versions of an added pair may also have.
 	PhotoKeys  map[uint64][]uint64 `json:"photo_keys,omitempty"`
@@ -128,13 +128,13 @@ func (h *history) comparePairs(pairs map[uint64][]string) (added map[uint64][]st
 
 // addRevision returns a history whose latest revision has entries. It returns h itself if that is so already. findPredecessor, which
 // may be nil, returns the digest of the sketch of which another is an edit, or "".
-func (h *history) addRevision(entries []dataset.Entry, findPredecessor func(sketchDigest string) string) *history {
+func (h *history) addRevision(entries []pairfiles.Entry, findPredecessor func(sketchDigest string) string) *history {
 	pairs := map[uint64][]string{}
 	for _, entry := range entries {
 		pairs[entry.ID] = append(pairs[entry.ID], entry.Path)
 	}
 	next := Change{
-		Order: max(h.getLatestChange().Order+1, time.Now().UnixMicro()), Revision: ComputeRevision(dataset.ListIDs(entries)),
+		Order: max(h.getLatestChange().Order+1, time.Now().UnixMicro()), Revision: ComputeRevision(pairfiles.ListIDs(entries)),
 		PhotoKeys: map[uint64][]uint64{}, SketchKeys: map[uint64][]uint64{}, ContentIDs: map[uint64]uint64{},
 	}
 	next.Added, next.Removed = h.comparePairs(maps.Clone(pairs))

@@ -7,16 +7,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
 func TestMergedHistoriesKeepThePairsOfEveryRevision(t *testing.T) {
 	store := records.NewInMemory()
 	addRevision := func(parent *history, ids ...uint64) *history {
-		var entries []dataset.Entry
+		var entries []pairfiles.Entry
 		for _, id := range ids {
-			entries = append(entries, dataset.Entry{ID: id})
+			entries = append(entries, pairfiles.Entry{ID: id})
 		}
 		time.Sleep(time.Second)
 		next := parent.addRevision(entries, nil)

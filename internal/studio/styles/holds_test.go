@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
@@ -90,7 +90,7 @@ func TestHeldPairsAreListedUntilTheyAreReleased(t *testing.T) {
 		f.renamePair("client", "client-2026")
 		f.writeDirectory(".", "client", "next")
 		f.requireSeeds("", "public")
-		require.Equal(t, []dataset.Problem{{Path: "photos/client-2026", Reason: "3 pairs are from style client and held back " +
+		require.Equal(t, []pairfiles.Problem{{Path: "photos/client-2026", Reason: "3 pairs are from style client and held back " +
 			"from style (default); move the files back or correct the definition, or run " +
 			"`sketchmix studio style release \"photos/client-2026\"`"}}, f.ListStyles()[0].Holds)
 

@@ -10,11 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 )
 
 // writeLargePairs replaces the default style's pairs with ones that suit largeModel.
 func (f *fixture) writeLargePairs() {
-	pairs, err := dataset.LoadPairs(f.t.Context(), f.directory, dataset.DefaultStyle, 2*smallSize, 1)
+	pairs, err := pairfiles.LoadPairs(f.t.Context(), f.directory, pairfiles.DefaultStyle, 2*smallSize, 1)
 	require.NoError(f.t, err)
 	f.removeFiles("photos")
 	f.removeFiles("sketches")
@@ -46,7 +47,7 @@ type outageSnapshot struct {
 	endOutage func()
 }
 
-func (s outageSnapshot) Import(ctx context.Context, options dataset.LoadOptions) (*dataset.Index, error) {
+func (s outageSnapshot) Import(ctx context.Context, options pairfiles.LoadOptions) (*pairfiles.Index, error) {
 	s.endOutage()
 	return s.StyleSnapshot.Import(ctx, options)
 }

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 )
 
 // importer decodes the new files of a style's sample, so that a scan can assign their pairs, and then makes a revision of the assigned pairs.
@@ -94,7 +95,7 @@ func (i importer) startHashing(target *style) {
 		selected, latestPairs := i.measureStyle(source.name, source.listed), source.history.listLatestPairs()
 		index, err := source.listed.HashPairs(ctx, func(id uint64) bool { return latestPairs[id] != nil },
 			i.buildLoadOptions(selected.ImageSize, source.importing.meter, StageImport))
-		if err == nil && ComputeRevision(dataset.ListIDs(index.Entries)) == source.history.getLatestChange().Revision {
+		if err == nil && ComputeRevision(pairfiles.ListIDs(index.Entries)) == source.history.getLatestChange().Revision {
 			index.DistinctSketchCount = len(latestPairs) // A training counts them again.
 			confirmed = newRevision(source.listed, index, source.history, selected.GetName())
 			confirmed.isProvisional = true
@@ -107,10 +108,10 @@ func (i importer) startHashing(target *style) {
 }
 
 // newRevision takes the history that ends with index.
-func newRevision(snapshot StyleSnapshot, index *dataset.Index, content *history, defaultModel string) *revision {
+func newRevision(snapshot StyleSnapshot, index *pairfiles.Index, content *history, defaultModel string) *revision {
 	created := &revision{
-		number: ComputeRevision(dataset.ListIDs(index.Entries)), snapshot: snapshot, index: index, defaultModel: defaultModel,
-		isIntact: content.listIntactRevisions(), entriesByID: map[uint64]dataset.Entry{}, importTime: time.Now(),
+		number: ComputeRevision(pairfiles.ListIDs(index.Entries)), snapshot: snapshot, index: index, defaultModel: defaultModel,
+		isIntact: content.listIntactRevisions(), entriesByID: map[uint64]pairfiles.Entry{}, importTime: time.Now(),
 	}
 	for _, entry := range index.Entries {
 		created.entriesByID[entry.ID] = entry
@@ -126,7 +127,7 @@ func (i importer) startDecoding(target *style) {
 	}, func(target *style) { target.decodedScanNumber = i.requestScan() })
 }
 
-func (i importer) startImport(target *style, unreadablePaths map[string]dataset.Problem) {
+func (i importer) startImport(target *style, unreadablePaths map[string]pairfiles.Problem) {
 	target.decodedScanNumber = 0
 	source := *target
 	var imported *revision
@@ -194,11 +195,11 @@ func (i importer) importRevision(ctx context.Context, source *style) (*revision,
 
 // checkPairsReadable fails if a pair of the last import is at or below one of unreadablePaths. It would otherwise count as deleted,
 // and mixes would go on without it.
-func checkPairsReadable(previous *history, unreadablePaths map[string]dataset.Problem) error {
+func checkPairsReadable(previous *history, unreadablePaths map[string]pairfiles.Problem) error {
 	if len(unreadablePaths) == 0 {
 		return nil
 	}
-	var first *dataset.Problem
+	var first *pairfiles.Problem
 	for photoPaths := range maps.Values(previous.listLatestPairs()) {
 		for name := photoPaths[0]; name != "."; name = path.Dir(name) {
 			if problem, isUnreadable := unreadablePaths[name]; isUnreadable && (first == nil || problem.Path < first.Path) {

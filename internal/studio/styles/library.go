@@ -16,13 +16,14 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/lru"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/lru"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/dataset/importing"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // Config holds the settings and dependencies of a Library.
@@ -91,11 +92,11 @@ func Open(config Config) (*Library, error) {
 		first.getStyle(name).imageSize = imageSize
 	}
 	shared := &state{
-		config: &config, cache: dataset.NewCache(getImageDirectory(config.Home)), loadedBases: lru.NewCache[string, *LoadedBase](maxLoadedBaseBytes),
+		config: &config, cache: importing.NewCache(getImageDirectory(config.Home)), loadedBases: lru.NewCache[string, *LoadedBase](maxLoadedBaseBytes),
 		scanTrigger: make(chan struct{}, 1), changeTrigger: make(chan struct{}, 1),
 	}
 	if isDirectory {
-		shared.watcher, shared.fingerprints = dataset.NewWatcher(), readFingerprints(config.Home)
+		shared.watcher, shared.fingerprints = pairfiles.NewWatcher(), readFingerprints(config.Home)
 	}
 	shared.latest.Store(first)
 	library := &Library{

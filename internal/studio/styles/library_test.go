@@ -13,11 +13,12 @@ import (
 	"pgregory.net/rapid"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
-func TestSuitableModelIsTrainedAtStartAndOthersOnDemandAndBothSurviveARestart(t *testing.T) {
+func TestModelsTrainAtStartOrOnDemandAndSurviveARestart(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for range 2 {
 			f.restartLibrary()
@@ -200,7 +201,8 @@ func TestCanInherit(t *testing.T) {
 		sharing := &apiv1.Sharing{Styles: []*apiv1.StyleSharing{
 			{Style: "parent", Sharing: example.parent}, {Style: "child", Sharing: example.child},
 		}}
-		require.Equal(t, example.isExpected, canInherit(sharing, "parent", "child"), "example %d", index)
+		current := &policy.Policy{Sharing: sharing}
+		require.Equal(t, example.isExpected, allowsInheritance(current.GetConsent("parent"), current.GetConsent("child")), "example %d", index)
 	}
 }
 
@@ -209,14 +211,14 @@ func TestRevisionIsIntactExactlyIfItsPairsAreInTheLatest(t *testing.T) {
 		// Each bit of a set is one pair.
 		content, setsByRevision := &history{}, map[uint64]uint8{}
 		for _, set := range rapid.SliceOf(rapid.Uint8Range(1, 31)).Draw(t, "sets") {
-			var entries []dataset.Entry
+			var entries []pairfiles.Entry
 			for id := range uint64(5) {
 				if set>>id&1 != 0 {
-					entries = append(entries, dataset.Entry{ID: id, Path: fmt.Sprint(id, rapid.Bool().Draw(t, "isRenamed"))})
+					entries = append(entries, pairfiles.Entry{ID: id, Path: fmt.Sprint(id, rapid.Bool().Draw(t, "isRenamed"))})
 				}
 			}
 			content = content.addRevision(entries, nil)
-			setsByRevision[ComputeRevision(dataset.ListIDs(entries))] = set
+			setsByRevision[ComputeRevision(pairfiles.ListIDs(entries))] = set
 			for revision, earlierSet := range setsByRevision {
 				require.Equal(t, earlierSet&^set == 0, content.listIntactRevisions()[revision])
 			}

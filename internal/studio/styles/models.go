@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // imageSizeTable holds Status.ImageSize by style, so that it is known while the files are absent.

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 )
 
 const (
@@ -99,7 +100,7 @@ func (r *pairReader) findPageOrder(request PageRequest, current *revision) *page
 	return nil
 }
 
-func (r *revision) buildPageOrder(ctx context.Context, options dataset.LoadOptions) (*pageOrder, error) {
+func (r *revision) buildPageOrder(ctx context.Context, options pairfiles.LoadOptions) (*pageOrder, error) {
 	order, distinctSketches := &pageOrder{revision: r.number, size: options.Size}, map[[sha256.Size]byte]bool{}
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(r.entriesByID)), orderBatchPairCount) {
 		pairs, entries, err := r.readPairsByID(ctx, ids, options)
@@ -115,9 +116,9 @@ func (r *revision) buildPageOrder(ctx context.Context, options dataset.LoadOptio
 
 // readPairsByID omits the pairs that are unusable at options.Size.
 func (r *revision) readPairsByID(
-	ctx context.Context, ids []uint64, options dataset.LoadOptions,
-) (*dataset.Pairs, []dataset.Entry, error) {
-	entries := make([]dataset.Entry, len(ids))
+	ctx context.Context, ids []uint64, options pairfiles.LoadOptions,
+) (*dataset.Pairs, []pairfiles.Entry, error) {
+	entries := make([]pairfiles.Entry, len(ids))
 	for index, id := range ids {
 		entries[index] = r.entriesByID[id]
 	}

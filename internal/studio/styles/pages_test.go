@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 )
 
 func (f *fixture) readPage(revision uint64) *Page {
@@ -65,7 +65,7 @@ func TestReaderReceivesNoPairThatTheRevisionLacks(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, png.Encode(file, sketch))
 		require.NoError(t, file.Close())
-		usable, err := dataset.LoadPairs(t.Context(), f.directory, "", 16, 1)
+		usable, err := pairfiles.LoadPairs(t.Context(), f.directory, "", 16, 1)
 		require.NoError(t, err)
 		require.Equal(t, pairCount, usable.GetCount())
 

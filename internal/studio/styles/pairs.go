@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 )
 
 // pairReader hands out the pixels of the styles' pairs.
@@ -77,14 +78,14 @@ func (r *pairReader) ReadSamplePairs(ctx context.Context, styleName string, size
 		return nil, err
 	}
 	// Only a whole import shows whether any other pair is skipped as swapped.
-	imported := slices.DeleteFunc(index.Entries, func(entry dataset.Entry) bool { return pathsByID[entry.ID] == nil })
+	imported := slices.DeleteFunc(index.Entries, func(entry pairfiles.Entry) bool { return pathsByID[entry.ID] == nil })
 	pairs, _, err := sample.ReadPairs(ctx, imported, options)
 	return pairs, err
 }
 
 // ReadSample returns up to count pairs of a style, as a built-in model of the image size sees them, with their entries.
 // A size of 0 selects the style's default model. It does not wait for an import or a slot.
-func (r *pairReader) ReadSample(ctx context.Context, styleName string, size, count int) (*dataset.Pairs, []dataset.Entry, error) {
+func (r *pairReader) ReadSample(ctx context.Context, styleName string, size, count int) (*dataset.Pairs, []pairfiles.Entry, error) {
 	current := r.getView().findRevision(styleName)
 	if current == nil || current.getRecordedStyle() != nil {
 		return &dataset.Pairs{}, nil, nil

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 )
 
 // editAndMovePairs replaces the files of sides in the directory client, and renames it before the next scan. It returns the
@@ -31,7 +31,7 @@ func (f *fixture) editAndMovePairs(sides ...string) uint64 {
 	return revision
 }
 
-func TestUsesFollowAPairWithOneEditedFileThatIsMovedBetweenTwoImports(t *testing.T) {
+func TestUsesFollowAMovedPairWithOneEditedFile(t *testing.T) {
 	for _, side := range []string{"photos", "sketches"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			revision := f.editAndMovePairs(side)
@@ -45,8 +45,8 @@ func TestOnlyACommonSketchLinksPairsOfTwoStyles(t *testing.T) {
 	const deletedID, otherID, photoDigest, sketchDigest, otherDigest = 1, 2, 10, 11, 12
 	for otherDigests, expected := range map[[2]uint64]bool{{photoDigest, otherDigest}: false, {otherDigest, sketchDigest}: true} {
 		links := findPredecessors(map[string]*history{
-			"":    new(history).addRevision([]dataset.Entry{{ID: deletedID, FileDigests: [2]uint64{photoDigest, sketchDigest}}}, nil),
-			"ben": new(history).addRevision([]dataset.Entry{{ID: otherID, Path: "coat.png", FileDigests: otherDigests}}, nil),
+			"":    new(history).addRevision([]pairfiles.Entry{{ID: deletedID, FileDigests: [2]uint64{photoDigest, sketchDigest}}}, nil),
+			"ben": new(history).addRevision([]pairfiles.Entry{{ID: otherID, Path: "coat.png", FileDigests: otherDigests}}, nil),
 		}, map[uint64][]string{otherID: {"styles/ben/photos/coat.png"}})
 		require.Equal(t, expected, links.expandIDs([]uint64{otherID})[deletedID], "digests %v", otherDigests)
 	}

@@ -7,8 +7,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // preparer keeps the bases of all styles current.
@@ -91,7 +91,7 @@ func (v *view) isAwaited(prepared *preparation) bool {
 	for key := range v.waiterCounts {
 		child := v.findStyle(key.styleName).preparations[key.modelName]
 		if key == prepared.baseKey || (key.modelName == prepared.modelName && prepared.base == nil && (child == nil || child.cancel == nil) &&
-			canInherit(v.getSharing(), prepared.styleName, key.styleName)) {
+			v.canInherit(prepared.styleName, key.styleName)) {
 			return true
 		}
 	}
@@ -213,9 +213,9 @@ func (p *preparer) startTraining(target *style, prepared *preparation, previous,
 // one is coming, so that of several styles only the first trains from scratch. A base for which a mix waits does not
 // wait for an import.
 func (v *view) selectParent(key baseKey) (parent *Base, mustWait bool) {
-	child, sharing := v.styles[key.styleName], v.getSharing()
+	child := v.styles[key.styleName]
 	for _, candidate := range v.listStyles() {
-		if candidate == child || !canInherit(sharing, candidate.name, child.name) {
+		if candidate == child || !v.canInherit(candidate.name, child.name) {
 			continue
 		}
 		base, pending := v.findBase(key.modelName, candidate.name), candidate.preparations[key.modelName]
@@ -255,8 +255,7 @@ func (v *view) isTrainedEarlier(modelName string, first, second *style) bool {
 		}
 		return rank
 	}
-	sharing := v.getSharing()
-	if mayPrecede, mayFollow := canInherit(sharing, first.name, second.name), canInherit(sharing, second.name, first.name); mayPrecede != mayFollow {
+	if mayPrecede, mayFollow := v.canInherit(first.name, second.name), v.canInherit(second.name, first.name); mayPrecede != mayFollow {
 		return mayPrecede
 	}
 	return cmp.Or(slices.Compare(getRank(second), getRank(first)), cmp.Compare(first.name, second.name)) < 0

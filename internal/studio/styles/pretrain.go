@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
@@ -101,5 +102,5 @@ func (p *preparer) trainBase(ctx context.Context, current run, previous, parent 
 		p.config.Logger.Warn("cannot store the one-time training; it runs again after a restart", "error", err)
 	}
 	p.config.Logger.Info("one-time training finished", "style", base.Style, "model", base.Model, "revision", base.GetRevision())
-	return base, removeFile(p.config.getBasePath(base.Style, base.Model, checkpointExtension))
+	return base, atomicfile.RemoveAll(p.config.getBasePath(base.Style, base.Model, checkpointExtension))
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 )
@@ -50,7 +51,7 @@ func (s *state) waitForAllPairs(ctx context.Context, styleName string, condition
 
 // selectLowestIDs returns the set of the limit lowest content IDs among the candidates. The IDs are hashes, so each part of a data set
 // is sampled in proportion to its size, and neither a rename nor the deletion of another pair changes the result.
-func selectLowestIDs(pairs []dataset.IdentifiedPair, limit int, isCandidate func(index int) bool) map[uint64]bool {
+func selectLowestIDs(pairs []pairfiles.IdentifiedPair, limit int, isCandidate func(index int) bool) map[uint64]bool {
 	var ids []uint64
 	for index := range pairs {
 		if isCandidate(index) {
@@ -68,13 +69,13 @@ func selectLowestIDs(pairs []dataset.IdentifiedPair, limit int, isCandidate func
 
 // sampler divides one style's pairs after a scan.
 type sampler struct {
-	style    dataset.IdentifiedStyle
+	style    pairfiles.IdentifiedStyle
 	verdicts []membership.Verdict
 	// isUsed is parallel to the pairs, and is set for those that the style may use now.
 	isUsed []bool
 	limit  int
 	// mayHaveBeenRead is true for every pair that a revision has had, and for few others.
-	mayHaveBeenRead func(pair *dataset.IdentifiedPair) bool
+	mayHaveBeenRead func(pair *pairfiles.IdentifiedPair) bool
 	// isRestricted is membership.IsRestricted for the style, and hasRestrictedSketch is that of the scan's decision.
 	isRestricted, hasRestrictedSketch bool
 }
@@ -88,37 +89,37 @@ type selection struct {
 	// selectedContentIDs is the set of the sampled and retained pairs.
 	selectedContentIDs map[uint64]bool
 	// sampleFiles must be decoded before the next import. otherFiles need only a fingerprint. Both start with the sketches.
-	sampleFiles, otherFiles []dataset.PendingFile
+	sampleFiles, otherFiles []pairfiles.PendingFile
 	// awaitsOtherStyle is set while sampled pairs wait for the fingerprints of a less widely shared style.
 	awaitsOtherStyle bool
 }
 
 // selectPairs returns the role of each pair.
-func (s sampler) selectPairs() (result selection, roles []dataset.PairRole) {
+func (s sampler) selectPairs() (result selection, roles []pairfiles.PairRole) {
 	pairs := s.style.Pairs
 	awaitsDecoding := func(index int) bool {
 		return s.verdicts[index].Outcome == membership.Waiting && isDecodingReason(s.verdicts[index].Reason) && !pairs[index].HasFailed
 	}
 	isSampled := selectLowestIDs(pairs, s.limit, func(index int) bool { return s.isUsed[index] })
 	isExpected := selectLowestIDs(pairs, s.limit, func(index int) bool { return s.isUsed[index] || awaitsDecoding(index) })
-	result.selectedContentIDs, roles = map[uint64]bool{}, make([]dataset.PairRole, len(pairs))
+	result.selectedContentIDs, roles = map[uint64]bool{}, make([]pairfiles.PairRole, len(pairs))
 	for index := range pairs {
 		pair, verdict := &pairs[index], s.verdicts[index]
 		isNext := awaitsDecoding(index) && isExpected[pair.ContentID]
 		switch {
 		case s.isUsed[index] && isSampled[pair.ContentID]:
-			roles[index], result.selectedContentIDs[pair.ContentID] = dataset.RoleSampled, true
+			roles[index], result.selectedContentIDs[pair.ContentID] = pairfiles.RoleSampled, true
 		case s.isUsed[index] && s.mayHaveBeenRead(pair):
-			roles[index], result.selectedContentIDs[pair.ContentID] = dataset.RoleRetained, true
+			roles[index], result.selectedContentIDs[pair.ContentID] = pairfiles.RoleRetained, true
 			result.unsampledPairCount++
 		case s.isUsed[index] || (awaitsDecoding(index) && !isNext):
-			roles[index] = dataset.RoleSpare
+			roles[index] = pairfiles.RoleSpare
 			result.sparePairCount, result.unsampledPairCount = result.sparePairCount+1, result.unsampledPairCount+1
 		case verdict.Outcome != membership.Held:
 			result.pendingPairCount++
 		}
 		// A file with a read error is retried, because its pair may have been sampled.
-		if roles[index] == dataset.RoleSampled || isNext || pair.HasFailed {
+		if roles[index] == pairfiles.RoleSampled || isNext || pair.HasFailed {
 			result.sampleFiles = append(result.sampleFiles, pair.PendingFiles...)
 		} else if s.isRestricted || (!s.isUsed[index] && (!verdict.IsDeferred || s.hasRestrictedSketch)) {
 			result.otherFiles = append(result.otherFiles, pair.PendingFiles...)
@@ -133,13 +134,13 @@ func isDecodingReason(reason membershippb.Reason) bool {
 	return reason == membershippb.Reason_REASON_NOT_DECODED || reason == membershippb.Reason_REASON_UNDECODED_STYLE
 }
 
-func listSketches(files []dataset.PendingFile) []dataset.PendingFile {
-	return slices.DeleteFunc(slices.Clone(files), func(file dataset.PendingFile) bool { return !file.MayBeSketch() })
+func listSketches(files []pairfiles.PendingFile) []pairfiles.PendingFile {
+	return slices.DeleteFunc(slices.Clone(files), func(file pairfiles.PendingFile) bool { return !file.MayBeSketch() })
 }
 
-func putSketchesFirst(files []dataset.PendingFile) []dataset.PendingFile {
+func putSketchesFirst(files []pairfiles.PendingFile) []pairfiles.PendingFile {
 	sketches := listSketches(files)
-	return append(sketches, slices.DeleteFunc(files, dataset.PendingFile.MayBeSketch)...)
+	return append(sketches, slices.DeleteFunc(files, pairfiles.PendingFile.MayBeSketch)...)
 }
 
 // pairIndex holds the pairs that the revisions of one style have had. It is immutable once it is part of a view.

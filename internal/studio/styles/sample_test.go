@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
@@ -68,11 +68,11 @@ func TestOnlyTheSampleIsDecoded(t *testing.T) {
 		readPaths, _ := f.listPhotos("", ".")
 		firstHalfCount, _ := slices.BinarySearch(readPaths, fmt.Sprintf("photos/%06d.png", archivePairCount/2))
 		require.InDelta(t, samplePairCount/2, firstHalfCount, 10, "the sample covers the archive evenly")
-		listing, err := dataset.Scan(t.Context(), f.directory)
+		listing, err := pairfiles.Scan(t.Context(), f.directory)
 		require.NoError(t, err)
-		whole, err := listing.Styles[0].Import(t.Context(), dataset.LoadOptions{Size: smallSize, ChannelCount: 1})
+		whole, err := listing.Styles[0].Import(t.Context(), pairfiles.LoadOptions{Size: smallSize, ChannelCount: 1})
 		require.NoError(t, err)
-		require.Equal(t, status.Revision, ComputeRevision(dataset.ListIDs(whole.SelectEntries(samplePairCount))), "`dataset check` shows the same sample")
+		require.Equal(t, status.Revision, ComputeRevision(pairfiles.ListIDs(whole.SelectEntries(samplePairCount))), "`dataset check` shows the same sample")
 		f.home = t.TempDir()
 		f.openHome(records.NewInMemory())
 		f.restartLibrary()
@@ -147,7 +147,7 @@ func TestAdditionCostsOnlyIfItEntersTheSample(t *testing.T) {
 		require.NoError(t, f.checkSources("", first.Sources), "a pair that has left the sample is not deleted")
 
 		entries := f.state.getView().findRevision("").index.Entries
-		displaced := entries[slices.IndexFunc(entries, func(entry dataset.Entry) bool { return entry.IsRetained })].Path
+		displaced := entries[slices.IndexFunc(entries, func(entry pairfiles.Entry) bool { return entry.IsRetained })].Path
 		require.Contains(t, firstPaths, displaced)
 		f.renameFile(displaced, "photos/renamed.png")
 		f.renameFile(getSketchPath(displaced), "sketches/renamed.png")

@@ -46,7 +46,9 @@ func (s *scanner) WaitForFirstScan(ctx context.Context) error { return s.waitFor
 func (s *scanner) followPolicy(ctx context.Context) {
 	for previous := ""; ; {
 		current, changed := s.config.Decisions.WatchPolicy()
-		if inputs := fmt.Sprint(current.Sharing, current.IsSynchronized, current.IsCurrent(), len(current.ListUnconfirmedStyles())); inputs != previous {
+		inputs := fmt.Sprintf("%v %q %t %t %d", current.Sharing, current.ListOnlineOnlyStyles(), current.IsSynchronized, current.IsCurrent(),
+			len(current.ListUnconfirmedStyles()))
+		if inputs != previous {
 			previous = inputs
 			s.updateView(func(*view) { s.requestScan() })
 		}
@@ -79,7 +81,7 @@ func (s *scanner) runScanLoop(ctx context.Context) {
 		}
 		isTrusted := pairCount > 0 || (err == nil && time.Since(lastNonEmptyTime) > emptyDataRetention)
 		mustPurge := isTrusted && !maps.Equal(fingerprints, purgedFingerprints)
-		if isTrusted && snapshot.listing != nil && s.cache.RetainImages(snapshot.listing) { // An import may start with the next view.
+		if isTrusted && snapshot.listing != nil && s.cache.RetainImages(snapshot.listing.ListVersionKeys()) { // An import may start with the next view.
 			mustPurge = true
 		}
 		s.updateView(func(next *view) {
@@ -109,7 +111,7 @@ func (s *scanner) scanStyles(ctx context.Context) (*Snapshot, error) {
 	}
 	s.decisionMutex.Lock()
 	defer s.decisionMutex.Unlock()
-	return s.assignPairs(ctx, s.listDefinitions(), ownerCommand{})
+	return s.assignPairsLocked(ctx, s.listDefinitions(), ownerCommand{})
 }
 
 // measureNewStyle reads a few headers of a style that has no image size yet, because a pause can delay its import for days.

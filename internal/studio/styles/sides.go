@@ -9,33 +9,33 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
 var (
-	// PhotoSides holds dataset.Sides.PhotoSides.
-	PhotoSides = records.NewTable[dataset.Side]("photo-sides")
-	// releasedSidePaths has dataset.Sides.ReleasedPaths as its keys.
+	// PhotoSides holds pairfiles.Sides.PhotoSides.
+	PhotoSides = records.NewTable[pairfiles.Side]("photo-sides")
+	// releasedSidePaths has pairfiles.Sides.ReleasedPaths as its keys.
 	releasedSidePaths = records.NewTable[bool]("released-side-paths")
 )
 
 // GetSides returns the owner's declarations.
-func (s *scanner) GetSides() (dataset.Sides, error) {
+func (s *scanner) GetSides() (pairfiles.Sides, error) {
 	photoSides, sidesErr := PhotoSides.List(s.config.Records)
 	released, pathsErr := releasedSidePaths.List(s.config.Records)
-	return dataset.Sides{PhotoSides: photoSides, ReleasedPaths: slices.Sorted(maps.Keys(released))}, errors.Join(sidesErr, pathsErr)
+	return pairfiles.Sides{PhotoSides: photoSides, ReleasedPaths: slices.Sorted(maps.Keys(released))}, errors.Join(sidesErr, pathsErr)
 }
 
 // UpdateSides stores all changes of request or none, and returns once a scan has applied them.
 func (s *scanner) UpdateSides(ctx context.Context, request *apiv1.UpdateSidesRequest) error {
 	return s.runCommand(ctx, func(*Snapshot) error {
 		directory := s.directory
-		listing, err := dataset.Scan(ctx, directory)
+		listing, err := pairfiles.Scan(ctx, directory)
 		if err != nil {
 			return err
 		}
-		added, err := listing.ResolveSides(request.GetPhotoSides(), dataset.MakePathsRelative(directory, request.GetReleasedPaths()))
+		added, err := listing.ResolveSides(request.GetPhotoSides(), pairfiles.MakePathsRelative(directory, request.GetReleasedPaths()))
 		if err != nil {
 			return err
 		}
@@ -46,7 +46,7 @@ func (s *scanner) UpdateSides(ctx context.Context, request *apiv1.UpdateSidesReq
 			for _, name := range added.ReleasedPaths {
 				releasedSidePaths.Put(batch, name, true)
 			}
-			for _, name := range dataset.MakePathsRelative(directory, request.GetRecheckedPaths()) {
+			for _, name := range pairfiles.MakePathsRelative(directory, request.GetRecheckedPaths()) {
 				if _, isReleased, _ := releasedSidePaths.Get(batch, path.Clean(name)); !isReleased {
 					return fmt.Errorf("%.200q is not released, expected a path that `sketchmix studio sides` lists", name)
 				}
@@ -58,7 +58,7 @@ func (s *scanner) UpdateSides(ctx context.Context, request *apiv1.UpdateSidesReq
 }
 
 // declareSides applies the stored declarations to a new listing.
-func (s *scanner) declareSides(listing *dataset.Listing) error {
+func (s *scanner) declareSides(listing *pairfiles.Listing) error {
 	sides, err := s.GetSides()
 	listing.DeclareSides(sides)
 	return err

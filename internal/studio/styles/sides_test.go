@@ -16,7 +16,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/resemblance"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
+	"github.com/sketchmix/sketchmix/internal/dataset/resemblance"
 )
 
 const outlinedPairCount = 8
@@ -89,14 +90,14 @@ func TestSampleOfAPendingImportHasNoSkippedPair(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithPix2pixLayout(2)
 		f.declarePhotoSide("B")
-		expected, err := f.ReadSamplePairs(t.Context(), dataset.DefaultStyle, 6, outlinedPairCount)
+		expected, err := f.ReadSamplePairs(t.Context(), pairfiles.DefaultStyle, 6, outlinedPairCount)
 		require.NoError(t, err)
 		require.Equal(t, outlinedPairCount-2, expected.GetCount())
 		f.setPaused(true)
 		f.renameFile("A", "trainA")
 		f.renameFile("B", "trainB")
 		f.advanceToNextScan()
-		actual, err := f.ReadSamplePairs(t.Context(), dataset.DefaultStyle, 6, outlinedPairCount)
+		actual, err := f.ReadSamplePairs(t.Context(), pairfiles.DefaultStyle, 6, outlinedPairCount)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	})

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 )
 
@@ -20,13 +21,13 @@ type DataSource interface {
 type Snapshot struct {
 	Styles map[string]StyleSnapshot
 	// Problems lists the files that belong to no style.
-	Problems []dataset.Problem
+	Problems []pairfiles.Problem
 	// The remaining fields are zero unless the pairs are in a directory.
-	listing     *dataset.Listing
+	listing     *pairfiles.Listing
 	assignments map[string]assignment
 	reports     []styleReport
 	// unreadablePaths is that of listing.
-	unreadablePaths map[string]dataset.Problem
+	unreadablePaths map[string]pairfiles.Problem
 	// membership is that of the decision log after the scan.
 	membership *membership.State
 }
@@ -43,14 +44,14 @@ func (s *Snapshot) summarizeStyles() (fingerprints map[string]string, pairCount 
 	return fingerprints, pairCount
 }
 
-// StyleSnapshot is one style of a Snapshot. Its methods are those of dataset.Style.
+// StyleSnapshot is one style of a Snapshot. Its methods are those of pairfiles.Style.
 type StyleSnapshot interface {
 	GetPairCount() int
 	GetFingerprint() string
-	ContainsIndex(index *dataset.Index) bool
+	ContainsIndex(index *pairfiles.Index) bool
 	SelectImageSize(sizes []int) int
-	Import(ctx context.Context, options dataset.LoadOptions) (*dataset.Index, error)
-	ReadPairs(ctx context.Context, entries []dataset.Entry, options dataset.LoadOptions) (*dataset.Pairs, []dataset.Entry, error)
+	Import(ctx context.Context, options pairfiles.LoadOptions) (*pairfiles.Index, error)
+	ReadPairs(ctx context.Context, entries []pairfiles.Entry, options pairfiles.LoadOptions) (*dataset.Pairs, []pairfiles.Entry, error)
 }
 
 // DirectorySource is the DataSource of the data directory at this path.
@@ -58,7 +59,7 @@ type DirectorySource string
 
 // ScanStyles implements DataSource. It returns the pairs that the paths propose, of which a Library uses only the assigned ones.
 func (d DirectorySource) ScanStyles(ctx context.Context) (*Snapshot, error) {
-	listing, err := dataset.Scan(ctx, string(d))
+	listing, err := pairfiles.Scan(ctx, string(d))
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +101,7 @@ func (r *RenderedStyle) GetPairCount() int { return r.PairCount }
 func (r *RenderedStyle) GetFingerprint() string { return "rendered" }
 
 // ContainsIndex implements StyleSnapshot.
-func (r *RenderedStyle) ContainsIndex(*dataset.Index) bool { return true }
+func (r *RenderedStyle) ContainsIndex(*pairfiles.Index) bool { return true }
 
 // SelectImageSize implements StyleSnapshot.
 func (r *RenderedStyle) SelectImageSize(sizes []int) int {
@@ -123,11 +124,11 @@ func (r *RenderedStyle) getPairs(size int) *dataset.Pairs {
 const renderedPathFormat = "photos/%d"
 
 // Import implements StyleSnapshot.
-func (r *RenderedStyle) Import(_ context.Context, options dataset.LoadOptions) (*dataset.Index, error) {
+func (r *RenderedStyle) Import(_ context.Context, options pairfiles.LoadOptions) (*pairfiles.Index, error) {
 	pairs := r.getPairs(options.Size)
-	index := &dataset.Index{DistinctSketchCount: pairs.CountDistinctSketches()}
+	index := &pairfiles.Index{DistinctSketchCount: pairs.CountDistinctSketches()}
 	for position := range pairs.GetCount() {
-		entry := dataset.Entry{ID: pairs.ComputeID(position), Path: fmt.Sprintf(renderedPathFormat, position)}
+		entry := pairfiles.Entry{ID: pairs.ComputeID(position), Path: fmt.Sprintf(renderedPathFormat, position)}
 		index.Entries = append(index.Entries, entry)
 	}
 	return index, nil
@@ -135,8 +136,8 @@ func (r *RenderedStyle) Import(_ context.Context, options dataset.LoadOptions) (
 
 // ReadPairs implements StyleSnapshot.
 func (r *RenderedStyle) ReadPairs(
-	_ context.Context, entries []dataset.Entry, options dataset.LoadOptions,
-) (*dataset.Pairs, []dataset.Entry, error) {
+	_ context.Context, entries []pairfiles.Entry, options pairfiles.LoadOptions,
+) (*dataset.Pairs, []pairfiles.Entry, error) {
 	positions := make([]int, len(entries))
 	for index, entry := range entries {
 		if _, err := fmt.Sscanf(entry.Path, renderedPathFormat, &positions[index]); err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
@@ -72,7 +73,7 @@ func (l lineage) TrackRevisions(styleName string) (listSources func() []*apiv1.P
 func (v *view) validateSources(styleName string, sources []*apiv1.PairSource) (result validity) {
 	for _, source := range sources {
 		switch origin := v.styles[source.GetStyle()]; {
-		case source.GetStyle() != styleName && !canInherit(v.getSharing(), source.GetStyle(), styleName):
+		case source.GetStyle() != styleName && !v.canInherit(source.GetStyle(), styleName):
 			return sourcesInvalid
 		case v.snapshot == nil:
 			result = sourcesUnknown
@@ -104,8 +105,12 @@ func (v *view) validateUpload(styleName string, sources []*apiv1.PairSource) val
 
 // canInherit reports whether the pairs of parentName may shape the uploads of childName. A private style is no parent even
 // of another private one, because a designer's own mixes upload what her private style has learned.
-func canInherit(sharing *apiv1.Sharing, parentName, childName string) bool {
-	parent, child := sharing.FindStyle(parentName), sharing.FindStyle(childName)
+func (v *view) canInherit(parentName, childName string) bool {
+	current := v.config.Decisions.GetPolicy()
+	return allowsInheritance(current.GetConsent(parentName), current.GetConsent(childName))
+}
+
+func allowsInheritance(parent, child membership.Consent) bool {
 	return parent.IsShared() && !child.IsWiderThan(parent)
 }
 

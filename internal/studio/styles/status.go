@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
@@ -37,9 +38,9 @@ const (
 
 // Status describes one style.
 type Status struct {
-	State                          State
-	Name                           string
-	PairCount, DistinctSketchCount int
+	State     State
+	Name      string
+	PairCount int
 	// TrainedPairCount is the number of pairs that the one-time training of Revision has read.
 	TrainedPairCount int
 	// HasFiles is whether the latest scan found a pair, which an import may have skipped or not reached.
@@ -56,9 +57,9 @@ type Status struct {
 	QualityProblem string
 	Progress       Progress
 	// FileProblems lists the files that are skipped or suspect.
-	FileProblems []dataset.Problem
+	FileProblems []pairfiles.Problem
 	// Holds lists the photos and directories that belong to another style, and how to release them.
-	Holds []dataset.Problem
+	Holds []pairfiles.Problem
 }
 
 // Describe returns a phrase such as "import is at 40%, about 2m0s left", or "" for the zero value.
@@ -108,8 +109,7 @@ func (v *view) describeStyle(target *style) Status {
 		status.Progress.Stage = StageImport
 	}
 	if imported := target.revision; imported != nil {
-		status.PairCount, status.DistinctSketchCount = len(imported.index.Entries)+imported.index.OmittedPairCount+target.sparePairCount,
-			imported.index.DistinctSketchCount
+		status.PairCount = len(imported.index.Entries) + imported.index.OmittedPairCount + target.sparePairCount
 		status.DefaultModel = imported.defaultModel
 		if base := v.findBase(imported.defaultModel, target.name); base != nil {
 			status.Revision, status.QualityProblem = base.GetRevision(), strings.Join(base.warnings, " ")
@@ -170,7 +170,7 @@ func (v *view) findDataProblem(target *style) string {
 	switch {
 	case v.snapshot == nil:
 		return v.scanProblem
-	case target.snapshot == nil && target.name == dataset.DefaultStyle:
+	case target.snapshot == nil && target.name == pairfiles.DefaultStyle:
 		return "the data set has no default style; it needs the directories photos and sketches"
 	case target.snapshot == nil:
 		return fmt.Sprintf("the data set has no style %.80q", target.name)
@@ -230,7 +230,7 @@ func (c catalog) DismissMissingDefaultStyle() error {
 		return nil
 	}
 	return c.config.Records.Update(func(batch *records.Batch) error {
-		dismissalTable.Put(batch, dataset.DefaultStyle, time.Now().UnixNano())
+		dismissalTable.Put(batch, pairfiles.DefaultStyle, time.Now().UnixNano())
 		return nil
 	})
 }
@@ -239,10 +239,10 @@ func (c catalog) DismissMissingDefaultStyle() error {
 // a named style. The membership shows a move before its import, and the history excludes the pairs that were deleted earlier.
 func (c catalog) IsDefaultStyleMissing() bool {
 	current := c.getView()
-	target := current.styles[dataset.DefaultStyle]
-	dismissedTimeNs, _, _ := dismissalTable.Get(c.config.Records, dataset.DefaultStyle) // After an error, the style counts as missing.
+	target := current.styles[pairfiles.DefaultStyle]
+	dismissedTimeNs, _, _ := dismissalTable.Get(c.config.Records, pairfiles.DefaultStyle) // After an error, the style counts as missing.
 	if (target != nil && target.isListed) ||
-		c.config.Decisions.GetPolicy().Membership.CountUnmovedSketches(dataset.DefaultStyle, dismissedTimeNs) < dataset.MinPairCount {
+		c.config.Decisions.GetPolicy().Membership.CountUnmovedSketches(pairfiles.DefaultStyle, dismissedTimeNs) < dataset.MinPairCount {
 		return false
 	}
 	if target == nil || len(target.history.changes) == 0 {

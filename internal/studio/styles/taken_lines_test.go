@@ -74,7 +74,7 @@ func TestRemovedStyleReturnsALineTakenFromAnUnscannedDefinition(t *testing.T) {
 	})
 }
 
-func TestRemovedStyleReturnsALineTakenFromTheUnscannedFirstDefinition(t *testing.T) {
+func TestRemovedStyleReturnsALineOfAnUnscannedDefinition(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "nda", "secret")
 		f.writeDirectory(".", "archive", "other")
@@ -176,7 +176,7 @@ func TestRemovedStyleReturnsALineToAnOriginWithCorrectedLines(t *testing.T) {
 	})
 }
 
-func TestRemovedStyleReturnsALineToAnOriginWhoseOtherLineWasTakenLater(t *testing.T) {
+func TestRemovedStyleReturnsALineToAnOriginThatLostAnother(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.takeLineOfClientStyle()
 		f.writeDefinition("client.txt", "archive", "catalog")
@@ -259,7 +259,7 @@ func TestRemovedStyleReturnsNoLineToAPrivateReplacement(t *testing.T) {
 	})
 }
 
-func TestRemovedStyleReturnsHeldPairsToAnOriginWhoseOtherLineWasTakenLater(t *testing.T) {
+func TestRemovedStyleReturnsHeldPairsToAnOriginThatLostALine(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.holdPhotosOfClientStyle("archive/public", "archive/old")
 		require.NoError(t, f.DefineStyle(t.Context(), "owner", "final", []string{"archive/public"}))
@@ -268,7 +268,7 @@ func TestRemovedStyleReturnsHeldPairsToAnOriginWhoseOtherLineWasTakenLater(t *te
 	})
 }
 
-func TestRemovedStyleHoldsThePairsOfAnEditedLineOfAnUnscannedDefinition(t *testing.T) {
+func TestRemovedStyleHoldsPairsOfAnEditedUnscannedLine(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "work/nda", "secret")
 		f.writeDirectory(".", "catalog", "public")

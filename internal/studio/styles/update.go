@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/sketchmix/sketchmix/internal/training"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
 // maxRunCount bounds a wait for imports or trainings, so that further additions cannot prolong it. A run in progress may predate the

@@ -69,7 +69,7 @@ func TestUploadCheckSeesAReplacedLinkOutsideTheDataSet(t *testing.T) {
 	})
 }
 
-func TestUploadCheckSeesANewDefinitionBeforeTheCheckOfTheDirectoriesIsDue(t *testing.T) {
+func TestUploadCheckSeesANewDefinitionAtOnce(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		sources := f.FindBase(smallModel, "").Sources

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 )
 
 // lineage answers which revisions had a pair, and which styles have the pairs of a revision now.
@@ -23,14 +23,14 @@ func (v *view) listHistories() map[string]*history {
 }
 
 // ListRevisionsWithPairs returns, by style, the revisions that had a pair which is or was at or below one of paths, wherever it
-// was then, or an earlier version of such a pair. paths are as in dataset.NewPathSet.
+// was then, or an earlier version of such a pair. paths are as in pairfiles.NewPathSet.
 // It fails if one of them has never had a photo.
 func (l lineage) ListRevisionsWithPairs(ctx context.Context, paths []string) (map[string][]uint64, error) {
 	relativePaths := paths
 	if directory, isDirectory := l.config.Data.(DirectorySource); isDirectory {
-		relativePaths = dataset.MakePathsRelative(string(directory), paths)
+		relativePaths = pairfiles.MakePathsRelative(string(directory), paths)
 	}
-	histories, set := l.getView().listHistories(), dataset.NewPathSet(relativePaths)
+	histories, set := l.getView().listHistories(), pairfiles.NewPathSet(relativePaths)
 	idsByPath := map[string][]uint64{}
 	for _, content := range histories {
 		for _, step := range content.changes {
@@ -166,19 +166,19 @@ func (l lineage) FindSuccessors() Successors { return l.computeSuccessors(l.getV
 // FindExpectedSuccessors is FindSuccessors with the pairs that await an import, which a pause can delay for days. It identifies
 // them by their paths. Only for hashedStyle, which may be nil, does it also read the files at new paths, as that can take minutes.
 func (l lineage) FindExpectedSuccessors(ctx context.Context, hashedStyle *string) (Successors, error) {
-	histories, pendingStyles := map[string]*history{}, map[string]*dataset.Style{}
+	histories, pendingStyles := map[string]*history{}, map[string]*pairfiles.Style{}
 	for name, target := range l.getView().styles {
 		histories[name] = target.history
-		if listed, isListed := target.snapshot.(*dataset.Style); isListed && target.hasChanged() {
+		if listed, isListed := target.snapshot.(*pairfiles.Style); isListed && target.hasChanged() {
 			pendingStyles[name] = listed
 		}
 	}
-	idsByPath, latestEntries := map[string][]uint64{}, map[string][]dataset.Entry{}
+	idsByPath, latestEntries := map[string][]uint64{}, map[string][]pairfiles.Entry{}
 	for name, content := range histories {
 		for id, photoPaths := range content.listLatestPairs() {
 			for _, photoPath := range photoPaths {
 				idsByPath[photoPath] = append(idsByPath[photoPath], id)
-				latestEntries[name] = append(latestEntries[name], dataset.Entry{ID: id, Path: photoPath})
+				latestEntries[name] = append(latestEntries[name], pairfiles.Entry{ID: id, Path: photoPath})
 			}
 		}
 	}

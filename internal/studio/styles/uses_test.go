@@ -88,7 +88,7 @@ func TestPairIsNoEditOfOneThatHasMovedFromItsPath(t *testing.T) {
 	require.Empty(t, findPredecessors(map[string]*history{"": moved}, map[uint64][]string{2: {"a"}}))
 }
 
-func TestRevisionOfAPairThatIsEditedAndMovedBetweenTwoImportsIsUncertain(t *testing.T) {
+func TestRevisionOfAnEditedAndMovedPairIsUncertain(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.removeFiles(".")
 		f.writeDirectory(".", "first", "secret")
@@ -146,7 +146,7 @@ func TestExpectedSuccessorsCoverStylesThatAwaitTheirFirstImport(t *testing.T) {
 	})
 }
 
-func TestStylesAndSuccessorsSurviveARestartWithoutTheDataDirectory(t *testing.T) {
+func TestStylesAndSuccessorsSurviveARestartWithoutTheData(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "client", "secret")
 		f.writeDirectory(".", "season", "other")

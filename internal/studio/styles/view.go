@@ -10,20 +10,22 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/lru"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/lru"
+	"github.com/sketchmix/sketchmix/internal/dataset/importing"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 )
 
 // state is what the components of a Library share.
 type state struct {
 	config *Config
-	cache  *dataset.Cache
+	cache  *importing.Cache
 	// loadedBases is by Base.Version.
 	loadedBases *lru.Cache[string, *LoadedBase]
 	// watcher and fingerprints are nil unless the pairs are in a directory.
-	watcher                    *dataset.Watcher
-	fingerprints               *dataset.Fingerprints
+	watcher                    *pairfiles.Watcher
+	fingerprints               *pairfiles.Fingerprints
 	scanTrigger, changeTrigger chan struct{}
 	startedScanCount           atomic.Uint64
 	// saveMutex orders the writes of fingerprints.
@@ -103,13 +105,13 @@ type revision struct {
 	number      uint64
 	snapshot    StyleSnapshot
 	fingerprint string
-	index       *dataset.Index
+	index       *pairfiles.Index
 	// defaultModel is the model at whose image size index was made.
 	defaultModel string
 	// isIntact is the set of this style's revisions whose pairs are all in this one.
 	isIntact map[uint64]bool
 	// entriesByID has one of the copies of each pair.
-	entriesByID map[uint64]dataset.Entry
+	entriesByID map[uint64]pairfiles.Entry
 	importTime  time.Time
 	// isComplete is set if the sample had every pair of the style.
 	isComplete bool
@@ -199,7 +201,7 @@ func clonePointers[T any](source map[string]*T) map[string]*T {
 func (v *view) getSharing() *apiv1.Sharing { return v.config.Decisions.GetPolicy().Sharing }
 
 // getListing returns nil unless the latest scan has read a directory.
-func (v *view) getListing() *dataset.Listing { return cmp.Or(v.snapshot, &Snapshot{}).listing }
+func (v *view) getListing() *pairfiles.Listing { return cmp.Or(v.snapshot, &Snapshot{}).listing }
 
 // findStyle returns an empty style if the view has none of that name.
 func (v *view) findStyle(name string) *style {

@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/webpage/browsertest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
-	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
 
 func TestOwnerSeesANoticeUntilBackupsAreScheduled(t *testing.T) {

@@ -10,12 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/webpage/browsertest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
-	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
 
 func TestBannerNamesALaterStyleInPreparationAndAnOutage(t *testing.T) {

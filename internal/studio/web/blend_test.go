@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/webpage/browsertest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
-	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
 
 // openMixOfThreeStudios shows mix 1, which waits for lagos and seoul, to the owner of paris.

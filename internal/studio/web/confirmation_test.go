@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/webpage/browsertest"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
-	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
 
 func TestLeavingAnUnsavedWithdrawalNeedsAConfirmation(t *testing.T) {

@@ -17,9 +17,9 @@ import (
 	"golang.org/x/image/draw"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/webpage/browsertest"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
-	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
 
 // encodePhoto returns a garment photo as a JPEG file that is larger than the model's input and not square.

@@ -15,13 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/common/webpage/browsertest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
-	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
 
 func startSyntheticCluster(t *testing.T) *coordinatortest.Cluster {
@@ -208,7 +208,7 @@ func storeEndedMixes(t *testing.T, home string, count int) {
 	require.NoError(t, mixes.Close())
 }
 
-func TestPageFindsOneOfTenThousandMixesAndStoresNoTokenThatOutlivesTheAgent(t *testing.T) {
+func TestPageFindsOneOf10000MixesAndStoresNoLastingToken(t *testing.T) {
 	t.Parallel()
 	page := browsertest.OpenPage(t)
 	paris := enrollSyntheticStudio(t, startSyntheticCluster(t), "paris")

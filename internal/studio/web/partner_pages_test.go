@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
+	"github.com/sketchmix/sketchmix/internal/common/webpage/browsertest"
 )
 
 func TestPagesSearchAndPageThroughPartners(t *testing.T) {

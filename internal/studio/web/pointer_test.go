@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/webpage/browsertest"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
-	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
 
 func TestNewRequestMovesNoRowUnderThePointer(t *testing.T) {

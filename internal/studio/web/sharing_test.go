@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/webpage/browsertest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
-	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
 
 // holdResponse lets the next call of method that is no dry run reach the agent, and keeps its response from the page until the

@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
+	"github.com/sketchmix/sketchmix/internal/common/webpage/browsertest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/rpc"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/studio/web"
-	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
 
 func startTwoDepositors(t *testing.T) (cluster *coordinatortest.Cluster, paris, lagos *testStudio) {

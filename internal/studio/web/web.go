@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"text/template"
 
-	"github.com/sketchmix/sketchmix/internal/webpage"
+	"github.com/sketchmix/sketchmix/internal/common/webpage"
 )
 
 var (

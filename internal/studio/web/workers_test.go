@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
+	"github.com/sketchmix/sketchmix/internal/common/webpage/browsertest"
 )
 
 func TestOwnerAllowsAndDeniesSketchesForAWorker(t *testing.T) {

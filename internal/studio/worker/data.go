@@ -11,7 +11,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/training"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
 // maxCachedBytes bounds the bases beside the latest one: those of two more styles at 256 pixels. A download takes 0.3 s at 1 Gbit/s.

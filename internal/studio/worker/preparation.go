@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/importing"
 )
 
 // runPreparation sets the result in report. progress receives what the next heartbeat reports.
@@ -28,7 +29,7 @@ func (w *worker) runPreparation(
 		return err
 	}
 	if task.GetPretrain() == nil {
-		report.ImportResult, err = dataset.ImportImage(ctx, task.GetImportRequest(), io.NewSectionReader(bytes.NewReader(input), 0, int64(len(input))))
+		report.ImportResult, err = importing.ImportImage(ctx, task.GetImportRequest(), io.NewSectionReader(bytes.NewReader(input), 0, int64(len(input))))
 		return err
 	}
 	model := w.data.models[task.GetModel()] // The agent has checked that the worker has all its models.

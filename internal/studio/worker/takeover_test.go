@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"sync"
@@ -16,7 +17,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
 
 // fakeHome answers polls without a task while it acts.
@@ -75,4 +77,38 @@ func TestWorkerFollowsTakeoversWithItsFirstToken(t *testing.T) {
 	homes[0].server.CloseClientConnections()
 	homes[0].server.Close()
 	takeOver(1)
+}
+
+func TestIdleRelayFollowsATakeoverWithItsFirstToken(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, os.MkdirAll(pki.GetIdentityDirectory(directory), 0o700))
+	identity, err := pki.OpenLANIdentity(directory)
+	require.NoError(t, err)
+	startHome := func(standbyAddress string) (server *httptest.Server, requests chan struct{}) {
+		requests = make(chan struct{}, 100)
+		server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set(workerport.StandbyHeader, standbyAddress)
+			requests <- struct{}{}
+		}))
+		server.TLS, server.EnableHTTP2 = identity.GetWorkerTLS(), true
+		server.StartTLS()
+		t.Cleanup(server.Close)
+		return server, requests
+	}
+	standby, standbyRequests := startHome("")
+	agent, agentRequests := startHome(standby.Listener.Addr().String())
+	token := identity.NewWorkerToken("studio", []string{agent.Listener.Addr().String()})
+	ctx, stopRelay := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stopRelay()
+	running.Go(func() {
+		_ = RunRelay(ctx, Config{Token: token, Addresses: token.GetAddresses(), Logger: slog.New(slog.DiscardHandler)}, directory)
+	})
+	<-agentRequests
+	<-agentRequests // The relay has read the first answer.
+	agent.CloseClientConnections()
+	agent.Close()
+	<-standbyRequests
 }

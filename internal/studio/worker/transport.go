@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sketchmix/sketchmix/internal/common/nodepool"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
@@ -86,28 +86,14 @@ func (d *agentDialer) dialAgent(ctx context.Context, _, _ string) (net.Conn, err
 }
 
 // dialFirst returns the first connection on which the token's agent answers, or nil.
-func (d *agentDialer) dialFirst(ctx context.Context, addresses []string) (first net.Conn, failures error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var attempts sync.WaitGroup
-	for _, address := range addresses {
-		intervalCtx, endInterval := context.WithTimeout(ctx, dialInterval)
-		attempts.Go(func() {
-			defer endInterval()
-			connection, err := d.dialer.DialContext(ctx, "tcp", address)
-			d.mutex.Lock()
-			defer d.mutex.Unlock()
-			if failures = errors.Join(failures, err); err == nil && first == nil {
-				first, d.latest = connection, address
-				cancel()
-			} else if err == nil {
-				_ = connection.Close()
-			}
-		})
-		<-intervalCtx.Done()
+func (d *agentDialer) dialFirst(ctx context.Context, addresses []string) (net.Conn, error) {
+	connection, address, err := nodepool.DialFirst(ctx, addresses, dialInterval, d.dialer.DialContext)
+	if connection != nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.latest = address
 	}
-	attempts.Wait()
-	return first, failures
+	return connection, err
 }
 
 // discoverAddresses searches for an agent that has moved to another address and kept its port.

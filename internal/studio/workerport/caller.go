@@ -13,6 +13,9 @@ func GetKeyFingerprint(ctx context.Context) []byte {
 // TrainerHeader marks a request that a worker relays for an external trainer.
 const TrainerHeader = "Sketchmix-Trainer"
 
+// StandbyHeader has the addresses of the studio's other home, separated by spaces, in the response to a request with TrainerHeader.
+const StandbyHeader = "Sketchmix-Standby"
+
 // WithoutWorker returns a context like that of a request through another listener.
 func WithoutWorker(ctx context.Context) context.Context {
 	return context.WithValue(ctx, connectionKey{}, nil)

@@ -13,8 +13,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/sketchmix/sketchmix/internal/descriptors"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/common/descriptors"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 )
 
 // HandlerSelector returns the handler of a caller that is no worker, or nil.

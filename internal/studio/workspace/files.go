@@ -17,8 +17,9 @@ import (
 	"github.com/dustin/go-humanize"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
 	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
@@ -98,7 +99,7 @@ func (s *Store) commitFile(accountID string, file *apiv1.WorkspaceFile, uploadPa
 
 // writeThumbnail decodes content as the models do, because browsers cannot show every format that they read.
 func writeThumbnail(ctx context.Context, output io.Writer, content []byte) error {
-	photo, err := dataset.DecodePhoto(ctx, content, thumbnailSize, dataset.ColorChannelCount)
+	photo, err := decoding.DecodePhoto(ctx, content, thumbnailSize, dataset.ColorChannelCount)
 	if err != nil {
 		return apiv1.NewInvalidRequest("%s", bytes.ToValidUTF8([]byte(err.Error()), []byte("?")))
 	}

@@ -1,4 +1,4 @@
-"""The built-in models in PyTorch, which must be installed. Each module follows the package of internal/gan that it names."""
+"""The built-in models in PyTorch, which must be installed. Each module follows its namesake in internal/model/gan."""
 
 from sketchmix.builtin.generator import Generator, load_generator
 

@@ -1,4 +1,4 @@
-"""Combines several styles' sketches of one photo, as internal/gan/blend does.
+"""Combines several styles' sketches of one photo, as internal/model/gan/blend does.
 
 inks has the shape (style, size, size) and values from 0 to 1. weights has one positive value per style, with a sum of 1.
 """
@@ -35,7 +35,7 @@ def match_features(inks: Tensor, weights: Tensor, guide: Tensor, min_guide: floa
     return ink
 
 
-def transport_ink(inks: Tensor, weights: Tensor) -> Tensor:
+def transport_ink(inks: Tensor, weights: Tensor, model_version: int = 2) -> Tensor:
     """Moves the cross-fade's ink toward darker neighbors, so that a thin and a thick line become one medium line."""
     stroke_scale, mean = max(1, inks.shape[-1] // 64), compute_weighted_mean(inks, weights)
     limits = mean + (weights / 0.2).clamp(max=1)[:, None, None] * (inks - mean)
@@ -53,6 +53,8 @@ def transport_ink(inks: Tensor, weights: Tensor) -> Tensor:
 
     # Go rounds this sigma up to a float32, which adds a pixel to the filter's radius at 128 and 256 pixels.
     darkness = blur_with_zero_border(mean, float(torch.tensor(0.6, dtype=torch.float32) * stroke_scale))
+    if model_version >= 3 and stroke_scale > 1:
+        darkness += 0.5 * blur_with_zero_border(mean, 0.19 * stroke_scale)
     priorities = 20 * stroke_scale * (darkness - average_neighbors(darkness)) + coverages.logit(1e-4)
     thresholds = torch.zeros_like(mean)
     for step in range(1, STEP_COUNT + 1):

@@ -1,4 +1,4 @@
-"""Finds the garment in a color photo of shape (3, size, size) and prepares the photo, as internal/gan/finder does."""
+"""Finds the garment in a color photo of shape (3, size, size) and prepares the photo, as internal/model/gan/finder does."""
 
 from functools import partial
 

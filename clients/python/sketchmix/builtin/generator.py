@@ -1,9 +1,9 @@
-"""Loads the file of `sketchmix mix export`, and draws as `sketchmix draw --size model` does."""
+"""Loads the file of `sketchmix mix export`, and draws the model's square image as `sketchmix draw` does."""
 
 import json
 import math
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
@@ -13,7 +13,7 @@ import safetensors.torch
 import torch
 from torch import Tensor
 
-from sketchmix.builtin import blend, finder, layout, network, outline, plane, strokes, teacher
+from sketchmix.builtin import blend, finder, layout, network, outline, plane, proportion, strokes, teacher
 from sketchmix.builtin.pcg import PCG
 from sketchmix.tasks import Images
 
@@ -35,9 +35,16 @@ class Generator:
     seed: int
     model_version: int = 2
     """The number at the end of the model's name."""
+    proportions: dict[str, list[float]] = field(default_factory=dict)
+    """The terms of those of the exporting studio's styles that change a garment's shape."""
 
-    def draw_sketch(self, photo: Images, weights: dict[str, float] | None = None, seed: int | None = None) -> Images:
-        """Returns the sketch of one photo, in which 0 is paper and 255 is full ink. A style that weights omits counts as 0."""
+    def draw_sketch(
+        self, photo: Images, weights: dict[str, float] | None = None, seed: int | None = None, *, is_aligned: bool = False
+    ) -> Images:
+        """Returns the sketch of one photo, in which 0 is paper and 255 is full ink. A style that weights omits counts as 0.
+
+        With is_aligned, the sketch keeps the photo's shape instead of the styles' proportions, as with `draw --size model`.
+        """
         if photo.dtype != np.uint8 or photo.shape != self.photo_shape:
             raise ValueError(f"photo is {photo.dtype} of shape {photo.shape}, expected uint8 of shape {self.photo_shape}")
         weights = self.weights if weights is None else weights
@@ -53,7 +60,12 @@ class Generator:
             min_guide = EXTERIOR_GUIDE if self.model_version >= 3 else 0
             ink = blend.match_features(inks, shares, plane.decode_bytes(self.prepare_photo(photo)[0]), min_guide)
         else:
-            ink = blend.transport_ink(inks, shares)
+            ink = blend.transport_ink(inks, shares, self.model_version)
+        if not is_aligned:
+            terms = [self.proportions.get(label, [0] * len(proportion.TERM_BOUNDS)) for label in labels]
+            ink = proportion.apply_proportions(
+                ink, shares.numpy() @ np.clip(terms, -proportion.TERM_BOUNDS, proportion.TERM_BOUNDS)
+            )
         return plane.encode_bytes(ink).numpy()
 
     def draw_styles(self, photo: Images, seed: int) -> dict[str, Tensor]:
@@ -91,4 +103,7 @@ def load_generator(path: str | Path) -> Generator:
         raise ValueError(f"{path} holds model {metadata.get('sketchmix_model')!r}, expected an export of {list(PHOTO_SHAPES)}")
     weights = {member["studio"]: member["weight"] for member in header["members"]}
     seed = int(metadata.get("sketchmix_seed", 0))
-    return Generator(safetensors.torch.load_file(path), PHOTO_SHAPES[header["model"]], weights, seed, int(header["model"][-1]))
+    proportions = {member["studio"]: member["proportions"] for member in header["members"] if "proportions" in member}
+    return Generator(
+        safetensors.torch.load_file(path), PHOTO_SHAPES[header["model"]], weights, seed, int(header["model"][-1]), proportions
+    )

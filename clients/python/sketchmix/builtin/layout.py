@@ -1,4 +1,4 @@
-"""The planes of internal/gan/layout, which give each pixel's position in its garment."""
+"""The planes of internal/model/gan/layout, which give each pixel's position in its garment."""
 
 import math
 

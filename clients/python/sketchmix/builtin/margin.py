@@ -1,4 +1,4 @@
-"""Finds a picture inside a plain margin, as internal/gan/finder/margin.go does. That file explains the constants."""
+"""Finds a picture inside a plain margin, as internal/model/gan/finder/margin.go does. That file explains the constants."""
 
 import torch
 from torch import Tensor

@@ -1,4 +1,4 @@
-"""The networks of internal/gan/network and internal/gan/unet, as differentiable functions of their weights.
+"""The networks of internal/model/gan/network and internal/model/gan/unet, as differentiable functions of their weights.
 
 A batch has the shape (image, channel, row, column), and a kernel the shape (row, column, input channel, output channel).
 """

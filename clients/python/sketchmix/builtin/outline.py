@@ -1,4 +1,4 @@
-"""Prepares gray photos, as internal/gan/outline does."""
+"""Prepares gray photos, as internal/model/gan/outline does."""
 
 import functools
 import itertools
@@ -16,7 +16,7 @@ DETECTOR_SIZE, DETECTOR_WIDTHS, MAX_DISTANCE = 16, [2] + [16] * 8 + [1], 4.5
 
 @functools.cache
 def load_detector() -> list[tuple[Tensor, Tensor]]:
-    """Returns each layer's kernel and biases. outline.bin is a copy of internal/gan/outline/weights.bin."""
+    """Returns each layer's kernel and biases. outline.bin is a copy of internal/model/gan/outline/weights.bin."""
     encoded = resources.files("sketchmix.builtin").joinpath("outline.bin").read_bytes()
     values, layers = torch.frombuffer(bytearray(encoded), dtype=torch.float32), []
     for input_count, output_count in itertools.pairwise(DETECTOR_WIDTHS):

@@ -1,4 +1,4 @@
-"""The picture search of the -v3 models, as in internal/gan/finder/picture.go. That file explains the constants."""
+"""The picture search of the -v3 models, as in internal/model/gan/finder/picture.go. That file explains the constants."""
 
 from collections.abc import Callable
 

@@ -1,4 +1,4 @@
-"""Filters and masks on square images of shape (..., size, size), as in internal/gan/plane."""
+"""Filters and masks on square images of shape (..., size, size), as in internal/model/gan/plane."""
 
 import math
 

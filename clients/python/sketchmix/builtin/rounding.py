@@ -1,4 +1,4 @@
-"""Computes the garment finder's layers with the float32 roundings of internal/nn/kernel.
+"""Computes the garment finder's layers with the float32 roundings of internal/model/nn/kernel.
 
 The finder's mask is rounded to bytes, and a style's network can amplify one different byte to several levels of ink.
 """

@@ -1,4 +1,4 @@
-"""Varies and aligns the styles' strokes, as variation.go and alignment.go of internal/gan do."""
+"""Varies and aligns the styles' strokes, as variation.go and alignment.go of internal/model/gan do."""
 
 from collections.abc import Callable, Iterator, Sequence
 

@@ -1,4 +1,4 @@
-"""Draws with the teacher of a color model, as internal/gan/teacher does."""
+"""Draws with the teacher of a color model, as internal/model/gan/teacher does."""
 
 import torch
 from torch import Tensor

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 // A cluster grows from 1 to 3 or from 3 to 5 nodes. A minority, which was a majority before, then returns with old disks.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/generation"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
-	"github.com/sketchmix/sketchmix/internal/generation"
 )
 
 // studio plays the agent of one key, which pins generations, hands them to the nodes and testifies.

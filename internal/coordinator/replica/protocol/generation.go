@@ -1,6 +1,6 @@
 package protocol
 
-import "github.com/sketchmix/sketchmix/internal/generation"
+import "github.com/sketchmix/sketchmix/internal/common/generation"
 
 const (
 	termsPerEpoch = 1 << 20

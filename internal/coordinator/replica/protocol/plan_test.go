@@ -69,7 +69,7 @@ func (n restartedNode) receiveMembership(membership Membership) {
 	n.HandleMessage(Message{From: "b", ClusterID: "test", Membership: &Announcement{Membership: membership}})
 }
 
-func TestSoleSurvivorCommitsItsMembershipAlthoughItKnowsOfOneBeyondItsLog(t *testing.T) {
+func TestSoleSurvivorCommitsItsMembershipDespiteALaterOne(t *testing.T) {
 	node := newRestartedNode(t, "abc")
 	announced := buildMembership(Position{3, 50}, "abc")
 	announced.Members[2].ID = 7

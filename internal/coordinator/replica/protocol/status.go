@@ -2,9 +2,6 @@ package protocol
 
 import (
 	"strings"
-	"time"
-
-	"go.etcd.io/raft/v3/tracker"
 )
 
 // Roles of a member.
@@ -26,10 +23,6 @@ type MemberStatus struct {
 	Stage Stage
 	// Degradation is the cause in the member's recent ping, or "".
 	Degradation string
-	// MatchIndex is the member's last durable log index. Only the leader reports it.
-	MatchIndex uint64
-	// ProposalAge is how long the member's oldest proposal has waited to be applied there, as of its latest ping.
-	ProposalAge time.Duration
 	// Metadata is read-only and comes from the member's latest ping, however old. It is nil before the first one, and
 	// after a change of ID until the next.
 	Metadata []byte
@@ -91,13 +84,8 @@ func (c *Core) GetStatus() Status {
 	if status.Wait = c.describeWait(); c.latestMembership.Version >= generationVersion {
 		status.Generation = c.latestMembership.getGeneration()
 	}
-	matchIndexes := map[uint64]uint64{}
 	if c.log != nil {
 		status.FirstIndex, _ = c.log.FirstIndex()
-	}
-	if c.isLeader() {
-		matchIndexes[c.identity.ID], _ = c.log.LastIndex()
-		c.visitFollowers(func(member Member, progress tracker.Progress) { matchIndexes[member.ID] = progress.Match })
 	}
 	for _, member := range c.latestMembership.Members {
 		role := RoleLearner
@@ -112,8 +100,7 @@ func (c *Core) GetStatus() Status {
 		}
 		status.Members = append(status.Members, MemberStatus{
 			Peer: member.Peer, ID: member.ID, Role: role, IsHealthy: ping.CanServe, Stage: member.Stage,
-			Degradation: ping.Degradation, MatchIndex: matchIndexes[member.ID],
-			ProposalAge: time.Duration(ping.ProposalAgeTicks) * TickInterval, Metadata: ping.Metadata,
+			Degradation: ping.Degradation, Metadata: ping.Metadata,
 		})
 	}
 	return status

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/sketchmix/sketchmix/internal/generation"
+	"github.com/sketchmix/sketchmix/internal/common/generation"
 )
 
 // The values of Wait.Cause.

@@ -4,7 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/sketchmix/sketchmix/internal/generation"
+	"github.com/sketchmix/sketchmix/internal/common/generation"
 )
 
 // A suspended or retired member that is silent may have recovered the cluster without this node, and no node that answers

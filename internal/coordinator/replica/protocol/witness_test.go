@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/generation"
+	"github.com/sketchmix/sketchmix/internal/common/generation"
 )
 
 func newWitnessedNode(t *testing.T) restartedNode {

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/sketchmix/sketchmix/internal/common/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
-	"github.com/sketchmix/sketchmix/internal/parallel"
 )
 
 // Each of these amounts takes about 100 µs to commit, several times the cost of waking another core.

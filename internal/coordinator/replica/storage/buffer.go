@@ -15,16 +15,17 @@ type writeBuffer struct {
 	// Writes to different partitions may be concurrent.
 	partitions [partitionCount]struct {
 		writes    map[string][]byte
+		index     keyIndex
 		sizeBytes int
 		// The padding gives each partition its own cache line.
-		_ [48]byte
+		_ [8]byte
 	}
 }
 
 const (
 	partitionCount = 256
 	// writeOverheadBytes is the memory of a write beyond its key and value.
-	writeOverheadBytes = 64
+	writeOverheadBytes = 80
 )
 
 func findPartition[Key string | []byte](key Key) int {
@@ -46,6 +47,7 @@ func (b *writeBuffer) addWrite(key string, value []byte) {
 	}
 	previous, isReplaced := partition.writes[key]
 	if !isReplaced {
+		partition.index.addKey(key)
 		partition.sizeBytes += len(key) + writeOverheadBytes
 	}
 	partition.writes[key] = value
@@ -61,8 +63,8 @@ func (b *writeBuffer) countBytes() (sizeBytes int) {
 
 // visitWrites is an iterator over the writes, in no particular order.
 func (b *writeBuffer) visitWrites(visit func(key string, value []byte) bool) {
-	for _, partition := range &b.partitions {
-		for key, value := range partition.writes {
+	for index := range b.partitions {
+		for key, value := range b.partitions[index].writes {
 			if !visit(key, value) {
 				return
 			}
@@ -85,12 +87,9 @@ func isInRange(key string, lower, upper []byte) bool {
 // copyRange adds the writes in [lower, upper) to target.
 func (b *writeBuffer) copyRange(target map[string][]byte, lower, upper []byte) {
 	start, end := findPartitionRange(lower, upper)
-	for _, partition := range b.partitions[start:end] {
-		for key, value := range partition.writes {
-			if isInRange(key, lower, upper) {
-				target[key] = value
-			}
-		}
+	for index := start; index < end; index++ {
+		partition := &b.partitions[index]
+		partition.index.visitRange(lower, upper, func(key string) { target[key] = partition.writes[key] })
 	}
 }
 

@@ -55,7 +55,7 @@ func readAllFiles(t *testing.T, fs vfs.FS, path string) map[string]string {
 	return contents
 }
 
-func TestOfflineBackupIncludesTheUncommittedEntriesAndChangesNoFile(t *testing.T) {
+func TestOfflineBackupHasUncommittedEntriesAndChangesNoFile(t *testing.T) {
 	options, machine := buildOptions(vfs.NewMem(), "/data"), &setMachine{}
 	createTestReplica(t, options)
 	disk, err := Open(options, testName, machine)

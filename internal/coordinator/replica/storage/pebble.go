@@ -12,9 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/sketchmix/sketchmix/internal/common/descriptors"
+	"github.com/sketchmix/sketchmix/internal/common/pebblelog"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
-	"github.com/sketchmix/sketchmix/internal/descriptors"
-	"github.com/sketchmix/sketchmix/internal/pebblelog"
 )
 
 const (

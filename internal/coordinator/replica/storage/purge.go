@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 )
 
 // purgedNameFormat names an empty file that records the Checkpoint.PurgeIndex of the last completed purge.
@@ -61,5 +61,5 @@ func (s *store) purgeDeletedValues(ctx context.Context) (err error) {
 	}
 	s.rewriteMutex.Lock()
 	defer s.rewriteMutex.Unlock()
-	return s.rewriteValues(ctx, func(uint64) bool { return true })
+	return s.rewriteValuesLocked(ctx, func(uint64) bool { return true })
 }

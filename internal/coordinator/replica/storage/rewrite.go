@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 )
 
 // A blob file stays while any of its values is live. Pebble's own rewriting of blob files panics when a read or a write
@@ -43,7 +43,7 @@ func (d *Disk) CollectGarbage(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return current.rewriteValues(ctx, func(blobID uint64) bool { return isSparse[blobID] })
+		return current.rewriteValuesLocked(ctx, func(blobID uint64) bool { return isSparse[blobID] })
 	})
 }
 
@@ -74,9 +74,9 @@ func (s *store) findSparseBlobFiles() (isSparse map[uint64]bool, err error) {
 	return isSparse, markPebbleCorruption(iterator.Close())
 }
 
-// rewriteValues writes the values of the selected blob files again, and compacts the store so that it drops the old
+// rewriteValuesLocked writes the values of the selected blob files again, and compacts the store so that it drops the old
 // copies. The ID 0 stands for the values that are in no blob file. The caller holds rewriteMutex.
-func (s *store) rewriteValues(ctx context.Context, isSelected func(blobID uint64) bool) (err error) {
+func (s *store) rewriteValuesLocked(ctx context.Context, isSelected func(blobID uint64) bool) (err error) {
 	// No key is empty, and the checks that Pebble enables with the race detector panic on an empty bound.
 	for lower := []byte{0}; lower != nil && err == nil; {
 		lower, err = s.rewriteBatch(lower, isSelected)

@@ -128,7 +128,7 @@ func TestEveryReleaseOpensFormatVersion1(t *testing.T) {
 	require.Contains(t, string(identity), fmt.Sprintf(`"FormatVersion":%d`, formatVersion))
 }
 
-func TestOpenRefusesNewerFormatAndOtherNodeWithoutCallingThemCorrupt(t *testing.T) {
+func TestNewerFormatAndOtherNodeAreRefusedButNotCorrupt(t *testing.T) {
 	options := buildOptions(vfs.NewMem(), "/data")
 	createTestReplica(t, options)
 	_, err := Open(options, "node-2", &setMachine{})

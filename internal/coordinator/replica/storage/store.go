@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/sketchmix/sketchmix/internal/common/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
-	"github.com/sketchmix/sketchmix/internal/parallel"
 )
 
 // maxBufferBytes bounds the write buffer when a flush is late, or when the writes are much larger than their commands.
@@ -55,7 +55,7 @@ type store struct {
 	// shortLived are writes of active that wait for the log.
 	shortLived []bufferedWrite
 
-	rewriteMutex sync.Mutex // is held during rewriteValues
+	rewriteMutex sync.Mutex // is held during rewriteValuesLocked
 	flushMutex   sync.Mutex // is held during flushWrites
 	drainMutex   sync.Mutex // is held during a drain, and guards the fields below
 	// drainErr fails every later drain, which would otherwise advance the checkpoint past the lost writes.

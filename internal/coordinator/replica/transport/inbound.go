@@ -15,9 +15,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
+	"github.com/sketchmix/sketchmix/internal/common/descriptors"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/sharing"
-	"github.com/sketchmix/sketchmix/internal/descriptors"
 )
 
 func (t *Transport) acceptConnections(ctx context.Context) {

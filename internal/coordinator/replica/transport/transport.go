@@ -20,9 +20,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/sharing"
-	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 const (

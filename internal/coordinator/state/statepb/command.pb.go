@@ -1068,8 +1068,9 @@ func (x *LostCommittedLog) GetLog() *v1.CommittedLog {
 
 // CommittedVersions holds, by live mix, the version that the source of a recovery knew to be committed.
 type CommittedVersions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Versions      map[uint64]uint32      `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order of mix. No command or record has a map, whose encoding would differ between the nodes.
+	Versions      []*CommittedVersion `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,11 +1105,64 @@ func (*CommittedVersions) Descriptor() ([]byte, []int) {
 	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *CommittedVersions) GetVersions() map[uint64]uint32 {
+func (x *CommittedVersions) GetVersions() []*CommittedVersion {
 	if x != nil {
 		return x.Versions
 	}
 	return nil
+}
+
+// CommittedVersion is the last version of mix that is known to be committed.
+type CommittedVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mix           uint64                 `protobuf:"varint,1,opt,name=mix,proto3" json:"mix,omitempty"`
+	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommittedVersion) Reset() {
+	*x = CommittedVersion{}
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommittedVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommittedVersion) ProtoMessage() {}
+
+func (x *CommittedVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommittedVersion.ProtoReflect.Descriptor instead.
+func (*CommittedVersion) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CommittedVersion) GetMix() uint64 {
+	if x != nil {
+		return x.Mix
+	}
+	return 0
+}
+
+func (x *CommittedVersion) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // LostStyleHolders are the requesters that have received a head of studio, as far as the administrator's home has seen.
@@ -1123,7 +1177,7 @@ type LostStyleHolders struct {
 
 func (x *LostStyleHolders) Reset() {
 	*x = LostStyleHolders{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1189,7 @@ func (x *LostStyleHolders) String() string {
 func (*LostStyleHolders) ProtoMessage() {}
 
 func (x *LostStyleHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1202,7 @@ func (x *LostStyleHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostStyleHolders.ProtoReflect.Descriptor instead.
 func (*LostStyleHolders) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LostStyleHolders) GetStudio() string {
@@ -1185,7 +1239,7 @@ type LostRemoval struct {
 
 func (x *LostRemoval) Reset() {
 	*x = LostRemoval{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1251,7 @@ func (x *LostRemoval) String() string {
 func (*LostRemoval) ProtoMessage() {}
 
 func (x *LostRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1264,7 @@ func (x *LostRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRemoval.ProtoReflect.Descriptor instead.
 func (*LostRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LostRemoval) GetStudio() string {
@@ -1246,7 +1300,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1312,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1325,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Presence) GetNode() string {
@@ -1303,7 +1357,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1369,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1382,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Heartbeat) GetStudio() string {
@@ -1372,7 +1426,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1438,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1451,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Invite) GetInvitationFingerprint() []byte {
@@ -1437,7 +1491,7 @@ type Enroll struct {
 
 func (x *Enroll) Reset() {
 	*x = Enroll{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1503,7 @@ func (x *Enroll) String() string {
 func (*Enroll) ProtoMessage() {}
 
 func (x *Enroll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1516,7 @@ func (x *Enroll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enroll.ProtoReflect.Descriptor instead.
 func (*Enroll) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Enroll) GetInvitationFingerprint() []byte {
@@ -1509,7 +1563,7 @@ type RevokeStudio struct {
 
 func (x *RevokeStudio) Reset() {
 	*x = RevokeStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1575,7 @@ func (x *RevokeStudio) String() string {
 func (*RevokeStudio) ProtoMessage() {}
 
 func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1588,7 @@ func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStudio.ProtoReflect.Descriptor instead.
 func (*RevokeStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{13}
 }
 
 // RemoveStudio revokes the studio, drops it from every live mix, and deletes its rows.
@@ -1547,7 +1601,7 @@ type RemoveStudio struct {
 
 func (x *RemoveStudio) Reset() {
 	*x = RemoveStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1613,7 @@ func (x *RemoveStudio) String() string {
 func (*RemoveStudio) ProtoMessage() {}
 
 func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1626,7 @@ func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStudio.ProtoReflect.Descriptor instead.
 func (*RemoveStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveStudio) GetIsRequestedByStudio() bool {
@@ -1599,7 +1653,7 @@ type StartEpoch struct {
 
 func (x *StartEpoch) Reset() {
 	*x = StartEpoch{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1665,7 @@ func (x *StartEpoch) String() string {
 func (*StartEpoch) ProtoMessage() {}
 
 func (x *StartEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1678,7 @@ func (x *StartEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEpoch.ProtoReflect.Descriptor instead.
 func (*StartEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StartEpoch) GetUnixMs() int64 {
@@ -1665,7 +1719,7 @@ type RaiseLevel struct {
 
 func (x *RaiseLevel) Reset() {
 	*x = RaiseLevel{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1731,7 @@ func (x *RaiseLevel) String() string {
 func (*RaiseLevel) ProtoMessage() {}
 
 func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1744,7 @@ func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
 func (*RaiseLevel) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaiseLevel) GetLevel() uint32 {
@@ -1710,7 +1764,7 @@ type RetireModel struct {
 
 func (x *RetireModel) Reset() {
 	*x = RetireModel{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1776,7 @@ func (x *RetireModel) String() string {
 func (*RetireModel) ProtoMessage() {}
 
 func (x *RetireModel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1789,7 @@ func (x *RetireModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireModel.ProtoReflect.Descriptor instead.
 func (*RetireModel) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetireModel) GetName() string {
@@ -1758,7 +1812,7 @@ type ClaimInstance struct {
 
 func (x *ClaimInstance) Reset() {
 	*x = ClaimInstance{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1824,7 @@ func (x *ClaimInstance) String() string {
 func (*ClaimInstance) ProtoMessage() {}
 
 func (x *ClaimInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1837,7 @@ func (x *ClaimInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimInstance.ProtoReflect.Descriptor instead.
 func (*ClaimInstance) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClaimInstance) GetPredecessors() []uint64 {
@@ -1815,7 +1869,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1881,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[18]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1894,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevocationList) GetSequence() uint64 {
@@ -1883,7 +1937,7 @@ type RevocationForks struct {
 
 func (x *RevocationForks) Reset() {
 	*x = RevocationForks{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1949,7 @@ func (x *RevocationForks) String() string {
 func (*RevocationForks) ProtoMessage() {}
 
 func (x *RevocationForks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[19]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1962,7 @@ func (x *RevocationForks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationForks.ProtoReflect.Descriptor instead.
 func (*RevocationForks) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RevocationForks) GetSignedLists() [][]byte {
@@ -1936,7 +1990,7 @@ type ClientEpoch struct {
 
 func (x *ClientEpoch) Reset() {
 	*x = ClientEpoch{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[20]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2002,7 @@ func (x *ClientEpoch) String() string {
 func (*ClientEpoch) ProtoMessage() {}
 
 func (x *ClientEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[20]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2015,7 @@ func (x *ClientEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEpoch.ProtoReflect.Descriptor instead.
 func (*ClientEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClientEpoch) GetToken() uint64 {
@@ -1992,7 +2046,7 @@ type ModelPiece struct {
 
 func (x *ModelPiece) Reset() {
 	*x = ModelPiece{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[21]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2058,7 @@ func (x *ModelPiece) String() string {
 func (*ModelPiece) ProtoMessage() {}
 
 func (x *ModelPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[21]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2071,7 @@ func (x *ModelPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelPiece.ProtoReflect.Descriptor instead.
 func (*ModelPiece) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ModelPiece) GetDigest() []byte {
@@ -2148,12 +2202,12 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x17_committed_change_count\"X\n" +
 	"\x10LostCommittedLog\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12,\n" +
-	"\x03log\x18\x02 \x01(\v2\x1a.sketchmix.v1.CommittedLogR\x03log\"\xa1\x01\n" +
-	"\x11CommittedVersions\x12O\n" +
-	"\bversions\x18\x01 \x03(\v23.sketchmix.state.v1.CommittedVersions.VersionsEntryR\bversions\x1a;\n" +
-	"\rVersionsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"~\n" +
+	"\x03log\x18\x02 \x01(\v2\x1a.sketchmix.v1.CommittedLogR\x03log\"U\n" +
+	"\x11CommittedVersions\x12@\n" +
+	"\bversions\x18\x01 \x03(\v2$.sketchmix.state.v1.CommittedVersionR\bversions\">\n" +
+	"\x10CommittedVersion\x12\x10\n" +
+	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"~\n" +
 	"\x10LostStyleHolders\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\tR\aholders\x128\n" +
@@ -2244,23 +2298,23 @@ var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*LostHistory)(nil),               // 3: sketchmix.state.v1.LostHistory
 	(*LostCommittedLog)(nil),          // 4: sketchmix.state.v1.LostCommittedLog
 	(*CommittedVersions)(nil),         // 5: sketchmix.state.v1.CommittedVersions
-	(*LostStyleHolders)(nil),          // 6: sketchmix.state.v1.LostStyleHolders
-	(*LostRemoval)(nil),               // 7: sketchmix.state.v1.LostRemoval
-	(*Presence)(nil),                  // 8: sketchmix.state.v1.Presence
-	(*Heartbeat)(nil),                 // 9: sketchmix.state.v1.Heartbeat
-	(*Invite)(nil),                    // 10: sketchmix.state.v1.Invite
-	(*Enroll)(nil),                    // 11: sketchmix.state.v1.Enroll
-	(*RevokeStudio)(nil),              // 12: sketchmix.state.v1.RevokeStudio
-	(*RemoveStudio)(nil),              // 13: sketchmix.state.v1.RemoveStudio
-	(*StartEpoch)(nil),                // 14: sketchmix.state.v1.StartEpoch
-	(*RaiseLevel)(nil),                // 15: sketchmix.state.v1.RaiseLevel
-	(*RetireModel)(nil),               // 16: sketchmix.state.v1.RetireModel
-	(*ClaimInstance)(nil),             // 17: sketchmix.state.v1.ClaimInstance
-	(*RevocationList)(nil),            // 18: sketchmix.state.v1.RevocationList
-	(*RevocationForks)(nil),           // 19: sketchmix.state.v1.RevocationForks
-	(*ClientEpoch)(nil),               // 20: sketchmix.state.v1.ClientEpoch
-	(*ModelPiece)(nil),                // 21: sketchmix.state.v1.ModelPiece
-	nil,                               // 22: sketchmix.state.v1.CommittedVersions.VersionsEntry
+	(*CommittedVersion)(nil),          // 6: sketchmix.state.v1.CommittedVersion
+	(*LostStyleHolders)(nil),          // 7: sketchmix.state.v1.LostStyleHolders
+	(*LostRemoval)(nil),               // 8: sketchmix.state.v1.LostRemoval
+	(*Presence)(nil),                  // 9: sketchmix.state.v1.Presence
+	(*Heartbeat)(nil),                 // 10: sketchmix.state.v1.Heartbeat
+	(*Invite)(nil),                    // 11: sketchmix.state.v1.Invite
+	(*Enroll)(nil),                    // 12: sketchmix.state.v1.Enroll
+	(*RevokeStudio)(nil),              // 13: sketchmix.state.v1.RevokeStudio
+	(*RemoveStudio)(nil),              // 14: sketchmix.state.v1.RemoveStudio
+	(*StartEpoch)(nil),                // 15: sketchmix.state.v1.StartEpoch
+	(*RaiseLevel)(nil),                // 16: sketchmix.state.v1.RaiseLevel
+	(*RetireModel)(nil),               // 17: sketchmix.state.v1.RetireModel
+	(*ClaimInstance)(nil),             // 18: sketchmix.state.v1.ClaimInstance
+	(*RevocationList)(nil),            // 19: sketchmix.state.v1.RevocationList
+	(*RevocationForks)(nil),           // 20: sketchmix.state.v1.RevocationForks
+	(*ClientEpoch)(nil),               // 21: sketchmix.state.v1.ClientEpoch
+	(*ModelPiece)(nil),                // 22: sketchmix.state.v1.ModelPiece
 	(*v1.Offer)(nil),                  // 23: sketchmix.v1.Offer
 	(*v1.Skip)(nil),                   // 24: sketchmix.v1.Skip
 	(*v1.MixRequest)(nil),             // 25: sketchmix.v1.MixRequest
@@ -2286,35 +2340,35 @@ var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*v1.Sharing)(nil),                // 45: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
-	20, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
+	21, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
 	1,  // 1: sketchmix.state.v1.Command.upload:type_name -> sketchmix.state.v1.Upload
 	23, // 2: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
 	23, // 3: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
 	24, // 4: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
 	2,  // 5: sketchmix.state.v1.Command.tick:type_name -> sketchmix.state.v1.Tick
-	8,  // 6: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
+	9,  // 6: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
 	25, // 7: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
 	26, // 8: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
 	27, // 9: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
 	26, // 10: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
 	28, // 11: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
 	29, // 12: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
-	10, // 13: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
-	11, // 14: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
-	12, // 15: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
-	13, // 16: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
+	11, // 13: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
+	12, // 14: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
+	13, // 15: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
+	14, // 16: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
 	30, // 17: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
 	31, // 18: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
-	14, // 19: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
-	15, // 20: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
-	16, // 21: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
-	17, // 22: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
+	15, // 19: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
+	16, // 20: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
+	17, // 21: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
+	18, // 22: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
 	32, // 23: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
 	33, // 24: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
 	26, // 25: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
-	18, // 26: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
-	21, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
-	19, // 28: sketchmix.state.v1.Command.add_revocation_forks:type_name -> sketchmix.state.v1.RevocationForks
+	19, // 26: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
+	22, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
+	20, // 28: sketchmix.state.v1.Command.add_revocation_forks:type_name -> sketchmix.state.v1.RevocationForks
 	34, // 29: sketchmix.state.v1.Command.commit_decisions:type_name -> sketchmix.v1.CommitDecisionsRequest
 	35, // 30: sketchmix.state.v1.Command.record_pin:type_name -> sketchmix.state.v1.PinnedGeneration
 	36, // 31: sketchmix.state.v1.Command.add_deposit_keys:type_name -> sketchmix.v1.AddDepositKeysRequest
@@ -2325,16 +2379,16 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	41, // 36: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
 	3,  // 37: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
 	42, // 38: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
-	7,  // 39: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
+	8,  // 39: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
 	42, // 40: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
-	6,  // 41: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
+	7,  // 41: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
 	5,  // 42: sketchmix.state.v1.LostHistory.committed_versions:type_name -> sketchmix.state.v1.CommittedVersions
 	4,  // 43: sketchmix.state.v1.LostHistory.committed_logs:type_name -> sketchmix.state.v1.LostCommittedLog
 	42, // 44: sketchmix.state.v1.LostHistory.second_keys:type_name -> sketchmix.v1.Studio
 	43, // 45: sketchmix.state.v1.LostCommittedLog.log:type_name -> sketchmix.v1.CommittedLog
-	22, // 46: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersions.VersionsEntry
+	6,  // 46: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersion
 	44, // 47: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
-	9,  // 48: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	10, // 48: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
 	45, // 49: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
 	50, // [50:50] is the sub-list for method output_type
 	50, // [50:50] is the sub-list for method input_type
@@ -2388,10 +2442,10 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_UpdateLease)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[8].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -75,7 +75,7 @@ func TestQueueingBoundUsesBusiestWindowAndOmitsLargestMixes(t *testing.T) {
 	require.InDelta(t, 10-2, used.computeQueueingSeconds(releaseTimes, 1), 1e-9)
 }
 
-func TestQueueingBoundCountsTheWaitForTheFirstGeneratorAndSharesOmissions(t *testing.T) {
+func TestQueueingBoundCountsTheFirstWaitAndSharesOmissions(t *testing.T) {
 	// Each of two studios has two generators of 10 s, which can start after 4 s. The best schedule needs 24 s.
 	used := &resource{secondsPerUnit: []float64{1, 1}}
 	for mixIndex := range 4 {

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
-	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // timestampResolution is the coarsest resolution of modification times among common file systems.
@@ -33,7 +33,7 @@ func (m *Member) CopyState(copyName string) error {
 	if err == nil {
 		err = copyTree(source, destination, draft, unchangedBefore)
 	}
-	err = errors.Join(err, m.process.SetPaused(m.hasAction(scenario.ActionPause)))
+	err = errors.Join(err, m.process.SetPaused(m.hasActionLocked(scenario.ActionPause)))
 	m.mutex.Unlock()
 	return errors.Join(err, os.RemoveAll(draft))
 }

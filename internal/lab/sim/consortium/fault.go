@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/shaper"
-	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // killActions are the actions during which a member's process does not exist.
@@ -59,11 +59,11 @@ func (m *Member) StartFault(ctx context.Context, fault *scenario.Fault, copyName
 func (m *Member) addFault(ctx context.Context, fault *scenario.Fault, copyName string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.saveAgentStatus(ctx)
+	m.saveAgentStatusLocked(ctx)
 	m.activeFaults = append(m.activeFaults, fault)
 	switch fault.Action {
 	case scenario.ActionKill, scenario.ActionWipe, scenario.ActionRollback:
-		return m.killProcess(fault.Action, copyName)
+		return m.killProcessLocked(fault.Action, copyName)
 	case scenario.ActionPause:
 		return m.process.SetPaused(true)
 	case scenario.ActionPartition:
@@ -71,14 +71,13 @@ func (m *Member) addFault(ctx context.Context, fault *scenario.Fault, copyName s
 			direction.Block()
 		}
 	case scenario.ActionThrottle:
-		m.updateUplinkRate()
+		m.updateUplinkRateLocked()
 	case scenario.ActionStall:
 	}
 	return nil
 }
 
-// killProcess requires m.mutex.
-func (m *Member) killProcess(action scenario.Action, copyName string) (err error) {
+func (m *Member) killProcessLocked(action scenario.Action, copyName string) (err error) {
 	m.process.Kill()
 	stateDirectory := pki.GetStateDirectory(m.Home)
 	if action != scenario.ActionKill {
@@ -109,18 +108,18 @@ func (m *Member) removeFault(fault *scenario.Fault) (isStalled bool, err error) 
 	m.activeFaults = slices.DeleteFunc(m.activeFaults, func(active *scenario.Fault) bool { return active == fault })
 	switch fault.Action {
 	case scenario.ActionKill, scenario.ActionWipe, scenario.ActionRollback, scenario.ActionPause:
-		if !m.hasAction(killActions...) {
-			err = errors.Join(m.process.Start(), m.process.SetPaused(m.hasAction(scenario.ActionPause)))
+		if !m.hasActionLocked(killActions...) {
+			err = errors.Join(m.process.Start(), m.process.SetPaused(m.hasActionLocked(scenario.ActionPause)))
 		}
 	case scenario.ActionPartition:
 		for _, direction := range m.listBlockedDirections(fault) {
 			direction.Unblock()
 		}
 	case scenario.ActionThrottle:
-		m.updateUplinkRate()
+		m.updateUplinkRateLocked()
 	case scenario.ActionStall:
 	}
-	return m.hasAction(scenario.ActionStall), err
+	return m.hasActionLocked(scenario.ActionStall), err
 }
 
 func (m *Member) listBlockedDirections(fault *scenario.Fault) []*shaper.Direction {
@@ -133,8 +132,8 @@ func (m *Member) listBlockedDirections(fault *scenario.Fault) []*shaper.Directio
 	return []*shaper.Direction{&m.Host.Uplink, &m.Host.Downlink}
 }
 
-// updateUplinkRate applies the latest active throttle, or the link's own rate. It requires m.mutex.
-func (m *Member) updateUplinkRate() {
+// updateUplinkRateLocked applies the latest active throttle, or the link's own rate.
+func (m *Member) updateUplinkRateLocked() {
 	rateKbps := m.link.UplinkKbps
 	for _, fault := range m.activeFaults {
 		if fault.Action == scenario.ActionThrottle {

@@ -62,14 +62,13 @@ func (m *Member) hasActiveFault() bool {
 	return len(m.activeFaults) > 0
 }
 
-// hasAction requires m.mutex.
-func (m *Member) hasAction(actions ...scenario.Action) bool {
+func (m *Member) hasActionLocked(actions ...scenario.Action) bool {
 	return slices.ContainsFunc(m.activeFaults, func(fault *scenario.Fault) bool { return slices.Contains(actions, fault.Action) })
 }
 
-// saveAgentStatus keeps a running agent's counters before a signal makes them unreadable. It requires m.mutex.
-func (m *Member) saveAgentStatus(ctx context.Context) {
-	if m.agent != nil && !m.hasAction(scenario.ActionPause) {
+// saveAgentStatusLocked keeps a running agent's counters before a signal makes them unreadable.
+func (m *Member) saveAgentStatusLocked(ctx context.Context) {
+	if m.agent != nil && !m.hasActionLocked(scenario.ActionPause) {
 		// An agent that is down has no counters.
 		_, _ = m.agent.RefreshStatus(ctx)
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/freehand"
 	"github.com/sketchmix/sketchmix/internal/lab/sim"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
-	"github.com/sketchmix/sketchmix/internal/training"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
 const (

@@ -10,13 +10,13 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/sketchmix/sketchmix/internal/admin/dashboard"
+	"github.com/sketchmix/sketchmix/internal/coordinator/admin/dashboard"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/freehand"
 	"github.com/sketchmix/sketchmix/internal/lab/sim"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
-	"github.com/sketchmix/sketchmix/internal/outputfile"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/outputfile"
 	"github.com/sketchmix/sketchmix/internal/studio/web"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/sim"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
-	"github.com/sketchmix/sketchmix/internal/outputfile"
+	"github.com/sketchmix/sketchmix/internal/studio/outputfile"
 )
 
 // SheetName is the name of the sheet in the output directory.

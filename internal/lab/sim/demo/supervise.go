@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
 )
 

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 )
 
 // stopTimeout bounds the wait for a thread that is in an uninterruptible system call, such as fsync.

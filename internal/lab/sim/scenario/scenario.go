@@ -15,7 +15,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/sketchmix/sketchmix/internal/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
 )
 
 // Scenario describes a consortium, its mix requests and the faults that it suffers.

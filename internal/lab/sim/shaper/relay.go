@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 )
 
 // maxQueuedSegments bounds what one direction of a connection holds while it propagates or the receiver does not

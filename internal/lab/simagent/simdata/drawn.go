@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -24,7 +25,7 @@ const (
 
 // NewDrawnSource returns a studio's default style.
 func NewDrawnSource(seed uint64, studioIndex, pairCount int) styles.RenderedSource {
-	return styles.RenderedSource{dataset.DefaultStyle: newDrawnStyle(seed, studioIndex, pairCount, 0)}
+	return styles.RenderedSource{pairfiles.DefaultStyle: newDrawnStyle(seed, studioIndex, pairCount, 0)}
 }
 
 func newDrawnStyle(seed uint64, styleIndex, pairCount, nativeSize int) *styles.RenderedStyle {
@@ -36,7 +37,7 @@ func newDrawnStyle(seed uint64, styleIndex, pairCount, nativeSize int) *styles.R
 // ParseDrawnData divides the pairs evenly among the default style and the named ones, but gives each enough to be shared.
 func ParseDrawnData(text string) (styles.RenderedSource, error) {
 	fields := strings.SplitN(text, ":", 5)
-	names := []string{dataset.DefaultStyle}
+	names := []string{pairfiles.DefaultStyle}
 	if len(fields) == 5 {
 		fields, names = fields[:4], append(names, strings.Split(fields[4], ",")...)
 	} else if len(fields) == 3 {

@@ -10,10 +10,10 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
-	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // UseLoadModels makes an engine serve the "synthetic-N" models and load no images. The agent also needs NewLoadCodec.

@@ -94,7 +94,7 @@ export function createSharingView(session, signal) {
   let isEdited = false;
   // After a lost reply, the agent's description can differ from that of base, so equality with base proves nothing.
   let isDescriptionEdited = false;
-  // The Sharing of the latest save, until a status shows it. That status is no change by someone else.
+  // The Sharing of the latest save of this style. A status that shows it is no change by someone else, whatever its tag.
   let sentSharing;
   let requestedStatusCount = 0;
   let shownStatusNumber = 0;
@@ -135,9 +135,7 @@ export function createSharingView(session, signal) {
       : styles.find((candidate) => !candidate.problem) ?? styles[0];
     if (!style) return;
     const shownStyles = styles.includes(style) ? styles : [...styles, style];
-    if (sentSharing && style.name === base.name && encodeSharing(style.sharing) === encodeSharing(sentSharing)) {
-      [base, sentSharing] = [style, undefined];
-    }
+    if (sentSharing && style.name === base.name && encodeSharing(style.sharing) === encodeSharing(sentSharing)) base = style;
     if (!isEdited || style.name !== base.name) {
       fillForm(view, (base = style));
       isDescriptionEdited = false;

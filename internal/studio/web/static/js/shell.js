@@ -103,7 +103,7 @@ export function showShell(root, initialStatus, signOut, signInNotice) {
   async function refreshStatus() {
     session.status = await callAgent("GetStatus");
     setMessage(shell.banner, `${describeUnconfirmedRestriction(session.status)} ${describeCondition(session.status)}`.trim());
-    setMessage(shell.backupNotice, describeStandby(session.status) || describeBackups(session.status));
+    setMessage(shell.backupNotice, `${describeStandby(session.status)} ${describeBackups(session.status)}`.trim());
     const approvalCount = hasOwnerRole ? await countApprovals() : 0;
     setMessage(shell.approvalCount, approvalCount ? `${approvalCount} to approve` : "");
   }

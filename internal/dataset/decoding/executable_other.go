@@ -1,0 +1,7 @@
+//go:build !linux
+
+package decoding
+
+import "os"
+
+func getExecutablePath() (string, error) { return os.Executable() }

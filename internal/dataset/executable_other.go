@@ -1,7 +1,0 @@
-//go:build !linux
-
-package dataset
-
-import "os"
-
-func getExecutablePath() (string, error) { return os.Executable() }

@@ -1,0 +1,210 @@
+package pairfiles
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash/crc64"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/dataset/importing"
+	"github.com/sketchmix/sketchmix/internal/dataset/resemblance"
+)
+
+// contentSampleBytes is the length of the middle part of a file that its content digest covers. One short read per file lets a
+// scan identify a large archive without a compute slot. Stored content IDs depend on it.
+const contentSampleBytes = 32 << 10
+
+var crc64Table = crc64.MakeTable(crc64.ECMA)
+
+// IdentifiedStyle holds the pairs whose paths propose one style.
+type IdentifiedStyle struct {
+	*Style
+	Pairs        []IdentifiedPair
+	fingerprints *Fingerprints
+	// FileSum is a hash of the paths and the content digests of all of the style's pairs, including the unusable ones.
+	FileSum uint64
+	// IsInvalid marks ConflictStyle, and a definition with an invalid name, which has the path of its file as its name.
+	IsDefinition, IsInvalid, HasUnmatchedLine bool
+	// Lines are those of a definition with a valid name.
+	Lines []string
+	// UnmatchedInnerStyles names the definitions that list a directory inside this style which has no pair. If that was renamed,
+	// its files are now among this style's.
+	UnmatchedInnerStyles []string
+	// UnreadableDirectory is one of the style's directories that could not be listed, or "".
+	UnreadableDirectory string
+}
+
+// IdentifiedPair is a pair of files that need not be decodable.
+type IdentifiedPair struct {
+	// Path is that of the photo, or of the first file if the sides are not declared.
+	Path string
+	// ContentID is a hash of the size and the middle of both files, or 0 if one is unreadable. It survives a rename and a copy.
+	ContentID uint64
+	// EntryID is Entry.ID, or 0 until both files are decoded. Each digest is a PixelDigest, or "" until its file is decoded.
+	EntryID                   uint64
+	SketchDigest, PhotoDigest string
+	Signature                 *resemblance.Signature
+	// Candidates replaces the digests and the signature if the sides are not declared. It has each image that may be the sketch.
+	Candidates []IdentifiedPair
+	// HasFailed is set if a file is damaged, or with HasReadError.
+	HasFailed, HasReadError bool
+	// PendingFiles are those that DecodeFiles has yet to fingerprint.
+	PendingFiles []PendingFile
+
+	files filePair
+}
+
+// IdentifyPairs returns every style's pairs without decoding them. It adds each failure to the style's problems, and omits the pairs
+// with an image that is intact but unusable. A read error from before retryTime makes its pair undecoded again.
+func (l *Listing) IdentifyPairs(ctx context.Context, fingerprints *Fingerprints, retryTime time.Time) (styles []IdentifiedStyle, err error) {
+	var allKeys []fingerprintKey
+	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
+		keys, results := make([]fingerprintKey, sideCount*len(style.pairs)), make([][sideCount]fingerprint, len(style.pairs))
+		if err := runOnAllCores(ctx, len(style.pairs), func(_ context.Context, index int) error {
+			for side, file := range style.pairs[index] {
+				key := style.buildFingerprintKey(style.pairs[index], side)
+				result := fingerprints.getFingerprint(key)
+				if result.ContentDigest == 0 {
+					if result.ContentDigest, result.failure = file.computeContentDigest(style.directory); result.failure == nil {
+						fingerprints.putFingerprint(key, result)
+					}
+				}
+				keys[sideCount*index+side], results[index][side] = key, result
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+		identified := IdentifiedStyle{
+			Style: style, IsDefinition: style.root == "", IsInvalid: slices.Contains(l.invalidStyles, style), Lines: style.lines,
+			HasUnmatchedLine: style.hasUnmatchedLine, UnmatchedInnerStyles: style.unmatchedInnerStyles,
+			UnreadableDirectory: style.unreadableDirectory, fingerprints: fingerprints, Pairs: make([]IdentifiedPair, 0, len(style.pairs)),
+		}
+		for index, files := range style.pairs {
+			for side, file := range files {
+				identified.FileSum += crc64.Update(results[index][side].ContentDigest, crc64Table, []byte(file.path))
+			}
+			if pair, isUsable := l.identifyPair(style, files, keys[sideCount*index:], results[index], retryTime); isUsable {
+				identified.Pairs = append(identified.Pairs, pair)
+			}
+		}
+		styles, allKeys = append(styles, identified), append(allKeys, keys...)
+	}
+	fingerprints.retainKeys(allKeys)
+	return styles, nil
+}
+
+func (l *Listing) identifyPair(
+	style *Style, files filePair, keys []fingerprintKey, results [sideCount]fingerprint, retryTime time.Time,
+) (_ IdentifiedPair, isUsable bool) {
+	photo, sketch := results[photoSide], results[sketchSide]
+	buildPair := func(photo, sketch fingerprint) IdentifiedPair {
+		return IdentifiedPair{Path: files[photoSide].path, SketchDigest: sketch.PixelDigest, PhotoDigest: photo.PixelDigest, Signature: sketch.Signature}
+	}
+	pair := buildPair(photo, sketch)
+	if style.findLayout(files).isUndeclared {
+		pair = IdentifiedPair{Path: pair.Path}
+		if photo.PixelDigest != "" && sketch.PixelDigest != "" {
+			pair.Candidates = []IdentifiedPair{buildPair(photo, sketch), buildPair(sketch, photo)}
+		}
+	}
+	if photo.ContentDigest != 0 && sketch.ContentDigest != 0 {
+		pair.ContentID = photo.ContentDigest + sketch.ContentDigest // The sum does not depend on the order of the sides.
+	}
+	if pair.PhotoDigest != "" && pair.SketchDigest != "" {
+		pair.EntryID = computeEntryID(photo.FileDigest, sketch.FileDigest)
+	}
+	pair.files, isUsable = files, true
+	for side, result := range results {
+		isDue := result.failure == nil || (importing.IsReadError(result.failure) && !result.failureTime.After(retryTime))
+		if isDue && result.ContentDigest != 0 && result.PixelDigest == "" {
+			pair.PendingFiles = append(pair.PendingFiles, PendingFile{files[side], keys[side]})
+		}
+		if result.failure == nil {
+			continue
+		}
+		problem := newProblem(files[side].path, result.failure)
+		if style.problems = append(style.problems, problem); importing.IsReadError(result.failure) || importing.IsDecodeError(result.failure) {
+			l.UnreadablePaths[pair.Path], pair.HasFailed, pair.HasReadError = problem, true, pair.HasReadError || importing.IsReadError(result.failure)
+		} else {
+			isUsable = false
+		}
+	}
+	return pair, isUsable
+}
+
+// computeContentID is for the order of SelectEntries, so it ignores an unreadable file.
+func (s *Style) computeContentID(files filePair) (contentID uint64) {
+	for _, file := range files {
+		digest, _ := file.computeContentDigest(s.directory)
+		contentID += digest
+	}
+	return contentID
+}
+
+func (f imageFile) computeContentDigest(directory string) (uint64, error) {
+	file, err := os.Open(filepath.Join(directory, f.path))
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = file.Close() }()
+	sample := make([]byte, min(f.status.sizeBytes, contentSampleBytes))
+	if _, err := file.ReadAt(sample, (f.status.sizeBytes-int64(len(sample)))/2); errors.Is(err, io.EOF) {
+		return 0, importing.ErrFileChanged
+	} else if err != nil {
+		return 0, err
+	}
+	digest := sha256.Sum256(binary.LittleEndian.AppendUint64(sample, uint64(f.status.sizeBytes)))
+	return binary.LittleEndian.Uint64(digest[:]), nil
+}
+
+// ComputeEntryIDs returns, by path, the Entry.ID that each selected photo's pair has with either order of its sides, without
+// decoding it. It covers excluded pairs. If the layout does not name the sides, each file counts as a photo.
+func (l *Listing) ComputeEntryIDs(ctx context.Context, isSelected func(photoPath string) bool) (map[string][]uint64, error) {
+	ids := map[string][]uint64{}
+	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
+		for _, files := range slices.Concat(style.pairs, style.excludedPairs) {
+			orientations := []filePair{files}
+			if style.findLayout(files).isUndeclared {
+				orientations = append(orientations, filePair{files[sketchSide], files[photoSide]})
+			}
+			if !slices.ContainsFunc(orientations, func(pair filePair) bool { return isSelected(pair[photoSide].path) }) {
+				continue
+			}
+			pair, err := hashPair(style.directory, files)
+			if err = errors.Join(err, ctx.Err()); err != nil {
+				return nil, err
+			}
+			var pairIDs []uint64
+			for range sideCount {
+				pairIDs = append(pairIDs, pair.computeID())
+				slices.Reverse(pair.images[:])
+			}
+			for _, oriented := range orientations {
+				ids[oriented[photoSide].path] = pairIDs
+			}
+		}
+	}
+	return ids, nil
+}
+
+// hashPair returns a pair whose images have only their digests.
+func hashPair(directory string, files filePair) (pair loadedPair, err error) {
+	for side, file := range files {
+		pair.images[side] = &importing.Image{}
+		err := file.readContent(directory, func(content *io.SectionReader) (err error) {
+			pair.images[side].Digest, err = importing.HashContent(content, file.part)
+			return err
+		})
+		if err != nil {
+			return pair, err
+		}
+	}
+	return pair, nil
+}

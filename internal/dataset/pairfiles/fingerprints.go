@@ -1,0 +1,142 @@
+package pairfiles
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/dataset/importing"
+	"github.com/sketchmix/sketchmix/internal/dataset/resemblance"
+)
+
+// Fingerprints caches what identifies each version of a data set's files. It holds no pixels, and is safe for concurrent use.
+type Fingerprints struct {
+	mutex sync.RWMutex // guards files
+	files map[fingerprintKey]fingerprint
+}
+
+type fingerprintKey struct {
+	Version importing.VersionKey
+	Side    int
+}
+
+// undeclaredSide is the fingerprintKey.Side of both files of a pair whose sides are not declared.
+const undeclaredSide = sideCount
+
+func (s *Style) buildFingerprintKey(pair filePair, side int) fingerprintKey {
+	if s.findLayout(pair).isUndeclared {
+		return fingerprintKey{pair[side].computeVersionKey(), undeclaredSide}
+	}
+	return fingerprintKey{pair[side].computeVersionKey(), side}
+}
+
+// fingerprint describes one file. Only its exported fields are stored.
+type fingerprint struct {
+	ContentDigest uint64
+	// FileDigest is zero until the file is hashed, and the next fields until it is decoded. Only a possible sketch has a Signature.
+	FileDigest  uint64
+	PixelDigest string
+	Signature   *resemblance.Signature
+	failure     error
+	failureTime time.Time
+}
+
+// DecodeFingerprints returns an empty cache unless encoded is a result of Encode.
+func DecodeFingerprints(encoded []byte) *Fingerprints {
+	fingerprints := &Fingerprints{}
+	if importing.DecodeGob(encoded, &fingerprints.files) != nil || fingerprints.files == nil {
+		fingerprints.files = map[fingerprintKey]fingerprint{}
+	}
+	return fingerprints
+}
+
+// Encode returns the stored form.
+func (f *Fingerprints) Encode() []byte {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return importing.EncodeGob(f.files)
+}
+
+func (f *Fingerprints) getFingerprint(key fingerprintKey) fingerprint {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return f.files[key]
+}
+
+func (f *Fingerprints) putFingerprint(key fingerprintKey, value fingerprint) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.files[key] = value
+}
+
+func (f *Fingerprints) retainKeys(keys []fingerprintKey) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(keys) == 0 || len(keys) >= len(f.files) { // A data set without files is usually an unmounted share.
+		return
+	}
+	isRetained := make(map[fingerprintKey]bool, len(keys))
+	for _, key := range keys {
+		isRetained[key] = true
+	}
+	maps.DeleteFunc(f.files, func(key fingerprintKey, _ fingerprint) bool { return !isRetained[key] })
+}
+
+// PendingFile is a file without a complete fingerprint.
+type PendingFile struct {
+	file imageFile
+	key  fingerprintKey
+}
+
+// MayBeSketch is true for both files of a pair whose sides are not declared.
+func (f PendingFile) MayBeSketch() bool { return f.key.Side != photoSide }
+
+// DecodeFiles completes the fingerprints of files, which are from the style's IdentifiedPairs, and fills options.Cache for an Import.
+// It calls onDecoded after each, on any goroutine.
+func (s *Style) DecodeFiles(ctx context.Context, files []PendingFile, fingerprints *Fingerprints, options LoadOptions, onDecoded func(PendingFile)) error {
+	return options.processPairs(ctx, len(files), func(ctx context.Context, index int) error {
+		if result := fingerprints.getFingerprint(files[index].key); result.ContentDigest != 0 && result.PixelDigest == "" {
+			if result = s.completeFingerprint(ctx, files[index], result.ContentDigest, options); ctx.Err() != nil {
+				return ctx.Err()
+			}
+			fingerprints.putFingerprint(files[index].key, result)
+		}
+		onDecoded(files[index])
+		return nil
+	})
+}
+
+func (s *Style) completeFingerprint(ctx context.Context, pending PendingFile, contentDigest uint64, options LoadOptions) fingerprint {
+	photoOptions := options
+	if options.Cache == nil { // Nothing keeps the photo's pixels, and its digest is the same at every size.
+		photoOptions.Size, photoOptions.ChannelCount = 1, 1
+	}
+	var loaded *importing.Image
+	var err error
+	if pending.MayBeSketch() {
+		loaded, _, err = pending.file.loadImage(ctx, s.directory, sketchSide, options)
+	}
+	isSketch := loaded != nil
+	if !isSketch && pending.key.Side != sketchSide { // A dark image of an undeclared side is no sketch.
+		loaded, _, err = pending.file.loadImage(ctx, s.directory, photoSide, photoOptions)
+	}
+	result := fingerprint{ContentDigest: contentDigest, failure: err, failureTime: time.Now()}
+	if err == nil {
+		result.FileDigest, result.PixelDigest = loaded.Digest, string(loaded.PixelDigest[:])
+	}
+	if isSketch && min(options.Size, max(loaded.Width, loaded.Height)) >= resemblance.MinSidePixels {
+		result.Signature = resemblance.ComputeSignature(loaded.Pixels, options.Size)
+	}
+	return result
+}
+
+// storeFileDigest adds to a fingerprint that IdentifyPairs has made.
+func (f *Fingerprints) storeFileDigest(key fingerprintKey, fileDigest uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if known, isKnown := f.files[key]; isKnown {
+		known.FileDigest = fileDigest
+		f.files[key] = known
+	}
+}

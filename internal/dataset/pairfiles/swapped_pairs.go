@@ -1,0 +1,68 @@
+package pairfiles
+
+// This file finds pairs whose content contradicts their sides. It never selects a side. journal/declared-sides.md has the
+// measurements behind its limits.
+
+import (
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/cleanup"
+)
+
+const (
+	// minOutlineShare is the result of MeasureOutlineShare from which an image is an outlined drawing.
+	minOutlineShare = 0.8
+	// minDirectoryPairCount is the number of pairs from which a directory is judged as a whole.
+	minDirectoryPairCount = 4
+
+	swapRemedy = "correct the files or the declared photo side; if both are right, run `sketchmix studio sides --release PATH` " +
+		"with this path or its directory"
+)
+
+var errSwappedPair = errors.New("the sides look swapped, because the photo is an outline on paper and the sketch is not; " + swapRemedy)
+
+// checkSides sets looksSwapped from the pair's own pixels.
+func (p *loadedPair) checkSides(options LoadOptions) {
+	photo, sketch := p.images[photoSide], p.images[sketchSide]
+	if photo == nil || (sketch == nil && !errors.Is(p.failures[sketchSide], cleanup.ErrNotOnLightPaper)) {
+		return
+	}
+	luminances := photo.Pixels
+	if options.ChannelCount == dataset.ColorChannelCount {
+		luminances = dataset.ConvertToGray(luminances)
+	}
+	share := cleanup.MeasureOutlineShare(luminances, options.Size)
+	p.looksSwapped = share >= minOutlineShare && (sketch == nil || cleanup.MeasureOutlineShare(dataset.InvertPixels(sketch.Pixels), options.Size) < share/2)
+}
+
+// rejectSwappedPairs gives a failure to each pair that looks swapped, and to all pairs of a directory in which most do, unless
+// releasedPaths lists it. files holds the files of pairs.
+func rejectSwappedPairs(files []filePair, pairs []loadedPair, releasedPaths []string) {
+	getDirectories := func(index int) [sideCount]string {
+		return [...]string{path.Dir(files[index][photoSide].path), path.Dir(files[index][sketchSide].path)}
+	}
+	pairCounts, swappedCounts := map[[sideCount]string]int{}, map[[sideCount]string]int{}
+	for index, pair := range pairs {
+		if pair.looksSwapped {
+			swappedCounts[getDirectories(index)]++
+		}
+		if pair.looksSwapped || (pair.isComplete() && pair.role == RoleSampled) {
+			pairCounts[getDirectories(index)]++
+		}
+	}
+	isReleased := buildPathMatcher(releasedPaths)
+	for index := range pairs {
+		pair, pairCount, swappedCount := &pairs[index], pairCounts[getDirectories(index)], swappedCounts[getDirectories(index)]
+		switch {
+		case swappedCount == 0 || pair.role == RoleRetained || isReleased(files[index]):
+		case pair.looksSwapped:
+			pair.images[photoSide], pair.failures = nil, [sideCount]error{photoSide: errSwappedPair}
+		case pair.isComplete() && pairCount >= minDirectoryPairCount && 2*swappedCount > pairCount:
+			pair.images[photoSide], pair.failures[photoSide] = nil,
+				fmt.Errorf("the sides look swapped in %d of the %d pairs of this directory; %s", swappedCount, pairCount, swapRemedy)
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package gan
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/model/gan/network"
+	"github.com/sketchmix/sketchmix/internal/model/gan/record"
+	"github.com/sketchmix/sketchmix/internal/model/nn"
+	"github.com/sketchmix/sketchmix/internal/model/training"
+)
+
+// NewDepositTrainer is NewTrainer for a model with deposits.
+func (c *Config) NewDepositTrainer(encodedBase []byte) (training.DepositTrainer, error) {
+	decoded, err := c.decodeBase(encodedBase)
+	if err != nil {
+		return nil, err
+	}
+	return &trainer{config: c, base: decoded}, nil
+}
+
+// GetDeposit implements training.DepositTrainer.
+func (t *trainer) GetDeposit() training.Deposit {
+	deposit := exportDeposit(t.base.deposit)
+	deposit.IsTeacherPoor = t.base.describeSharedProblem() != ""
+	return deposit
+}
+
+// keptHeader is the record header of training.PartnerStyle.Generator.
+type keptHeader struct {
+	Model string `json:"model"`
+	// HeadChecksum identifies the deposit that the generator was trained for.
+	HeadChecksum uint32 `json:"head_checksum"`
+	// Error is the held-out error at the end of the training.
+	Error float64 `json:"error"`
+}
+
+// LearnPartner implements training.DepositTrainer.
+func (t *trainer) LearnPartner(ctx context.Context, task training.PartnerTask) (*training.PartnerStyle, error) {
+	// Against the discriminators of two cohorts, a generator's error differs by less. See journal/deposit-method.md.
+	const maxErrorIncrease = 0.05
+	w, samples := t.config.acquireWorkspace(task.Seed, 0), t.base.samples
+	defer w.releaseTape()
+	deposit, err := w.loadDeposit(task.Deposit)
+	if err != nil {
+		return nil, fmt.Errorf("deposit: %w", err)
+	}
+	averaged := w.newDeposit()
+	if err := loadParameters(averaged.ListTrunk(), task.Average); err != nil {
+		return nil, fmt.Errorf("average: %w", err)
+	}
+	encodedHead, err := binary.Append(nil, binary.LittleEndian, task.Deposit.Head)
+	if err != nil {
+		return nil, err
+	}
+	discriminator, headChecksum := w.fitHead(deposit, averaged, samples), crc32.ChecksumIEEE(encodedHead)
+	if kept, header, err := w.decodeKeptGenerator(task.KeptGenerator); err == nil && header.HeadChecksum == headChecksum {
+		sketches := t.statistics.getStatistics(task.KeptGenerator)
+		if sketches == nil {
+			sketches = w.measureSketches(kept, samples, deposit.Spectrum)
+			t.statistics.addStatistics(task.KeptGenerator, sketches)
+		}
+		if style := w.verifySketches(sketches, discriminator); style.QualityProblem == "" && style.HeldOutError < header.Error+maxErrorIncrease {
+			style.Generator, style.IsReused = task.KeptGenerator, true
+			return style, nil
+		}
+	}
+	generator, err := w.trainPartnerGenerator(ctx, discriminator, samples)
+	if err != nil {
+		return nil, err
+	}
+	sketches := w.measureSketches(generator, samples, deposit.Spectrum)
+	style := w.verifySketches(sketches, discriminator)
+	header := keptHeader{Model: w.Name, HeadChecksum: headChecksum, Error: style.HeldOutError}
+	if style.Generator, err = record.Encode(header, generator.ListParameters().AppendValues(nil)); err != nil {
+		return nil, err
+	}
+	t.statistics.addStatistics(style.Generator, sketches)
+	return style, nil
+}
+
+// fittedDeposit is a partner's discriminator in one mix.
+type fittedDeposit struct {
+	*network.Deposit
+	// embeddings are those of the result of sampleFixedCrops.
+	embeddings *nn.Tensor
+}
+
+// fitCropCount is that of the fit and of the verdict. Three times as many gain nothing.
+const fitCropCount = 20
+
+// sampleFixedCrops returns the crops of the verdict. They are from all samples, because a style may hatch little of the few held-out ones.
+func (w *workspace) sampleFixedCrops(samples *sampleSet) *nn.Tensor {
+	return samples.sampleRange(w.tape, 0, samples.getCount(), fitCropCount, w.CropSize, rand.New(rand.NewPCG(0, 0))).photos
+}
+
+// fitHead returns the discriminator of deposit on the trunk of averaged. No later step reads the trunk of deposit.
+func (w *workspace) fitHead(deposit, averaged *network.Deposit, samples *sampleSet) fittedDeposit {
+	w.tape.ResetForInference()
+	var fitted *network.Deposit
+	var embeddings *nn.Tensor
+	if crops := w.sampleFixedCrops(samples); w.isColor() { // The fit and the verdict share one pass through the discriminator.
+		fitted, embeddings = deposit.FitHead(w.tape, averaged, crops)
+	} else { // That would save little here, and fixed crops raise the cost of averaging from 5% to 6% of the error.
+		fitted, _ = deposit.FitHead(w.tape, averaged, samples.sampleBatch(w.tape, fitCropCount, w.CropSize, w.random).photos)
+		embeddings = fitted.EmbedPhotos(w.tape, crops)
+	}
+	return fittedDeposit{fitted, nn.NewConstant(embeddings.Shape, slices.Clone(embeddings.Values))}
+}
+
+// trainPartnerGenerator freezes the critic of d, and trains a generator against d. All weights of the result are finite.
+func (w *workspace) trainPartnerGenerator(ctx context.Context, d fittedDeposit, samples *sampleSet) (*network.Generator, error) {
+	// At twice these factors, a generator begins to exploit the critic's errors.
+	plan := w.planFullTraining(0.8)
+	if w.isColor() {
+		plan = w.planShortTraining(0.25)
+	}
+	d.Critic.ListParameters().SetTrainable(false)
+	generator, err := w.trainDecoder(ctx, d.Deposit, samples, plan, nil)
+	if values := generator.ListParameters().AppendValues(nil); record.CheckValues(values, len(values)) != nil {
+		generator = w.newGenerator() // Huge weights made the training diverge. That is a poor result, and no reason to retry.
+	}
+	return generator, err
+}
+
+func (c *Config) decodeKeptGenerator(encoded []byte) (*network.Generator, keptHeader, error) {
+	var header keptHeader
+	values, err := record.Decode(encoded, &header)
+	if err != nil {
+		return nil, header, err
+	}
+	if header.Model != c.Name {
+		return nil, header, fmt.Errorf("the generator is of model %q, expected %q", header.Model, c.Name)
+	}
+	generator := c.newGenerator()
+	return generator, header, loadParameters(generator.ListParameters(), values)
+}
+
+// verifySketches returns the quality verdict of a generator, without the generator.
+func (w *workspace) verifySketches(sketches *sketchStatistics, d fittedDeposit) *training.PartnerStyle {
+	measured := w.measureDepositFit(sketches, d)
+	return &training.PartnerStyle{HeldOutError: measured.Error, QualityProblem: measured.describePartnerProblem()}
+}
+
+// AssembleGenerator implements training.DepositTrainer.
+func (t *trainer) AssembleGenerator(ctx context.Context, members []training.Member) (*apiv1.GeneratorResult, error) {
+	task := &apiv1.GeneratorTask{Model: t.config.Name}
+	for index, member := range members {
+		if isOwn := isOwnStyle(index, member.MemberStyle); isOwn != (member.Partner == nil) {
+			return nil, fmt.Errorf("member %d (%s) must have a partner's generator if and only if it is not the first and has no base",
+				index, member.GetLabel())
+		}
+		task.Members = append(task.Members, member.MemberStyle)
+	}
+	return t.buildGenerator(ctx, task, nil, func(_ context.Context, index int, result *apiv1.StyleResult) (drawer, error) {
+		partner := members[index].Partner
+		result.HeldOutError, result.QualityProblem = partner.HeldOutError, partner.QualityProblem
+		generator, _, err := t.config.decodeKeptGenerator(partner.Generator)
+		return generator, err
+	})
+}

@@ -1,0 +1,54 @@
+package gan
+
+import (
+	"hash/crc32"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+)
+
+// hatchDrawer draws vertical lines with a period of 3 pixels and a random phase.
+type hatchDrawer struct {
+	drawer
+	stream uint64
+}
+
+func (d hatchDrawer) Draw(_ []uint8, seed uint64) []uint8 {
+	phase := rand.New(rand.NewPCG(seed, d.stream)).IntN(3)
+	return plane.EncodeBytes(plane.Generate(16, 16, func(x, _ int) float32 { return plane.ConvertBool(x%3 == phase) }))
+}
+
+func TestEqualHatchesCoincide(t *testing.T) {
+	for seed := range uint64(20) {
+		aligner := newStrokeAligner(make([]uint8, 16*16), 16)
+		first, second := aligner.drawStyle(hatchDrawer{stream: 1}, seed, 24), aligner.drawStyle(hatchDrawer{stream: 2}, seed, 24)
+		require.Equal(t, first[:15], second[:15])
+	}
+}
+
+// test_displacement_rounds_as_that_of_go in clients/python has the same input and checksums.
+func TestDisplacementRoundsAsThePythonClient(t *testing.T) {
+	if runtime.GOARCH != "amd64" {
+		t.Skip("the compiler fuses floating-point operations on this architecture")
+	}
+	for size, expectedChecksum := range map[int]uint32{128: 0x83028453, 256: 0x7E69B60B} {
+		photo := make([]uint8, size*size*3)
+		for index := range photo {
+			photo[index] = uint8(index * index % 251)
+		}
+		assert.Equal(t, expectedChecksum, crc32.ChecksumIEEE(displacePhoto(photo, size, 7)))
+	}
+}
+
+func TestSeedsMoveAPhotoSlightly(t *testing.T) {
+	const size = 128
+	square := plane.Generate(size, size, func(x, y int) float32 { return plane.ConvertBool(min(x, y) > 30 && max(x, y) < 100) })
+	first, second := displacePhoto(plane.EncodeBytes(square), size, 1), displacePhoto(plane.EncodeBytes(square), size, 2)
+	require.NotEqual(t, first, second)
+	require.InDelta(t, 0.97, plane.ComputeOverlap(square, plane.DecodeBytes(first, size)[0].SelectAbove(0.5)), 0.025)
+}

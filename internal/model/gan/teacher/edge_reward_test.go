@@ -1,0 +1,97 @@
+package teacher
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/model/gan/phototest"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/gan/registration"
+	"github.com/sketchmix/sketchmix/internal/model/nn"
+)
+
+// drawSeamedPairs returns freehand pairs whose garments have one seam. The sketches multiply its distance from the center
+// by offsetFactor.
+func drawSeamedPairs(penWidth, offsetFactor int) *dataset.Pairs {
+	const size, pairCount = 128, 6
+	pairs, random := dataset.NewPairsWithChannels(pairCount, size, dataset.ColorChannelCount), rand.New(rand.NewPCG(1, 0))
+	for index := range pairCount {
+		shirt := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.8, Height: 0.7 + 0.1*random.Float64()}
+		seamOffset := 16 * (index%3 - 1)
+		drawSeam := func(garment phototest.Shirt, offset, width int) plane.Plane {
+			left := int(garment.CenterX*size) + offset - width/2
+			return garment.DrawMask(size).MultiplyValues(plane.Generate(size, size, func(x, _ int) float32 {
+				return plane.ConvertBool(x >= left && x < left+width)
+			}))
+		}
+		photo := plane.MapChannels(shirt.DrawPhoto(size), drawSeam(shirt, seamOffset, 2).Invert().MultiplyValues)
+		shirt.CenterX += 0.06 * float64(2*(index%2)-1)
+		mask := shirt.DrawMask(size)
+		bare := mask.MultiplyValues(mask.Erode(float32(penWidth)).Invert()).Invert()
+		bare = bare.MultiplyValues(drawSeam(shirt, offsetFactor*seamOffset, penWidth).Invert())
+		copy(pairs.GetPhoto(index), plane.EncodeBytes(photo...))
+		copy(pairs.GetSketch(index), plane.EncodeBytes(bare.Invert()))
+	}
+	return pairs
+}
+
+// measureEdgeWeights returns the reward's weight before and after sharpenEdgeReward.
+func measureEdgeWeights(t *testing.T, pairs *dataset.Pairs, options Options) (initial, sharpened float32) {
+	r, err := newRun(pairs, options)
+	require.NoError(t, err)
+	require.NoError(t, r.analyzePairs(t.Context()))
+	r.scaleToneLoss()
+	r.scaleEdgeReward()
+	initial = r.edgeWeight
+	r.sharpenEdgeReward()
+	return initial, r.edgeWeight
+}
+
+func TestEdgeRewardDependsOnThePenAndOnTracing(t *testing.T) {
+	for name, test := range map[string]struct {
+		penWidth, offsetFactor int
+		expectedFactor         float32
+	}{"thin": {1, 1, thinEdgeFactor}, "thick": {6, 1, 1}, "center line": {1, 0, 0}} {
+		initial, sharpened := measureEdgeWeights(t, drawSeamedPairs(test.penWidth, test.offsetFactor), Options{})
+		require.InDelta(t, test.expectedFactor, sharpened/initial, 0.01, name)
+	}
+}
+
+func TestEveryPenThatTracesGetsTheRewardForLines(t *testing.T) {
+	washed := drawSeamedPairs(1, 1)
+	for index := range washed.GetCount() {
+		lines, wash := plane.DecodeBytes(washed.GetSketch(index), washed.Size)[0], 0.1+0.4*float32(index/3)
+		sketch := lines.CombineValues(registration.ComputeHull(lines), func(line, inside float32) float32 { return max(line, wash*inside) })
+		copy(washed.GetSketch(index), plane.EncodeBytes(sketch))
+	}
+	for name, pairs := range map[string]*dataset.Pairs{"thin": drawSeamedPairs(1, 1), "thick": drawSeamedPairs(6, 1), "wash": washed} {
+		_, weight := measureEdgeWeights(t, pairs, Options{HasLayout: true})
+		require.GreaterOrEqual(t, weight, float32(lineEdgeWeight), name)
+	}
+	_, weight := measureEdgeWeights(t, drawSeamedPairs(1, 0), Options{HasLayout: true})
+	require.Zero(t, weight)
+}
+
+func createImage(value float32) *nn.Tensor {
+	return nn.NewConstant(nn.NewShape(1, 16, 16, 1), slices.Repeat([]float32{value}, 256))
+}
+
+func TestEdgeRewardEndsAtTheDarknessOfTheDrawnLines(t *testing.T) {
+	fakes, targets, rewards := createImage(0.2), createImage(0), createImage(1).Values
+	targets.Values[200], fakes.Values[1], fakes.Values[2], rewards[2] = 0.5, 0.6, 0.6, -1
+	new(run).limitRewards(rewards, fakes, targets, createImage(1))
+	require.Equal(t, []float32{1, 0, -1}, rewards[:3])
+}
+
+func TestEdgeRewardKeepsGraySeamsAndAWashBesideACuff(t *testing.T) {
+	fakes, targets, rewards := createImage(0.4), createImage(0.3), createImage(1).Values
+	targets.Values[0], targets.Values[8], targets.Values[128], targets.Values[255] = 0.5, 0.5, 0.5, 1
+	copy(fakes.Values, []float32{0.4, 0.6, 0.4, 0.2})
+	copy(rewards, []float32{1, 1, -1, -1})
+	(&run{options: Options{HasLayout: true}}).limitRewards(rewards, fakes, targets, createImage(1))
+	require.Equal(t, []float32{1, 0, -1, 0}, rewards[:4])
+}

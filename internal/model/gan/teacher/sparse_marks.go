@@ -1,0 +1,42 @@
+package teacher
+
+import (
+	"github.com/sketchmix/sketchmix/internal/model/gan/registration"
+	"github.com/sketchmix/sketchmix/internal/model/nn"
+)
+
+// Of the garments' interiors, a filled style leaves less than filledBlankShare blank, and a sparse one more than sparseBlankShare.
+const filledBlankShare, sparseBlankShare = 0.3, 0.5
+
+func (r *run) measureBlankShare() (blankShare float64) {
+	const maxBlankInk = 0.05
+	indices := spreadIndices(r.pairs.GetCount(), alignmentSampleCount/4)
+	for _, index := range indices {
+		sketch := r.decodeSketch(index)
+		interior := registration.ComputeHull(sketch).Erode(hullTolerance * float32(sketch.Width))
+		inkedShare, _ := sketch.SelectAbove(maxBlankInk).ComputeWeightedMoments(interior)
+		blankShare += float64(1-inkedShare) / float64(len(indices))
+	}
+	return blankShare
+}
+
+// measureSparseShare returns 1 for a style whose marks ignore the photo's edges and lie on blank paper, such as a stipple. It
+// returns 0 for seams, which a wide tone loss turns gray, and for fills, which gain nothing.
+func (r *run) measureSparseShare() float32 {
+	if !r.options.HasLayout {
+		return 0
+	}
+	return float32((1 - r.getTracing().share) * computeRamp(r.measureBlankShare(), filledBlankShare, sparseBlankShare))
+}
+
+// widenToneLoss moves the weight of the tone loss inside the garment to a wider blur, by r.sparseShare, and returns the residuals
+// for the narrow one. Under the narrow blur, blank paper is nearer to sparse marks than other marks of the same density are.
+func (r *run) widenToneLoss(residuals, interior *nn.Tensor) *nn.Tensor {
+	const wideSigma, wideWeight, narrowReduction = 4, 3, 0.45 // wideSigma is in pixels at size 128.
+	if r.sparseShare == 0 {
+		return residuals
+	}
+	inner := r.tape.Multiply(residuals, interior)
+	r.tape.AddSquaredError(r.tape.Blur(inner, nn.NewGaussianTaps(wideSigma*r.getScale())), nil, wideWeight*r.sparseShare*r.toneWeight)
+	return r.tape.Combine(residuals, 1, inner, -narrowReduction*r.sparseShare)
+}

@@ -1,0 +1,292 @@
+package teacher
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/model/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/model/gan/groups"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/gan/proportion"
+	"github.com/sketchmix/sketchmix/internal/model/gan/registration"
+	"github.com/sketchmix/sketchmix/internal/model/nn"
+	"github.com/sketchmix/sketchmix/internal/model/training"
+)
+
+// Options configures Train. The zero value trains from public weights alone.
+type Options struct {
+	Seed uint64
+	// HasLayout is the argument of New. It also selects the losses for bent hatches and sparse marks, which the -v2 models lack.
+	HasLayout bool
+	// Previous is the style's teacher before pairs were added, and Parent is the teacher of another style that may influence
+	// this one. Training starts from the first that is not nil and takes the same inputs, and is then much shorter.
+	Previous, Parent *Teacher
+	// Checkpoint resumes a run with the same pairs and options. Any other checkpoint is ignored.
+	Checkpoint []byte
+	// Report, if not nil, receives the completed fraction. encodeCheckpoint is valid during the call. An error ends the run.
+	Report func(fraction float64, encodeCheckpoint func() []byte) error
+	// StepCount replaces the default number of steps if it is not 0.
+	StepCount int
+}
+
+// Result is a trained teacher.
+type Result struct {
+	*Teacher
+	// TestPairs are from the hand that the teacher learned. As many as the style could spare were held out from the training.
+	TestPairs *dataset.Pairs
+	// HasGroups is set if the sketches of the style form several groups.
+	HasGroups bool
+	// Proportions is how the sketches differ in shape from the photos, whose shapes the teacher draws.
+	Proportions proportion.Parameters
+}
+
+// plan is the amount of work of a run.
+type plan struct {
+	stepCount int
+	// maxPairCount bounds the pairs that are prepared and registered. It is at least dataset.MinPairCount.
+	maxPairCount int
+	// refinementCount is the number of times that the pairs are registered again, by the teacher's own sketches.
+	refinementCount int
+}
+
+var (
+	firstPlan = plan{stepCount: 9000, maxPairCount: 768, refinementCount: 2}
+	// updatePlan and childPlan start from Options.Previous and Options.Parent. 14 children cost less than 2 first runs.
+	updatePlan = plan{stepCount: 1000, maxPairCount: 384, refinementCount: 1}
+	childPlan  = plan{stepCount: 620, maxPairCount: 128, refinementCount: 1}
+)
+
+// maxStepsPerPair shortens the training on a small data set, whose style distance more steps do not lower.
+const maxStepsPerPair = 30
+
+// refinementDivisor is the number of steps of a run per step between two refinements.
+const refinementDivisor = 6
+
+// reportInterval is the number of steps between calls of Options.Report.
+const reportInterval = 25
+
+// run is the state of one call of Train.
+type run struct {
+	options   Options
+	plan      plan
+	pairs     selection
+	testPairs *dataset.Pairs
+	// startDigest identifies the weights from which the run started.
+	startDigest [sha256.Size]byte
+
+	// These fields are in a checkpoint. warps is empty if the pairs are aligned.
+	stepIndex     int
+	live, average *Teacher
+	critic        *critic
+	optimizer     *nn.Optimizer
+	warps         []registration.Warp
+	// inkMeans holds the running means of the ink inside the garments, in the targets and in the teacher's sketches.
+	inkMeans [2]float32
+	// lossHistories is the state of maskRareResiduals. It is empty without options.HasLayout.
+	lossHistories []lossHistory
+	// meanErrors is the state of amplifyMeanErrors. It is empty without options.HasLayout.
+	meanErrors []float32
+
+	// prepared holds each pair's prepared photo, and registered its sketch in the frame of the photo.
+	prepared   []compactPhoto
+	registered [][]uint8
+	// waves are the periodic patterns of the sketches, and hasHatch is set if one is distinct.
+	waves    []wave
+	hasHatch bool
+	// toneTaps blurs the tone loss. fineTaps minus ridgeTaps is a band-pass filter for lines, and coarseTaps blurs the mask.
+	toneTaps, fineTaps, ridgeTaps, coarseTaps []float32
+	toneWeight, edgeWeight                    float32
+	// getTracing caches measureTracing, and sparseShare is the result of measureSparseShare.
+	getTracing  func() tracing
+	sparseShare float32
+	tape        nn.Tape
+	shards      []*shard
+}
+
+// Train returns the teacher of a style with color photos. The result depends only on pairs and options, and not on the
+// checkpoint from which it resumes.
+func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (result *Result, err error) {
+	if !pairs.IsColor || pairs.GetCount() == 0 {
+		return nil, fmt.Errorf("teacher needs color pairs; got %d pairs with %d channels",
+			pairs.GetCount(), pairs.GetChannelCount())
+	}
+	oneHand := groups.SelectOneHand(pairs)
+	r, err := newRun(oneHand, options)
+	if err != nil {
+		return nil, err
+	}
+	isResumed := r.restoreCheckpoint(options.Checkpoint)
+	// The groups may be one hand's rule, such as a fill for dark garments, which only a teacher of all pairs can show. A checkpoint
+	// of r means that this teacher has been rejected.
+	if oneHand.GetCount() < pairs.GetCount() {
+		if r.options = options.scaleProgress(0.5, 1); !isResumed {
+			result, err = trainOnAllGroups(ctx, pairs, options.scaleProgress(0, 0.5))
+		}
+	}
+	if result == nil && err == nil {
+		result, err = r.trainTeacher(ctx, isResumed)
+	}
+	if result != nil {
+		result.HasGroups = oneHand != pairs
+	}
+	return result, err
+}
+
+// scaleProgress returns options that report the fractions from start to end.
+func (o Options) scaleProgress(start, end float64) Options {
+	if report := o.Report; report != nil {
+		o.Report = func(fraction float64, encodeCheckpoint func() []byte) error {
+			return report(start+fraction*(end-start), encodeCheckpoint)
+		}
+	}
+	return o
+}
+
+// trainOnAllGroups returns nil if the teacher does not reproduce the groups of the sketches from their photos.
+func trainOnAllGroups(ctx context.Context, pairs *dataset.Pairs, options Options) (*Result, error) {
+	r, err := newRun(pairs, options)
+	if err != nil {
+		return nil, err
+	}
+	trained, err := r.trainTeacher(ctx, r.restoreCheckpoint(options.Checkpoint))
+	drawSketch := func(photo []uint8, seed uint64) []uint8 { return trained.Draw(trained.Prepare(photo), seed) }
+	if err != nil || !groups.ReproducesGroups(pairs, drawSketch) {
+		return nil, err
+	}
+	return trained, nil
+}
+
+// trainTeacher runs the remaining steps. isResumed is the result of restoreCheckpoint.
+func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Result, err error) {
+	if isResumed {
+		err = r.preparePairs(ctx)
+	} else {
+		err = r.analyzePairs(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.scaleToneLoss()
+	r.scaleEdgeReward()
+	r.sharpenEdgeReward()
+	r.sparseShare = r.measureSparseShare()
+	nn.Parameters{r.live.tile}.SetTrainable(!r.hasFixedTile())
+	r.createShards()
+	interval := r.plan.stepCount/refinementDivisor + 1
+	for refinement := 1; refinement <= r.plan.refinementCount; refinement++ {
+		// A checkpoint of the step at which a refinement is due follows that refinement.
+		if end := refinement * interval; r.stepIndex < end && end < r.plan.stepCount {
+			if err = r.trainSteps(ctx, end); err == nil {
+				err = r.refineWarps(ctx)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	if err := r.trainSteps(ctx, r.plan.stepCount); err != nil {
+		return nil, err
+	}
+	trained, err := Decode(r.average.Encode()) // Decode refuses weights that are not finite.
+	if err != nil {
+		return nil, err
+	}
+	proportions, err := r.measureProportions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &Result{Teacher: trained, TestPairs: r.testPairs, Proportions: proportions}, nil
+}
+
+// trainSteps runs the steps before end.
+func (r *run) trainSteps(ctx context.Context, end int) (err error) {
+	team := training.StartTeam(ctx)
+	defer func() { err = cmp.Or(err, team.Stop()) }()
+	for r.stepIndex < end {
+		if r.options.Report != nil && r.stepIndex%reportInterval == 0 {
+			err = r.options.Report(float64(r.stepIndex)/float64(r.plan.stepCount), r.encodeCheckpoint)
+		}
+		if err = cmp.Or(err, training.Yield(ctx)); err != nil {
+			return err
+		}
+		r.trainStep(team)
+	}
+	return nil
+}
+
+func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
+	r := &run{options: options, plan: firstPlan, optimizer: nn.NewOptimizer(0.6, 0.99)}
+	start, err := New(pairs.Size, options.HasLayout)
+	if err != nil {
+		return nil, err
+	}
+	r.tape.AllowsApproximation, r.getTracing = true, sync.OnceValue(r.measureTracing)
+	random := rand.New(rand.NewPCG(options.Seed, 0))
+	switch {
+	case start.hasInputsOf(options.Previous):
+		start, r.plan = options.Previous, updatePlan
+	case start.hasInputsOf(options.Parent):
+		start, r.plan = options.Parent, childPlan
+	default:
+		start.network.Initialize(random)
+		if start.hasLayout {
+			nn.FillNormal(start.position.Kernel.Values, 0.3, random)
+		}
+		if start.Finder, err = finder.LoadPublic(); err != nil {
+			return nil, err
+		}
+	}
+	r.pairs, r.testPairs = splitPairs(pairs, r.plan.maxPairCount)
+	maxStepCount := min(firstPlan.stepCount, maxStepsPerPair*r.pairs.GetCount())
+	if options.HasLayout && pairs.Size > 2*cropSize { // sampleCrop then skips a third of the crops. See journal/teacher.md.
+		maxStepCount = maxStepCount * 2 / 3
+	}
+	r.plan.stepCount = cmp.Or(options.StepCount, min(r.plan.stepCount, maxStepCount))
+	r.startDigest = sha256.Sum256(start.Encode())
+	for _, clone := range []**Teacher{&r.live, &r.average} {
+		if *clone, err = Decode(start.Encode()); err != nil {
+			return nil, err
+		}
+	}
+	if r.waves, r.hasHatch = r.findWaves(); start != options.Previous {
+		r.initializeTile(random)
+	}
+	r.live.network.AddToOptimizer(r.optimizer, generatorRate, generatorRate/5)
+	r.optimizer.AddAdam(tileRate, r.live.tile)
+	if options.HasLayout {
+		gridSize := getErrorGridSize(pairs.Size)
+		r.lossHistories, r.meanErrors = make([]lossHistory, lossHistoryCount), make([]float32, gridSize*gridSize)
+		r.optimizer.AddMuon(generatorRate, r.live.position.Kernel)
+	}
+	r.critic = newCritic()
+	r.critic.startTraining(random, r.optimizer)
+	return r, nil
+}
+
+func (t *Teacher) hasInputsOf(other *Teacher) bool {
+	return other != nil && other.size == t.size && other.hasLayout == t.hasLayout
+}
+
+// scaleToneLoss scales the tone loss so that blank paper has a loss of 1, whatever the pen.
+func (r *run) scaleToneLoss() {
+	indices, meanSquare := spreadIndices(r.pairs.GetCount(), alignmentSampleCount), float32(1e-4)
+	for _, index := range indices {
+		blurred := r.decodeSketch(index).Blur(toneSigma * math.Sqrt(r.getScale()))
+		meanSquare += blurred.MultiplyValues(blurred).ComputeMean() / float32(len(indices))
+	}
+	r.toneTaps, r.toneWeight = nn.NewGaussianTaps(toneSigma*math.Sqrt(r.getScale())), 1/meanSquare
+	r.coarseTaps = nn.NewGaussianTaps(edgeCoarseSigma * r.getScale())
+}
+
+// getScale returns the number of the pairs' pixels per pixel at size 128, for which the lengths of the losses were tuned.
+func (r *run) getScale() float64 { return max(1, float64(r.pairs.Size)/128) }
+
+func (r *run) decodeSketch(index int) plane.Plane {
+	return plane.DecodeBytes(r.pairs.GetSketch(index), r.pairs.Size)[0]
+}

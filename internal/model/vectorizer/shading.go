@@ -1,0 +1,64 @@
+package vectorizer
+
+import (
+	"github.com/sketchmix/sketchmix/internal/model/curve"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
+)
+
+// minLineLengthOnGrain leaves shorter marks in the grain, where they do not stand out as specks.
+const minLineLengthOnGrain = 10
+
+// traceTones returns nested shapes for levelCount equal steps from paper to black. The first step is subdivided, so that no
+// visible tone is rounded to paper.
+func traceTones(tones plane.Plane, levelCount int, options fillOptions) (shapes []curve.Shape) {
+	step := 1 / float32(levelCount)
+	var inks []float32
+	for ink := float32(2 * minToneInk); 1.5*ink < step; ink *= 2 {
+		inks = append(inks, ink)
+	}
+	for level := 1; level <= levelCount; level++ {
+		inks = append(inks, float32(level)*step)
+	}
+	lower := float32(0)
+	for _, ink := range inks {
+		count := len(shapes)
+		if shapes, lower = appendFill(shapes, tones, (lower+ink)/2, ink, options), ink; len(shapes) == count {
+			break
+		}
+	}
+	return shapes
+}
+
+// traceShading traces smooth tones, in steps that are too small to show as bands.
+func traceShading(tones plane.Plane) []curve.Shape {
+	return traceTones(tones, 32, fillOptions{minArea: 20, fit: curve.FitOptions{Tolerance: 0.5, SmoothingCount: 2.5, CornerCount: 5}})
+}
+
+var grainOptions = fillOptions{minArea: 2, fit: curve.FitOptions{Tolerance: 0.5, SmoothingCount: 1, CornerCount: 3}}
+
+// traceGrain traces a texture, which hides the steps between its tones.
+func traceGrain(grain plane.Plane) []curve.Shape { return traceTones(grain, 10, grainOptions) }
+
+// traceAllTones traces the whole sketch as tones with steep edges.
+func traceAllTones(ink plane.Plane) []curve.Shape {
+	const scale = 2
+	shapes := traceTones(enlargeSharply(ink, scale, 2), 12, grainOptions)
+	return curve.Drawing{{Shapes: shapes}}.Transform(1.0/scale, curve.Point{})[0].Shapes
+}
+
+// removeStrokes replaces the ink under strokes and their blurred edges with tones.
+func removeStrokes(ink, tones plane.Plane, strokes []*stroke) plane.Plane {
+	const edgeWidth = 1.5
+	isCovered := rasterizePlane(widenStrokes(strokes, edgeWidth), ink)
+	return mixPlanes(ink, applyFunction(kernel.Minimum, kernel.Constants{}, ink, tones), isCovered)
+}
+
+// limitToOutline returns factors that are 0 just outside the centerline of the outline, so that no tone shows beyond it.
+func limitToOutline(silhouette plane.Plane, outline []*stroke) plane.Plane {
+	const blurWidth = 9
+	isNear := rasterizePlane(widenStrokes(outline, blurWidth), silhouette)
+	return isNear.CombineValues(erodePlane(silhouette, 1), func(isNear, inside float32) float32 {
+		return 1 - isNear*plane.Clamp(1.5-2*inside, 0, 1)
+	})
+}

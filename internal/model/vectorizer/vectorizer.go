@@ -1,0 +1,111 @@
+// Package vectorizer converts a raster sketch to centerline strokes, fills and shading. Ink is 0 for paper and 1 for black, and
+// lengths are in pixels of the sketch. journal/vectorizer.md has the measurements behind the constants.
+package vectorizer
+
+import (
+	"image"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/model/curve"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
+)
+
+// The names of the layers, from the bottom to the top.
+const (
+	// ShadingLayer has nested fills for the ink that is neither flat nor made of strokes.
+	ShadingLayer = "shading"
+	// WashLayer has the flat gray fills.
+	WashLayer = "washes"
+	// LineLayer has the strokes other than the outline.
+	LineLayer = "lines"
+	// FillLayer has the dark regions that are wider than the pen.
+	FillLayer = "fills"
+	// OutlineLayer has the strokes along the garment's border.
+	OutlineLayer = "outline"
+)
+
+const (
+	// margin is the blank border around the ink. It exceeds the reach of every measurement.
+	margin = maxLineRadius + 4
+	// minTracedSize is the least size at which a garment's features are larger than the filters. A smaller sketch is enlarged.
+	minTracedSize = 64
+)
+
+// Vectorize returns the nonempty layers of size×size bytes of ink. It omits the lines shorter than minLineLength, except the outline.
+func Vectorize(pixels []uint8, size int, minLineLength float64) curve.Drawing {
+	whole, scale := plane.DecodeBytes(pixels, size)[0], 1
+	if size < minTracedSize {
+		scale = 2
+		whole = enlargeSharply(whole, scale, 1.3)
+	}
+	ink, origin := cropInk(whole)
+	parts := traceParts(ink)
+	if !isFaithful(parts.chooseLines(ink), ink, parts.isOmitted, scale*size) {
+		parts = sketchParts{shading: traceAllTones(ink)}
+	}
+	offset := curve.Point{X: float64(origin.X), Y: float64(origin.Y)}
+	return parts.buildDrawing(minLineLength*float64(scale)).Transform(1/float64(scale), offset.Scale(1/float64(scale)))
+}
+
+type sketchParts struct {
+	shading, washes, fills []curve.Shape
+	lines, outline         []*stroke
+	// measuredLines is the alternative to lines in which each stroke has its own ink and width.
+	measuredLines []*stroke
+	// isOmitted is that of regions.
+	isOmitted plane.Plane
+}
+
+func traceParts(original plane.Plane) (parts sketchParts) {
+	ink := removeCheckerboard(original)
+	silhouette := findSilhouette(ink)
+	outline, penWidth := traceOutline(ink, silhouette)
+	parts.outline = assignPens(convertToStrokes(outline), outlineWidthRatio)
+	wide := findRegions(ink, rasterizePlane(widenStrokes(parts.outline, 0.5), ink), penWidth)
+	parts.fills, parts.isOmitted = wide.traceSolids(ink), wide.isOmitted
+	lines := convertToStrokes(traceLines(ink, parts.outline, wide))
+	parts.measuredLines = copyWithMeasuredInks(lines)
+	parts.lines = assignPens(removeSmudges(lines), lineWidthRatio)
+	darkenOutline(parts.outline, parts.lines)
+	switch {
+	case wide.isGrainy:
+		parts.lines, parts.measuredLines = selectLongStrokes(parts.lines, minLineLengthOnGrain), nil
+		grain := removeStrokes(ink, wide.tones, slices.Concat(parts.outline, parts.lines))
+		parts.shading = traceGrain(multiplyPlanes(grain, limitToOutline(silhouette, parts.outline)))
+	case wide.hasShading:
+		parts.shading = traceShading(multiplyPlanes(wide.tones.Blur(1), limitToOutline(silhouette, parts.outline)))
+	case len(wide.washes) > 0:
+		parts.washes = wide.traceWashes(limitToOutline(silhouette, parts.outline))
+	}
+	return parts
+}
+
+func (p sketchParts) buildDrawing(minLineLength float64) curve.Drawing {
+	return slices.DeleteFunc(curve.Drawing{
+		{Name: ShadingLayer, Shapes: p.shading},
+		{Name: WashLayer, Shapes: p.washes},
+		{Name: LineLayer, Shapes: listShapes(selectLongStrokes(p.lines, minLineLength))},
+		{Name: FillLayer, Shapes: p.fills},
+		{Name: OutlineLayer, Shapes: listShapes(p.outline)},
+	}, func(layer curve.Layer) bool { return len(layer.Shapes) == 0 })
+}
+
+// cropInk returns the bounding box of the visible ink with a margin, and the position of its first pixel.
+func cropInk(whole plane.Plane) (plane.Plane, image.Point) {
+	bounds := whole.SelectAbove(minToneInk).FindBounds()
+	cropped := plane.New(bounds.Dx()+2*margin, bounds.Dy()+2*margin)
+	for y := range bounds.Dy() {
+		copy(cropped.GetRow(margin + y)[margin:], whole.GetRow(bounds.Min.Y + y)[bounds.Min.X:bounds.Max.X])
+	}
+	return cropped, bounds.Min.Sub(image.Pt(margin, margin))
+}
+
+// removeCheckerboard blurs wide dark strokes. Generators leave a pattern with a period of 2 pixels in them, which would split their
+// skeletons.
+func removeCheckerboard(ink plane.Plane) plane.Plane {
+	weights := dilatePlane(ink.Blur(1.5), 2)
+	kernel.ApplyFlat(kernel.Combine, kernel.Constants{10, 0, -6.5}, weights.Values, weights.Values, weights.Values)
+	kernel.ApplyFlat(kernel.Clamp, kernel.Constants{0, 1}, weights.Values, weights.Values)
+	return mixPlanes(ink, ink.Blur(0.7), weights)
+}
