@@ -13,7 +13,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
-	"github.com/sketchmix/sketchmix/internal/common/pki/pkitest"
+	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
 )
 
 // stoppingNodes answers its first GetMix as a node that shuts down does.

@@ -15,7 +15,7 @@ const (
 	// MaxProtocolVersion is the newest one. Version 3 adds the requests of feature level 4.
 	MaxProtocolVersion = 3
 	// MaxFeatureLevel is the highest feature level whose rules this build has.
-	MaxFeatureLevel = 4
+	MaxFeatureLevel = 5
 	// MinFeatureLevel is the level of the oldest release whose nodes can run beside this build. Stored data of a lower level
 	// is raised to it.
 	MinFeatureLevel = 3

@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // runMainVariable makes the test binary act as the sketchmix command.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 func newClusterCertificateCommand() *cobra.Command {

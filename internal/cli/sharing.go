@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // sharingNotice tells an owner what consent means, before the owner gives it.

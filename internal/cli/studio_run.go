@@ -9,8 +9,8 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/common/heapgrowth"
 	"github.com/sketchmix/sketchmix/internal/common/history"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
 )
 

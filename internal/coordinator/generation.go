@@ -2,9 +2,9 @@ package coordinator
 
 import (
 	"github.com/sketchmix/sketchmix/internal/common/generation"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 func (n *node) getAnnouncement() pki.Announcement {

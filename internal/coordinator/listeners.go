@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"net"
 
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // openPort listens on listenAddress or, if that is empty, for the clients of advertisedAddress.

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 
 	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 const membershipFormatVersion = 1

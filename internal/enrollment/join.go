@@ -19,7 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/common/nodepool"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // confirmationTimeout bounds the last call of a join, which has succeeded without it.

@@ -12,7 +12,7 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/common/nodepool"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 const (

@@ -21,9 +21,9 @@ import (
 	"time"
 
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/model/retired"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"

@@ -15,9 +15,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/model/training"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 const testDepositModelName = "test-deposits"

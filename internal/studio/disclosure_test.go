@@ -10,9 +10,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 func TestOwnerStillSeesADeletedMixThatSentDeltas(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 func TestLeavingListsAHolderThatARestoreHasLost(t *testing.T) {

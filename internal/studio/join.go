@@ -8,9 +8,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/common/pki/pkitest"
+	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
 )
 
 // socketPair is a Socket whose peer reads everything. It must be used in a synctest bubble.

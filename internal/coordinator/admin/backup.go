@@ -13,9 +13,9 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/common/nodepool"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // WriteBackup replaces the file at path with a backup of the live cluster. A failure leaves a regular file unchanged.

@@ -12,8 +12,8 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/nodepool"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // maxModelBytes leaves room for the command that holds the model.

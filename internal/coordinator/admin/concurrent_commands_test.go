@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 func listNodesOfHost(host string) (nodes []pki.Node) {

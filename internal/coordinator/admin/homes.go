@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // AdminHomeName is the name of the administrator's home in the output directory of InitCluster.

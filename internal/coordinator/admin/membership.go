@@ -16,7 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/nodepool"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // GetNodeStatus asks the named node for its own status. It makes one attempt, needs no leader, and accepts an expired certificate.

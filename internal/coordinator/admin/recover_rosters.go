@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // describeLostHistory returns a request without a plan, with what the home knows of the history beyond the survivors' logs.

@@ -16,8 +16,8 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // RecoverCluster asserts that the plan's missing nodes are down and that no survivor's disk is an old copy, and returns once

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 
 	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // recoveriesFormatVersion 2 replaces the records of plans with seals.

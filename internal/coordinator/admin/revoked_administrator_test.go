@@ -12,11 +12,11 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/common/nodepool"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // announcingBody reports its first read, which follows the handler's check of the caller.

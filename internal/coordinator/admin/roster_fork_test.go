@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
-	"github.com/sketchmix/sketchmix/internal/common/pki/pkitest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
 	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
 )
 
 // newVersion2Roster returns a roster of the original cluster, whose studio has joined with keys, last at joinUnixMs.

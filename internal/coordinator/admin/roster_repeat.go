@@ -8,8 +8,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // repeatLostRestrictions revokes and removes the studios that the home's rosters show as revoked or removed in a history which

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/common/rpc"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 var errExpired = errors.New("has expired")

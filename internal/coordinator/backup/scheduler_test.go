@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
-	"github.com/sketchmix/sketchmix/internal/common/pki/pkitest"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
 )
 
 const testInterval = time.Minute

@@ -21,8 +21,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
-	"github.com/sketchmix/sketchmix/internal/common/pki/pkitest"
 	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
@@ -31,6 +29,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/common/pki/pkitest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
 )
 
 func TestRevocationCutsLiveConnections(t *testing.T) {

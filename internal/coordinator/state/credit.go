@@ -82,7 +82,9 @@ func (t *transaction) reportUse(caller *studio, request *apiv1.ReportUseRequest)
 		t.updateCredit(use.Owner, use.Style, caller.Studio.Id, use.Day, func(credit *apiv1.Credit) {
 			credit.SketchSharePpm = max(credit.SketchSharePpm, min(use.SketchSharePpm, maxDailyCount))
 			credit.ExportCount = max(credit.ExportCount, min(use.ExportCount, maxDailyCount))
-			credit.MixCount = max(credit.MixCount, min(use.MixCount, maxDailyCount))
+			if t.HasLevel5() {
+				credit.MixCount = max(credit.MixCount, min(use.MixCount, maxDailyCount))
+			}
 		})
 	}
 	return nil
@@ -113,7 +115,7 @@ func ReadReportedUses(store kv.Reader, partner string, request *apiv1.ReportUseR
 }
 
 // mayHoldStyle also accepts a style that the owner's consent lists if holder has received any below feature level 4, which recorded no
-// style, and one that is shared with holder if a restore may have lost its delivery.
+// style, and from level 5 one that is shared with holder if a restore may have lost its delivery.
 func (t *transaction) mayHoldStyle(holder, owner, style string) (isHeld bool) {
 	if t.studios[owner] == nil || style != "" && apiv1.CheckStyleName(style) != nil {
 		return false
@@ -127,7 +129,8 @@ func (t *transaction) mayHoldStyle(holder, owner, style string) (isHeld bool) {
 	lastRestore, restoreErr := t.batch.Get(newKey(lastRestorePrefix))
 	t.recordError(cmp.Or(err, restoreErr))
 	sharing := t.studios[owner].Studio.Sharing.FindStyle(style)
-	return isHeld || earlier != nil && (style == "" || sharing != nil) || lastRestore != nil && holder != owner && sharing.IsSharedWith(holder)
+	return isHeld || earlier != nil && (style == "" || sharing != nil) ||
+		t.HasLevel5() && lastRestore != nil && holder != owner && sharing.IsSharedWith(holder)
 }
 
 // SumCredits returns the credits of one owner in the request's period. It may call YieldLock.

@@ -27,6 +27,7 @@ func newDepositFixture(t require.TestingT) *fixture {
 		f.commitDecisions(studio, &commitRequest{})
 		f.storeDeposit(studio, float32(index+2))
 	}
+	f.requireApplied(newRaiseLevel(apiv1.MaxFeatureLevel)) // The deposits of level 4 outlast the upgrade.
 	return f
 }
 

@@ -22,6 +22,9 @@ func (m *Machine) HasLevel3() bool { return m.globals.FeatureLevel >= 3 }
 // HasLevel4 reports whether the rules of feature level 4 apply to the next command.
 func (m *Machine) HasLevel4() bool { return m.globals.FeatureLevel >= 4 }
 
+// HasLevel5 reports whether the rules of feature level 5 apply to the next command.
+func (m *Machine) HasLevel5() bool { return m.globals.FeatureLevel >= 5 }
+
 // isLevel2Operation reports whether a build without feature level 2 would stop at the command.
 func isLevel2Operation(command *statepb.Command) bool {
 	switch command.Operation.(type) {
@@ -53,10 +56,13 @@ func (t *transaction) raiseLevel(level uint32) error {
 	}
 	t.globals.FormatVersion = max(t.globals.FormatVersion, level)
 	if t.hasLevel2() {
-		// The records of levels 2 and 3 need no migration.
+		// The records of level 2 and above need no migration.
+		hasGeneration := t.HasLevel4()
 		t.globals.FeatureLevel = level
 		resetTimers(t.liveMixes)
-		t.beginGeneration()
+		if !hasGeneration { // An upgrade from level 4 keeps the deposits and the commit points.
+			t.beginGeneration()
+		}
 		return nil
 	}
 	if err := t.indexStyleHolders(); err != nil || t.isRaisingLevel() {

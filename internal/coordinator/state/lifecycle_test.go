@@ -209,7 +209,7 @@ func TestNewerFormatAndUnknownCommandAreFatal(t *testing.T) {
 	globals, err := proto.Marshal(&statepb.Globals{FormatVersion: apiv1.MaxFeatureLevel + 1})
 	require.NoError(t, err)
 	_, err = state.Load(kv.Memory{"g": globals})
-	require.ErrorContains(t, err, "format version 5")
+	require.ErrorContains(t, err, "format version 6")
 
 	f := newFixture(t, 1, 1)
 	_, _, err = f.machine.Apply(f.store, []*statepb.Command{{}})

@@ -62,7 +62,7 @@ func (t *transaction) startAllQueuedMixes() {
 			queued := slices.DeleteFunc(slices.Collect(maps.Values(requester.liveMixes)), func(live *mixEntry) bool {
 				return live.studios[0] != requester || !live.isQueued()
 			})
-			if slices.SortFunc(queued, compareMixes); t.HasLevel4() {
+			if slices.SortFunc(queued, compareMixes); t.HasLevel5() {
 				interleaveDesigners(requester, queued)
 			}
 			t.startQueuedMixes(requester, queued)

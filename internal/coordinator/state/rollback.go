@@ -96,7 +96,7 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 		if live.Status.State.IsFinal() {
 			continue
 		}
-		isUnconfirmed := lost != nil && lost.CommittedMixNumber != nil && live.Spec.Number > *lost.CommittedMixNumber && !live.hasProofOfNumber()
+		isUnconfirmed := lost != nil && lost.CommittedMixNumber != nil && live.Spec.Number > *lost.CommittedMixNumber && !t.hasProofOfNumber(live)
 		t.recordError(t.markUnconfirmedVersion(live, lost.GetCommittedVersions()))
 		t.endMix(live, apiv1.MixState_MIX_STATE_FAILED, "the coordinator was recovered and may have lost rounds; request the mix again")
 		if isUnconfirmed {
@@ -198,8 +198,8 @@ func (t *transaction) endInvitations() error {
 
 // hasProofOfNumber reports whether a delta or a delivery shows that a node has applied the creation, so that the number is the same in
 // both histories. A mix of deposits gets its version without any further command.
-func (mix *mixEntry) hasProofOfNumber() bool {
-	if mix.Spec.UsesDeposits() {
+func (m *Machine) hasProofOfNumber(mix *mixEntry) bool {
+	if m.HasLevel5() && mix.Spec.UsesDeposits() {
 		return len(mix.Usage.GetDeliveryCounts()) > 0
 	}
 	return mix.Status.Version > 0 || mix.Status.Round > 1 || mix.countMembers(mix.hasDelivered) > 0

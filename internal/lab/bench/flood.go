@@ -17,9 +17,9 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // FloodKinds are the values of Config.FloodKind: the whole catalogue, profiles of 60 KB, repeated small uploads, repeated offers of

@@ -10,8 +10,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // studio is one synthetic studio. It is the client.SessionHandler of its first workstation, and the client.Observer of all.

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
@@ -26,6 +25,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/model/gan"
 	"github.com/sketchmix/sketchmix/internal/model/retired"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
 )
 

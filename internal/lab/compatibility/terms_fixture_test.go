@@ -22,7 +22,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
@@ -30,6 +29,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 	"github.com/sketchmix/sketchmix/internal/studio/records"

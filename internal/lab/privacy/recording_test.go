@@ -23,12 +23,12 @@ import (
 	"google.golang.org/protobuf/types/dynamicpb"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // The sources of an encodedMessage.

@@ -14,13 +14,13 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/shaper"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 var isFullScale = flag.Bool("full-scale", false, "run the load tests, which take minutes, 8 cores and 10 GB of disk")

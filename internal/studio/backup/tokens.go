@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"

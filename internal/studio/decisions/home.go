@@ -7,7 +7,7 @@ import (
 	"errors"
 
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // OpenEnrolled is Open for the home of credentials, whose enrollment it imports. It sets the fields of config that follow from

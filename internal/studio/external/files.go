@@ -15,7 +15,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )

@@ -8,7 +8,7 @@ import (
 	"net"
 
 	"github.com/sketchmix/sketchmix/internal/common/descriptors"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 

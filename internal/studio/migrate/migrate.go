@@ -20,7 +20,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"

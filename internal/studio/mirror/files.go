@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror/mirrorpb"

@@ -17,7 +17,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror/mirrorpb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"

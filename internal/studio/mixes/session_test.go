@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki/pkitest"
+	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	homerecords "github.com/sketchmix/sketchmix/internal/studio/records"

@@ -3,7 +3,7 @@ package partners
 import (
 	"path/filepath"
 
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // GetDirectory returns the directory of a home's kept styles.

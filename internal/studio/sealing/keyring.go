@@ -23,8 +23,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // identifyDirectory returns a number that is never 0, survives a reboot and a rename of home, and differs in every file-level copy. It

@@ -17,10 +17,10 @@ import (
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/common/lru"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/dataset/importing"
 	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/model/training"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/records"

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
@@ -25,6 +24,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"

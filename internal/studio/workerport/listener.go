@@ -14,7 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/sketchmix/sketchmix/internal/common/descriptors"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // HandlerSelector returns the handler of a caller that is no worker, or nil.

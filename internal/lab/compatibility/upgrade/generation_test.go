@@ -21,7 +21,6 @@ import (
 
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/history"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
@@ -31,6 +30,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/lab/checker"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 var generationCommitFlag = flag.String("new-generation-fixture", "", "write testdata/generation/`COMMIT` with that commit's build")

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 var commitFlag = flag.String("new-fixture", "", "write testdata/`COMMIT`.zip and .json with the build of that commit")

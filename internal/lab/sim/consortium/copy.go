@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // timestampResolution is the coarsest resolution of modification times among common file systems.

@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"github.com/sketchmix/sketchmix/internal/common/clock"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/shaper"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // killActions are the actions during which a member's process does not exist.

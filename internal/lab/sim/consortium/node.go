@@ -11,11 +11,11 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
-	"github.com/sketchmix/sketchmix/internal/common/pki"
 	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/process"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/shaper"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // statusTimeout bounds a status call to a process that may be paused.

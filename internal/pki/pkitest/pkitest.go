@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/common/pki"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // Authority issues credentials with a new key on every call. Use their GetServerTLS, GetClientTLS, GetNodeClientTLS

@@ -12,7 +12,7 @@ import (
 )
 
 func TestStoredProfileVersion2KeepsItsRestore(t *testing.T) {
-	profile, err := readProfile("../../lab/compatibility/upgrade/testdata/identity/88e3997")
+	profile, err := readProfile("../lab/compatibility/upgrade/testdata/identity/88e3997")
 	require.NoError(t, err)
 	require.Equal(t, 2, profile.FormatVersion)
 	require.Equal(t, "node-4", profile.Nodes[0].Name)
@@ -21,11 +21,11 @@ func TestStoredProfileVersion2KeepsItsRestore(t *testing.T) {
 }
 
 func TestStoredProfileVersion2HasTheRestoreCount(t *testing.T) {
-	require.EqualValues(t, 1, ReadRestoreCount("../../lab/compatibility/upgrade/testdata/identity/88e3997"))
+	require.EqualValues(t, 1, ReadRestoreCount("../lab/compatibility/upgrade/testdata/identity/88e3997"))
 }
 
 func TestStoredCertificateURIHasTheOrigin(t *testing.T) {
-	stored, err := os.ReadFile("../../lab/compatibility/upgrade/testdata/identity/88e3997/rejoined/certificate-uri.txt")
+	stored, err := os.ReadFile("../lab/compatibility/upgrade/testdata/identity/88e3997/rejoined/certificate-uri.txt")
 	require.NoError(t, err)
 	uri, err := url.Parse(string(stored))
 	require.NoError(t, err)
@@ -34,7 +34,7 @@ func TestStoredCertificateURIHasTheOrigin(t *testing.T) {
 }
 
 func TestStoredRevocationForksVersion1AreAllEnforced(t *testing.T) {
-	const home = "../../lab/compatibility/upgrade/testdata/revocations/88e3997"
+	const home = "../lab/compatibility/upgrade/testdata/revocations/88e3997"
 	encoded, err := os.ReadFile(filepath.Join(home, "authority.der"))
 	require.NoError(t, err)
 	holder := new(Credentials)
@@ -49,7 +49,7 @@ func TestStoredRevocationForksVersion1AreAllEnforced(t *testing.T) {
 }
 
 func TestStoredPinVersion1ProvesItsGeneration(t *testing.T) {
-	directories, err := filepath.Glob("../../lab/compatibility/upgrade/testdata/generation/*/identity")
+	directories, err := filepath.Glob("../lab/compatibility/upgrade/testdata/generation/*/identity")
 	require.NoError(t, err)
 	require.NotEmpty(t, directories)
 	for _, directory := range directories {
