@@ -828,8 +828,10 @@ type GeneratorInfo struct {
 	IsConverged bool              `protobuf:"varint,3,opt,name=is_converged,json=isConverged,proto3" json:"is_converged,omitempty"`
 	// Wall time at which it became durable.
 	DurableUnixMs int64 `protobuf:"varint,4,opt,name=durable_unix_ms,json=durableUnixMs,proto3" json:"durable_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in CompleteMixRequest.
+	ReplacementCount uint32 `protobuf:"varint,20,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GeneratorInfo) Reset() {
@@ -886,6 +888,13 @@ func (x *GeneratorInfo) GetIsConverged() bool {
 func (x *GeneratorInfo) GetDurableUnixMs() int64 {
 	if x != nil {
 		return x.DurableUnixMs
+	}
+	return 0
+}
+
+func (x *GeneratorInfo) GetReplacementCount() uint32 {
+	if x != nil {
+		return x.ReplacementCount
 	}
 	return 0
 }
@@ -1941,12 +1950,13 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\vis_outdated\x18\x05 \x01(\bR\n" +
 	"isOutdated\x12)\n" +
 	"\x05terms\x18\x06 \x01(\v2\x13.sketchmix.v1.TermsR\x05terms\x12!\n" +
-	"\fis_withdrawn\x18\a \x01(\bR\visWithdrawn\"\xaa\x01\n" +
+	"\fis_withdrawn\x18\a \x01(\bR\visWithdrawn\"\xd7\x01\n" +
 	"\rGeneratorInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\x06styles\x18\x02 \x03(\v2\x1c.sketchmix.v1.GeneratorStyleR\x06styles\x12!\n" +
 	"\fis_converged\x18\x03 \x01(\bR\visConverged\x12&\n" +
-	"\x0fdurable_unix_ms\x18\x04 \x01(\x03R\rdurableUnixMs\"\xe0\x01\n" +
+	"\x0fdurable_unix_ms\x18\x04 \x01(\x03R\rdurableUnixMs\x12+\n" +
+	"\x11replacement_count\x18\x14 \x01(\rR\x10replacementCount\"\xe0\x01\n" +
 	"\x0eGeneratorStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12$\n" +

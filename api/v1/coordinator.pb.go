@@ -1706,9 +1706,13 @@ type CompleteMixRequest struct {
 	// The requester's CPU time for this mix, or 0. See MixUsage.
 	ComputeMs uint64 `protobuf:"varint,4,opt,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
 	// The mixes whose generators it reuses. Any other reuse that GetDeposit has recorded is deleted from its origin's usage.
-	OriginMixes   []uint64 `protobuf:"varint,5,rep,packed,name=origin_mixes,json=originMixes,proto3" json:"origin_mixes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OriginMixes []uint64 `protobuf:"varint,5,rep,packed,name=origin_mixes,json=originMixes,proto3" json:"origin_mixes,omitempty"`
+	// The number of all members' replaced_deposits in the status for which the generator was trained. From feature level 5, a generator from a
+	// deposit or an origin that has ended since is refused with GENERATOR_OUTDATED: discard it, and call GetDeposit again. If the field is
+	// absent, the partners concerned are dropped instead, and the response has the mix without them.
+	ReplacementCount *uint32 `protobuf:"varint,6,opt,name=replacement_count,json=replacementCount,proto3,oneof" json:"replacement_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CompleteMixRequest) Reset() {
@@ -1774,6 +1778,13 @@ func (x *CompleteMixRequest) GetOriginMixes() []uint64 {
 		return x.OriginMixes
 	}
 	return nil
+}
+
+func (x *CompleteMixRequest) GetReplacementCount() uint32 {
+	if x != nil && x.ReplacementCount != nil {
+		return *x.ReplacementCount
+	}
+	return 0
 }
 
 type GetSharingRequest struct {
@@ -2636,14 +2647,16 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x12DropMembersRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
 	"\astudios\x18\x02 \x03(\tR\astudios\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xa5\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xed\x01\n" +
 	"\x12CompleteMixRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12!\n" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12\x1d\n" +
 	"\n" +
 	"compute_ms\x18\x04 \x01(\x04R\tcomputeMs\x12!\n" +
-	"\forigin_mixes\x18\x05 \x03(\x04R\voriginMixes\"\x13\n" +
+	"\forigin_mixes\x18\x05 \x03(\x04R\voriginMixes\x120\n" +
+	"\x11replacement_count\x18\x06 \x01(\rH\x00R\x10replacementCount\x88\x01\x01B\x14\n" +
+	"\x12_replacement_count\"\x13\n" +
 	"\x11GetSharingRequest\"\xb9\x01\n" +
 	"\x12GetSharingResponse\x12/\n" +
 	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12\x1a\n" +
@@ -2937,6 +2950,7 @@ func file_api_v1_coordinator_proto_init() {
 	file_api_v1_studio_proto_init()
 	file_api_v1_coordinator_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_v1_coordinator_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_v1_coordinator_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_v1_coordinator_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

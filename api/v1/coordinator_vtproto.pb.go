@@ -501,6 +501,10 @@ func (m *CompleteMixRequest) CloneVT() *CompleteMixRequest {
 		copy(tmpContainer, rhs)
 		r.OriginMixes = tmpContainer
 	}
+	if rhs := m.ReplacementCount; rhs != nil {
+		tmpVal := *rhs
+		r.ReplacementCount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1847,6 +1851,11 @@ func (m *CompleteMixRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacementCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReplacementCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.OriginMixes) > 0 {
 		var pksize2 int
 		for _, num := range m.OriginMixes {
@@ -2506,6 +2515,9 @@ func (m *CompleteMixRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ReplacementCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReplacementCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5880,6 +5892,26 @@ func (m *CompleteMixRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OriginMixes", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacementCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacementCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9514,6 +9546,26 @@ func (m *CompleteMixRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OriginMixes", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacementCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacementCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,7 +28,8 @@ const (
 	DepositNeed_DEPOSIT_NEED_UNSPECIFIED DepositNeed = 0
 	// A deposit of the style and the model, below the mix's budget.
 	DepositNeed_DEPOSIT_NEED_DEPOSIT DepositNeed = 1
-	// For a refresh, a deposit of the revision in the member's profile.
+	// For a refresh: a confirmation in refreshed_mixes, if the member is online and has StyleProfile.confirms_refreshes. Otherwise a deposit of
+	// the revision that its profile had at the request, or has now.
 	DepositNeed_DEPOSIT_NEED_REVISION DepositNeed = 2
 	// A DepositKey for the mix's head_key.
 	DepositNeed_DEPOSIT_NEED_KEY DepositNeed = 3
@@ -398,9 +399,11 @@ type AddDepositKeysRequest struct {
 	// Each replaces the key of its requester, with which the style must be shared. That of an unknown studio is ignored.
 	Keys []*DepositKey `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	// This is the last batch, so new mixes stop using the earlier standing deposits of the style and the model.
-	IsLast        bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLast bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// Confirms that the deposit has the pairs that its style had when these refreshes were requested. At most 1,024. Feature level 5.
+	RefreshedMixes []uint64 `protobuf:"varint,20,rep,packed,name=refreshed_mixes,json=refreshedMixes,proto3" json:"refreshed_mixes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AddDepositKeysRequest) Reset() {
@@ -459,6 +462,13 @@ func (x *AddDepositKeysRequest) GetIsLast() bool {
 		return x.IsLast
 	}
 	return false
+}
+
+func (x *AddDepositKeysRequest) GetRefreshedMixes() []uint64 {
+	if x != nil {
+		return x.RefreshedMixes
+	}
+	return nil
 }
 
 type AddDepositKeysResponse struct {
@@ -874,12 +884,13 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"\trequester\x18\x01 \x01(\tR\trequester\x12\x1e\n" +
 	"\vhead_key_id\x18\x02 \x01(\x06R\theadKeyId\x12\x1f\n" +
 	"\vwrapped_key\x18\x03 \x01(\fR\n" +
-	"wrappedKey\"\x99\x01\n" +
+	"wrappedKey\"\xc2\x01\n" +
 	"\x15AddDepositKeysRequest\x12!\n" +
 	"\fcommit_point\x18\x01 \x01(\x06R\vcommitPoint\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12,\n" +
 	"\x04keys\x18\x03 \x03(\v2\x18.sketchmix.v1.DepositKeyR\x04keys\x12\x17\n" +
-	"\ais_last\x18\x04 \x01(\bR\x06isLast\"\x18\n" +
+	"\ais_last\x18\x04 \x01(\bR\x06isLast\x12'\n" +
+	"\x0frefreshed_mixes\x18\x14 \x03(\x04R\x0erefreshedMixes\"\x18\n" +
 	"\x16AddDepositKeysResponse\"\x15\n" +
 	"\x13ListDepositsRequest\"\xae\x02\n" +
 	"\x14ListDepositsResponse\x121\n" +

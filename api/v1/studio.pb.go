@@ -333,9 +333,11 @@ type StyleProfile struct {
 	// The coordinator sets it in a Partner: the caller has the key of a deposit, so a mix need not wait for the studio's agent.
 	HasDeposit bool `protobuf:"varint,8,opt,name=has_deposit,json=hasDeposit,proto3" json:"has_deposit,omitempty"`
 	// The coordinator sets them from the studio's consent.
-	Terms         *Terms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Terms *Terms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
+	// The agent answers DEPOSIT_NEED_REVISION with AddDepositKeysRequest.refreshed_mixes. The coordinator keeps it from feature level 5.
+	ConfirmsRefreshes bool `protobuf:"varint,30,opt,name=confirms_refreshes,json=confirmsRefreshes,proto3" json:"confirms_refreshes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StyleProfile) Reset() {
@@ -429,6 +431,13 @@ func (x *StyleProfile) GetTerms() *Terms {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *StyleProfile) GetConfirmsRefreshes() bool {
+	if x != nil {
+		return x.ConfirmsRefreshes
+	}
+	return false
 }
 
 // HeldStyle says that a requester has received a head of one of a studio's styles.
@@ -895,7 +904,7 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x06models\x18\x02 \x03(\tR\x06models\x12\x19\n" +
 	"\bhead_key\x18\x03 \x01(\fR\aheadKey\x122\n" +
 	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\x12)\n" +
-	"\x10predates_restore\x18\x05 \x01(\bR\x0fpredatesRestore\"\xdb\x02\n" +
+	"\x10predates_restore\x18\x05 \x01(\bR\x0fpredatesRestore\"\x8a\x03\n" +
 	"\fStyleProfile\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1a\n" +
@@ -907,7 +916,8 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x05state\x18\a \x01(\x0e2\x18.sketchmix.v1.StyleStateR\x05state\x12\x1f\n" +
 	"\vhas_deposit\x18\b \x01(\bR\n" +
 	"hasDeposit\x12)\n" +
-	"\x05terms\x18\x14 \x01(\v2\x13.sketchmix.v1.TermsR\x05terms\"K\n" +
+	"\x05terms\x18\x14 \x01(\v2\x13.sketchmix.v1.TermsR\x05terms\x12-\n" +
+	"\x12confirms_refreshes\x18\x1e \x01(\bR\x11confirmsRefreshes\"K\n" +
 	"\tHeldStyle\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x10\n" +

@@ -461,8 +461,10 @@ type StudioRecord struct {
 	Lease *v1.AgentLease `protobuf:"bytes,40,opt,name=lease,proto3" json:"lease,omitempty"`
 	// Globals.ended_key_count after the last end of one of its keys.
 	EndedKeyNumber uint64 `protobuf:"varint,150,opt,name=ended_key_number,json=endedKeyNumber,proto3" json:"ended_key_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of its latest commits that have restricted nothing. An upload may name the token before any of them. Feature level 5.
+	EarlierTokenCount uint64 `protobuf:"varint,170,opt,name=earlier_token_count,json=earlierTokenCount,proto3" json:"earlier_token_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
@@ -638,6 +640,13 @@ func (x *StudioRecord) GetLease() *v1.AgentLease {
 func (x *StudioRecord) GetEndedKeyNumber() uint64 {
 	if x != nil {
 		return x.EndedKeyNumber
+	}
+	return 0
+}
+
+func (x *StudioRecord) GetEarlierTokenCount() uint64 {
+	if x != nil {
+		return x.EarlierTokenCount
 	}
 	return 0
 }
@@ -841,8 +850,11 @@ type MemberRecord struct {
 	SkippingSinceVersion *uint32 `protobuf:"varint,9,opt,name=skipping_since_version,json=skippingSinceVersion,proto3,oneof" json:"skipping_since_version,omitempty"`
 	// The member's deposit in the mix's version.
 	DepositDigest []byte `protobuf:"bytes,10,opt,name=deposit_digest,json=depositDigest,proto3" json:"deposit_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a refresh of feature level 5: the revision that the member had published at the request, and the deposit that its agent has confirmed.
+	RequestedRevision uint64 `protobuf:"varint,20,opt,name=requested_revision,json=requestedRevision,proto3" json:"requested_revision,omitempty"`
+	RefreshedDigest   []byte `protobuf:"bytes,21,opt,name=refreshed_digest,json=refreshedDigest,proto3" json:"refreshed_digest,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MemberRecord) Reset() {
@@ -945,6 +957,20 @@ func (x *MemberRecord) GetDepositDigest() []byte {
 	return nil
 }
 
+func (x *MemberRecord) GetRequestedRevision() uint64 {
+	if x != nil {
+		return x.RequestedRevision
+	}
+	return 0
+}
+
+func (x *MemberRecord) GetRefreshedDigest() []byte {
+	if x != nil {
+		return x.RefreshedDigest
+	}
+	return nil
+}
+
 // DepositList holds a studio's deposits, oldest first.
 type DepositList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -998,7 +1024,9 @@ type DepositRecord struct {
 	// No further mix uses it.
 	IsSuperseded bool `protobuf:"varint,3,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	// The mixes that have used it ended before this time, unless they are live at the next sweep. 0 if there is none.
-	UsedUntilMs   uint64 `protobuf:"varint,4,opt,name=used_until_ms,json=usedUntilMs,proto3" json:"used_until_ms,omitempty"`
+	UsedUntilMs uint64 `protobuf:"varint,4,opt,name=used_until_ms,json=usedUntilMs,proto3" json:"used_until_ms,omitempty"`
+	// A shorter list has ended it, except for the unfinished mixes that already had it. Feature level 5.
+	IsNarrowed    bool `protobuf:"varint,20,opt,name=is_narrowed,json=isNarrowed,proto3" json:"is_narrowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,6 +1087,13 @@ func (x *DepositRecord) GetUsedUntilMs() uint64 {
 		return x.UsedUntilMs
 	}
 	return 0
+}
+
+func (x *DepositRecord) GetIsNarrowed() bool {
+	if x != nil {
+		return x.IsNarrowed
+	}
+	return false
 }
 
 // HeadRecord describes the one sealed head that is stored for a member.
@@ -1385,7 +1420,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xd4\a\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\x85\b\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1410,7 +1445,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x11is_join_confirmed\x18\x90\x01 \x01(\bR\x0fisJoinConfirmed\x121\n" +
 	"\x15next_deposit_sweep_ms\x18  \x01(\x04R\x12nextDepositSweepMs\x12.\n" +
 	"\x05lease\x18( \x01(\v2\x18.sketchmix.v1.AgentLeaseR\x05lease\x12)\n" +
-	"\x10ended_key_number\x18\x96\x01 \x01(\x04R\x0eendedKeyNumberJ\x06\b\x8c\x01\x10\x8d\x01\"\xbd\x05\n" +
+	"\x10ended_key_number\x18\x96\x01 \x01(\x04R\x0eendedKeyNumber\x12/\n" +
+	"\x13earlier_token_count\x18\xaa\x01 \x01(\x04R\x11earlierTokenCountJ\x06\b\x8c\x01\x10\x8d\x01\"\xbd\x05\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
@@ -1430,7 +1466,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\afailure\x18\x0e \x01(\tR\afailure\x12'\n" +
 	"\x0fallowed_origins\x18) \x03(\x04R\x0eallowedOriginsB\f\n" +
 	"\n" +
-	"_quorum_ms\"\xe0\x03\n" +
+	"_quorum_ms\"\xba\x04\n" +
 	"\fMemberRecord\x12\x1b\n" +
 	"\tabsent_ms\x18\x01 \x01(\x04R\babsentMs\x12-\n" +
 	"\x10awaited_since_ms\x18\x02 \x01(\x04H\x00R\x0eawaitedSinceMs\x88\x01\x01\x12\x1d\n" +
@@ -1444,16 +1480,20 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\rround_cost_us\x18\b \x01(\rR\vroundCostUs\x129\n" +
 	"\x16skipping_since_version\x18\t \x01(\rH\x01R\x14skippingSinceVersion\x88\x01\x01\x12%\n" +
 	"\x0edeposit_digest\x18\n" +
-	" \x01(\fR\rdepositDigestB\x13\n" +
+	" \x01(\fR\rdepositDigest\x12-\n" +
+	"\x12requested_revision\x18\x14 \x01(\x04R\x11requestedRevision\x12)\n" +
+	"\x10refreshed_digest\x18\x15 \x01(\fR\x0frefreshedDigestB\x13\n" +
 	"\x11_awaited_since_msB\x19\n" +
 	"\x17_skipping_since_version\"L\n" +
 	"\vDepositList\x12=\n" +
-	"\bdeposits\x18\x01 \x03(\v2!.sketchmix.state.v1.DepositRecordR\bdeposits\"\x9d\x01\n" +
+	"\bdeposits\x18\x01 \x03(\v2!.sketchmix.state.v1.DepositRecordR\bdeposits\"\xbe\x01\n" +
 	"\rDepositRecord\x12/\n" +
 	"\adeposit\x18\x01 \x01(\v2\x15.sketchmix.v1.DepositR\adeposit\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x04R\x04norm\x12#\n" +
 	"\ris_superseded\x18\x03 \x01(\bR\fisSuperseded\x12\"\n" +
-	"\rused_until_ms\x18\x04 \x01(\x04R\vusedUntilMs\"p\n" +
+	"\rused_until_ms\x18\x04 \x01(\x04R\vusedUntilMs\x12\x1f\n" +
+	"\vis_narrowed\x18\x14 \x01(\bR\n" +
+	"isNarrowed\"p\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0epending_digest\x18\x01 \x01(\fR\rpendingDigest\x12\x18\n" +

@@ -164,6 +164,7 @@ func (m *StudioRecord) CloneVT() *StudioRecord {
 	r.NextDepositSweepMs = m.NextDepositSweepMs
 	r.Lease = m.Lease.CloneVT()
 	r.EndedKeyNumber = m.EndedKeyNumber
+	r.EarlierTokenCount = m.EarlierTokenCount
 	if rhs := m.RedeemedFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -268,6 +269,7 @@ func (m *MemberRecord) CloneVT() *MemberRecord {
 	r.Head = m.Head.CloneVT()
 	r.SkipsUntilRound = m.SkipsUntilRound
 	r.RoundCostUs = m.RoundCostUs
+	r.RequestedRevision = m.RequestedRevision
 	if rhs := m.AwaitedSinceMs; rhs != nil {
 		tmpVal := *rhs
 		r.AwaitedSinceMs = &tmpVal
@@ -280,6 +282,11 @@ func (m *MemberRecord) CloneVT() *MemberRecord {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.DepositDigest = tmpBytes
+	}
+	if rhs := m.RefreshedDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RefreshedDigest = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -324,6 +331,7 @@ func (m *DepositRecord) CloneVT() *DepositRecord {
 	r.Norm = m.Norm
 	r.IsSuperseded = m.IsSuperseded
 	r.UsedUntilMs = m.UsedUntilMs
+	r.IsNarrowed = m.IsNarrowed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -808,6 +816,13 @@ func (m *StudioRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierTokenCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierTokenCount))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.EndedKeyNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedKeyNumber))
 		i--
@@ -1221,6 +1236,22 @@ func (m *MemberRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RefreshedDigest) > 0 {
+		i -= len(m.RefreshedDigest)
+		copy(dAtA[i:], m.RefreshedDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefreshedDigest)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.RequestedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedRevision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.DepositDigest) > 0 {
 		i -= len(m.DepositDigest)
 		copy(dAtA[i:], m.DepositDigest)
@@ -1360,6 +1391,18 @@ func (m *DepositRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsNarrowed {
+		i--
+		if m.IsNarrowed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.UsedUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedUntilMs))
@@ -1851,6 +1894,9 @@ func (m *StudioRecord) SizeVT() (n int) {
 	if m.EndedKeyNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EndedKeyNumber))
 	}
+	if m.EarlierTokenCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierTokenCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1970,6 +2016,13 @@ func (m *MemberRecord) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RequestedRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestedRevision))
+	}
+	l = len(m.RefreshedDigest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2008,6 +2061,9 @@ func (m *DepositRecord) SizeVT() (n int) {
 	}
 	if m.UsedUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsedUntilMs))
+	}
+	if m.IsNarrowed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3574,6 +3630,25 @@ func (m *StudioRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierTokenCount", wireType)
+			}
+			m.EarlierTokenCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierTokenCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4432,6 +4507,59 @@ func (m *MemberRecord) UnmarshalVT(dAtA []byte) error {
 				m.DepositDigest = []byte{}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedRevision", wireType)
+			}
+			m.RequestedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefreshedDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefreshedDigest = append(m.RefreshedDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.RefreshedDigest == nil {
+				m.RefreshedDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4662,6 +4790,26 @@ func (m *DepositRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNarrowed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNarrowed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6715,6 +6863,25 @@ func (m *StudioRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierTokenCount", wireType)
+			}
+			m.EarlierTokenCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierTokenCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7571,6 +7738,56 @@ func (m *MemberRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DepositDigest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedRevision", wireType)
+			}
+			m.RequestedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefreshedDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefreshedDigest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7801,6 +8018,26 @@ func (m *DepositRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNarrowed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNarrowed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
