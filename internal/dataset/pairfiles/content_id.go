@@ -7,8 +7,6 @@ import (
 	"errors"
 	"hash/crc64"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -16,8 +14,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset/resemblance"
 )
 
-// contentSampleBytes is the length of the middle part of a file that its content digest covers. One short read per file lets a
-// scan identify a large archive without a compute slot. Stored content IDs depend on it.
+// contentSampleBytes is the length of the middle part of a file that its content digest covers. That digest selects a sample after one
+// short read per file, and never shows that a file is unchanged. Stored content IDs and revisions depend on it.
 const contentSampleBytes = 32 << 10
 
 var crc64Table = crc64.MakeTable(crc64.ECMA)
@@ -27,8 +25,9 @@ type IdentifiedStyle struct {
 	*Style
 	Pairs        []IdentifiedPair
 	fingerprints *Fingerprints
-	// FileSum is a hash of the paths and the content digests of all of the style's pairs, including the unusable ones.
-	FileSum uint64
+	// FileSum is a hash of the paths and the content digests of all of the style's pairs, including the unusable ones. ByteSum is
+	// that of their paths and all their bytes.
+	FileSum, ByteSum uint64
 	// IsInvalid marks ConflictStyle, and a definition with an invalid name, which has the path of its file as its name.
 	IsDefinition, IsInvalid, HasUnmatchedLine bool
 	// Lines are those of a definition with a valid name.
@@ -44,10 +43,11 @@ type IdentifiedStyle struct {
 type IdentifiedPair struct {
 	// Path is that of the photo, or of the first file if the sides are not declared.
 	Path string
-	// ContentID is a hash of the size and the middle of both files, or 0 if one is unreadable. It survives a rename and a copy.
+	// ContentID is a hash of the size and the middle of both files, or 0 if one is unreadable. It survives a rename, a copy and some edits.
 	ContentID uint64
-	// EntryID is Entry.ID, or 0 until both files are decoded. Each digest is a PixelDigest, or "" until its file is decoded.
-	EntryID                   uint64
+	// EntryID is Entry.ID, which covers all bytes, or 0 if a file is unreadable. SwappedEntryID is that with the other order of the sides.
+	EntryID, SwappedEntryID uint64
+	// Each digest is a PixelDigest, or "" until its file is decoded.
 	SketchDigest, PhotoDigest string
 	Signature                 *resemblance.Signature
 	// Candidates replaces the digests and the signature if the sides are not declared. It has each image that may be the sketch.
@@ -67,15 +67,9 @@ func (l *Listing) IdentifyPairs(ctx context.Context, fingerprints *Fingerprints,
 	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
 		keys, results := make([]fingerprintKey, sideCount*len(style.pairs)), make([][sideCount]fingerprint, len(style.pairs))
 		if err := runOnAllCores(ctx, len(style.pairs), func(_ context.Context, index int) error {
-			for side, file := range style.pairs[index] {
-				key := style.buildFingerprintKey(style.pairs[index], side)
-				result := fingerprints.getFingerprint(key)
-				if result.ContentDigest == 0 {
-					if result.ContentDigest, result.failure = file.computeContentDigest(style.directory); result.failure == nil {
-						fingerprints.putFingerprint(key, result)
-					}
-				}
-				keys[sideCount*index+side], results[index][side] = key, result
+			for side := range sideCount {
+				keys[sideCount*index+side] = style.buildFingerprintKey(style.pairs[index], side)
+				results[index][side], _ = style.identifyFile(style.pairs[index], side, fingerprints, true)
 			}
 			return nil
 		}); err != nil {
@@ -89,6 +83,7 @@ func (l *Listing) IdentifyPairs(ctx context.Context, fingerprints *Fingerprints,
 		for index, files := range style.pairs {
 			for side, file := range files {
 				identified.FileSum += crc64.Update(results[index][side].ContentDigest, crc64Table, []byte(file.path))
+				identified.ByteSum += computeEntryID(results[index][side].FileDigest, crc64.Checksum([]byte(file.path), crc64Table))
 			}
 			if pair, isUsable := l.identifyPair(style, files, keys[sideCount*index:], results[index], retryTime); isUsable {
 				identified.Pairs = append(identified.Pairs, pair)
@@ -116,9 +111,7 @@ func (l *Listing) identifyPair(
 	}
 	if photo.ContentDigest != 0 && sketch.ContentDigest != 0 {
 		pair.ContentID = photo.ContentDigest + sketch.ContentDigest // The sum does not depend on the order of the sides.
-	}
-	if pair.PhotoDigest != "" && pair.SketchDigest != "" {
-		pair.EntryID = computeEntryID(photo.FileDigest, sketch.FileDigest)
+		pair.EntryID, pair.SwappedEntryID = computeEntryID(photo.FileDigest, sketch.FileDigest), computeEntryID(sketch.FileDigest, photo.FileDigest)
 	}
 	pair.files, isUsable = files, true
 	for side, result := range results {
@@ -149,7 +142,7 @@ func (s *Style) computeContentID(files filePair) (contentID uint64) {
 }
 
 func (f imageFile) computeContentDigest(directory string) (uint64, error) {
-	file, err := os.Open(filepath.Join(directory, f.path))
+	file, err := f.openFile(directory)
 	if err != nil {
 		return 0, err
 	}
@@ -198,11 +191,7 @@ func (l *Listing) ComputeEntryIDs(ctx context.Context, isSelected func(photoPath
 func hashPair(directory string, files filePair) (pair loadedPair, err error) {
 	for side, file := range files {
 		pair.images[side] = &importing.Image{}
-		err := file.readContent(directory, func(content *io.SectionReader) (err error) {
-			pair.images[side].Digest, err = importing.HashContent(content, file.part)
-			return err
-		})
-		if err != nil {
+		if pair.images[side].Digest, err = file.computeFileDigest(directory); err != nil {
 			return pair, err
 		}
 	}

@@ -6,8 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"os"
-	"path/filepath"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
@@ -27,6 +25,8 @@ type imageFile struct {
 	name   string // what must match between a photo and its sketch: path without the side's directory and suffix
 	part   decoding.Part
 	status fileStatus
+	// isPlaceholder is set for a file that is not downloaded. Its status is the zero value, like that of a missing file.
+	isPlaceholder bool
 }
 
 func (f imageFile) computeVersionKey() importing.VersionKey {
@@ -42,7 +42,7 @@ func (f imageFile) computeVersionKey() importing.VersionKey {
 func (f imageFile) readContent(directory string, use func(content *io.SectionReader) error) error {
 	// A file up to this size is read with one system call. A larger one is streamed.
 	const maxBufferedBytes = 1 << 20
-	file, err := os.Open(filepath.Join(directory, f.path))
+	file, err := f.openFile(directory)
 	if err != nil {
 		return err
 	}

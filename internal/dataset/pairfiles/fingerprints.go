@@ -97,7 +97,7 @@ func (f PendingFile) MayBeSketch() bool { return f.key.Side != photoSide }
 func (s *Style) DecodeFiles(ctx context.Context, files []PendingFile, fingerprints *Fingerprints, options LoadOptions, onDecoded func(PendingFile)) error {
 	return options.processPairs(ctx, len(files), func(ctx context.Context, index int) error {
 		if result := fingerprints.getFingerprint(files[index].key); result.ContentDigest != 0 && result.PixelDigest == "" {
-			if result = s.completeFingerprint(ctx, files[index], result.ContentDigest, options); ctx.Err() != nil {
+			if result = s.completeFingerprint(ctx, files[index], result, options); ctx.Err() != nil {
 				return ctx.Err()
 			}
 			fingerprints.putFingerprint(files[index].key, result)
@@ -107,7 +107,7 @@ func (s *Style) DecodeFiles(ctx context.Context, files []PendingFile, fingerprin
 	})
 }
 
-func (s *Style) completeFingerprint(ctx context.Context, pending PendingFile, contentDigest uint64, options LoadOptions) fingerprint {
+func (s *Style) completeFingerprint(ctx context.Context, pending PendingFile, hashed fingerprint, options LoadOptions) fingerprint {
 	photoOptions := options
 	if options.Cache == nil { // Nothing keeps the photo's pixels, and its digest is the same at every size.
 		photoOptions.Size, photoOptions.ChannelCount = 1, 1
@@ -121,7 +121,7 @@ func (s *Style) completeFingerprint(ctx context.Context, pending PendingFile, co
 	if !isSketch && pending.key.Side != sketchSide { // A dark image of an undeclared side is no sketch.
 		loaded, _, err = pending.file.loadImage(ctx, s.directory, photoSide, photoOptions)
 	}
-	result := fingerprint{ContentDigest: contentDigest, failure: err, failureTime: time.Now()}
+	result := fingerprint{ContentDigest: hashed.ContentDigest, FileDigest: hashed.FileDigest, failure: err, failureTime: time.Now()}
 	if err == nil {
 		result.FileDigest, result.PixelDigest = loaded.Digest, string(loaded.PixelDigest[:])
 	}
@@ -129,14 +129,4 @@ func (s *Style) completeFingerprint(ctx context.Context, pending PendingFile, co
 		result.Signature = resemblance.ComputeSignature(loaded.Pixels, options.Size)
 	}
 	return result
-}
-
-// storeFileDigest adds to a fingerprint that IdentifyPairs has made.
-func (f *Fingerprints) storeFileDigest(key fingerprintKey, fileDigest uint64) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if known, isKnown := f.files[key]; isKnown {
-		known.FileDigest = fileDigest
-		f.files[key] = known
-	}
 }

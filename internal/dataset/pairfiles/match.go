@@ -7,8 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
 // The two sides of a pair, as array indices.
@@ -29,13 +28,10 @@ func getName(file imageFile) string { return file.name }
 
 func getStem(file imageFile) string { return strings.TrimSuffix(getName(file), path.Ext(file.path)) }
 
-// caseFolding is stateless, so concurrent use is safe.
-var caseFolding = cases.Fold()
-
 // getKey returns the name without its extension, case and Unicode normalization form.
 func getKey(file imageFile) string { return foldName(getStem(file)) }
 
-func foldName(name string) string { return norm.NFD.String(caseFolding.String(norm.NFD.String(name))) }
+func foldName(name string) string { return dataset.FoldName(name) }
 
 func groupFiles(files fileGroup, computeKey func(imageFile) string) map[string]*fileGroup {
 	groups := make(map[string]*fileGroup, len(files[photoSide]))

@@ -2,7 +2,6 @@ package pairfiles
 
 import (
 	"context"
-	"io"
 
 	"github.com/sketchmix/sketchmix/internal/dataset/importing"
 )
@@ -84,19 +83,13 @@ func (s *Style) HashPairs(ctx context.Context, isRetainedID func(entryID uint64)
 
 // hashRetainedPair returns a pair whose images have only their digests. It reads a file only if its fingerprint lacks that.
 func (s *Style) hashRetainedPair(files filePair) (pair loadedPair) {
-	for side, file := range files {
-		key := s.buildFingerprintKey(files, side)
-		digest := s.selection.fingerprints.getFingerprint(key).FileDigest
-		if digest == 0 {
-			if pair.failures[side] = file.readContent(s.directory, func(content *io.SectionReader) (err error) {
-				digest, err = importing.HashContent(content, file.part)
-				return err
-			}); pair.failures[side] != nil {
-				continue
-			}
-			s.selection.fingerprints.storeFileDigest(key, digest)
+	for side := range files {
+		result, _ := s.identifyFile(files, side, s.selection.fingerprints, true)
+		if result.FileDigest == 0 {
+			pair.failures[side] = result.failure
+		} else {
+			pair.images[side] = &importing.Image{Digest: result.FileDigest}
 		}
-		pair.images[side] = &importing.Image{Digest: digest}
 	}
 	return pair
 }

@@ -84,9 +84,13 @@ func ListImages(directory string) ([]string, []Problem, error) {
 	if err := images.walkTree(context.Background(), "."); err != nil {
 		return nil, nil, fmt.Errorf("list images in %q: %w", directory, err)
 	}
-	paths := make([]string, len(images.files))
-	for index, file := range images.files {
-		paths[index] = filepath.Join(directory, file.path)
+	paths := make([]string, 0, len(images.files))
+	for _, file := range images.files {
+		if file.isPlaceholder {
+			images.addProblem(file.path, errNotDownloaded)
+		} else {
+			paths = append(paths, filepath.Join(directory, file.path))
+		}
 	}
 	slices.Sort(paths)
 	return paths, images.problems, nil
@@ -142,6 +146,9 @@ func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 	entries, err := os.ReadDir(resolved)
 	if err != nil {
 		return err
+	}
+	for _, name := range listPlaceholders(entries) {
+		w.files = append(w.files, imageFile{path: path.Join(directory, name), isPlaceholder: true})
 	}
 	entries = slices.DeleteFunc(entries, isSystemEntry)
 	statuses, failures := make([]fileStatus, len(entries)), make([]error, len(entries))

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/resemblance"
 	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 )
@@ -86,11 +86,21 @@ type scannedSketch struct {
 
 // foldPath returns the part of a path that a conversion to another file format keeps.
 func foldPath(filePath string) string {
-	return strings.ToLower(norm.NFC.String(strings.TrimSuffix(filePath, path.Ext(filePath))))
+	return dataset.FoldName(strings.TrimSuffix(filePath, path.Ext(filePath)))
 }
 
 // identifySketches groups each style's readable pairs by sketch, and records the sketches that have been decoded.
 func (d *decider) identifySketches() (styles []*scannedStyle) {
+	decodedKeys := map[uint64]sketchKey{}
+	for _, style := range d.scan.Styles {
+		for index := range style.Pairs {
+			if pair := &style.Pairs[index]; pair.SketchDigest != "" && pair.ContentID != 0 {
+				decodedKeys[pair.ContentID] = sketchKey(pair.SketchDigest)
+				d.recordSketch(pair)
+			}
+		}
+	}
+	d.replaceFormerIDs()
 	keysByContentID := map[uint64]sketchKey{}
 	d.keysByContentID = keysByContentID
 	for key, assignments := range d.state.assignments {
@@ -102,14 +112,7 @@ func (d *decider) identifySketches() (styles []*scannedStyle) {
 			}
 		}
 	}
-	for _, style := range d.scan.Styles {
-		for index := range style.Pairs {
-			if pair := &style.Pairs[index]; pair.SketchDigest != "" && pair.ContentID != 0 {
-				keysByContentID[pair.ContentID] = sketchKey(pair.SketchDigest)
-				d.recordSketch(pair)
-			}
-		}
-	}
+	maps.Copy(keysByContentID, decodedKeys)
 	for index := range d.scan.Styles {
 		style := &scannedStyle{Style: &d.scan.Styles[index], sketchesByKey: map[sketchKey]*scannedSketch{}}
 		for pairIndex := range style.Pairs {
@@ -131,10 +134,8 @@ func (d *decider) identifySketches() (styles []*scannedStyle) {
 
 func (d *decider) recordSketch(pair *Pair) {
 	var contentIDs []uint64
-	for _, contentID := range [...]uint64{pair.ImportID, pair.ContentID} {
-		if d.state.assignments[sketchKey(EncodeContentID(contentID))] != nil {
-			contentIDs = append(contentIDs, contentID)
-		}
+	if d.state.assignments[sketchKey(EncodeContentID(pair.ContentID))] != nil {
+		contentIDs = []uint64{pair.ContentID}
 	}
 	if contentIDs != nil || (pair.Signature != nil && d.state.signatures[sketchKey(pair.SketchDigest)] == nil) {
 		sketch := &pb.Sketch{Digest: []byte(pair.SketchDigest), Signature: resemblance.EncodeSignature(pair.Signature), ContentIds: contentIDs}
@@ -291,8 +292,7 @@ func (d *decider) recordAssignment(change *pb.Change, assignment *pb.Assignment)
 	previous := d.state.findAssignment(sketchKey(assignment.GetSketch()), assignment.GetStyleId())
 	isLost := func(earlier *pb.Location) bool {
 		return !isInUse(assignment) || !slices.ContainsFunc(assignment.GetLocations(), func(location *pb.Location) bool {
-			// A location that was never decoded may have the pair's ImportID.
-			return location.GetContentId() == earlier.GetContentId() || (len(earlier.GetPhotoDigest()) == 0 && location.GetPhotoPath() == earlier.GetPhotoPath())
+			return location.GetContentId() == earlier.GetContentId()
 		})
 	}
 	if name, _ := d.state.GetStyleName(assignment.GetStyleId()); isInUse(previous) && d.getSharing(previous.GetStyleId()).IsShared() {
@@ -367,7 +367,7 @@ func (d *decider) mayBePresent(assignment *pb.Assignment) bool {
 		if present := d.getPathIndex().presentPairs[foldPath(location.GetPhotoPath())]; present.pair != nil {
 			return present.styleID == assignment.GetStyleId() && !present.pair.isDecoded()
 		}
-		name := location.GetPhotoPath()
+		name := dataset.FoldName(location.GetPhotoPath())
 		for name != path.Dir(name) && !d.scan.UnreadablePaths[name] {
 			name = path.Dir(name)
 		}

@@ -345,18 +345,14 @@ func BenchmarkDecide(b *testing.B) {
 	}
 }
 
-// A migration without a stored membership assigns each pair by its ImportID.
+// A migration without a stored membership assigns each pair by the hash of its files.
 func TestDecodingMigratedPairsWithdrawsAndAdmitsNothing(t *testing.T) {
 	s := newStudio(publicPath)
 	s.copyPairs(publicPath, targetPath, replacePhoto)
 	migrated := &pb.Change{Styles: []*pb.Style{{}}}
-	setImportIDs := func(scan *Scan) {
-		for index := range scan.Styles[0].Pairs {
-			scan.Styles[0].Pairs[index].ImportID = uint64(index + 1)
-		}
-	}
-	for index, photoPath := range []string{publicPath, targetPath} {
-		id := uint64(index + 1)
+	s.isPaused = true
+	for _, pair := range s.buildScan().Styles[0].Pairs {
+		id, photoPath := pair.ContentID, pair.Path
 		migrated.Assignments = append(migrated.Assignments, &pb.Assignment{
 			Sketch: EncodeContentID(id), StyleId: "#0", Status: statusAssigned, Locations: []*pb.Location{{PhotoPath: photoPath, ContentId: id}},
 		})
@@ -365,11 +361,7 @@ func TestDecodingMigratedPairsWithdrawsAndAdmitsNothing(t *testing.T) {
 	builder.Apply(migrated, true, s.isShared)
 	s.state, s.isOffline = builder.Build(), true
 	for _, s.isPaused = range []bool{true, false} {
-		s.runScan(func(scan *Scan) {
-			if !s.isPaused {
-				setImportIDs(scan)
-			}
-		})
+		s.runScan()
 		require.Empty(t, s.decision.LostContentIDs)
 		require.Empty(t, s.decision.Widenings)
 	}

@@ -19,7 +19,7 @@ func findLocation(assignment *pb.Assignment, pair *Pair, position int) *pb.Locat
 			if string(digest) == pair.PhotoDigest {
 				return location
 			}
-		} else if id != 0 && (id == pair.ContentID || id == pair.ImportID) {
+		} else if id != 0 && id == pair.ContentID {
 			return location
 		}
 	}

@@ -15,7 +15,7 @@ type Scan struct {
 	// OnlineOnlyStyles names the styles whose offline use is forbidden.
 	OnlineOnlyStyles []string
 	Time             time.Time
-	// UnreadablePaths is the set of the files and directories of photos that could not be listed. Their pairs are not deleted.
+	// UnreadablePaths is the set of the files and directories of photos that could not be listed, as results of dataset.FoldName. Their pairs are not deleted.
 	UnreadablePaths map[string]bool
 	Command         Command
 }
@@ -43,10 +43,11 @@ type Style struct {
 type Pair struct {
 	// Path is that of the photo. It is valid UTF-8.
 	Path string
-	// ContentID identifies the two files without decoding them. It is 0 if one is unreadable.
+	// ContentID is a hash of all bytes of the two files. It is 0 if one is unreadable.
 	ContentID uint64
-	// ImportID is the ID under which a home without content IDs knew the pair. It is 0 until both files are decoded.
-	ImportID uint64
+	// FormerIDs are those under which the log may know the pair: a hash of the files' middles, which earlier releases stored, and
+	// the content ID under another declaration of the sides.
+	FormerIDs [2]uint64
 	// Each digest holds the bytes of the SHA-256 of an image's pixels. It is empty until that file is decoded.
 	SketchDigest, PhotoDigest string
 	// Signature is nil unless the sketch is decoded and large enough.

@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
@@ -33,7 +34,7 @@ type assignment struct {
 	// unknownSketchCount is the number of sketches that have never been decoded. hasUnknownHeldSketch is set if such a one is held.
 	unknownSketchCount   int
 	hasUnknownHeldSketch bool
-	// contentSum is the sum of the pairs' content IDs.
+	// contentSum is the sum of the pairs' entry IDs.
 	contentSum uint64
 	// selection was made with sampleLimit.
 	selection
@@ -157,7 +158,7 @@ func (s *scanner) commitAdmission(ctx context.Context, base *policy.Policy, rest
 func buildScan(listing *pairfiles.Listing, identified []pairfiles.IdentifiedStyle) *membership.Scan {
 	scan := &membership.Scan{Time: time.Now(), UnreadablePaths: map[string]bool{}}
 	for name := range maps.Keys(listing.UnreadablePaths) {
-		scan.UnreadablePaths[formatPath(name)] = true
+		scan.UnreadablePaths[dataset.FoldName(formatPath(name))] = true
 	}
 	for _, source := range identified {
 		style := membership.Style{
@@ -174,7 +175,8 @@ func convertPairs(identified []pairfiles.IdentifiedPair) []membership.Pair {
 	pairs := make([]membership.Pair, len(identified))
 	for index, pair := range identified {
 		pairs[index] = membership.Pair{
-			Path: formatPath(pair.Path), ContentID: pair.ContentID, ImportID: pair.EntryID, SketchDigest: pair.SketchDigest, PhotoDigest: pair.PhotoDigest,
+			Path: formatPath(pair.Path), ContentID: pair.EntryID, FormerIDs: [...]uint64{pair.ContentID, pair.SwappedEntryID},
+			SketchDigest: pair.SketchDigest, PhotoDigest: pair.PhotoDigest,
 			Signature: pair.Signature, Candidates: convertPairs(pair.Candidates), IsPending: len(pair.PendingFiles) > 0, IsUnreadable: pair.HasReadError,
 		}
 	}
@@ -212,12 +214,12 @@ func (s *scanner) applyVerdicts(
 		verdict := report.verdicts[index]
 		isUsed[index] = !pair.HasFailed &&
 			(verdict.Outcome == membership.Assigned || (verdict.Outcome == membership.Admitted && errors.Is(result.admissionErr, report.admissionErr)))
-		result.contentSum += pair.ContentID
+		result.contentSum += pair.EntryID
 		result.hasReadError = result.hasReadError || pair.HasReadError || verdict.Reason == membershippb.Reason_REASON_UNREADABLE_STYLE
-		if len(pair.PendingFiles) == 0 || listDecodedContent()[pair.ContentID] {
+		if len(pair.PendingFiles) == 0 || listDecodedContent()[pair.EntryID] {
 			continue
 		}
-		if previous.pairIndex != nil && !previous.pairIndex.contentIDs[pair.ContentID] {
+		if previous.pairIndex != nil && !previous.pairIndex.ids[pair.EntryID] {
 			result.undecodedPaths[pair.Path] = true
 		}
 		if pair.SketchDigest == "" && !pair.HasFailed {

@@ -87,7 +87,7 @@ func (l lineage) listScannedPairs() map[string][]uint64 {
 	}
 	for _, target := range current.styles {
 		for id, contentID := range cmp.Or(target.pairIndex, &pairIndex{}).contentIDsByID {
-			idsByContentID[contentID] = append(idsByContentID[contentID], id)
+			idsByContentID[id], idsByContentID[contentID] = []uint64{id}, append(idsByContentID[contentID], id)
 		}
 	}
 	for photoPath, contentIDs := range l.config.Decisions.GetPolicy().Membership.ListContentIDs() {
