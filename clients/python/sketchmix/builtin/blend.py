@@ -35,13 +35,38 @@ def match_features(inks: Tensor, weights: Tensor, guide: Tensor, min_guide: floa
     return ink
 
 
+def dilate_planes(planes: Tensor, radius: int) -> Tensor:
+    return functional.max_pool2d(planes, 2 * radius + 1, 1, radius)
+
+
+def erode_planes(planes: Tensor, radius: int) -> Tensor:
+    return -dilate_planes(-planes, radius)
+
+
+def measure_fills(inks: Tensor, reaches: Tensor, spreads: Tensor) -> Tensor:
+    """Returns the ink of the darkest region at each pixel that is wider than a pen. The lengths are for 256 pixels."""
+    is_inked = (inks.amax(0, keepdim=True) > 0.25).float()
+    is_enclosed = torch.ones_like(is_inked)
+    for axis in (1, 2):
+        is_enclosed *= is_inked.cummax(axis).values * is_inked.flip(axis).cummax(axis).values.flip(axis)
+    eroded = erode_planes(reaches * blur_with_zero_border(inks, 0.8), 2)
+    cores = erode_planes(eroded, 1).minimum(erode_planes(is_enclosed, 10).maximum(erode_planes(spreads[None], 4)))
+    opened = dilate_planes(eroded, 2)
+    for _ in range(12):
+        cores = dilate_planes(cores, 1).minimum(opened)
+    return dilate_planes(cores.amax(0, keepdim=True), 2)[0]
+
+
 def transport_ink(inks: Tensor, weights: Tensor, model_version: int = 2) -> Tensor:
     """Moves the cross-fade's ink toward darker neighbors, so that a thin and a thick line become one medium line."""
     stroke_scale, mean = max(1, inks.shape[-1] // 64), compute_weighted_mean(inks, weights)
-    limits = mean + (weights / 0.2).clamp(max=1)[:, None, None] * (inks - mean)
+    reaches = (weights / 0.2).clamp(max=1)[:, None, None]
+    limits = mean + reaches * (inks - mean)
     low = limits.amin(0)
     spreads = (limits.amax(0).minimum(weights @ inks.amax((1, 2))) - low).relu()
-    capacities = spreads * ((functional.max_pool2d(spreads[None], 3, 1, 1)[0] - 0.65) / 0.2).clamp(0, 1)
+    capacities = spreads * ((dilate_planes(spreads[None], 1)[0] - 0.65) / 0.2).clamp(0, 1)
+    if stroke_scale >= 4:
+        capacities *= ((0.65 - measure_fills(inks, reaches, spreads)) / 0.15).clamp(0, 1)
     coverages = (mean - low) / (spreads + 1e-4)
 
     def sum_neighbors(values: Tensor) -> Tensor:
@@ -57,7 +82,8 @@ def transport_ink(inks: Tensor, weights: Tensor, model_version: int = 2) -> Tens
         darkness += 0.5 * blur_with_zero_border(mean, 0.19 * stroke_scale)
     priorities = 20 * stroke_scale * (darkness - average_neighbors(darkness)) + coverages.logit(1e-4)
     thresholds = torch.zeros_like(mean)
-    for step in range(1, STEP_COUNT + 1):
-        changes = ((1 + step / (2 * STEP_COUNT)) * priorities - thresholds).sigmoid() - coverages
-        thresholds += 4 * stroke_scale * average_neighbors(changes)
+    threshold_rate, step_count = (4 * stroke_scale, STEP_COUNT) if stroke_scale <= 2 else (6, 8 * stroke_scale)
+    for step in range(1, step_count + 1):
+        changes = ((1 + step / (2 * step_count)) * priorities - thresholds).sigmoid() - coverages
+        thresholds += threshold_rate * average_neighbors(changes)
     return mean.addcmul(capacities, changes)

@@ -20,8 +20,9 @@ type movablePixels struct {
 // ink. Pixels with darker neighbors gain ink first, so a thin and a thick line become one medium line. strokeScale is the
 // width of a thin line in pixels, at least 1. detailWeight is that of the nearest neighbors, which keep dense lines from merging.
 func TransportInk(layers []Layer, strokeScale int, detailWeight float32) plane.Plane {
-	// Ink moves about transportSigma line widths. The other constants are those of the solver, which converges in 16 steps.
-	const transportSigma, neighborSigma, detailSigma, neighborGain, thresholdRate, stepCount = 2.5, 0.6, 0.19, 20, 4, 16
+	// Ink moves about transportSigma line widths.
+	const transportSigma, neighborSigma, detailSigma, neighborGain = 2.5, 0.6, 0.19, 20
+	thresholdRate, stepCount := planSolver(strokeScale)
 	tape := nn.AcquireTape()
 	defer nn.ReleaseTape(tape)
 	mean, taps, scale := CrossFade(layers), nn.NewGaussianTaps(transportSigma), float32(strokeScale)
@@ -59,11 +60,11 @@ func TransportInk(layers []Layer, strokeScale int, detailWeight float32) plane.P
 		for i, cell := range pixels.cells {
 			changes[i] = thresholds[cell]
 		}
-		sharpness := 1 + float32(step)/(2*stepCount)
+		sharpness := 1 + float32(step)/float32(2*stepCount)
 		nn.CombineValues(changes, priorities, sharpness, changes, -1)
 		nn.ComputeLogistic(changes, changes)
 		nn.AddScaledValues(changes, pixels.coverages, -1)
-		nn.AddScaledValues(thresholds, averageNeighbors(changes), thresholdRate*scale)
+		nn.AddScaledValues(thresholds, averageNeighbors(changes), thresholdRate)
 	}
 	for i, index := range pixels.indexes {
 		mean.Values[index] += pixels.capacities[i] * changes[i]
@@ -71,35 +72,55 @@ func TransportInk(layers []Layer, strokeScale int, detailWeight float32) plane.P
 	return mean
 }
 
+// planSolver returns the thresholds' change per step and unit of excess ink, and the number of steps. The logistic's slope is up
+// to 1/4, so the thresholds oscillate at a rate above 8. The priorities grow with strokeScale, and so must the sum of the steps.
+func planSolver(strokeScale int) (thresholdRate float32, stepCount int) {
+	if strokeScale <= 2 {
+		return 4 * float32(strokeScale), 16
+	}
+	return 6, 8 * strokeScale
+}
+
 func allocateValues(tape *nn.Tape, count int) []float32 {
 	return tape.NewInput(nn.NewShape(1, 1, count, 1)).Values
 }
 
 // findMovablePixels omits the regions in which the layers differ by less than two thirds of full ink, such as gray washes
-// and pencil lines. The cross-fade is right for those.
+// and pencil lines, and the fills. The cross-fade is right for those.
 func findMovablePixels(tape *nn.Tape, layers []Layer, mean plane.Plane, cellSize int) movablePixels {
 	const minSpread, fullSpread = 0.65, 0.85
 	count := len(mean.Values)
 	low, spreads := computeInkRanges(tape, layers, mean)
 	localSpreads := allocateValues(tape, count)
-	plane.Plane{Width: mean.Width, Height: mean.Height, Values: spreads}.ReduceNeighborhoods(kernel.Maximum, localSpreads)
+	spreadPlane := plane.Plane{Width: mean.Width, Height: mean.Height, Values: spreads}
+	spreadPlane.ReduceNeighborhoods(kernel.Maximum, localSpreads)
+	fills := plane.New(mean.Width, mean.Height)
+	if cellSize >= fillStrokeScale {
+		fills = measureFills(tape, layers, spreadPlane)
+	}
 	pixels := movablePixels{capacities: allocateValues(tape, count)[:0], coverages: allocateValues(tape, count)[:0]}
 	for index, localSpread := range localSpreads {
-		if spread := spreads[index]; localSpread > minSpread && spread > 0 {
+		if spread := spreads[index]; localSpread > minSpread && spread > 0 && fills.Values[index] < fullFillInk {
+			strokeShare := min((fullFillInk-fills.Values[index])/(fullFillInk-minFillInk), 1)
 			index, width, cellSize := int32(index), int32(mean.Width), int32(cellSize)
 			pixels.indexes = append(pixels.indexes, index)
 			pixels.cells = append(pixels.cells, index/width/cellSize*(width/cellSize)+index%width/cellSize)
-			pixels.capacities = append(pixels.capacities, spread*min((localSpread-minSpread)/(fullSpread-minSpread), 1))
+			pixels.capacities = append(pixels.capacities, strokeShare*spread*min((localSpread-minSpread)/(fullSpread-minSpread), 1))
 			pixels.coverages = append(pixels.coverages, (mean.Values[index]-low[index])/(spread+1e-4))
 		}
 	}
 	return pixels
 }
 
+// computeReach returns the fraction of the distance from the cross-fade to the layer's ink that a pixel may move. It is below 1
+// for a small weight. Otherwise 1% of a black brush turns the gray lines beneath it black.
+func (l Layer) computeReach() float32 {
+	const fullWeight = 0.2
+	return min(1, l.Weight/fullWeight)
+}
+
 // computeInkRanges returns the least ink that each pixel may have, and its distance from the most.
 func computeInkRanges(tape *nn.Tape, layers []Layer, mean plane.Plane) (low, spreads []float32) {
-	// A layer with less than fullWeight has less reach. Otherwise 1% of a black brush turns the gray lines beneath it black.
-	const fullWeight = 0.2
 	count := len(mean.Values)
 	low, high, limit := allocateValues(tape, count), allocateValues(tape, count), allocateValues(tape, count)
 	copy(low, mean.Values)
@@ -108,7 +129,7 @@ func computeInkRanges(tape *nn.Tape, layers []Layer, mean plane.Plane) (low, spr
 	var darkness float32
 	for _, layer := range layers {
 		nn.CombineValues(limit, layer.Ink.Values, 1, mean.Values, -1)
-		nn.CombineValues(limit, limit, min(1, layer.Weight/fullWeight), mean.Values, 1)
+		nn.CombineValues(limit, limit, layer.computeReach(), mean.Values, 1)
 		kernel.ApplyFlat(kernel.Minimum, kernel.Constants{}, low, low, limit)
 		kernel.ApplyFlat(kernel.Maximum, kernel.Constants{}, high, high, limit)
 		maxima := slices.Clone(layer.Ink.GetRow(0))
