@@ -178,6 +178,7 @@ func (a *Agent) openMixes() (err error) {
 		RetiredModels: retired.ListModelNames(), ConflictCheckInterval: a.config.conflictCheckInterval,
 		Group: a.group, Store: a.store, Records: a.records, Ledger: a.ledger, Client: a.client, Compute: a.compute, Decisions: a.decisions,
 		Observer: a.config.Observer, Logger: a.logger, Instance: a.instance,
+		RepairGenerator: func(ctx context.Context, mix uint64) { a.mirror.RepairGenerator(ctx, mix) },
 		OnChange: func(previous, current *storepb.MixRecord, isHistory bool) []*storepb.Event {
 			if a.deposits != nil && current.GetMix().GetSpec().UsesDeposits() {
 				a.deposits.RequestPlan()
@@ -202,6 +203,7 @@ func (a *Agent) GetURL() string { return a.localAPI.GetURL() }
 func (a *Agent) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, a.group.Stop)()
 	a.beginTerm()
+	a.group.StartLoop(a.mirror.WatchHome)
 	a.group.StartLoop(a.runLedgerLoop)
 	a.group.StartGoroutine(func() { enrollment.RunRenewalLoop(a.group.GetContext(), a.credentials, a.dial, a.logger) })
 	a.group.StartLoop(a.decisions.RunSynchronizationLoop)

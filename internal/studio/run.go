@@ -109,6 +109,11 @@ func (r *roleRunner) runStandby(ctx context.Context) error {
 	r.logger.Info("this home is the studio's standby", "agent", r.home.GetPeer().GetName())
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
+	var homeErr error
+	background.Go(func() {
+		defer cancel()
+		homeErr = follower.WatchHome(ctx)
+	})
 	background.Go(func() { refuseConnections(reserved) })
 	background.Go(func() { enrollment.RunRenewalLoop(ctx, r.credentials, r.dial, r.logger) })
 	background.Go(func() {
@@ -136,7 +141,7 @@ func (r *roleRunner) runStandby(ctx context.Context) error {
 	cancel()
 	err = reserved.Close()
 	background.Wait()
-	return errors.Join(err, follower.Close())
+	return errors.Join(homeErr, err, follower.Close())
 }
 
 // formatPin returns a text that changes with the generation, which a standby learns from its handshakes.

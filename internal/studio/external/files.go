@@ -30,7 +30,12 @@ const (
 // getModelPath is in the identity directory, which a wipe keeps and a backup includes. The name is in hexadecimal,
 // because model names are case-sensitive and many file systems are not.
 func getModelPath(home, name string) string {
-	return filepath.Join(pki.GetIdentityDirectory(home), hex.EncodeToString([]byte(name))+modelFileSuffix)
+	return filepath.Join(pki.GetIdentityDirectory(home), FormatModelFileName(name))
+}
+
+// FormatModelFileName inverts ParseModelPath.
+func FormatModelFileName(name string) string {
+	return hex.EncodeToString([]byte(name)) + modelFileSuffix
 }
 
 // EnabledTable has a tombstone for each disabled model, so that a restore of its file does not enable it.

@@ -4,6 +4,7 @@ package localapi
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"time"
 
@@ -63,6 +64,8 @@ type Config struct {
 	Events     *events.Log
 	// Detector must receive the changes of Mixes.
 	Detector *events.Detector
+	// RepairFile is that of workspace.Store.
+	RepairFile func(ctx context.Context, name string)
 	// Standby may be nil.
 	Standby *standby.Home
 	Logger  *slog.Logger
@@ -129,6 +132,7 @@ func Listen(config Config) (_ *Server, err error) {
 	if server.workspaces, err = workspace.Open(config.Home, config.Records, quotaBytes, config.Logger); err != nil {
 		return nil, err
 	}
+	server.workspaces.RepairFile = config.RepairFile
 	return server, config.Gateway.beginRole(config.LANListenAddress, server.accounts.FindProofKey)
 }
 

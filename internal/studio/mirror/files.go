@@ -28,7 +28,8 @@ import (
 )
 
 const (
-	// versionTailBytes is the end of a file that is part of its version. It has the file's checksum, or all of a file without one.
+	// versionTailBytes is the end of an intact file that is part of its version. It has the checksum of all of the file's content, unless
+	// the file's name or record determines that.
 	versionTailBytes = 4096
 	// maxConcurrentWriteCount bounds the durable writes that a file system may commit together.
 	maxConcurrentWriteCount = 16
@@ -49,6 +50,10 @@ type directoryFiles struct {
 	checkContent func(name string, content []byte) error
 	// isRemoved, if set, selects the files that count as absent, because their removal is only pending.
 	isRemoved func(name string) bool
+	// isCache is set if the files can be computed again, and may hold what was learned from a deleted pair. Only such a file is deleted
+	// because the agent lacks it, and only if the agent has its directory.
+	isCache       bool
+	verifications map[string]verification
 }
 
 func checkBlob(_ string, content []byte) error {
@@ -57,7 +62,7 @@ func checkBlob(_ string, content []byte) error {
 }
 
 // newIdentityFiles omits the certificates, the profile and the pin, which belong to one home.
-func newIdentityFiles(home string) *directoryFiles {
+func newIdentityFiles(home string, tables *records.Store) *directoryFiles {
 	directory := pki.GetIdentityDirectory(home)
 	checkFile := func(name string, _ []byte) (err error) {
 		if _, isModel := external.ParseModelPath(name); isModel {
@@ -67,26 +72,39 @@ func newIdentityFiles(home string) *directoryFiles {
 		}
 		return err
 	}
-	return &directoryFiles{directory, "*", regexp.MustCompile(`^(owner-token|` + regexp.QuoteMeta(keyringName) + `|[0-9a-f]+\.model)$`), checkFile, nil}
+	return &directoryFiles{
+		directory: directory, globPattern: "*", checkContent: checkFile,
+		namePattern: regexp.MustCompile(`^(owner-token|` + regexp.QuoteMeta(keyringName) + `|[0-9a-f]+\.model)$`),
+		isRemoved: func(name string) bool {
+			model, isModel := external.ParseModelPath(name)
+			return isModel && external.EnabledTable.IsDeleted(tables, model)
+		},
+	}
+}
+
+func newBlobFiles(directory, globPattern, namePattern string, isCache bool) *directoryFiles {
+	return &directoryFiles{
+		directory: directory, globPattern: globPattern, namePattern: regexp.MustCompile(namePattern), checkContent: checkBlob, isCache: isCache,
+	}
 }
 
 func newBaseFiles(home string) *directoryFiles {
-	return &directoryFiles{styles.GetBaseDirectory(home), styles.BaseFilePattern, regexp.MustCompile(`^\w[\w.-]*$`), checkBlob, nil}
+	return newBlobFiles(styles.GetBaseDirectory(home), styles.BaseFilePattern, `^\w[\w.-]*$`, true)
 }
 
 func newKeptStyleFiles(home string) *directoryFiles {
-	return &directoryFiles{partners.GetDirectory(home), "*", regexp.MustCompile(`^[0-9a-f]+$`), checkBlob, nil}
+	return newBlobFiles(partners.GetDirectory(home), "*", `^[0-9a-f]+$`, true)
 }
 
 func newGeneratorFiles(home string) *directoryFiles {
-	return &directoryFiles{store.GetGeneratorDirectory(store.GetDirectory(home)), "*", regexp.MustCompile(`^[0-9]+$`), checkBlob, nil}
+	return newBlobFiles(store.GetGeneratorDirectory(store.GetDirectory(home)), "*", `^[0-9]+$`, false)
 }
 
 func newWorkspaceFiles(home string, tables *records.Store) *directoryFiles {
 	return &directoryFiles{
-		workspace.GetDirectory(home), "*/*", regexp.MustCompile(`^[0-9a-z]+/[0-9a-f]{32}$`),
-		func(name string, content []byte) error { return workspace.CheckContent(tables, name, content) },
-		func(name string) bool { return workspace.IsRemoved(tables, name) },
+		directory: workspace.GetDirectory(home), globPattern: "*/*", namePattern: regexp.MustCompile(`^[0-9a-z]+/[0-9a-f]{32}$`),
+		checkContent: func(name string, content []byte) error { return workspace.CheckContent(tables, name, content) },
+		isRemoved:    func(name string) bool { return workspace.IsRemoved(tables, name) },
 	}
 }
 
@@ -125,7 +143,7 @@ func (d *directoryFiles) visitVersions(visit func(key string, version []byte)) e
 	return err
 }
 
-// readVersion gives a file that can be opened but not read a version that no intact one has.
+// readVersion returns nil for a damaged file too, so that the other home's copy replaces it.
 func (d *directoryFiles) readVersion(name string) ([]byte, error) {
 	path, pathErr := d.findPath(name)
 	file, err := os.Open(path)
@@ -137,37 +155,75 @@ func (d *directoryFiles) readVersion(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !d.verifications[name].matchesFile(info) {
+		if _, err := d.readValue(name); err != nil && !errors.Is(err, errUnreadable) {
+			return nil, err
+		}
+	}
+	if !d.verifications[name].isIntact {
+		return nil, nil
+	}
 	tail := make([]byte, min(info.Size(), versionTailBytes))
 	count, _ := file.ReadAt(tail, info.Size()-int64(len(tail)))
 	return binary.AppendVarint(tail[:count], info.Size()), nil
 }
 
+// readValue returns errUnreadable only for damage. Any other error, such as a lack of descriptors, says nothing of the file.
 func (d *directoryFiles) readValue(name string) ([]byte, error) {
-	path, err := d.findPath(name)
+	path, pathErr := d.findPath(name)
+	info, err := os.Stat(path)
 	if err != nil {
-		return nil, ignoreNotExist(err)
+		return nil, ignoreNotExist(cmp.Or(pathErr, err))
 	}
 	content, err := os.ReadFile(path)
 	if err == nil {
 		err = d.checkContent(name, content)
 	}
-	if ignoreNotExist(err) != nil {
+	if pathError, isPathError := errors.AsType[*fs.PathError](err); isPathError && pathError.Op != "read" {
+		return nil, ignoreNotExist(err)
+	} else if d.recordVerification(name, info, err == nil); err != nil {
 		return nil, fmt.Errorf("%w %s: %w", errUnreadable, path, err)
 	}
 	return content, nil
 }
 
+// sendsDeletion reports whether the agent tells the follower of an absent file. A follower of release 2f407166 needs that for a model.
+func (d *directoryFiles) sendsDeletion(item itemKey) bool {
+	return (d.isCache && !isMissing(d.directory)) || (item.collection == identityCollection && d.isRemoved(item.key))
+}
+
+// writeValues ignores the absence of a file that is no cache, which only a tombstone deletes.
 func (d *directoryFiles) writeValues(items []*mirrorpb.Item) error {
 	var writers errgroup.Group
 	writers.SetLimit(maxConcurrentWriteCount)
 	latest := map[string][]byte{}
 	for _, item := range items {
-		latest[string(item.GetKey())] = item.GetValue()
+		if item.Value != nil || d.isCache {
+			latest[string(item.GetKey())] = item.GetValue()
+		}
 	}
 	for name, content := range latest {
 		writers.Go(func() error { return d.writeValue(name, content) })
 	}
-	return writers.Wait()
+	if err := writers.Wait(); err != nil {
+		return err
+	}
+	for name := range latest {
+		if info, err := os.Stat(filepath.Join(d.directory, name)); err == nil {
+			d.recordVerification(name, info, true) // The sender has verified the content.
+		}
+	}
+	return nil
+}
+
+// deleteRemovedFiles deletes the files of home for which written has a tombstone.
+func deleteRemovedFiles(home string, tables *records.Store, written []records.Record) (err error) {
+	for _, record := range written {
+		if record.Table == external.EnabledTable.GetName() && external.EnabledTable.IsDeleted(tables, record.Key) {
+			err = errors.Join(err, external.RemoveModel(home, record.Key))
+		}
+	}
+	return errors.Join(err, workspace.DeleteRemovedFiles(home, tables, written))
 }
 
 func (d *directoryFiles) writeValue(name string, content []byte) error {

@@ -20,6 +20,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -29,8 +30,11 @@ import (
 var (
 	discardLogger = slog.New(slog.DiscardHandler)
 	settingTable  = records.NewTable[string]("settings")
-	accountTable  = records.NewTable[namedValue]("accounts").WithFinalDeletion()
 )
+
+func putAccount(batch *records.Batch, id, name string) {
+	account.IdentityTable.Put(batch, id, account.Identity{ID: id, Name: name})
+}
 
 type testPin struct{ epoch atomic.Uint64 }
 

@@ -22,7 +22,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/mirror/mirrorpb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
-	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
 // agentTimeout is the silence after which a follower ends its connection. It is several heartbeats.
@@ -71,6 +70,9 @@ func OpenFollower(config FollowerConfig) (*Follower, error) {
 
 // GetRecords returns the home's tables, which the caller only reads.
 func (f *Follower) GetRecords() *records.Store { return f.replica.tables }
+
+// WatchHome is HomeGuard.WatchHome.
+func (f *Follower) WatchHome(ctx context.Context) error { return f.replica.guard.WatchHome(ctx) }
 
 // Close releases the home. Follow must have returned.
 func (f *Follower) Close() error {
@@ -132,7 +134,7 @@ func (f *Follower) serveRequests(connection *stream, id string) (err error) {
 }
 
 func (f *Follower) handleRequest(request *mirrorpb.Request) (*mirrorpb.Response, error) {
-	if err := checkItems(slices.Concat(request.GetReads(), request.GetWrites())); err != nil {
+	if err := cmp.Or(f.replica.guard.checkHome(), checkItems(slices.Concat(request.GetReads(), request.GetWrites()))); err != nil {
 		return nil, err
 	} else if len(request.GetBucketDigests()) > 0 {
 		return f.listDifferences(request.GetBucketDigests())
@@ -181,14 +183,9 @@ func (f *Follower) writeItems(items []*mirrorpb.Item) error {
 			return err
 		}
 	}
-	if err := f.deleteRemovedFiles(itemsByCollection[tableCollection]); err != nil {
+	written, err := decodeRecords(itemsByCollection[tableCollection])
+	if err := cmp.Or(err, deleteRemovedFiles(f.replica.home, f.replica.tables, written)); err != nil {
 		return err
 	}
 	return f.replica.store.SyncThrough(f.replica.store.GetWriteCount())
-}
-
-// deleteRemovedFiles deletes the workspace files whose records, or whose account's, are among the tombstones of items.
-func (f *Follower) deleteRemovedFiles(items []*mirrorpb.Item) error {
-	written, err := decodeRecords(items)
-	return cmp.Or(err, workspace.DeleteRemovedFiles(f.replica.home, f.replica.tables, written))
 }

@@ -4,7 +4,6 @@ package mirror
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 	"github.com/sketchmix/sketchmix/internal/studio/events"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
@@ -27,9 +27,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
-
-// namedTables have random keys and a unique field "name". A command that is repeated after a takeover adds the name to both homes.
-var namedTables = []string{"accounts", "workers"}
 
 // merger holds the state of one mergeFollower.
 type merger struct {
@@ -100,22 +97,23 @@ func (m *merger) mergeTables() error {
 		return err
 	}
 	firstUnseenVersion := m.findFirstUnseenVersion()
+	var changed []records.Record
 	err = m.config.Records.Update(func(batch *records.Batch) error {
-		hasChanged := false
 		for _, other := range others {
 			own := records.FindRecord(batch, other.Table, other.Key)
-			if own.Table == "" && isNameUsed(m.config.Records, other) {
-				batch.Merge(other.ToFinalDeletion())
-				continue
-			}
 			batch.MergeConcurrent(other, firstUnseenVersion)
-			hasChanged = hasChanged || string(records.FindRecord(batch, other.Table, other.Key).Value) != string(own.Value)
+			if merged := records.FindRecord(batch, other.Table, other.Key); string(merged.Value) != string(own.Value) {
+				changed = append(changed, merged)
+			}
+			if own.Table == "" {
+				keepSuccessorsName(batch, other, firstUnseenVersion)
+			}
 		}
 		batch.UseReserve() // The follower may have a restriction.
-		batch.OnCommit(func() { m.requiresRestart = hasChanged })
+		batch.OnCommit(func() { m.requiresRestart = len(changed) > 0 })
 		return nil
 	})
-	return cmp.Or(err, workspace.DeleteRemovedFiles(m.config.Home, m.config.Records, others))
+	return cmp.Or(err, deleteRemovedFiles(m.config.Home, m.config.Records, changed))
 }
 
 // findFirstUnseenVersion returns the version of the first takeover that the follower has not seen. What it wrote since was not confirmed.
@@ -129,25 +127,33 @@ func (m *merger) findFirstUnseenVersion() uint64 {
 	return version
 }
 
-type namedValue struct {
-	Name string `json:"name"`
-}
-
-func isNameUsed(reader records.Reader, record records.Record) bool {
-	var added namedValue
-	if !slices.Contains(namedTables, record.Table) || json.Unmarshal(record.Value, &added) != nil {
-		return false
+// keepSuccessorsName makes the account that the agent has added since firstUnseenVersion newer than added, if both have one name. Both
+// stay, and the newer one keeps the name. A paused agent may execute a command after its successor has executed the repetition.
+func keepSuccessorsName(batch *records.Batch, added records.Record, firstUnseenVersion uint64) {
+	table := account.IdentityTable
+	if added.Table != table.GetName() {
+		return
 	}
-	existing, _ := records.NewTable[namedValue](record.Table).ListInWriteOrder(reader) // The table's owner reports an invalid record.
-	return slices.ContainsFunc(existing, func(other namedValue) bool { return strings.EqualFold(other.Name, added.Name) })
+	identities, _ := table.List(batch) // The table's owner reports an invalid record.
+	for id, identity := range identities {
+		own := records.FindRecord(batch, added.Table, id)
+		if id != added.Key && strings.EqualFold(identity.Name, identities[added.Key].Name) && own.Version >= firstUnseenVersion && own.Version <= added.Version {
+			own.Version = added.Version + 1
+			batch.Merge(own)
+		}
+	}
 }
 
-// mergeIdentityFiles keeps the agent's owner token, and its own file of a model.
+// mergeIdentityFiles keeps the agent's own intact file of a model. It takes no owner token, which the owner revokes by deleting it.
 func (m *merger) mergeIdentityFiles() error {
 	files := m.replica.collections[identityCollection]
 	return m.visitValues(identityCollection, m.listKeys(identityCollection, selectAll), 1, func(item *mirrorpb.Item) error {
 		name := string(item.GetKey())
 		if name == keyringName {
+			if own, err := files.readValue(name); own == nil && (err == nil || errors.Is(err, errUnreadable)) {
+				m.requiresRestart = true
+				return files.writeValues([]*mirrorpb.Item{item})
+			}
 			hasChanged, err := sealing.AddKeys(item.GetValue(), m.config.Home)
 			m.requiresRestart = m.requiresRestart || hasChanged
 			return err
@@ -166,7 +172,7 @@ func (m *merger) mergeWorkspaceFiles() error {
 	files := m.replica.collections[workspaceCollection]
 	keys := m.listKeys(workspaceCollection, func(name string) bool {
 		content, _ := files.readValue(name)
-		return content == nil && workspace.IsListed(m.config.Records, name)
+		return content == nil && !workspace.IsRemoved(m.config.Records, name)
 	})
 	return m.visitValues(workspaceCollection, keys, 1, func(item *mirrorpb.Item) error { return files.writeValues([]*mirrorpb.Item{item}) })
 }

@@ -184,7 +184,7 @@ func TestAgentWithAnEmptyDiskGetsEverythingBack(t *testing.T) {
 	agent.addFile("photo")
 	agent.createMix("first", 0)
 	agent.completeMix("first", "generator")
-	agent.updateTables(func(batch *records.Batch) { accountTable.Put(batch, "id", namedValue{"ana"}) })
+	agent.updateTables(func(batch *records.Batch) { putAccount(batch, "id", "ana") })
 	synchronizeHomes(agent, standby)
 	emptied := newTestHome(t, true)
 	synchronizeHomes(emptied, standby)

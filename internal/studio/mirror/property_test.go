@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -40,6 +41,8 @@ type takeoverModel struct {
 	mixIDs, accounts, files map[string]bool
 	entries                 map[uint64]bool
 	deleted                 map[string]bool
+	// repeatedAccountIDs has, by name, the account of a repeated request. That of the unconfirmed attempt may exist beside it.
+	repeatedAccountIDs map[string]string
 }
 
 func (m *takeoverModel) selectKey(keys map[string]bool) string {
@@ -57,13 +60,13 @@ func allowValue(registers map[string]register, key, value string) {
 	registers[key][value] = true
 }
 
-func (h *testHome) listAccounts() map[string]string {
-	accounts, err := accountTable.List(h.tables)
+// listAccounts returns, by name, the IDs of the accounts from the oldest to the newest, which keeps the name.
+func (h *testHome) listAccounts() map[string][]string {
+	accounts, err := account.IdentityTable.ListInWriteOrder(h.tables)
 	require.NoError(h.t, err)
-	ids := map[string]string{}
-	for id, account := range accounts {
-		require.NotContains(h.t, ids, account.Name)
-		ids[account.Name] = id
+	ids := map[string][]string{}
+	for _, identity := range accounts {
+		ids[identity.Name] = append(ids[identity.Name], identity.ID)
 	}
 	return ids
 }
@@ -107,15 +110,21 @@ func (m *takeoverModel) writeRandomly(home *testHome) {
 			m.deleted[file] = true
 		}
 	case 7, 8:
-		accountID := home.listAccounts()[name]
-		if m.accounts[name] && accountID != "" && m.random.IntN(2) == 0 {
-			home.updateTables(func(batch *records.Batch) { accountTable.Delete(batch, accountID) })
+		accountIDs := home.listAccounts()[name]
+		if m.accounts[name] && accountIDs != nil && m.random.IntN(2) == 0 {
+			home.updateTables(func(batch *records.Batch) {
+				for _, accountID := range accountIDs {
+					account.IdentityTable.Delete(batch, accountID)
+				}
+			})
 			m.deleted[name] = true
 			return
-		} else if name == "" || accountID != "" || m.accounts[name] || home != m.agent {
+		} else if name == "" || accountIDs != nil || m.accounts[name] || home != m.agent {
 			name = "account" + unique
+		} else {
+			m.repeatedAccountIDs[name] = unique
 		}
-		home.updateTables(func(batch *records.Batch) { accountTable.Put(batch, unique, namedValue{name}) })
+		home.updateTables(func(batch *records.Batch) { putAccount(batch, unique, name) })
 		m.accounts[name] = false
 	}
 }
@@ -134,7 +143,7 @@ func (m *takeoverModel) checkConfirmed(home *testHome) {
 	}
 	accounts, sizes := home.listAccounts(), map[uint64]bool{}
 	for name, isConfirmed := range m.accounts {
-		require.True(m.t, !isConfirmed || m.deleted[name] || accounts[name] != "", name)
+		require.True(m.t, !isConfirmed || m.deleted[name] || accounts[name] != nil, name)
 	}
 	for content, isConfirmed := range m.files {
 		stored, _ := os.ReadFile(home.getFilePath(content))
@@ -177,6 +186,9 @@ func (m *takeoverModel) recordConfirmation() {
 		return nil
 	}))
 	contents, accounts := m.agent.readContents(), m.agent.listAccounts()
+	for name, id := range m.repeatedAccountIDs {
+		require.True(m.t, m.deleted[name] || slices.Index(accounts[name], id) == len(accounts[name])-1, "the repetition of %s has lost its name", name)
+	}
 	for key := range m.deleted {
 		require.NotContains(m.t, accounts, key)
 		require.NotContains(m.t, contents, itemKey{workspaceCollection, "owner/" + formatFileID(key)})
@@ -234,6 +246,7 @@ func TestRandomTakeovers(t *testing.T) {
 				t: t, random: rand.New(rand.NewPCG(seed, 0)), agent: newTestHome(t, true), standby: newTestHome(t, false),
 				settings: map[string]register{}, generators: map[string]register{}, entries: map[uint64]bool{},
 				mixIDs: map[string]bool{}, accounts: map[string]bool{}, files: map[string]bool{}, deleted: map[string]bool{},
+				repeatedAccountIDs: map[string]string{},
 			}
 			defer model.disconnectHomes()
 			for range 80 {

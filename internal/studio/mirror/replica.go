@@ -6,6 +6,8 @@
 //  2. It reads those items from the follower, and merges them durably into its own home. Only the agent merges.
 //  3. It overwrites them in the follower, and then each item that changes.
 //
+// A missing or damaged file is a difference, and never a deletion: the home that has it intact repairs the other.
+//
 // So neither home stores a position, an interrupted step 3 keeps its progress, and the follower loses nothing that the agent lacks.
 package mirror
 
@@ -55,6 +57,7 @@ func (s *keySets) addKey(collection int, key string) {
 // replica is the replicated part of a home. Only markChanged is safe for concurrent use.
 type replica struct {
 	home        string
+	guard       HomeGuard
 	tables      *records.Store
 	store       *store.Store
 	collections [collectionCount]collection
@@ -69,9 +72,9 @@ type replica struct {
 }
 
 func newReplica(home string, tables *records.Store, database *store.Store) *replica {
-	r := &replica{home: home, tables: tables, store: database}
+	r := &replica{home: home, guard: NewHomeGuard(home), tables: tables, store: database}
 	r.collections = [collectionCount]collection{
-		newIdentityFiles(home), newBaseFiles(home), newKeptStyleFiles(home), newWorkspaceFiles(home, tables), tableRecords{tables},
+		newIdentityFiles(home, tables), newBaseFiles(home), newKeptStyleFiles(home), newWorkspaceFiles(home, tables), tableRecords{tables},
 		newGeneratorFiles(home), storeValues{database, true}, storeValues{database, false},
 	}
 	return r
@@ -84,6 +87,14 @@ func (r *replica) markChanged(items ...itemKey) {
 		for i := 0; i < len(items) && sets != nil; i++ {
 			sets.addKey(items[i].collection, items[i].key)
 		}
+	}
+}
+
+func (r *replica) markUnindexed(collection int, keys []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, key := range keys {
+		r.unindexed.addKey(collection, key)
 	}
 }
 
@@ -150,6 +161,11 @@ func (r *replica) refreshIndex() (err error) {
 		clear(r.polledVersions[:])
 		for collection := keptStyleCollection + 1; collection < collectionCount && err == nil; collection++ {
 			err = r.collections[collection].visitVersions(func(key string, version []byte) { r.index.putItem(itemKey{collection, key}, version) })
+		}
+	}
+	for collection, items := range r.collections {
+		if files, hasFiles := items.(*directoryFiles); hasFiles {
+			r.markUnindexed(collection, files.expireVerifications())
 		}
 	}
 	err = cmp.Or(err, r.pollFiles(keptStyleCollection))

@@ -5,15 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/studio/mirror/mirrorpb"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
 // A request is sent once it has maxRequestBytes or maxRequestItemCount, which bound the work that an interruption wastes.
 const maxRequestBytes, maxRequestItemCount = 4 << 20, 4096
+
+// comparisonInterval bounds the time for which a missing file of either home stays unnoticed during a connection.
+const comparisonInterval = time.Minute
 
 // session is the agent's side of one connection.
 type session struct {
@@ -29,6 +36,8 @@ type session struct {
 	hasCaughtUp atomic.Bool
 
 	unsent keySets
+	// lostFiles has the files that the agent could not send, as differences that the follower may have.
+	lostFiles map[itemKey]bool
 	// writes is the next request, and writeBytes the size of its values.
 	writes     []*mirrorpb.Item
 	writeBytes int
@@ -36,7 +45,9 @@ type session struct {
 
 func (s *session) callFollower(request *mirrorpb.Request) (*mirrorpb.Response, error) {
 	request.Header = s.connection.buildHeader()
-	if err := cmp.Or(s.ctx.Err(), s.connection.sendMessage(request)); err != nil {
+	if err := cmp.Or(s.ctx.Err(), s.replica.guard.checkHome()); err != nil {
+		return nil, err
+	} else if err := s.connection.sendMessage(request); err != nil {
 		return nil, err
 	}
 	return s.receiveResponse()
@@ -68,6 +79,8 @@ func (s *session) replicateHome() error {
 	s.hasCaughtUp.Store(true)
 	heartbeats := time.NewTicker(heartbeatInterval)
 	defer heartbeats.Stop()
+	comparisons := time.NewTicker(comparisonInterval)
+	defer comparisons.Stop()
 	for {
 		var waiters []chan struct{}
 		lastPolledCollection := identityCollection
@@ -76,11 +89,17 @@ func (s *session) replicateHome() error {
 			return nil
 		case <-heartbeats.C:
 			lastPolledCollection = keptStyleCollection
+		case <-comparisons.C:
+			if err := s.compareFiles(); err != nil {
+				return err
+			}
 		case waiter := <-s.waiters:
 			waiters = append(waiters, waiter)
 		}
 		waiters = s.appendWaiters(waiters)
 		if err := s.sendChanges(lastPolledCollection); err != nil {
+			return err
+		} else if err := s.repairLostFiles(); err != nil {
 			return err
 		}
 		for _, waiter := range waiters {
@@ -116,7 +135,23 @@ func (s *session) reconcileHomes() error {
 	if err != nil {
 		return err
 	}
+	defer clear(s.lostFiles) // The merge has taken whatever the follower has of them.
 	return s.sendChanges(keptStyleCollection)
+}
+
+// compareFiles marks every difference as changed. The next sendChanges repairs the follower's files, and finds the agent's lost ones.
+func (s *session) compareFiles() error {
+	differences, err := s.findDifferences()
+	s.replica.markChanged(slices.Collect(maps.Keys(differences))...)
+	return err
+}
+
+func (s *session) repairLostFiles() error {
+	if len(s.lostFiles) == 0 {
+		return nil
+	}
+	defer clear(s.lostFiles)
+	return s.mergeFollower(s.lostFiles)
 }
 
 // findDifferences returns the items that differ, and whether the follower has each.
@@ -172,6 +207,9 @@ func (s *session) sendCollections(last int) error {
 		if err = cmp.Or(err, s.sendCollections(last-1)); err != nil {
 			return err
 		}
+		if last == tableCollection {
+			s.resendReaddedFiles(items)
+		}
 		if s.writes, s.writeBytes = append(s.writes, items...), s.writeBytes+countBytes(items); s.writeBytes >= maxRequestBytes || len(s.writes) >= maxRequestItemCount {
 			if err := s.flushWrites(); err != nil {
 				return err
@@ -179,6 +217,16 @@ func (s *session) sendCollections(last int) error {
 		}
 	}
 	return nil
+}
+
+// resendReaddedFiles follows the reading of the files that precede sent. The follower deletes such a file if sent has its outdated tombstone.
+func (s *session) resendReaddedFiles(sent []*mirrorpb.Item) {
+	decoded, _ := decodeRecords(sent) // readItems has encoded them.
+	for _, record := range decoded {
+		if len(record.Value) == 0 && len(records.FindRecord(s.replica.tables, record.Table, record.Key).Value) > 0 {
+			s.replica.markChanged(listChangedItems([]records.Record{record})...)
+		}
+	}
 }
 
 func countBytes(items []*mirrorpb.Item) (sizeBytes int) {
@@ -194,19 +242,30 @@ func (s *session) readItems(collection int, keys []string) (items []*mirrorpb.It
 	isAtomic := collection == tableCollection
 	for sizeBytes := 0; len(keys) > 0 && (isAtomic || (sizeBytes < maxRequestBytes && len(items) < maxRequestItemCount)); {
 		value, err := s.replica.collections[collection].readValue(keys[0])
-		switch {
-		case errors.Is(err, errUnreadable):
-			s.config.Logger.Debug("a file is not copied to the standby", "error", err) // A kept style is also incomplete while it is written.
-		case err != nil:
+		files, isFile := s.replica.collections[collection].(*directoryFiles)
+		switch item := (itemKey{collection, keys[0]}); {
+		case err != nil && !errors.Is(err, errUnreadable):
 			return nil, nil, err
-		case value != nil || collection != generatorCollection: // Only its record's deletion removes a generator.
-			items, sizeBytes = append(items, newItem(itemKey{collection, keys[0]}, value)), sizeBytes+len(value)
+		case value != nil || !isFile || (err == nil && files.sendsDeletion(item)):
+			items, sizeBytes = append(items, newItem(item, value)), sizeBytes+len(value)
+		case !files.isCache && !s.isRemovedFile(item): // A kept style is also incomplete while it is written.
+			s.lostFiles[item] = true
 		}
 		if keys = keys[1:]; len(keys) == 0 && isAtomic {
 			keys = s.replica.takeKeys(&s.unsent, collection)
 		}
 	}
 	return slices.Clip(items), keys, nil
+}
+
+// isRemovedFile reports whether a tombstone explains the absence of a generator or a workspace file.
+func (s *session) isRemovedFile(item itemKey) bool {
+	if item.collection != generatorCollection {
+		return item.collection == workspaceCollection && workspace.IsRemoved(s.replica.tables, item.key)
+	}
+	number, _ := strconv.ParseUint(item.key, 10, 64) // 0 is no mix.
+	record, _ := s.replica.store.GetMix(number)      // The sending of the record reports an error.
+	return record == nil || record.GetIsDeleted()
 }
 
 func (s *session) sendDiscardedMix(item itemKey) error {

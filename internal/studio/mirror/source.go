@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -92,7 +93,10 @@ func (s *Source) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 func (s *Source) serveStream(ctx context.Context, connection *stream, abortTransfers func()) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	started := &session{config: &s.config, replica: s.replica, connection: connection, ctx: ctx, cancel: cancel, waiters: make(chan chan struct{})}
+	started := &session{
+		config: &s.config, replica: s.replica, connection: connection, ctx: ctx, cancel: cancel, waiters: make(chan chan struct{}),
+		lostFiles: map[itemKey]bool{},
+	}
 	if previous := s.current.Swap(started); previous != nil {
 		previous.cancel(errors.New("the standby has connected again"))
 	}
@@ -144,3 +148,21 @@ func (s *Source) WaitForReplica(ctx context.Context) (followerID string, err err
 		}
 	}
 }
+
+// RepairGenerator replaces the missing or damaged generator of mix with the copy of a connected follower, if that has one.
+func (s *Source) RepairGenerator(ctx context.Context, mix uint64) {
+	s.repairFile(ctx, itemKey{generatorCollection, strconv.FormatUint(mix, 10)})
+}
+
+// RepairWorkspaceFile is RepairGenerator for a name of package workspace.
+func (s *Source) RepairWorkspaceFile(ctx context.Context, name string) {
+	s.repairFile(ctx, itemKey{workspaceCollection, name})
+}
+
+func (s *Source) repairFile(ctx context.Context, item itemKey) {
+	s.replica.markChanged(item)
+	_, _ = s.WaitForReplica(ctx) // The caller reads the file again.
+}
+
+// WatchHome is HomeGuard.WatchHome.
+func (s *Source) WatchHome(ctx context.Context) error { return s.replica.guard.WatchHome(ctx) }

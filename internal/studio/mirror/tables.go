@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror/mirrorpb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -31,6 +32,8 @@ func listChangedItems(writes []records.Record) (items []itemKey) {
 		}
 		if name, isFile := workspace.GetListedName(record); isFile {
 			items = append(items, itemKey{workspaceCollection, name})
+		} else if record.Table == external.EnabledTable.GetName() {
+			items = append(items, itemKey{identityCollection, external.FormatModelFileName(record.Key)})
 		}
 	}
 	return items

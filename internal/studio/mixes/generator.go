@@ -181,6 +181,11 @@ func (r *Runner) createGenerator(ctx context.Context, kind scheduler.Kind, input
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	if kind == scheduler.KindRecovery { // The standby may have returned the original during the training.
+		if isStored, err := r.adoptStoredGenerator(inputs.record.GetMix()); isStored || err != nil {
+			return err
+		}
+	}
 	if err := r.store.Generators.PutGenerator(inputs.record, generator); err != nil {
 		return r.group.CheckStoreError(fmt.Errorf("write the generator of mix %d: %w", number, err))
 	}

@@ -178,6 +178,9 @@ func (g *generatorRecovery) recoverGenerator(ctx context.Context, number uint64)
 	if err != nil || ctx.Err() != nil || !g.NeedsRecovery(record) {
 		return err
 	}
+	if g.config.RepairGenerator != nil {
+		g.config.RepairGenerator(ctx, number)
+	}
 	if isStored, err := g.rereadGenerator(ctx, record.GetMix()); isStored || err != nil {
 		return err
 	}

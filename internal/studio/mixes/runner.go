@@ -36,6 +36,8 @@ type Config struct {
 	DescribeOutage func() string
 	// HasStandby, if set, reports whether the studio has two homes. A fence is then an ordinary takeover.
 	HasStandby func() bool
+	// RepairGenerator, if set, replaces a missing or damaged generator with the standby's copy.
+	RepairGenerator func(ctx context.Context, mix uint64)
 	// NewCodec is the function NewCodec, except in a load test.
 	NewCodec func(plan *model.Layout) Codec
 	// OnChange receives each change of a record, and returns the events to store with it. previous is nil for a new record, which

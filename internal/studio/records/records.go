@@ -46,11 +46,6 @@ type Record struct {
 	Value json.RawMessage `json:"value,omitempty"`
 }
 
-// ToFinalDeletion returns the tombstone of r that nothing supersedes.
-func (r Record) ToFinalDeletion() Record {
-	return Record{Table: r.Table, Key: r.Key, Version: finalVersion}
-}
-
 func (r Record) isTombstone() bool { return len(r.Value) == 0 }
 
 // supersedes is a total order of the records of one key: by version, then a tombstone, then by value.

@@ -92,7 +92,7 @@ func (s *Store) commitFile(accountID string, file *apiv1.WorkspaceFile, uploadPa
 		return err
 	}
 	return s.records.Update(func(batch *records.Batch) error {
-		GetFileTable(accountID).PutIfChanged(batch, file.GetId(), file)
+		GetFileTable(accountID).Put(batch, file.GetId(), file) // A repeated upload also supersedes another home's earlier removal.
 		return nil
 	})
 }
@@ -133,6 +133,9 @@ func (s *Store) FindPath(accountID, id string) (string, error) {
 	if !exists || !idPattern.MatchString(id) {
 		return "", cmp.Or[error](err, apiv1.NewInvalidRequest("your workspace has no file %.40q; it may have been removed", id))
 	}
+	if _, err := os.Stat(s.getPath(accountID, id)); err != nil && s.RepairFile != nil {
+		s.RepairFile(context.Background(), accountID+"/"+id) // It has a timeout.
+	}
 	if _, err := os.Stat(s.getPath(accountID, id)); err != nil {
 		return "", apiv1.NewInvalidRequest("the stored copy of %q is missing; add the file again", file.GetName())
 	}
@@ -146,12 +149,18 @@ func (s *Store) VisitFile(ctx context.Context, accountID, id string, visit func(
 	if err := cmp.Or(findErr, err); err != nil {
 		return err
 	}
-	return s.visitPath(ctx, path, func(content []byte) error {
-		if exists && !isIntact(file, content) {
+	isDamaged := false
+	visitIntact := func(content []byte) error {
+		if isDamaged = exists && !isIntact(file, content); isDamaged {
 			return apiv1.NewInvalidRequest("the stored copy of %q is damaged; add the file again", file.GetName())
 		}
 		return visit(content)
-	})
+	}
+	if err := s.visitPath(ctx, path, visitIntact); !isDamaged || s.RepairFile == nil {
+		return err
+	}
+	s.RepairFile(ctx, accountID+"/"+id)
+	return s.visitPath(ctx, path, visitIntact)
 }
 
 // isIntact accepts any content for a recovered file, which has no checksum.

@@ -29,12 +29,6 @@ func IsRemoved(reader records.Reader, name string) bool {
 	return account.IdentityTable.IsDeleted(reader, accountID) || GetFileTable(accountID).IsDeleted(reader, id)
 }
 
-// IsListed reports whether an account has a file.
-func IsListed(reader records.Reader, name string) bool {
-	accountID, id, _ := strings.Cut(name, "/")
-	return !IsRemoved(reader, name) && !GetFileTable(accountID).IsUnknown(reader, id)
-}
-
 // CheckContent fails unless content has the checksum in a file's record.
 func CheckContent(reader records.Reader, name string, content []byte) error {
 	accountID, id, _ := strings.Cut(name, "/")

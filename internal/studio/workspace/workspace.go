@@ -8,6 +8,7 @@
 package workspace
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -55,6 +56,9 @@ func FormatBlendKey(blend *apiv1.SavedBlend) string {
 
 // Store holds the workspaces of all accounts. It is safe for concurrent use.
 type Store struct {
+	// RepairFile, if set before any other call, replaces a missing or damaged file with the copy of the studio's other home.
+	RepairFile func(ctx context.Context, name string)
+
 	home       string
 	records    *records.Store
 	quotaBytes uint64
