@@ -145,6 +145,9 @@ func (a *Agent) openClient() (err error) {
 	if a.dial, err = client.NewCountingDialer(a.config.ProxyURL, &a.byteCounts); err != nil {
 		return err
 	}
+	if a.config.isIsolated {
+		a.dial = refuseIsolatedDial
+	}
 	reserved := ledger.New(a.store, a.byteCounts.Sent.Load)
 	if err := reserved.Reserve(time.Now()); err != nil {
 		return err
@@ -177,7 +180,7 @@ func (a *Agent) openMixes() (err error) {
 		DescribeOutage: a.witness.DescribeWait, HasStandby: a.config.Standby.HasStandby,
 		RetiredModels: retired.ListModelNames(), ConflictCheckInterval: a.config.conflictCheckInterval,
 		Group: a.group, Store: a.store, Records: a.records, Ledger: a.ledger, Client: a.client, Compute: a.compute, Decisions: a.decisions,
-		Observer: a.config.Observer, Logger: a.logger, Instance: a.instance,
+		Observer: a.config.Observer, Logger: a.logger, Instance: a.instance, KeepsGenerators: backup.IsRestoredCopy(a.config.Home),
 		RepairGenerator: func(ctx context.Context, mix uint64) { a.mirror.RepairGenerator(ctx, mix) },
 		OnChange: func(previous, current *storepb.MixRecord, isHistory bool) []*storepb.Event {
 			if a.deposits != nil && current.GetMix().GetSpec().UsesDeposits() {

@@ -55,6 +55,8 @@ type Config struct {
 
 	// gateway is set by Run. Without it, the agent opens and closes its own.
 	gateway *localapi.Gateway
+	// isIsolated is set by Run for an agent that must not reach the coordinator.
+	isIsolated bool
 	// Standby is set by Run. Without it, the agent can have no standby.
 	Standby *standby.Home
 	// Data, if set, replaces the data directory.

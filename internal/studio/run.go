@@ -62,6 +62,8 @@ func Run(ctx context.Context, config Config, runAgent func(context.Context, *Age
 		case err != nil:
 		case role == standby.RoleAgent:
 			err = r.runAgent(ctx, runAgent)
+		case r.isIsolated():
+			err = r.runIsolatedAgent(ctx, runAgent)
 		case role == standby.RoleStandby:
 			err = r.runStandby(ctx)
 		default:

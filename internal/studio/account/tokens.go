@@ -53,7 +53,12 @@ func EndTokens(home string, store *records.Store) error {
 		}
 		return err
 	})
-	return errors.Join(err, atomicfile.RemoveAll(agentclient.GetOwnerTokenPath(home)))
+	return errors.Join(err, DiscardOwnerToken(home))
+}
+
+// DiscardOwnerToken deletes the owner token of a home whose key is replaced.
+func DiscardOwnerToken(home string) error {
+	return atomicfile.RemoveAll(agentclient.GetOwnerTokenPath(home))
 }
 
 // EndAllTokens ends the token and the sessions of every account but the built-in owner.

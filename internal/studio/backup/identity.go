@@ -16,6 +16,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
@@ -123,11 +125,41 @@ func setAsideDamagedFiles(home string) (damagedNames []string, err error) {
 	return damagedNames, err
 }
 
+// hasLaterKey reports whether the key in staging has replaced that in home. tables has the records of both.
+func hasLaterKey(staging, home string, tables *records.Store) (bool, error) {
+	archived, archivedErr := pki.OpenCredentials(staging)
+	existing, existingErr := pki.OpenCredentials(home)
+	if archivedErr != nil || existingErr != nil {
+		return false, nil //nolint:nilerr // Without both keys, there is nothing to choose.
+	}
+	return decisions.IsLaterEnrollment(tables, archived.GetEnrollmentFingerprint(), existing.GetEnrollmentFingerprint())
+}
+
+// removeEnrollmentFiles deletes what a join has ended or replaced. The key is first, so that a repeated restore finds a home without one.
+func removeEnrollmentFiles(home string, keepsPin bool) error {
+	names, err := listIdentityFiles(home)
+	if !keepsPin {
+		names = append(names, pki.PinFile)
+	}
+	err = cmp.Or(err, account.DiscardOwnerToken(home))
+	for _, name := range slices.Concat([]string{keyFile}, names) {
+		if err == nil && name != keyringFile && filepath.Ext(name) != ".model" {
+			err = atomicfile.RemoveAll(getIdentityPath(home, name))
+		}
+	}
+	return err
+}
+
 // installIdentityFiles gives home the files of staging that it lacks, and its sealing keys. A home with another key gets no
-// certificate. The key is last, so that an agent does not start in a new home that is incomplete.
+// certificate, unless that of staging is later. The key is last, so that an agent does not start in a new home that is incomplete.
 func (r *RestoreResult) installIdentityFiles(staging, home, owner string) error {
 	archived, existing := readOrigin(staging), readOrigin(home)
-	r.IsIdentityRestored = existing.keyFingerprint == ""
+	if r.hasLaterKey {
+		if err := removeEnrollmentFiles(home, archived.authorityID == existing.authorityID); err != nil {
+			return err
+		}
+	}
+	r.IsIdentityRestored = existing.keyFingerprint == "" || r.hasLaterKey
 	r.HasArchivedKey = r.IsIdentityRestored || existing.keyFingerprint == archived.keyFingerprint
 	names, err := listIdentityFiles(staging)
 	if err := cmp.Or(err, sealing.MergeKeyrings(staging, home)); err != nil {

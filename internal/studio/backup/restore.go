@@ -28,6 +28,8 @@ type RestoreResult struct {
 	// DamagedFiles names the identity files that were damaged before the backup, and RepairedFiles those of the home that were
 	// damaged and are set aside.
 	DamagedFiles, RepairedFiles []string
+	// hasLaterKey is set if the backup is from after a join that has revoked the home's key.
+	hasLaterKey bool
 }
 
 // RestoreArchive makes home the union of its contents and an archive. It checks the whole archive before it changes home, and can be
@@ -65,6 +67,9 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	}
 	defer func() { err = errors.Join(err, destination.Close()) }()
 	if err := destination.CheckMerge(source); err != nil {
+		return result, err
+	}
+	if err := markNewHome(home); err != nil {
 		return result, err
 	}
 	if err := result.mergeRecords(staging, home, source, destination); err != nil {
@@ -106,6 +111,9 @@ func (r *RestoreResult) mergeRecords(staging, home string, source, destination *
 		return nil
 	})
 	if err != nil {
+		return err
+	}
+	if r.hasLaterKey, err = hasLaterKey(staging, home, tables); err != nil {
 		return err
 	}
 	if err := omitDisabledModels(staging, home, tables); err != nil {

@@ -35,9 +35,11 @@ const (
 	maxBackupDuration = 6 * time.Hour
 	// incompleteSuffix marks a backup that lacks a lost or damaged file.
 	incompleteSuffix = "-incomplete.age"
+	resultKey        = "result"
 )
 
-// ScheduleTable has one record, with an empty key.
+// ScheduleTable has the owner's schedule and its first backup under an empty key, and the latest automatic backup under resultKey. So
+// an automatic backup never supersedes another home's change of the schedule.
 var ScheduleTable = records.NewMessageTable[*apiv1.BackupStatus]("backup_schedule")
 
 // Scheduler writes a studio's scheduled backups. It is safe for concurrent use.
@@ -56,9 +58,18 @@ type Scheduler struct {
 	startTime atomic.Pointer[time.Time]
 }
 
+// readStatus returns the owner's schedule with its latest backup.
+func (s *Scheduler) readStatus() (status *apiv1.BackupStatus, exists bool) {
+	status, exists, _ = ScheduleTable.Get(s.Records, "")
+	if result, _, _ := ScheduleTable.Get(s.Records, resultKey); exists && proto.Equal(result.GetSchedule(), status.GetSchedule()) {
+		return result, true
+	}
+	return status, exists
+}
+
 // GetStatus returns the schedule, without its key, and its latest result.
 func (s *Scheduler) GetStatus() *apiv1.BackupStatus {
-	status, exists, _ := ScheduleTable.Get(s.Records, "")
+	status, exists := s.readStatus()
 	if !exists {
 		return &apiv1.BackupStatus{}
 	}
@@ -91,7 +102,7 @@ func (s *Scheduler) SetSchedule(ctx context.Context, request *apiv1.SetBackupSch
 	}
 	// Only this call creates the subdirectory, so a backup fails if its disk is not mounted.
 	if err = atomicfile.CreateDirectory(s.getSubdirectory(schedule), 0o700); err == nil {
-		err = s.writeBackupLocked(ctx, schedule)
+		err = s.writeBackupLocked(ctx, schedule, "", resultKey)
 	}
 	if err != nil {
 		return apiv1.NewInvalidRequest("the schedule is unchanged, because its first backup has failed: %v", err)
@@ -131,20 +142,21 @@ func (s *Scheduler) Run(ctx context.Context) error {
 func (s *Scheduler) writeBackupIfDue(ctx context.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	status, exists, _ := ScheduleTable.Get(s.Records, "")
+	status, exists := s.readStatus()
 	// The age is negative if the clock was set back.
 	ageMs := time.Since(time.UnixMilli(status.GetLatestUnixMs())).Abs().Milliseconds()
 	if !exists || uint64(ageMs) < status.GetSchedule().GetIntervalMs() ||
 		uint64(time.Since(s.failureTime).Milliseconds()) < min(uint64(retryInterval.Milliseconds()), status.GetSchedule().GetIntervalMs()) {
 		return
 	}
-	if err := s.writeBackupLocked(ctx, status.GetSchedule()); err != nil && ctx.Err() == nil {
+	if err := s.writeBackupLocked(ctx, status.GetSchedule(), resultKey); err != nil && ctx.Err() == nil {
 		s.failureTime = time.Now()
 		s.failure.Store(new(strings.ToValidUTF8("the scheduled backup has failed: "+err.Error(), "?")))
 	}
 }
 
-func (s *Scheduler) writeBackupLocked(ctx context.Context, schedule *apiv1.BackupSchedule) error {
+// writeBackupLocked stores the schedule and its result under each of keys.
+func (s *Scheduler) writeBackupLocked(ctx context.Context, schedule *apiv1.BackupSchedule, keys ...string) error {
 	// The key's digest keeps a new home from deleting the backups of a lost one.
 	prefix, now := fmt.Sprintf("%.4x-", sha256.Sum256([]byte(schedule.GetRecipient()))), time.Now()
 	s.startTime.Store(&now)
@@ -152,7 +164,9 @@ func (s *Scheduler) writeBackupLocked(ctx context.Context, schedule *apiv1.Backu
 	stem := filepath.Join(s.getSubdirectory(schedule), prefix+now.UTC().Format("2006-01-02T150405Z"))
 	status := &apiv1.BackupStatus{Schedule: schedule, LatestPath: stem + ".age", LatestUnixMs: now.UnixMilli()}
 	putStatus := func(batch *records.Batch) error {
-		ScheduleTable.Put(batch, "", status)
+		for _, key := range keys {
+			ScheduleTable.Put(batch, key, status)
+		}
 		return nil
 	}
 	// The home stores a new schedule only after its first backup, which must have it too.

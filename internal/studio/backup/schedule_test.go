@@ -138,3 +138,23 @@ func TestScheduleReportsABackupThatDoesNotEnd(t *testing.T) {
 		require.Empty(t, scheduler.GetStatus().GetProblem())
 	})
 }
+
+func TestAutomaticBackupSupersedesNoChangeOfTheSchedule(t *testing.T) {
+	t.Parallel()
+	for _, isDisabled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			outdated, directory, laterDirectory := startScheduler(t), t.TempDir(), t.TempDir()
+			require.NoError(t, setSchedule(t.Context(), outdated, directory))
+			current := &Scheduler{Home: outdated.Home, Records: outdated.Records.CopyToMemory(), WriteArchive: outdated.WriteArchive}
+			time.Sleep(time.Second)
+			require.NoError(t, setSchedule(t.Context(), current, laterDirectory))
+			require.NoError(t, current.SetSchedule(t.Context(), &apiv1.SetBackupScheduleRequest{IsDisabled: isDisabled}))
+			require.Len(t, listBackupsAfter(t, time.Hour+checkInterval, directory), 2)
+			require.NoError(t, outdated.Records.Update(func(batch *records.Batch) error {
+				batch.Merge(current.Records.ListRecords()...)
+				return nil
+			}))
+			require.Equal(t, current.GetStatus().String(), outdated.GetStatus().String())
+		})
+	}
+}

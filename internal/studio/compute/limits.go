@@ -1,6 +1,8 @@
 package compute
 
 import (
+	"bytes"
+	"encoding/hex"
 	"fmt"
 	"runtime"
 	"sync"
@@ -20,8 +22,11 @@ const (
 	minUplinkKbps   = (client.MinUplinkBytesPerSecond + bytesPerKilobit - 1) / bytesPerKilobit
 )
 
-// LimitsTable has one record, with an empty key.
+// LimitsTable has the limits of each machine under the key of getLimitsKey, and the studio's pause under pauseKey. Until that record
+// exists, the pause is in the one with an empty key.
 var LimitsTable = records.NewTable[StoredLimits]("limits")
+
+const pauseKey = "pause"
 
 // StoredLimits holds the fields that the owner has set.
 type StoredLimits struct {
@@ -39,8 +44,25 @@ type limitsState struct {
 	pauseReason string
 }
 
+// getLimitsKey is empty in the home that has joined the consortium, and the key's fingerprint in its standby.
+func (e *Engine) getLimitsKey() string {
+	if identity := e.config.Identity; !bytes.Equal(identity.Own, identity.Enrollment) {
+		return hex.EncodeToString(identity.Own)
+	}
+	return ""
+}
+
+// readLimits returns the record of this machine, with the studio's pause.
+func (e *Engine) readLimits() (record StoredLimits, exists bool, err error) {
+	all, err := LimitsTable.List(e.config.Records)
+	record, exists = all[e.getLimitsKey()]
+	record.Limits = mergeLimits(record.Limits)
+	record.Limits.IsPaused = mergeLimits(all[""].Limits, all[pauseKey].Limits).IsPaused
+	return record, exists, err
+}
+
 func (e *Engine) openLimits() error {
-	record, exists, err := LimitsTable.Get(e.config.Records, "")
+	record, exists, err := e.readLimits()
 	if err != nil {
 		return err
 	}
@@ -61,7 +83,7 @@ func (e *Engine) openLimits() error {
 		return err
 	}
 	if exists && !proto.Equal(record.StartLimits, start) {
-		if err := e.storeLimits(stored); err != nil {
+		if err := e.storeLimits(stored, nil); err != nil {
 			return err
 		}
 	}
@@ -69,9 +91,13 @@ func (e *Engine) openLimits() error {
 	return nil
 }
 
-func (e *Engine) storeLimits(stored *apiv1.ComputeLimits) error {
+// storeLimits changes the studio's pause unless isPaused is nil.
+func (e *Engine) storeLimits(stored *apiv1.ComputeLimits, isPaused *bool) error {
 	return e.config.Records.Update(func(batch *records.Batch) error {
-		LimitsTable.Put(batch, "", StoredLimits{stored, mergeLimits(e.config.Limits)})
+		LimitsTable.Put(batch, e.getLimitsKey(), StoredLimits{stored, mergeLimits(e.config.Limits)})
+		if isPaused != nil {
+			LimitsTable.Put(batch, pauseKey, StoredLimits{Limits: &apiv1.ComputeLimits{IsPaused: isPaused}})
+		}
 		batch.UseReserve() // A full disk must not prevent a pause.
 		return nil
 	})
@@ -127,7 +153,7 @@ func (e *Engine) setLimitsLocked(change *apiv1.ComputeLimits) (*apiv1.ComputeLim
 	if err := validateLimits(effective); err != nil {
 		return nil, apiv1.NewInvalidRequest("%v", err)
 	}
-	if err := e.storeLimits(stored); err != nil {
+	if err := e.storeLimits(stored, change.IsPaused); err != nil {
 		return nil, err
 	}
 	e.applyLimitsLocked(stored, effective)

@@ -191,7 +191,7 @@ func TestFilesOfFormatVersion1AreImported(t *testing.T) {
 		}
 		agent := openTestAgent(t, "a", directory)
 		agent.cutPower()
-		hook, err := agent.log.OpenHook("true")
+		hook, err := agent.log.OpenHook("true", nil, nil)
 		require.NoError(t, err)
 		require.Equal(t, test.expectedPosition, hook.lastSequence, name)
 		require.Equal(t, []string{kindProblem, kindProblemResolved, kindProblem},

@@ -49,6 +49,7 @@ type Hook struct {
 
 	log          *Log
 	command      string
+	home         []byte
 	deliverEvent func(context.Context, *apiv1.StudioEvent) error
 	lastSequence uint64
 	// retries are in the order of their events, and at most MaxEventCount.
@@ -62,18 +63,22 @@ type delivery struct {
 	dueTime      time.Time
 }
 
-// OpenHook returns a hook that continues where the previous one stopped. If the agent last ran with an empty command, it begins
-// with the next event.
-func (l *Log) OpenHook(command string) (*Hook, error) {
+// OpenHook returns a hook that continues where the previous one stopped. If that was disabled by an empty command, it begins with
+// the next event. home and otherHome are key fingerprints. An empty command keeps the events for a hook of otherHome, which may be nil.
+func (l *Log) OpenHook(command string, home, otherHome []byte) (*Hook, error) {
 	state, err := l.store.GetHookState()
 	if err != nil {
 		return nil, err
+	}
+	if command == "" && otherHome != nil && !state.GetIsDisabled() && !bytes.Equal(state.GetHome(), home) {
+		l.logger.Warn("this home has no --hook, so the events wait until the studio's other home is the agent again")
+		return &Hook{log: l}, nil
 	}
 	position := state.GetPosition()
 	if state.GetIsDisabled() {
 		position, _ = l.getLastSequence()
 	}
-	hook := &Hook{log: l, command: command}
+	hook := &Hook{log: l, command: command, home: home}
 	hook.deliverEvent = hook.runCommand
 	if command != "" {
 		for _, event := range state.GetFailedEvents() {
@@ -147,7 +152,7 @@ func (h *Hook) recordAttempt(attempted *delivery, err error) {
 
 func (h *Hook) storePosition(sequence uint64) error {
 	h.lastSequence = sequence
-	state := &storepb.HookState{IsDisabled: h.command == "", Position: sequence}
+	state := &storepb.HookState{IsDisabled: h.command == "", Position: sequence, Home: h.home}
 	for _, retry := range h.retries {
 		state.FailedEvents = append(state.FailedEvents, retry.event)
 	}

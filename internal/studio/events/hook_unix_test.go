@@ -20,7 +20,7 @@ import (
 )
 
 func (a *testAgent) openHook(command string) *Hook {
-	hook, err := a.log.OpenHook(command)
+	hook, err := a.log.OpenHook(command, nil, nil)
 	require.NoError(a.t, err)
 	return hook
 }

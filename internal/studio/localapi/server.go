@@ -43,6 +43,8 @@ type Config struct {
 	Release string
 	// HookCommand, if set, is run for each event.
 	HookCommand string
+	// KeyFingerprint tells this home from the studio's other one.
+	KeyFingerprint []byte
 	// WorkspaceQuotaBytes bounds each account's photos and sketches. 0 selects workspace.DefaultQuotaBytes.
 	WorkspaceQuotaBytes uint64
 	// CoordinatorTimeout bounds a coordinator call. 0 selects coordinatorTimeout.
@@ -124,7 +126,7 @@ func Listen(config Config) (_ *Server, err error) {
 	if server.accounts, err = openAccounts(config.Home, config.Records, config.Gateway.tokens); err != nil {
 		return nil, err
 	}
-	if server.hook, err = config.Events.OpenHook(config.HookCommand); err != nil {
+	if server.hook, err = config.Events.OpenHook(config.HookCommand, config.KeyFingerprint, config.Standby.GetPeer().GetKeyFingerprint()); err != nil {
 		return nil, err
 	}
 	server.hook.WaitForReplication = config.Standby.WaitForReplication

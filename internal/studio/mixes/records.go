@@ -112,7 +112,7 @@ func (r *Runner) trackMixLocked(latest *apiv1.Mix) (*liveMix, error) {
 	} else if isFinal && IsOutcomeUnknown(stored, r.studio) && len(stored.Mix.Status.Members) == len(latest.Status.Members) {
 		stored.Mix.Status = mergeFinalStatus(stored.GetMix().GetStatus(), latest.GetStatus())
 		return nil, r.saveRecordLocked(stored)
-	} else if latest.GetStatus().GetIsDeleted() && stored != nil && !stored.GetIsDeleted() {
+	} else if latest.GetStatus().GetIsDeleted() && stored != nil && !stored.GetIsDeleted() && (!r.config.KeepsGenerators || stored.GetGenerator() == nil) {
 		stored.Mix.Status.IsDeleted = true // The record is of a backup.
 		return nil, r.saveRecordLocked(stored)
 	} else if stored != nil || err != nil {

@@ -36,6 +36,8 @@ type Config struct {
 	DescribeOutage func() string
 	// HasStandby, if set, reports whether the studio has two homes. A fence is then an ordinary takeover.
 	HasStandby func() bool
+	// KeepsGenerators is set in a restored copy of the home, which does not adopt another home's deletion of a mix with a generator.
+	KeepsGenerators bool
 	// RepairGenerator, if set, replaces a missing or damaged generator with the standby's copy.
 	RepairGenerator func(ctx context.Context, mix uint64)
 	// NewCodec is the function NewCodec, except in a load test.

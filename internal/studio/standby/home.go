@@ -204,6 +204,12 @@ func (h *Home) runExclusively(ctx context.Context, run func() error) error {
 // HasStandby reports whether the studio has two homes, as far as this one knows. h may be nil.
 func (h *Home) HasStandby() bool { return h.getFile().Lease.HasStandby() }
 
+// HasBeenComplete reports whether the lease has ever listed this directory as having every confirmed write.
+func (h *Home) HasBeenComplete() bool {
+	file := h.getFile()
+	return file.DirectoryID == h.directoryID && !file.CompleteTime.IsZero()
+}
+
 // IsRegistered is HasStandby without a Home. It writes nothing, and is false if the stored lease is unreadable.
 func IsRegistered(home string, credentials *pki.Credentials) bool {
 	var file leaseFile

@@ -138,3 +138,20 @@ func removeAccount(store *Store, accountID string) error {
 		return nil
 	}), store.RemoveWorkspace(accountID))
 }
+
+func TestRepeatedUploadSupersedesAnotherHomesEarlierRemoval(t *testing.T) {
+	store, err := Open(t.TempDir(), records.NewInMemory(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	id, err := addTestPhoto(t, store, "coat")
+	require.NoError(t, err)
+	removal := records.FindRecord(store.records, GetFileTable("maria").GetName(), id)
+	removal.Version, removal.Value = removal.Version+1, nil
+	_, err = addTestPhoto(t, store, "coat")
+	require.NoError(t, err)
+	require.NoError(t, store.records.Update(func(batch *records.Batch) error {
+		batch.Merge(removal)
+		return nil
+	}))
+	_, err = store.FindPath("maria", id)
+	require.NoError(t, err)
+}

@@ -182,7 +182,9 @@ type HookState struct {
 	// The sequence number of the last event that the hook has received.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// The events up to position for which the hook has failed and will be run again, oldest first.
-	FailedEvents  []*v1.StudioEvent `protobuf:"bytes,3,rep,name=failed_events,json=failedEvents,proto3" json:"failed_events,omitempty"`
+	FailedEvents []*v1.StudioEvent `protobuf:"bytes,3,rep,name=failed_events,json=failedEvents,proto3" json:"failed_events,omitempty"`
+	// The key fingerprint of the home that has written this state. Only that home can disable the hook, which is its own setting.
+	Home          []byte `protobuf:"bytes,4,opt,name=home,proto3" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +240,13 @@ func (x *HookState) GetFailedEvents() []*v1.StudioEvent {
 	return nil
 }
 
+func (x *HookState) GetHome() []byte {
+	if x != nil {
+		return x.Home
+	}
+	return nil
+}
+
 var File_internal_studio_store_storepb_events_proto protoreflect.FileDescriptor
 
 const file_internal_studio_store_storepb_events_proto_rawDesc = "" +
@@ -262,12 +271,13 @@ const file_internal_studio_store_storepb_events_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +
 	"\x14QualityProblemsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9c\x01\n" +
 	"\tHookState\x12\x1f\n" +
 	"\vis_disabled\x18\x01 \x01(\bR\n" +
 	"isDisabled\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12>\n" +
-	"\rfailed_events\x18\x03 \x03(\v2\x19.sketchmix.v1.StudioEventR\ffailedEventsB>Z<github.com/sketchmix/sketchmix/internal/studio/store/storepbb\x06proto3"
+	"\rfailed_events\x18\x03 \x03(\v2\x19.sketchmix.v1.StudioEventR\ffailedEvents\x12\x12\n" +
+	"\x04home\x18\x04 \x01(\fR\x04homeB>Z<github.com/sketchmix/sketchmix/internal/studio/store/storepbb\x06proto3"
 
 var (
 	file_internal_studio_store_storepb_events_proto_rawDescOnce sync.Once
