@@ -78,6 +78,8 @@ type baseHeader struct {
 	SampleChecksum   uint32              `json:"sample_checksum"`
 	// Proportions is a statistic of the real sketches, so only the studio's own generators get it.
 	Proportions proportion.Parameters `json:"proportions,omitzero"`
+	// FirstSketches identifies the sketches of the last training that was no update. A base of release 2f407166 lacks it.
+	FirstSketches sketchChecksums `json:"first_sketches,omitzero"`
 }
 
 func (b *base) listTensors() []model.NamedTensor {

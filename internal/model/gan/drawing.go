@@ -28,9 +28,6 @@ type styleSet struct {
 func (c *Config) newStyleSet(members []member) *styleSet {
 	styles := &styleSet{config: c, members: members, drawers: make([]drawer, len(members))}
 	styles.preparer, _ = c.newTeacher()
-	if garmentFinder, isColor := styles.preparer.(*finder.Finder); isColor && c.HasDeposits {
-		styles.preparer = garmentFinder.WithPictureSearch()
-	}
 	for index, member := range members {
 		if member.IsTeacher {
 			_, styles.drawers[index] = c.newTeacher()

@@ -37,7 +37,7 @@ func listModels(modifyConfig func(*Config)) (models []training.Model) {
 
 // NewModel returns the model that an agent trains. definition is the result of CreateDefinition.
 func (c *Config) NewModel(definition *apiv1.Model) training.Model {
-	result := training.Model{Definition: definition, ImageSize: c.ImageSize, Pretrain: c.Pretrain}
+	result := training.Model{Definition: definition, ImageSize: c.ImageSize, Pretrain: c.Pretrain, IgnoresParent: c.isColor()}
 	if c.HasDeposits {
 		result.NewDepositTrainer = c.NewDepositTrainer
 	} else {

@@ -24,10 +24,7 @@ type pretraining struct {
 	pairs          *dataset.Pairs
 	task           *apiv1.PretrainTask
 	reportProgress func(*apiv1.PretrainProgress)
-	// start, if not nil, is the base from which every stage continues: the style's previous one if isUpdate is set, and
-	// otherwise that of its parent.
-	start    *base
-	isUpdate bool
+	startingBase
 	// trained is nil in a gray model.
 	trained *teacher.Result
 }
@@ -43,20 +40,26 @@ func (c *Config) Pretrain(
 		return nil, fmt.Errorf("the photos have size %d and %d channels, and model %s needs size %d and %d channels",
 			pairs.Size, pairs.GetChannelCount(), c.Name, c.ImageSize, dataset.GetModelChannelCount(c.ImageSize))
 	}
-	p := &pretraining{workspace: c.newWorkspace(task.GetSeed(), 0), pairs: pairs, task: task, reportProgress: reportProgress}
-	p.Model = c.Name
-	p.loadStart()
-	trainTeacher := p.withTape(p.trainGrayTeacher)
-	if c.isColor() {
-		trainTeacher = p.trainColorTeacher
-	}
-	trainDiscriminator := chainStages(p.withTape(p.pretrainCritic), p.judgeStyle)
-	if c.HasDeposits {
-		trainDiscriminator = func(ctx context.Context) error {
-			return training.RunDepositStage(ctx, chainStages(p.withTape(p.trainDeposit), p.discardSamples, p.judgeStyle))
+	sketches := computeSketchChecksums(pairs)
+	start := c.selectStart(task, sketches)
+	task = &apiv1.PretrainTask{Seed: task.GetSeed(), Checkpoint: task.GetCheckpoint()} // This releases the encoded bases.
+	newPretraining := func(start startingBase) *pretraining {
+		p := &pretraining{workspace: c.newWorkspace(task.GetSeed(), 0), pairs: pairs, task: task, reportProgress: reportProgress, startingBase: start}
+		if p.Model, p.FirstSketches = c.Name, sketches; start.isUpdate {
+			p.FirstSketches = start.start.FirstSketches
 		}
+		return p
 	}
-	if err := chainStages(trainTeacher, p.drawSamples, trainDiscriminator)(ctx); err != nil {
+	p := newPretraining(start)
+	if start.start == nil {
+		pairs = nil // Only a shortened training may need them after drawSamples.
+	}
+	err := p.runStages(ctx)
+	if err == nil && start.mayBeWorseThanFull(&p.baseHeader) {
+		p = newPretraining(startingBase{})
+		err = p.runStages(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	encoded, err := p.encodeBase()
@@ -68,6 +71,20 @@ func (c *Config) Pretrain(
 		result.Warnings = append(result.Warnings, "The style was learned poorly: "+problem+".")
 	}
 	return result, nil
+}
+
+func (p *pretraining) runStages(ctx context.Context) error {
+	trainTeacher := p.withTape(p.trainGrayTeacher)
+	if p.isColor() {
+		trainTeacher = p.trainColorTeacher
+	}
+	trainDiscriminator := chainStages(p.withTape(p.pretrainCritic), p.judgeStyle)
+	if p.HasDeposits {
+		trainDiscriminator = func(ctx context.Context) error {
+			return training.RunDepositStage(ctx, chainStages(p.withTape(p.trainDeposit), p.discardSamples, p.judgeStyle))
+		}
+	}
+	return chainStages(trainTeacher, p.drawSamples, trainDiscriminator)(ctx)
 }
 
 // discardSamples keeps only the samples that the base stores. The others would be a sixth of the verdict's memory.
@@ -88,22 +105,9 @@ func chainStages(stages ...training.Stage) training.Stage {
 	}
 }
 
-// loadStart sets start. A base only saves time, so an unreadable one is ignored.
-func (p *pretraining) loadStart() {
-	if previous, err := p.decodeBase(p.task.GetPreviousBase()); err == nil {
-		p.start, p.isUpdate = previous, true
-	} else if parent, err := p.decodeBase(p.task.GetParentBase()); err == nil {
-		p.start = parent
-	}
-	if p.start != nil {
-		p.start.samples = nil // With the task's bases, they are a tenth of the training's memory.
-	}
-	p.task = &apiv1.PretrainTask{Seed: p.task.GetSeed(), Checkpoint: p.task.GetCheckpoint()}
-}
-
-// getWorkDivisor halves the stages after the teacher for a gray style that has a parent. They would be most of its cost.
+// getWorkDivisor halves the stages after the teacher for a style that has a parent. They would be most of its cost.
 func (p *pretraining) getWorkDivisor() int {
-	if p.start != nil && !p.isUpdate && !p.isColor() {
+	if p.start != nil && !p.isUpdate {
 		return 2
 	}
 	return 1
@@ -118,8 +122,6 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 	}
 	if p.isUpdate {
 		options.Previous = p.start.teacher.(*teacher.Teacher)
-	} else if p.start != nil {
-		options.Parent = p.start.teacher.(*teacher.Teacher)
 	}
 	const checkpointInterval = 0.1
 	var checkpointFraction float64
@@ -131,7 +133,7 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 		p.reportProgress(progress)
 		return training.Yield(ctx)
 	}
-	views, err := teacher.SelectFirstViews(ctx, p.pairs)
+	views, err := teacher.SelectFirstViews(ctx, p.pairs, p.hasLayout())
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,8 @@ type Model struct {
 	// model should call it about once a second, with a checkpoint about every 20 seconds of work.
 	Pretrain func(ctx context.Context, pairs *dataset.Pairs, task *apiv1.PretrainTask,
 		reportProgress func(*apiv1.PretrainProgress)) (*apiv1.PretrainResult, error)
+	// IgnoresParent is set if Pretrain does not use PretrainTask.parent_base. A style then neither waits for a parent nor depends on one.
+	IgnoresParent bool
 	// NewTrainer returns the trainer for a result of Pretrain, which holds all that the mixes need of the style's pairs. The
 	// agent keeps the trainer for all mixes of that revision, so it can cache what it derives from base.
 	NewTrainer func(base []byte) (StyleTrainer, error)

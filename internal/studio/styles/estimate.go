@@ -52,7 +52,8 @@ func (v *view) estimateBatchDuration() time.Duration {
 	for name := range v.batch.styleNames {
 		target, trainingCost, importFraction, trainingFraction := v.styles[name], firstCost, 1.0, 0.0
 		for _, other := range v.styles {
-			if other != target && other.countProposedPairs() > 0 && v.canInherit(other.name, name) &&
+			isIgnored := other.revision == nil || v.config.findModel(other.revision.defaultModel).IgnoresParent
+			if other != target && !isIgnored && other.countProposedPairs() > 0 && v.canInherit(other.name, name) &&
 				(!v.batch.styleNames[other.name] || !v.canInherit(name, other.name) || other.name < name) {
 				trainingCost = childCost
 			}

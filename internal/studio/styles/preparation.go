@@ -213,6 +213,9 @@ func (p *preparer) startTraining(target *style, prepared *preparation, previous,
 // one is coming, so that of several styles only the first trains from scratch. A base for which a mix waits does not
 // wait for an import.
 func (v *view) selectParent(key baseKey) (parent *Base, mustWait bool) {
+	if v.config.findModel(key.modelName).IgnoresParent {
+		return nil, false
+	}
 	child := v.styles[key.styleName]
 	for _, candidate := range v.listStyles() {
 		if candidate == child || !v.canInherit(candidate.name, child.name) {

@@ -39,6 +39,9 @@ func (p *preparer) loadBase(_ context.Context, current run) (*Base, error) {
 	}
 	var base *Base
 	result, err := DecompressResult(stored.GetResult())
+	if current.model.IgnoresParent && len(stored.GetSources()) > 1 {
+		err = errors.New("an earlier release shortened it by starting from another style")
+	}
 	if err == nil {
 		base, err = p.newBase(current, stored, result)
 	}

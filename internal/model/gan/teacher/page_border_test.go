@@ -26,7 +26,7 @@ func addRectangles(sketch plane.Plane, angle float64, ink float32, margins ...fl
 
 func selectView(t *testing.T, photo []plane.Plane, sketch plane.Plane) []uint8 {
 	pairs := &dataset.Pairs{Size: pageSize, IsColor: true, Photos: plane.EncodeBytes(photo...), Sketches: plane.EncodeBytes(sketch)}
-	selected, err := SelectFirstViews(t.Context(), pairs)
+	selected, err := SelectFirstViews(t.Context(), pairs, true)
 	require.NoError(t, err)
 	return selected.Sketches
 }

@@ -55,8 +55,16 @@ func New(size int, hasLayout bool) (*Teacher, error) {
 		return nil, fmt.Errorf("teacher's image size is %d; expected a multiple of %d up to %d", size, sizeStep, maxSize)
 	}
 	t := newTeacher(size, hasLayout)
-	t.Finder = finder.New()
+	t.Finder = configureFinder(finder.New(), hasLayout)
 	return t, nil
+}
+
+// configureFinder adds the picture search for the -v3 models, which have hasLayout set, so that training and drawing find the same outlines.
+func configureFinder(plain *finder.Finder, hasLayout bool) *finder.Finder {
+	if hasLayout {
+		return plain.WithPictureSearch()
+	}
+	return plain
 }
 
 // newTeacher leaves Finder nil.
@@ -195,6 +203,7 @@ func Decode(encoded []byte) (*Teacher, error) {
 	if t.Finder, err = finder.Decode(encoded); err != nil {
 		return nil, err
 	}
+	t.Finder = configureFinder(t.Finder, t.hasLayout)
 	return t, nil
 }
 

@@ -31,15 +31,15 @@ func measureOverlap(trained *Teacher, penRadius float32) float64 {
 	return float64(plane.ComputeOverlap(lines, shirt.DrawOutline(testSize, penRadius)))
 }
 
-func TestFreehandPairsTeachAlignedLinesAndHelpTheNextStyle(t *testing.T) {
+func TestFreehandPairsTeachAlignedLinesAndHelpTheUpdate(t *testing.T) {
 	t.Parallel()
-	parent := trainTeacher(t, phototest.DrawPairs(1, 12, testSize, 1, true), Options{StepCount: 160})
-	require.Greater(t, measureOverlap(parent, 1), 0.6)
+	previous := trainTeacher(t, phototest.DrawPairs(1, 12, testSize, 1, true), Options{StepCount: 160})
+	require.Greater(t, measureOverlap(previous, 1), 0.6)
 
-	encoded, pairs := parent.Encode(), phototest.DrawPairs(2, 6, testSize, 2, false)
-	child := trainTeacher(t, pairs, Options{StepCount: 12, Parent: parent})
-	require.Greater(t, measureOverlap(child, 2), 0.1+measureOverlap(trainTeacher(t, pairs, Options{StepCount: 12}), 2))
-	require.Equal(t, encoded, parent.Encode(), "a child must not change its parent")
+	encoded, pairs := previous.Encode(), phototest.DrawPairs(2, 6, testSize, 2, false)
+	updated := trainTeacher(t, pairs, Options{StepCount: 12, Previous: previous})
+	require.Greater(t, measureOverlap(updated, 2), 0.1+measureOverlap(trainTeacher(t, pairs, Options{StepCount: 12}), 2))
+	require.Equal(t, encoded, previous.Encode(), "an update must not change the previous teacher")
 }
 
 func TestResumedTrainingGivesTheSameTeacher(t *testing.T) {

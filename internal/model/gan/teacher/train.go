@@ -24,9 +24,9 @@ type Options struct {
 	Seed uint64
 	// HasLayout is the argument of New. It also selects the losses for bent hatches and sparse marks, which the -v2 models lack.
 	HasLayout bool
-	// Previous is the style's teacher before pairs were added, and Parent is the teacher of another style that may influence
-	// this one. Training starts from the first that is not nil and takes the same inputs, and is then much shorter.
-	Previous, Parent *Teacher
+	// Previous is the style's teacher before a few pairs were added. If it takes the same inputs, training starts from it, keeps
+	// its tile and is much shorter. It then learns no new marks or patterns.
+	Previous *Teacher
 	// Checkpoint resumes a run with the same pairs and options. Any other checkpoint is ignored.
 	Checkpoint []byte
 	// Report, if not nil, receives the completed fraction. encodeCheckpoint is valid during the call. An error ends the run.
@@ -57,9 +57,8 @@ type plan struct {
 
 var (
 	firstPlan = plan{stepCount: 9000, maxPairCount: 768, refinementCount: 2}
-	// updatePlan and childPlan start from Options.Previous and Options.Parent. 14 children cost less than 2 first runs.
+	// updatePlan starts from Options.Previous.
 	updatePlan = plan{stepCount: 1000, maxPairCount: 384, refinementCount: 1}
-	childPlan  = plan{stepCount: 620, maxPairCount: 128, refinementCount: 1}
 )
 
 // maxStepsPerPair shortens the training on a small data set, whose style distance more steps do not lower.
@@ -228,12 +227,9 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 	}
 	r.tape.AllowsApproximation, r.getTracing = true, sync.OnceValue(r.measureTracing)
 	random := rand.New(rand.NewPCG(options.Seed, 0))
-	switch {
-	case start.hasInputsOf(options.Previous):
+	if start.hasInputsOf(options.Previous) {
 		start, r.plan = options.Previous, updatePlan
-	case start.hasInputsOf(options.Parent):
-		start, r.plan = options.Parent, childPlan
-	default:
+	} else {
 		start.network.Initialize(random)
 		if start.hasLayout {
 			nn.FillNormal(start.position.Kernel.Values, 0.3, random)

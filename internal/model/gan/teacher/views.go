@@ -23,12 +23,13 @@ const (
 
 // SelectFirstViews returns color pairs in which a sketch with several views of its garment, such as front and back side by side,
 // is replaced by the leftmost view at the garment's size. It also removes a page's printed border, and does not
-// change pairs.
-func SelectFirstViews(ctx context.Context, pairs *dataset.Pairs) (*dataset.Pairs, error) {
+// change pairs. hasLayout is that of Options.
+func SelectFirstViews(ctx context.Context, pairs *dataset.Pairs, hasLayout bool) (*dataset.Pairs, error) {
 	public, err := finder.LoadPublic()
 	if err != nil {
 		return nil, err
 	}
+	public = configureFinder(public, hasLayout)
 	selected := *pairs
 	selected.Sketches = slices.Clone(pairs.Sketches)
 	return &selected, training.RunParallel(ctx, pairs.GetCount(), func(ctx context.Context, index int) error {

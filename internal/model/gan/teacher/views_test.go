@@ -25,7 +25,7 @@ func TestTwoViewsBecomeOneUnlessThePhotoHasTwoGarments(t *testing.T) {
 	copy(pairs.GetSketch(0), twoViews)
 	copy(pairs.GetSketch(1), twoViews)
 
-	selected, err := SelectFirstViews(t.Context(), pairs)
+	selected, err := SelectFirstViews(t.Context(), pairs, true)
 	require.NoError(t, err)
 	region := registration.FindRegion(plane.DecodeBytes(selected.GetSketch(0), size)[0]).SelectAbove(0.5)
 	require.Greater(t, plane.ComputeOverlap(region, shirt.DrawMask(size)), float32(0.85))
