@@ -29,6 +29,8 @@ type fakeCoordinator struct {
 	delayed                   []*apiv1.CommitDecisionsRequest
 	// deposits holds the subjects of the default style's standing deposits.
 	deposits [][]string
+	// listsAllIDs turns the compaction of the log off.
+	listsAllIDs bool
 }
 
 func newFakeCoordinator(sharing *apiv1.Sharing) *fakeCoordinator {
@@ -76,12 +78,18 @@ func (c *fakeCoordinator) applyRequest(request *apiv1.CommitDecisionsRequest) er
 	if next.Sharing = request.GetSharing(); !request.GetIsWidening() {
 		next.Sharing = apiv1.IntersectSharing(c.point.GetSharing(), request.GetSharing())
 	}
-	if slices.Contains(request.GetWithdrawnStyles(), "") || policy.IsNarrowed(c.point.GetSharing(), next.GetSharing(), "") {
+	if next.GetSharing().SizeVT() > 128<<10 || request.GetDigests().SizeVT() > 64<<10 {
+		return apiv1.NewInvalidRequest("the consent or the digests exceed their limit")
+	}
+	isWithdrawn := func(studio string) bool { return !next.GetSharing().IsSharedWith(studio) }
+	if slices.Contains(request.GetWithdrawnStyles(), "") || slices.ContainsFunc(c.point.GetSharing().GetStudios(), isWithdrawn) {
 		c.deposits = nil
 	}
 	c.lastToken++
 	next.Log.Digests, next.IsReported, next.Token = request.GetDigests(), !request.GetIsPartial(), c.lastToken
-	next.Log, c.point = next.Log.CompactIDs(max(maxListedIDCount, len(request.GetIds()))), next
+	if c.point = next; !c.listsAllIDs {
+		next.Log = next.Log.CompactIDs(max(maxListedIDCount, len(request.GetIds())))
+	}
 	return nil
 }
 

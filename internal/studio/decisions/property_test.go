@@ -59,6 +59,7 @@ type simulation struct {
 	clusterBackups []*apiv1.CommitPoint
 	withdrawals    []*withdrawal
 	uploads        []sentUpload
+	settings       settingsOracle
 }
 
 func (s *simulation) drawHome(t *rapid.T) **Log {
@@ -94,6 +95,9 @@ func (s *simulation) setOfflineUse(t *rapid.T) {
 	home, isAllowed := *s.drawHome(t), rapid.Bool().Draw(t, "isAllowed")
 	before, style := home.GetPolicy(), rapid.SampledFrom([]*string{nil, new("")}).Draw(t, "style")
 	_ = home.SetOfflineUse(context.Background(), "owner", style, isAllowed)
+	if style == nil {
+		s.settings.recordOfflineUse(home, before.Records, "", isAllowed)
+	}
 	for id, record := range home.GetPolicy().Records {
 		switch {
 		case before.Records[id] != nil || record.GetAuthor() == "":
@@ -121,9 +125,14 @@ func (s *simulation) listActions() map[string]func(*rapid.T) {
 		return func(request *apiv1.CommitDecisionsRequest) bool { return request.GetIsWidening() == isWidening }
 	}
 	return map[string]func(*rapid.T){
-		"share":       s.shareStyle,
-		"scan":        s.scanFiles,
-		"offline use": s.setOfflineUse,
+		"share named style":   s.shareNamedStyle,
+		"replace named style": s.replaceNamedStyle,
+		"named offline use":   s.setNamedOfflineUse,
+		"hold additions":      s.setHoldsAdditions,
+		"pause":               s.pauseAndResume,
+		"share":               s.shareStyle,
+		"scan":                s.scanFiles,
+		"offline use":         s.setOfflineUse,
 		"hold": func(t *rapid.T) {
 			pair := rapid.SampledFrom(pairs).Draw(t, "pair")
 			s.withdrawals = append(s.withdrawals, &withdrawal{subject: string(pair), recordID: (*s.drawHome(t)).holdPair(pair).GetId()})
@@ -152,12 +161,16 @@ func (s *simulation) listActions() map[string]func(*rapid.T) {
 		},
 		"restore cluster": func(t *rapid.T) {
 			s.coordinator.rollBack(s.clusterBackups[rapid.IntRange(0, len(s.clusterBackups)-1).Draw(t, "backup")])
+			s.settings.rollBack(s.coordinator.point)
 			for _, earlier := range s.withdrawals {
 				// A lost withdrawal binds other homes again once a home that has it reports.
 				earlier.isConfirmed = earlier.isConfirmed && slices.Contains(s.coordinator.point.GetLog().GetIds(), earlier.recordID)
 			}
 		},
-		"": s.checkUploads,
+		"": func(t *rapid.T) {
+			s.checkUploads(t)
+			s.checkSettings(t)
+		},
 	}
 }
 
@@ -214,6 +227,13 @@ func (s *simulation) checkUploads(t *rapid.T) {
 func (s *simulation) checkResumption(t *rapid.T) {
 	s.coordinator.losesReply, s.coordinator.delaysRequest = nil, nil
 	home := *s.drawHome(t)
+	if err := home.connectSession(); err != nil || !home.GetPolicy().IsConfirmed() {
+		t.Fatalf("the coordinator does not confirm the restrictions: %v", err)
+	}
+	requireNoError(home.Restrict(home.GetPolicy().BuildResume()))
+	for _, style := range namedStyles {
+		requireNoError(home.SetSharing(context.Background(), SharingCommand{Style: style}))
+	}
 	for index, err := range []error{
 		home.connectSession(), home.shareWith("a"), home.shareWith("a"), home.admitPairs('z'),
 		home.SetOfflineUse(context.Background(), "owner", new(""), true),
@@ -232,6 +252,8 @@ func TestNoSequenceUndoesAWithdrawal(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			s := &simulation{coordinator: newFakeCoordinator(&apiv1.Sharing{Studios: partners})}
+			s.settings.grants, s.settings.restrictionIDs = map[string]bool{}, map[uint64]bool{}
+			s.coordinator.listsAllIDs = rapid.Bool().Draw(t, "listsAllIDs")
 			s.homes[0] = s.coordinator.joinLog("first", nil)
 			s.homeImages, s.clusterBackups = append(s.homeImages, s.homes[0].copyRecords()), append(s.clusterBackups, s.coordinator.point)
 			requireNoError(s.homes[0].connectSession())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -99,9 +100,12 @@ func (l *Log) SetSharing(ctx context.Context, command SharingCommand) error {
 	restriction := &policypb.Record{Author: author, Sharing: []*apiv1.StyleSharing{{Style: style, Sharing: stated}}}
 	if policy.AllowsMore(stated, previous) {
 		restriction.Summary = describeSharing(style, apiv1.IntersectSharing(previous, stated))
+	} else if slices.Contains(l.GetPolicy().ListMissedWidenings(), style) {
+		restriction.Summary = describeSharing(style, apiv1.IntersectSharing(policy.ExtractStyle(l.GetPolicy().Point.GetSharing(), style), stated))
 	}
-	if err := l.RestrictWith(restriction, func(*records.Batch) error { return command.CheckBase(l.GetPolicy()) }); err != nil {
-		return err
+	overflowErr := l.GetPolicy().FitRestriction(restriction)
+	if err := l.RestrictWith(restriction, func(*records.Batch) error { return command.CheckBase(l.GetPolicy()) }); err != nil || overflowErr != nil {
+		return cmp.Or(err, overflowErr)
 	}
 	build := func(current *policy.Policy) *policypb.Record {
 		stated := command.Resolve(current.Sharing) // The coordinator may have terms that the home had missed.
@@ -141,8 +145,11 @@ func (l *Log) widenIfNeeded(ctx context.Context, build func(*policy.Policy) *pol
 	if build(l.GetPolicy()) == nil {
 		return nil
 	}
-	if err := l.Widen(ctx, func(current *policy.Policy) (*policypb.Record, error) { return build(current), nil }); err != nil {
-		return fmt.Errorf("any restriction is saved and in force, but the wider consent is not confirmed; repeat the change when the "+
+	err := l.Widen(ctx, func(current *policy.Policy) (*policypb.Record, error) { return build(current), nil })
+	if refusal := apiv1.FindRefusal(err); refusal.GetCode() == apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST && !errors.Is(err, policy.ErrOffline) {
+		return apiv1.NewInvalidRequest("any restriction is saved, but the wider consent is refused: %s", refusal.GetMessage())
+	} else if err != nil {
+		return fmt.Errorf("any restriction is saved, but the wider consent is not confirmed; repeat the change when the "+
 			"agent is connected: %w", err)
 	}
 	return nil

@@ -46,12 +46,16 @@ func (l *Log) setSession(hasSession bool) {
 // RequestSynchronization makes RunSynchronizationLoop call Synchronize, as after a refusal of the commit point's token.
 func (l *Log) RequestSynchronization() { lifecycle.SendTrigger(l.trigger) }
 
-// GetProblem returns the error for which the log stays unsynchronized, or "".
+// GetProblem returns the error for which the log stays unsynchronized or unconfirmed, or "".
 func (l *Log) GetProblem() string {
-	if err := l.failure.Load(); err != nil && *err != nil && !l.GetPolicy().IsSynchronized {
+	switch err, current := l.failure.Load(), l.GetPolicy(); {
+	case err == nil || *err == nil || (current.IsSynchronized && current.IsConfirmed()):
+		return ""
+	case current.IsSynchronized:
+		return "the coordinator has not accepted a restriction, so partners can still use the deposits: " + (*err).Error()
+	default:
 		return "the agent uploads nothing, because it cannot compare its consent with the coordinator's: " + (*err).Error()
 	}
-	return ""
 }
 
 // RunSynchronizationLoop serves RequestSynchronization until ctx ends, and repeats a synchronization that has failed.
@@ -108,6 +112,10 @@ func (l *Log) reportRestrictions(ctx context.Context) error {
 			return fmt.Errorf("the coordinator still lacks restrictions after %d requests", requestCount)
 		}
 		current := l.GetPolicy()
+		if withdrawal := current.BuildOverflowWithdrawal(); withdrawal != nil {
+			err = l.appendRecord(policypb.Kind_KIND_RESTRICTION, withdrawal, nil)
+			continue
+		}
 		report := current.BuildReport()
 		if report == nil {
 			break

@@ -17,9 +17,8 @@ const importedLogName = "ordered below level 4"
 
 // BuildReport returns the next request that commits the home's restrictions, or nil if the coordinator lacks nothing.
 func (p *Policy) BuildReport() *apiv1.CommitDecisionsRequest {
-	sharing := p.omitSecretStyles(p.Sharing)
-	isEnforced := isEqualSharing(p.Point.GetSharing(), apiv1.IntersectSharing(p.Point.GetSharing(), sharing))
-	if p.Point.GetIsReported() && p.IsConfirmed() && isEnforced {
+	sharing := p.buildReportedSharing()
+	if p.Point.GetIsReported() && p.IsConfirmed() && isEqualSharing(p.Point.GetSharing(), sharing) {
 		return nil
 	}
 	request := &apiv1.CommitDecisionsRequest{Sharing: sharing, IsPartial: len(p.uncommitted) > apiv1.MaxCommitIDCount}
@@ -28,11 +27,42 @@ func (p *Policy) BuildReport() *apiv1.CommitDecisionsRequest {
 			request.Ids = append(request.Ids, record.GetId())
 		}
 		request.WithdrawnStyles = append(request.WithdrawnStyles, record.GetWithdrawnStyles()...)
+		if record.GetIsPause() || (forbidsOfflineUse(record) && record.GetOfflineUse().Style == nil && len(record.GetAwaitedIds()) == 0) {
+			// It also concerns the styles that its author did not know.
+			request.WithdrawnStyles = append(request.WithdrawnStyles, ListStyleNames(p.Point.GetSharing())...)
+		}
+	}
+	if slices.ContainsFunc(p.uncommitted, func(record *policypb.Record) bool { return len(record.GetMembership().GetAssignments()) > 0 }) {
+		// A record does not name a style that has lost a pair if its author takes that style for private.
+		isShared := func(style string) bool { return !IsPrivate(p.Sharing, style) }
+		request.WithdrawnStyles = append(request.WithdrawnStyles, slices.DeleteFunc(p.ListMissedWidenings(), isShared)...)
 	}
 	request.WithdrawnStyles = slices.Compact(slices.Sorted(slices.Values(request.GetWithdrawnStyles())))
 	request.Digests = p.buildDigests(p.committed, request.GetWithdrawnStyles())
 	request.WithdrawnStyles = slices.DeleteFunc(request.WithdrawnStyles, p.isSecret)
 	return request
+}
+
+// buildReportedSharing returns the coordinator's consent after a report. A home that lacks records may lack a widening, so it applies
+// only its uncommitted ones.
+func (p *Policy) buildReportedSharing() *apiv1.Sharing {
+	enforced, limit := p.Point.GetSharing(), p.Sharing
+	if p.lacksRecords && !p.HasUncommitted(policypb.Kind_KIND_BASELINE) {
+		limit = enforced
+		for _, record := range p.uncommitted {
+			limit = apiv1.IntersectSharing(limit, ApplySharing(limit, record))
+		}
+	}
+	return fitSafeguards(apiv1.IntersectSharing(enforced, p.omitSecretStyles(limit)), enforced)
+}
+
+// ListMissedWidenings returns the styles that the coordinator shares more widely than the home, by a decision that the home lacks.
+func (p *Policy) ListMissedWidenings() []string {
+	if !p.lacksRecords {
+		return nil
+	}
+	reported := p.buildReportedSharing()
+	return slices.DeleteFunc(ListStyleNames(reported), func(style string) bool { return !IsNarrowed(reported, p.Sharing, style) })
 }
 
 // isSecret reports whether style is private, and the coordinator does not have its name. No request may name it.
@@ -41,7 +71,7 @@ func (p *Policy) isSecret(style string) bool {
 }
 
 func (p *Policy) omitSecretStyles(sharing *apiv1.Sharing) *apiv1.Sharing {
-	sharing = sharing.CloneVT()
+	sharing = apiv1.IntersectSharing(sharing, sharing)
 	sharing.Styles = slices.DeleteFunc(sharing.Styles, func(named *apiv1.StyleSharing) bool { return p.isSecret(named.GetStyle()) })
 	return sharing
 }
@@ -57,7 +87,11 @@ func (p *Policy) buildDigests(base fold, withdrawnStyles []string) *apiv1.Decisi
 		}
 	}
 	digests := &apiv1.DecisionDigests{Tokens: revocations[0], Workers: revocations[1], Models: revocations[2]}
-	digests.OnlineOnlyStyles, digests.IsPaused = slices.DeleteFunc(p.ListOnlineOnlyStyles(), p.isSecret), p.IsPaused()
+	digests.OnlineOnlyStyles = slices.DeleteFunc(p.ListOnlineOnlyStyles(), func(style string) bool {
+		isListed := slices.Contains(stored.GetOnlineOnlyStyles(), style) || p.Point.GetSharing().FindStyle(style) == nil
+		return p.isSecret(style) || !p.isCurrentRestriction(isListed, forbidsOfflineUse)
+	})
+	digests.IsPaused = p.IsPaused() && p.isCurrentRestriction(stored.GetIsPaused(), (*policypb.Record).GetIsPause)
 	for _, style := range ListStyleNames(p.Sharing) {
 		if IsPrivate(p.Sharing, style) {
 			continue
@@ -69,7 +103,13 @@ func (p *Policy) buildDigests(base fold, withdrawnStyles []string) *apiv1.Decisi
 			digests.Styles = append(digests.Styles, &apiv1.StyleDigest{Style: style, Pairs: findStyleDigest(stored.GetStyles(), style)})
 		}
 	}
-	return digests
+	return p.fitDigests(digests)
+}
+
+// isCurrentRestriction reports whether no record that the home lacks can have ended one of its restrictions. isListed says whether the
+// commit point's digests have that restriction, or cannot name it.
+func (p *Policy) isCurrentRestriction(isListed bool, isStated func(*policypb.Record) bool) bool {
+	return isListed || p.IsCurrent() || slices.ContainsFunc(p.uncommitted, isStated)
 }
 
 // CheckWidening returns the request that commits widening, or ErrOffline or an ErrStale. The policy must be confirmed, so that no
@@ -92,8 +132,13 @@ func (p *Policy) CheckWidening(widening *policypb.Record) (*apiv1.CommitDecision
 			return nil, next.CheckAdmission(style)
 		}
 	}
+	// The coordinator's consent is the base, because it may have a widening of another style that the home lacks.
+	sharing := next.omitSecretStyles(ApplySharing(p.Point.GetSharing(), widening))
+	if !isWithinLimits(sharing) {
+		return nil, apiv1.NewInvalidRequest("%s", limitNotice)
+	}
 	return &apiv1.CommitDecisionsRequest{
-		Ids: []uint64{widening.GetId()}, IsWidening: true, Sharing: next.omitSecretStyles(next.Sharing),
+		Ids: []uint64{widening.GetId()}, IsWidening: true, Sharing: sharing,
 		WithdrawnStyles: widening.GetWithdrawnStyles(), Digests: next.buildDigests(p.final, widening.GetWithdrawnStyles()),
 	}, nil
 }
@@ -111,7 +156,7 @@ func (p *Policy) ObservePoint(point *apiv1.CommitPoint, stamp func(*policypb.Rec
 	if restriction := buildNarrowing(next.Sharing, point.GetSharing()); restriction != nil {
 		observed = append(observed, stamp(restriction))
 	}
-	for _, restriction := range next.listMissedOfflineRestrictions() {
+	for _, restriction := range next.listPrecautions() {
 		observed = append(observed, stamp(restriction))
 	}
 	if pause := next.findMissedPause(p); pause != nil {

@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
+	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
 
@@ -19,42 +20,81 @@ const (
 		" Answer with `sketchmix studio policy --offline-use=true` or `=false`, or in the page. Until then, their mixes wait for your agent."
 )
 
-// offlineUse accumulates the policypb.OfflineUseDecision values.
+// UpgradedJoinName is the baseline_name that marks a home which has joined with a release without deposits.
+const UpgradedJoinName = "joined without deposits"
+
+// offlineUse accumulates the records with a policypb.OfflineUseDecision.
 type offlineUse struct {
-	// byStyle overrides forAllStyles, which is nil before the first such decision. That ends no restriction of a single style.
-	byStyle      map[string]*policypb.OfflineUseDecision
-	forAllStyles *policypb.OfflineUseDecision
+	// byStyle overrides forUnknownStyles, which overrides forAllStyles. So a decision on all styles ends no restriction of a single one.
+	byStyle          map[string]*policypb.Record
+	forUnknownStyles []*policypb.Record
+	forAllStyles     *policypb.Record
 	// isUpgraded is set if the home has a consent from a release without deposits.
 	isUpgraded bool
 }
 
+func forbidsOfflineUse(record *policypb.Record) bool {
+	return record.GetOfflineUse() != nil && !record.GetOfflineUse().GetIsAllowed()
+}
+
 func (o *offlineUse) applyRecord(record *policypb.Record) {
-	o.isUpgraded = o.isUpgraded || (record.GetKind() == policypb.Kind_KIND_BASELINE && len(record.GetSharing()) > 0)
-	switch decision := record.GetOfflineUse(); {
-	case decision == nil || (decision.GetIsAllowed() && record.GetKind() != policypb.Kind_KIND_WIDENING):
-	case decision.Style == nil:
-		o.forAllStyles = decision
-		maps.DeleteFunc(o.byStyle, func(_ string, single *policypb.OfflineUseDecision) bool { return single.GetIsAllowed() })
-	case o.byStyle == nil:
-		o.byStyle = map[string]*policypb.OfflineUseDecision{decision.GetStyle(): decision}
-	default:
-		o.byStyle[decision.GetStyle()] = decision
+	o.isUpgraded = o.isUpgraded || record.GetBaselineName() == UpgradedJoinName ||
+		(record.GetKind() == policypb.Kind_KIND_BASELINE && len(record.GetSharing()) > 0)
+	for _, stated := range record.GetSharing() {
+		if style := stated.GetStyle(); endsStyle(record, style) && !forbidsOfflineUse(o.byStyle[style]) {
+			delete(o.byStyle, style)
+		}
 	}
+	decision := record.GetOfflineUse()
+	switch {
+	case decision == nil || (decision.GetIsAllowed() && record.GetKind() != policypb.Kind_KIND_WIDENING):
+		return
+	case decision.Style != nil:
+		if o.byStyle == nil {
+			o.byStyle = map[string]*policypb.Record{}
+		}
+		o.byStyle[decision.GetStyle()] = record
+		return
+	case decision.GetReplacesUnknownStyles():
+		o.forUnknownStyles = append(o.forUnknownStyles, record)
+	default:
+		o.forAllStyles = record
+	}
+	maps.DeleteFunc(o.byStyle, func(style string, single *policypb.Record) bool {
+		isOverridden := !decision.GetIsAllowed() || len(o.forUnknownStyles) == 0
+		return isOverridden && !forbidsOfflineUse(single) && !slices.Contains(decision.GetExemptStyles(), style)
+	})
+}
+
+// endsStyle reports whether record, which states the consent for name, removes that style or replaces it by another.
+func endsStyle(record *policypb.Record, name string) bool {
+	return slices.ContainsFunc(record.GetMembership().GetStyles(), func(style *membershippb.Style) bool {
+		return style.GetName() == name && (style.GetIsEnded() || style.GetGeneration() > 0)
+	})
+}
+
+// findRecord returns the record that decides the offline use of style, or nil.
+func (o *offlineUse) findRecord(style string) *policypb.Record {
+	if record := o.byStyle[style]; record != nil {
+		return record
+	}
+	for _, record := range o.forUnknownStyles {
+		if !slices.Contains(record.GetOfflineUse().GetExemptStyles(), style) {
+			return record
+		}
+	}
+	return o.forAllStyles
 }
 
 // GetOfflineUse returns whether the owner lets partners use a style while the agent is off.
 func (p *Policy) GetOfflineUse(style string) apiv1.OfflineUse {
-	decision, exists := p.offlineUse.byStyle[style]
-	if !exists {
-		decision = p.offlineUse.forAllStyles
-	}
-	switch {
-	case decision == nil && p.offlineUse.isUpgraded:
+	switch record := p.offlineUse.findRecord(style); {
+	case record == nil && p.offlineUse.isUpgraded:
 		return apiv1.OfflineUse_OFFLINE_USE_UNSPECIFIED
-	case decision == nil || decision.GetIsAllowed():
-		return apiv1.OfflineUse_OFFLINE_USE_ALLOWED
+	case forbidsOfflineUse(record):
+		return apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN
 	}
-	return apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN
+	return apiv1.OfflineUse_OFFLINE_USE_ALLOWED
 }
 
 // GetConsent returns the restrictions of a style.
@@ -64,8 +104,8 @@ func (p *Policy) GetConsent(style string) membership.Consent {
 
 // GetDefaultOfflineUse returns the value of StudioPolicy.allows_offline_use.
 func (p *Policy) GetDefaultOfflineUse() *bool {
-	if decision := p.offlineUse.forAllStyles; decision != nil || !p.offlineUse.isUpgraded {
-		return new(decision == nil || decision.GetIsAllowed())
+	if record := p.offlineUse.forAllStyles; record != nil || !p.offlineUse.isUpgraded {
+		return new(!forbidsOfflineUse(record))
 	}
 	return nil
 }
@@ -101,7 +141,7 @@ func (p *Policy) CheckStandingDeposit(style string, sources []*apiv1.PairSource)
 func (p *Policy) BuildOfflineUse(style *string, isAllowed bool) *policypb.Record {
 	subject, styles := "all styles", ListStyleNames(p.Sharing)
 	if style != nil {
-		subject, styles = DescribeStyle(*style), slices.DeleteFunc(styles, func(other string) bool { return other != *style })
+		subject, styles = DescribeStyle(*style), []string{*style}
 	}
 	record := &policypb.Record{OfflineUse: &policypb.OfflineUseDecision{Style: style, IsAllowed: isAllowed}}
 	if record.Summary = "allowed the use of " + subject + " while the agent is off"; !isAllowed {
@@ -110,19 +150,21 @@ func (p *Policy) BuildOfflineUse(style *string, isAllowed bool) *policypb.Record
 	return record
 }
 
-// ListOnlineOnlyStyles returns those of ListStyleNames whose offline use is forbidden.
+// ListOnlineOnlyStyles returns the styles of the home's or the coordinator's consent whose offline use is forbidden.
 func (p *Policy) ListOnlineOnlyStyles() []string {
-	return slices.DeleteFunc(ListStyleNames(p.Sharing), func(style string) bool {
+	styles := slices.Concat(ListStyleNames(p.Sharing), ListStyleNames(p.Point.GetSharing()))
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(styles))), func(style string) bool {
 		return p.GetOfflineUse(style) != apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN
 	})
 }
 
-// listMissedOfflineRestrictions repeats the restrictions that a stale home may lack, so that they outlast the owner's confirmation.
-func (p *Policy) listMissedOfflineRestrictions() (restrictions []*policypb.Record) {
-	for _, style := range p.Point.GetLog().GetDigests().GetOnlineOnlyStyles() {
-		if !p.IsCurrent() && p.GetOfflineUse(style) != apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN {
-			restrictions = append(restrictions, p.BuildOfflineUse(&style, false))
+// ListOfflineUseExceptions returns whether offline use is allowed, for each style in which that differs from GetDefaultOfflineUse.
+func (p *Policy) ListOfflineUseExceptions() map[string]bool {
+	exceptions, byDefault := map[string]bool{}, p.GetDefaultOfflineUse()
+	for _, style := range slices.AppendSeq(ListStyleNames(p.Sharing), maps.Keys(p.offlineUse.byStyle)) {
+		if record := p.offlineUse.findRecord(style); record != nil && (byDefault == nil || *byDefault == forbidsOfflineUse(record)) {
+			exceptions[style] = !forbidsOfflineUse(record)
 		}
 	}
-	return restrictions
+	return exceptions
 }

@@ -5,7 +5,8 @@
 // that a rollback has lost applies again, and a lost widening does not.
 //
 // A home that lacks a committed record is stale. It cannot know what was withdrawn, so it shares a style only with exactly the
-// pairs of the commit point's digest, until the owner confirms the style.
+// pairs of the commit point's digest, until the owner confirms the style. That caution is no decision: the home sends the coordinator
+// only its own records' changes of the consent.
 package policy
 
 import (
@@ -70,6 +71,12 @@ type Policy struct {
 	pins       map[string]string
 	offlineUse offlineUse
 	pauses     pauses
+	// holdRecordID names the record that last required a release for new pairs.
+	holdRecordID uint64
+	// consents has the consent after each applied record that states one. cachedConsents is the unused part of an earlier policy's.
+	consents, cachedConsents []step
+	// lacksRecords is set if the home lacks a record of the commit point, even if the owner has confirmed every style since.
+	lacksRecords bool
 	// staleness is nil in a current home.
 	staleness *staleness
 	// final is the result of applied, and committed that of the records before the uncommitted restrictions.
@@ -92,7 +99,9 @@ type step struct {
 // Derive returns the policy of input. previous, which may be nil, only saves work.
 func Derive(input Input, previous *Policy) *Policy {
 	p := &Policy{Input: input, Sharing: &apiv1.Sharing{}, mixes: map[string]mixDecision{}, pins: map[string]string{}}
+	previous = cmp.Or(previous, &Policy{})
 	log := input.Point.GetLog()
+	p.cachedConsents, p.lacksRecords = previous.consents, log.GetOmittedCount() > 0
 	isCommitted := make(map[uint64]bool, len(log.GetIds()))
 	for _, id := range log.GetIds() {
 		isCommitted[id] = true
@@ -108,6 +117,7 @@ func Derive(input Input, previous *Policy) *Policy {
 	for _, id := range p.orderedIDs {
 		isCommitted[id] = true
 		if record := input.Records[id]; record == nil {
+			p.lacksRecords = true
 			p.markStale(id)
 		} else if record.GetKind() != policypb.Kind_KIND_BASELINE {
 			p.applyRecord(record, true)
@@ -124,7 +134,7 @@ func Derive(input Input, previous *Policy) *Policy {
 	if input.IsSynchronized {
 		p.Sharing = apiv1.IntersectSharing(p.Sharing, input.Point.GetSharing())
 	}
-	previous = cmp.Or(previous, &Policy{})
+	p.cachedConsents = nil
 	p.committed.buildMembership(previous.final, previous.committed)
 	p.final.buildMembership(previous.final, p.committed)
 	p.Membership = p.final.membership
@@ -165,12 +175,13 @@ func (p *Policy) applyRecord(record *policypb.Record, isCommitted bool) {
 	if !isCommitted && record.GetKind() != policypb.Kind_KIND_LOCAL {
 		p.uncommitted = append(p.uncommitted, record)
 	}
-	if record.GetKind() == policypb.Kind_KIND_JOIN && p.hasConsent {
-		p.Sharing = applyRepeatedJoin(p.Sharing, record)
-	} else {
-		p.Sharing = ApplySharing(p.Sharing, record)
+	if p.isObsoletePrecaution(record) {
+		return
 	}
-	p.hasConsent = p.hasConsent || len(record.GetSharing()) > 0
+	p.applyConsent(record)
+	if record.GetMembership().GetHoldsAdditions() {
+		p.holdRecordID = record.GetId()
+	}
 	if len(record.GetSharing()) > 0 || record.GetMembership() != nil {
 		p.final.steps = append(p.final.steps, step{record, p.Sharing})
 	}
@@ -186,6 +197,21 @@ func (p *Policy) applyRecord(record *policypb.Record, isCommitted bool) {
 	p.offlineUse.applyRecord(record)
 	p.pauses.applyRecord(record)
 	p.applyStaleness(record, isCommitted)
+}
+
+// applyConsent takes the result from cachedConsents for as long as the records are the same.
+func (p *Policy) applyConsent(record *policypb.Record) {
+	switch {
+	case !statesConsent(record):
+		return
+	case len(p.cachedConsents) > 0 && p.cachedConsents[0].record == record:
+		p.Sharing, p.cachedConsents = p.cachedConsents[0].sharing, p.cachedConsents[1:]
+	case record.GetKind() == policypb.Kind_KIND_JOIN && p.hasConsent:
+		p.Sharing, p.cachedConsents = applyRepeatedJoin(p.Sharing, record), nil
+	default:
+		p.Sharing, p.cachedConsents = ApplySharing(p.Sharing, record), nil
+	}
+	p.consents, p.hasConsent = append(p.consents, step{record, p.Sharing}), p.hasConsent || len(record.GetSharing()) > 0
 }
 
 // buildMembership continues from the first of candidates whose steps are a prefix of those of f.

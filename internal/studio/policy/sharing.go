@@ -68,13 +68,14 @@ func ListStyleNames(sharing *apiv1.Sharing) []string {
 	return names
 }
 
-// MatchStyleName is apiv1.MatchName for the styles of the consent, and then for those of any record. The consent omits a private
-// style, whose withdrawal may still be unconfirmed.
+// MatchStyleName is apiv1.MatchName for the styles of the consent, and then for those of the commit point or any record. The consent
+// omits a private style, whose withdrawal may still be unconfirmed.
 func (p *Policy) MatchStyleName(typed string) (name string, isFound bool) {
 	names := ListStyleNames(p.Sharing)
 	if name, isFound = apiv1.MatchName(names, typed); isFound {
 		return name, true
 	}
+	names = append(names, ListStyleNames(p.Point.GetSharing())...)
 	for _, record := range p.Records {
 		for _, stated := range record.GetSharing() {
 			names = append(names, stated.GetStyle())
@@ -93,15 +94,18 @@ func ComputeTag(sharing *apiv1.Sharing, style string) string {
 
 // ComputeStatementTag extends ComputeTag by the style's last statement that took full effect, so repeating the present consent changes it too.
 func (p *Policy) ComputeStatementTag(style string) string {
-	var recordID uint64
-	for _, next := range p.final.steps {
+	return fmt.Sprintf("%s-%x", ComputeTag(p.Sharing, style), p.findStatementID(style))
+}
+
+func (p *Policy) findStatementID(style string) uint64 {
+	for _, next := range slices.Backward(p.consents) {
 		for _, stated := range next.record.GetSharing() {
 			if stated.GetStyle() == style && !AllowsMore(ExtractStyle(next.sharing, style), stated.GetSharing()) {
-				recordID = next.record.GetId()
+				return next.record.GetId()
 			}
 		}
 	}
-	return fmt.Sprintf("%s-%x", ComputeTag(p.Sharing, style), recordID)
+	return 0
 }
 
 // AllowsMore reports whether next, a consent for one style, has a studio that previous lacks, or relaxes a safeguard.
@@ -122,12 +126,17 @@ func ListStyleSharing(sharing *apiv1.Sharing, styles ...string) (listed []*apiv1
 	return listed
 }
 
-// ApplySharing returns the consent after record. It does not modify sharing.
+func statesConsent(record *policypb.Record) bool {
+	return len(record.GetSharing()) > 0 || record.ForbidsPrivateRequests != nil || record.GetWithdrawsOtherStyles()
+}
+
+// ApplySharing returns the consent after record. It does not modify sharing, with which the result shares the unchanged styles.
 func ApplySharing(sharing *apiv1.Sharing, record *policypb.Record) *apiv1.Sharing {
-	if len(record.GetSharing()) == 0 && record.ForbidsPrivateRequests == nil && !record.GetWithdrawsOtherStyles() {
+	if !statesConsent(record) {
 		return sharing
 	}
-	next, isRestriction := proto.CloneOf(sharing), record.GetKind() == policypb.Kind_KIND_RESTRICTION
+	next, isRestriction := ExtractStyle(sharing, ""), record.GetKind() == policypb.Kind_KIND_RESTRICTION
+	next.Styles, next.ForbidsPrivateRequests = slices.Clone(sharing.GetStyles()), sharing.GetForbidsPrivateRequests()
 	for _, style := range ListStyleNames(sharing) {
 		isStated := func(stated *apiv1.StyleSharing) bool { return stated.GetStyle() == style }
 		if record.GetWithdrawsOtherStyles() && !slices.ContainsFunc(record.GetSharing(), isStated) {

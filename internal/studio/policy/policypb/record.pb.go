@@ -168,6 +168,8 @@ type Record struct {
 	// The studio is paused until a record names this one in ended_pause_ids.
 	IsPause       bool     `protobuf:"varint,41,opt,name=is_pause,json=isPause,proto3" json:"is_pause,omitempty"`
 	EndedPauseIds []uint64 `protobuf:"fixed64,42,rep,packed,name=ended_pause_ids,json=endedPauseIds,proto3" json:"ended_pause_ids,omitempty"`
+	// If it is not empty, the record is a precaution of a stale home. It has no effect in a home that has all of these records.
+	AwaitedIds    []uint64 `protobuf:"fixed64,43,rep,packed,name=awaited_ids,json=awaitedIds,proto3" json:"awaited_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +358,13 @@ func (x *Record) GetEndedPauseIds() []uint64 {
 	return nil
 }
 
+func (x *Record) GetAwaitedIds() []uint64 {
+	if x != nil {
+		return x.AwaitedIds
+	}
+	return nil
+}
+
 // WorkerDecision allows or denies real sketches to one worker. Only a widening allows them.
 type WorkerDecision struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -413,10 +422,13 @@ func (x *WorkerDecision) GetAllowsSketches() bool {
 type OfflineUseDecision struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent for all styles, including later ones.
-	Style         *string `protobuf:"bytes,1,opt,name=style,proto3,oneof" json:"style,omitempty"`
-	IsAllowed     bool    `protobuf:"varint,2,opt,name=is_allowed,json=isAllowed,proto3" json:"is_allowed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Style     *string `protobuf:"bytes,1,opt,name=style,proto3,oneof" json:"style,omitempty"`
+	IsAllowed bool    `protobuf:"varint,2,opt,name=is_allowed,json=isAllowed,proto3" json:"is_allowed,omitempty"`
+	// A restriction without style replaces the unknown ones of single styles. It concerns every style that exempt_styles does not list.
+	ReplacesUnknownStyles bool     `protobuf:"varint,3,opt,name=replaces_unknown_styles,json=replacesUnknownStyles,proto3" json:"replaces_unknown_styles,omitempty"`
+	ExemptStyles          []string `protobuf:"bytes,4,rep,name=exempt_styles,json=exemptStyles,proto3" json:"exempt_styles,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *OfflineUseDecision) Reset() {
@@ -461,6 +473,20 @@ func (x *OfflineUseDecision) GetIsAllowed() bool {
 		return x.IsAllowed
 	}
 	return false
+}
+
+func (x *OfflineUseDecision) GetReplacesUnknownStyles() bool {
+	if x != nil {
+		return x.ReplacesUnknownStyles
+	}
+	return false
+}
+
+func (x *OfflineUseDecision) GetExemptStyles() []string {
+	if x != nil {
+		return x.ExemptStyles
+	}
+	return nil
 }
 
 // MixDecision concerns one mix. Decisions accumulate, and a departure overrides an approval.
@@ -763,7 +789,7 @@ var File_internal_studio_policy_policypb_record_proto protoreflect.FileDescripto
 
 const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xb1\b\n" +
+	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xd2\b\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.sketchmix.studio.policy.KindR\x04kind\x12\x14\n" +
@@ -790,15 +816,19 @@ const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"offlineUse\x12?\n" +
 	"\x06worker\x18( \x01(\v2'.sketchmix.studio.policy.WorkerDecisionR\x06worker\x12\x19\n" +
 	"\bis_pause\x18) \x01(\bR\aisPause\x12&\n" +
-	"\x0fended_pause_ids\x18* \x03(\x06R\rendedPauseIdsB\x1b\n" +
+	"\x0fended_pause_ids\x18* \x03(\x06R\rendedPauseIds\x12\x1f\n" +
+	"\vawaited_ids\x18+ \x03(\x06R\n" +
+	"awaitedIdsB\x1b\n" +
 	"\x19_forbids_private_requests\"b\n" +
 	"\x0eWorkerDecision\x12'\n" +
 	"\x0fkey_fingerprint\x18\x01 \x01(\fR\x0ekeyFingerprint\x12'\n" +
-	"\x0fallows_sketches\x18\x02 \x01(\bR\x0eallowsSketches\"X\n" +
+	"\x0fallows_sketches\x18\x02 \x01(\bR\x0eallowsSketches\"\xb5\x01\n" +
 	"\x12OfflineUseDecision\x12\x19\n" +
 	"\x05style\x18\x01 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"is_allowed\x18\x02 \x01(\bR\tisAllowedB\b\n" +
+	"is_allowed\x18\x02 \x01(\bR\tisAllowed\x126\n" +
+	"\x17replaces_unknown_styles\x18\x03 \x01(\bR\x15replacesUnknownStyles\x12#\n" +
+	"\rexempt_styles\x18\x04 \x03(\tR\fexemptStylesB\b\n" +
 	"\x06_style\"\x92\x01\n" +
 	"\vMixDecision\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\fR\vgenesisHash\x12\x1c\n" +
