@@ -86,15 +86,13 @@ func TestRestoredAgentTakesTheNarrowerConsentAndNeverWidensIt(t *testing.T) {
 
 	studio.config.Home = oldHome
 	startAgents(studio)
-	coordinatortest.WaitUntil(t, "both sides have one consent", func() bool {
+	coordinatortest.WaitUntil(t, "the home has adopted the restriction", func() bool {
 		return studio.getStatus().GetSharing().GetRequiresApproval() && studio.agent.decisions.GetPolicy().IsConfirmed()
 	})
 	require.Equal(t, []string{"c"}, studio.getStatus().GetSharing().GetStudios())
-	require.Equal(
-		t,
-		[]string{"c"},
-		callAgent(studio, studio.api.ListPartners, &apiv1.ListPartnersRequest{}).GetSharing().GetStudios(),
-	)
+	enforced := callAgent(studio, studio.api.ListPartners, &apiv1.ListPartnersRequest{}).GetSharing()
+	require.Equal(t, []string{"c", "d"}, enforced.GetStudios(), "the home's caution is no decision of the owner")
+	require.True(t, enforced.GetRequiresApproval())
 }
 
 func TestDeletedMixStaysDeletedAfterLostState(t *testing.T) {

@@ -196,7 +196,7 @@ func (s *simulation) checkSettings(t *rapid.T) {
 			}
 		}
 		for _, restriction := range oracle.restrictions {
-			isKnown := hasRecord(home, restriction.recordID) || (restriction.isConfirmed && current.Point.GetToken() == point.GetToken())
+			isKnown := hasRecord(home, restriction.recordID) || (restriction.isConfirmed && current.IsSynchronized && current.Point.GetToken() == point.GetToken())
 			if isKnown && !isRestricted(current, restriction.subject) {
 				t.Fatalf("home %d does not enforce the restriction %q", index, restriction.subject)
 			}

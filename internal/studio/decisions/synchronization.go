@@ -165,10 +165,14 @@ func (l *Log) commitRequest(ctx context.Context, base *apiv1.CommitPoint, reques
 func (l *Log) adoptPoint(point *apiv1.CommitPoint) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	if proto.Equal(point, l.GetPolicy().Point) {
+	isKnown := proto.Equal(point, l.GetPolicy().Point)
+	if isKnown && l.GetPolicy().WasSynchronized {
 		return nil
 	}
-	observed := l.GetPolicy().ObservePoint(point, l.stampLocked)
+	observed := l.GetPolicy().ObservePoint(point, l.stampLocked) // A merge before this start may have added a widening.
+	if isKnown && len(observed) == 0 {
+		return nil
+	}
 	err := l.config.Store.Update(func(batch *records.Batch) error {
 		batch.UseReserve()
 		for _, record := range observed {

@@ -15,9 +15,9 @@ import (
 
 const (
 	holdReference = "#holds-additions"
-	// allStylesReference and secretStylesReference name the records that forbid offline use.
-	allStylesReference, secretStylesReference = "#online-only", "#online-only-secret"
-	// overflowReference replaces both of them and the list of online-only styles.
+	// These references name the records that forbid offline use: of all styles, of secret ones, and of those that the digests list.
+	allStylesReference, secretStylesReference, listedStylesReference = "#online-only", "#online-only-secret", "#online-only-listed"
+	// overflowReference replaces all three and the list of online-only styles.
 	overflowReference = "#online-only-overflow"
 	idBytes           = 8
 )
@@ -54,17 +54,20 @@ func (p *Policy) listReferences() []*apiv1.StyleDigest {
 	if forbidsOfflineUse(p.offlineUse.forAllStyles) {
 		allStylesID = p.offlineUse.forAllStyles.GetId()
 	}
-	var secretIDs []uint64
+	var secretIDs, listedIDs []uint64
 	for _, record := range p.offlineUse.forUnknownStyles {
 		secretIDs = append(secretIDs, record.GetId())
 	}
 	for style, record := range p.offlineUse.byStyle {
 		if forbidsOfflineUse(record) && p.isSecret(style) {
 			secretIDs = append(secretIDs, record.GetId())
+		} else if forbidsOfflineUse(record) {
+			listedIDs = append(listedIDs, record.GetId())
 		}
 	}
 	return slices.DeleteFunc([]*apiv1.StyleDigest{
-		newReference(holdReference, p.getHoldRecordID()), newReference(allStylesReference, allStylesID), newReference(secretStylesReference, secretIDs...),
+		newReference(holdReference, p.getHoldRecordID()), newReference(allStylesReference, allStylesID),
+		newReference(secretStylesReference, secretIDs...), newReference(listedStylesReference, listedIDs...),
 	}, func(reference *apiv1.StyleDigest) bool { return len(reference.GetPairs()) == 0 })
 }
 
@@ -112,8 +115,11 @@ func (p *Policy) listPrecautions() (precautions []*policypb.Record) {
 		ReplacesUnknownStyles: true, ExemptStyles: ListStyleNames(p.Point.GetSharing()),
 	}), p.listMissedReferences(secretStylesReference))
 	addPrecaution(forbidOfflineUse("each style", &policypb.OfflineUseDecision{ReplacesUnknownStyles: true}), p.listMissedReferences(overflowReference))
+	// The list also has the styles that only a decision on all styles restricts, which an allowance for all styles must be able to end.
+	lacksSingle, lacksAll := len(p.listMissedReferences(listedStylesReference)) > 0, len(p.listMissedReferences(allStylesReference)) > 0
 	for _, style := range p.Point.GetLog().GetDigests().GetOnlineOnlyStyles() {
-		if !p.IsCurrent() && p.GetOfflineUse(style) != apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN {
+		isForbidden := forbidsOfflineUse(p.offlineUse.byStyle[style]) || (!lacksSingle && (lacksAll || forbidsOfflineUse(p.offlineUse.findRecord(style))))
+		if !p.IsCurrent() && !isForbidden {
 			addPrecaution(p.BuildOfflineUse(&style, false), p.staleness.missingIDs)
 		}
 	}
