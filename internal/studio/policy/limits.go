@@ -15,7 +15,9 @@ import (
 var limitNotice = fmt.Sprintf("the coordinator stores at most %d studios for one style, and %d KiB for the consent of all styles",
 	apiv1.MaxSharingLength, apiv1.MaxSharingBytes>>10)
 
-func hasOversizedList(sharing *apiv1.Sharing) bool { return len(sharing.GetStudios()) > apiv1.MaxSharingLength }
+func hasOversizedList(sharing *apiv1.Sharing) bool {
+	return len(sharing.GetStudios()) > apiv1.MaxSharingLength
+}
 
 func isWithinLimits(sharing *apiv1.Sharing) bool {
 	return sharing.SizeVT() <= apiv1.MaxSharingBytes && !hasOversizedList(sharing) &&
