@@ -129,7 +129,9 @@ func (c *Client) SetUplinkLimit(bytesPerSecond int) error {
 	case bytesPerSecond < MinUplinkBytesPerSecond:
 		return fmt.Errorf("the uplink cap is %d bytes per second, expected at least %d", bytesPerSecond, MinUplinkBytesPerSecond)
 	default:
-		c.uplinkLimiter.Store(rate.NewLimiter(rate.Limit(bytesPerSecond), max(uplinkBurstBytes, bytesPerSecond/50)))
+		// The node answers only while bytes arrive, so the pause between two bursts must be far below silenceTimeout.
+		burstBytes := max(min(uplinkBurstBytes, bytesPerSecond/10), bytesPerSecond/50)
+		c.uplinkLimiter.Store(rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes))
 	}
 	return nil
 }

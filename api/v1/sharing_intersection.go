@@ -1,19 +1,20 @@
 package apiv1
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // IntersectSharing returns what both consents allow, in a canonical form: the lists are sorted, and a named style that is private
 // and has no safeguards is omitted.
 func IntersectSharing(first, second *Sharing) *Sharing {
 	common := intersectStyleSharing(first, second)
 	common.ForbidsPrivateRequests = first.GetForbidsPrivateRequests() || second.GetForbidsPrivateRequests()
-	var names []string
-	for _, named := range slices.Concat(first.GetStyles(), second.GetStyles()) {
-		names = append(names, named.GetStyle())
-	}
+	firstStyles, secondStyles := first.IndexStyles(), second.IndexStyles()
+	names := slices.AppendSeq(slices.Collect(maps.Keys(firstStyles)), maps.Keys(secondStyles))
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		sharing := intersectStyleSharing(first.FindStyle(name), second.FindStyle(name))
+		sharing := intersectStyleSharing(firstStyles[name], secondStyles[name])
 		if name != "" && (sharing.IsShared() || sharing.HasSafeguards()) {
 			common.Styles = append(common.Styles, &StyleSharing{Style: name, Sharing: sharing})
 		}
@@ -27,10 +28,26 @@ func intersectStyleSharing(first, second *Sharing) *Sharing {
 		RequiresApproval: first.GetRequiresApproval() || second.GetRequiresApproval(),
 		Terms:            CombineTerms(first.GetTerms(), second.GetTerms()),
 	}
-	if !common.IsSharedWithAll {
-		isExcluded := func(studio string) bool { return !first.IsSharedWith(studio) || !second.IsSharedWith(studio) }
-		studios := slices.DeleteFunc(slices.Concat(first.GetStudios(), second.GetStudios()), isExcluded)
-		common.Studios = slices.Compact(slices.Sorted(slices.Values(studios)))
+	if common.IsSharedWithAll {
+		return common
 	}
+	firstStudios, secondStudios := slices.Sorted(slices.Values(first.GetStudios())), slices.Sorted(slices.Values(second.GetStudios()))
+	isExcluded := func(studio string) bool {
+		_, isInFirst := slices.BinarySearch(firstStudios, studio)
+		_, isInSecond := slices.BinarySearch(secondStudios, studio)
+		return !isInFirst && !first.GetIsSharedWithAll() || !isInSecond && !second.GetIsSharedWithAll()
+	}
+	studios := slices.DeleteFunc(slices.Concat(firstStudios, secondStudios), isExcluded)
+	common.Studios = slices.Compact(slices.Sorted(slices.Values(studios)))
 	return common
+}
+
+// IndexStyles returns the result of FindStyle for the default style and for each listed one.
+func (x *Sharing) IndexStyles() map[string]*Sharing {
+	styles := make(map[string]*Sharing, len(x.GetStyles())+1)
+	for _, named := range slices.Backward(x.GetStyles()) {
+		styles[named.GetStyle()] = named.GetSharing()
+	}
+	styles[""] = x
+	return styles
 }

@@ -116,3 +116,6 @@ func parseIdentity(certificate *x509.Certificate) Identity {
 	}
 	return identity
 }
+
+// AuthorityHolderName is the name of the administrator whose home has the authority's key. No other home is issued that name.
+const AuthorityHolderName = "admin"

@@ -22,13 +22,16 @@ func decodeSize(prefix []byte, maxMessageBytes int) (int, error) {
 type envelopeReader struct {
 	io.ReadCloser
 	maxMessageBytes int
-	remainingBytes  int // of the current message
+	admitMessage    func(sizeBytes int) error
+	// These describe the current message.
+	sizeBytes, remainingBytes int
 }
 
 // NewEnvelopeReader wraps the body of a streaming request that the Connect library reads. A message above
-// maxMessageBytes is refused at its prefix, where the library would first read up to 4 GiB.
-func NewEnvelopeReader(body io.ReadCloser, maxMessageBytes int) io.ReadCloser {
-	return &envelopeReader{ReadCloser: body, maxMessageBytes: maxMessageBytes}
+// maxMessageBytes is refused at its prefix, where the library would first read up to 4 GiB. admitMessage is called
+// before the library gets the last byte of a nonempty message.
+func NewEnvelopeReader(body io.ReadCloser, maxMessageBytes int, admitMessage func(sizeBytes int) error) io.ReadCloser {
+	return &envelopeReader{ReadCloser: body, maxMessageBytes: maxMessageBytes, admitMessage: admitMessage}
 }
 
 func (r *envelopeReader) Read(buffer []byte) (int, error) {
@@ -41,15 +44,20 @@ func (r *envelopeReader) Read(buffer []byte) (int, error) {
 		if offset, err = io.ReadFull(r.ReadCloser, buffer[:prefixBytes]); err != nil {
 			return offset, err
 		}
-		if r.remainingBytes, err = decodeSize(buffer, r.maxMessageBytes); err != nil {
+		if r.sizeBytes, err = decodeSize(buffer, r.maxMessageBytes); err != nil {
 			return 0, err
 		}
+		r.remainingBytes = r.sizeBytes
 	}
 	limit := min(len(buffer)-offset, r.remainingBytes)
 	if limit == 0 {
 		return offset, nil
 	}
 	count, err := r.ReadCloser.Read(buffer[offset : offset+limit])
-	r.remainingBytes -= count
+	if r.remainingBytes -= count; r.remainingBytes == 0 {
+		if err := r.admitMessage(r.sizeBytes); err != nil {
+			return 0, err
+		}
+	}
 	return offset + count, err
 }

@@ -21,11 +21,13 @@ func TestRefusalSurvivesEncoding(t *testing.T) {
 	require.Nil(t, DecodeRefusal(io.EOF))
 }
 
+func admitAnyMessage(int) error { return nil }
+
 func TestEnvelopeReaderJoinsPrefixAndMessage(t *testing.T) {
 	prefix, message := binary.BigEndian.AppendUint32([]byte{0}, 3), []byte("abc")
 	body := io.MultiReader(bytes.NewReader(prefix), bytes.NewReader(message))
 	buffer := make([]byte, 100)
-	count, err := NewEnvelopeReader(io.NopCloser(body), 3).Read(buffer)
+	count, err := NewEnvelopeReader(io.NopCloser(body), 3, admitAnyMessage).Read(buffer)
 	require.NoError(t, err)
 	require.Equal(t, append(prefix, message...), buffer[:count])
 }
@@ -37,7 +39,7 @@ func FuzzEnvelopeReader(f *testing.F) {
 	f.Add([]byte{0, 255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var output bytes.Buffer
-		_, err := output.ReadFrom(NewEnvelopeReader(io.NopCloser(bytes.NewReader(input)), 8))
+		_, err := output.ReadFrom(NewEnvelopeReader(io.NopCloser(bytes.NewReader(input)), 8, admitAnyMessage))
 		require.True(t, bytes.HasPrefix(input, output.Bytes()))
 		require.True(t, err != nil || output.Len() == len(input))
 	})

@@ -27,6 +27,11 @@ func IssueCertificate(adminHome, home string, role pki.Role, name string) error 
 	if err := pki.ValidateName("name", name); err != nil {
 		return err
 	}
+	if role == pki.RoleAdmin && name == pki.AuthorityHolderName {
+		if _, err := pki.OpenAuthority(home); err != nil {
+			return fmt.Errorf("the name %q is reserved for the home with the authority's key; choose another name", name)
+		}
+	}
 	issuer, err := pki.OpenRoleCredentials(adminHome, pki.RoleAdmin)
 	if err != nil {
 		return err

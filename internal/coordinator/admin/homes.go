@@ -94,7 +94,7 @@ func prepareOutputDirectory(outputDirectory string, names []string) error {
 }
 
 func saveAdminHome(authority *pki.Authority, home string, profile pki.Profile) error {
-	credentials, err := authority.IssueClient(pki.RoleAdmin, "admin")
+	credentials, err := authority.IssueClient(pki.RoleAdmin, pki.AuthorityHolderName)
 	if err != nil {
 		return err
 	}

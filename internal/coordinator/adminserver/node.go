@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 const backupChunkBytes = 1 << 20
@@ -54,6 +55,10 @@ func (s *Server) GetNodeStatus(
 func (s *Server) AddNode(
 	ctx context.Context, request *connect.Request[apiv1.AddNodeRequest],
 ) (*connect.Response[apiv1.MembershipResponse], error) {
+	if name := getCaller(ctx).Name; name != pki.AuthorityHolderName {
+		return nil, encodeError(apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED,
+			"administrator %q cannot add nodes; use the home with the authority's key", name))
+	}
 	peer := replica.Peer{
 		Name: request.Msg.GetName(), PeerAddress: request.Msg.GetPeerAddress(), ClientAddress: request.Msg.GetClientAddress(),
 	}

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -57,7 +59,12 @@ func (s *Server) Register(mux *http.ServeMux) {
 		defer admitted.connection.callCount.Add(-1)
 		request = request.WithContext(context.WithValue(ctx, callKey{}, admitted))
 		admitted.writer = writer
-		s.limitBody(admitted, request)
+		reservation, err := s.limitBody(admitted, request)
+		if err != nil {
+			_ = errorWriter.Write(writer, request, s.encodeError(ctx, err))
+			return
+		}
+		defer reservation.removeUser()
 		handler.ServeHTTP(writer, request)
 		if admitted.onFinish != nil {
 			admitted.onFinish()
@@ -65,19 +72,24 @@ func (s *Server) Register(mux *http.ServeMux) {
 	})
 }
 
-// limitBody bounds the size of each message, and the time for a request that is a single message.
-func (s *Server) limitBody(admitted *call, request *http.Request) {
+// limitBody bounds the size and the memory of each message. It reads a request that is a single message, within the body
+// timeout, and returns its reservation.
+func (s *Server) limitBody(admitted *call, request *http.Request) (*messageReservation, error) {
 	switch request.URL.Path {
 	case apiv1connect.CoordinatorServiceOpenSessionProcedure, apiv1connect.CoordinatorServiceUploadDeltaProcedure:
+		admitted.memory = &streamMemory{ctx: request.Context(), studio: admitted.studio}
 		if request.Header.Get("Content-Type") == rpc.StreamContentType {
 			admitted.reader = rpc.NewMessageReader(request.Body, apiv1.MaxRequestBytes)
 		} else {
-			request.Body = rpc.NewEnvelopeReader(request.Body, apiv1.MaxRequestBytes)
+			request.Body = rpc.NewEnvelopeReader(request.Body, apiv1.MaxRequestBytes, admitted.memory.reserveMessage)
 		}
-	default:
-		request.Body = http.MaxBytesReader(admitted.writer, request.Body, apiv1.MaxRequestBytes)
-		_ = http.NewResponseController(admitted.writer).SetReadDeadline(time.Now().Add(s.bodyTimeout))
+		return nil, nil //nolint:nilnil // A stream reserves each message itself.
 	}
+	_ = http.NewResponseController(admitted.writer).SetReadDeadline(time.Now().Add(s.bodyTimeout))
+	limited := http.MaxBytesReader(admitted.writer, request.Body, apiv1.MaxRequestBytes)
+	body, _ := io.ReadAll(limited) // limited repeats its error to the Connect library, which selects the status code.
+	request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), limited))
+	return admitted.studio.reserveMessage(request.Context(), len(body))
 }
 
 // admitCall authenticates the caller and registers the call, which cancel ends.

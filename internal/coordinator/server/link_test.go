@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // faultyLink is a set of loopback connections that a test can cut, silence or filter.
@@ -15,6 +16,8 @@ type faultyLink struct {
 	preferredAddress atomic.Pointer[string]
 	// onTransfer, if set, sees each read and write before it takes effect, and may block it or silence its connection.
 	onTransfer atomic.Pointer[func(conn *faultyConn, isWrite bool, sizeBytes int)]
+	// uplinkBytesPerSecond, if set, is the rate at which the writes of each later connection reach its peer.
+	uplinkBytesPerSecond atomic.Int64
 
 	mutex                sync.Mutex // guards the fields below
 	conns                []*faultyConn
@@ -51,8 +54,35 @@ func (l *faultyLink) dialAddress(ctx context.Context, address string) (net.Conn,
 	if err != nil {
 		return nil, err
 	}
+	if bytesPerSecond := l.uplinkBytesPerSecond.Load(); bytesPerSecond > 0 {
+		conn = newSlowConn(conn, int(bytesPerSecond))
+	}
 	return l.addConnection(conn), nil
 }
+
+// slowConn queues its writes, as a socket on a slow link does. Unlike the client's own cap, it does not wait inside Write,
+// so it works on a simulated clock.
+type slowConn struct {
+	net.Conn
+	queue *memoryConn
+}
+
+func newSlowConn(socket net.Conn, bytesPerSecond int) net.Conn {
+	const packetInterval = 100 * time.Millisecond
+	pipe := newMemoryPipe()
+	conn := &slowConn{Conn: socket, queue: &memoryConn{inbound: pipe, outbound: pipe}}
+	go func() {
+		packet := make([]byte, bytesPerSecond/int(time.Second/packetInterval))
+		for count, err := conn.queue.Read(packet); err == nil; count, err = conn.queue.Read(packet) {
+			time.Sleep(time.Duration(count) * time.Second / time.Duration(bytesPerSecond))
+			_, _ = socket.Write(packet[:count])
+		}
+	}()
+	return conn
+}
+
+func (c *slowConn) Write(buffer []byte) (int, error) { return c.queue.Write(buffer) }
+func (c *slowConn) Close() error                     { return errors.Join(c.queue.Close(), c.Conn.Close()) }
 
 func (l *faultyLink) addConnection(socket net.Conn) net.Conn {
 	l.mutex.Lock()

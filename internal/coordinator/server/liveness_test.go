@@ -69,10 +69,10 @@ func TestIdleUnsubscribedConnectionIsSilentAndStaysOpen(t *testing.T) {
 }
 
 // startWorkstation returns a connected, unsubscribed client of the mix's first studio.
-func startWorkstation(mix *testMix, config client.Config) (*client.Client, *faultyLink) {
+func startWorkstation(mix *testMix, uplinkBytesPerSecond int64) (*client.Client, *faultyLink) {
 	link := new(faultyLink)
-	config.TLS, config.Dial = mix.cohort[0].tls, link.dialAddress
-	workstation := mix.cluster.newClient(config)
+	link.uplinkBytesPerSecond.Store(uplinkBytesPerSecond)
+	workstation := mix.cluster.newClient(client.Config{TLS: mix.cohort[0].tls, Dial: link.dialAddress})
 	_, err := workstation.GetSharing(mix.cluster.ctx)
 	require.NoError(mix.cluster.t, err)
 	return workstation, link
@@ -81,7 +81,7 @@ func startWorkstation(mix *testMix, config client.Config) (*client.Client, *faul
 func TestUnsubscribedClientLeavesASilentNode(t *testing.T) {
 	runForBothSizes(t, func(t *testing.T, deltaBytes int) {
 		cluster, mix := startMix(t, 1, 2, deltaBytes)
-		workstation, link := startWorkstation(mix, client.Config{})
+		workstation, link := startWorkstation(mix, 0)
 		link.silenceConnections()
 		header, payload := mix.newDelta(1, 0)
 		require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
@@ -99,19 +99,21 @@ func TestUnsubscribedClientLeavesASilentNode(t *testing.T) {
 }
 
 func TestUnsubscribedClientStaysWhileItsUploadIsSlow(t *testing.T) {
-	t.Parallel()
 	for name, testCase := range map[string]struct {
-		uplinkBytesPerSecond int
+		uplinkBytesPerSecond int64
 		applyDelay           time.Duration
 	}{"one message takes 3 s": {uplinkBytesPerSecond: 5000}, "the reply takes 2 to 4 s": {applyDelay: slowApplyDelay}} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster, mix := startMix(t, 1, 2, 16_000)
-			workstation, link := startWorkstation(mix, client.Config{MaxUplinkBytesPerSecond: testCase.uplinkBytesPerSecond})
-			cluster.nodes[0].applyDelay.Store(int64(testCase.applyDelay))
-			header, payload := mix.newDelta(1, 0)
-			require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
-			require.EqualValues(t, 1, link.dialCount.Load())
+			runOnSimulatedClock(t, func(t *testing.T) {
+				cluster, mix := startMix(t, 1, 2, 16_000)
+				workstation, link := startWorkstation(mix, testCase.uplinkBytesPerSecond)
+				cluster.nodes[0].applyDelay.Store(int64(testCase.applyDelay))
+				startTime := time.Now()
+				header, payload := mix.newDelta(1, 0)
+				require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
+				require.GreaterOrEqual(t, time.Since(startTime), slowApplyDelay)
+				require.EqualValues(t, 1, link.dialCount.Load())
+			})
 		})
 	}
 }
@@ -119,7 +121,7 @@ func TestUnsubscribedClientStaysWhileItsUploadIsSlow(t *testing.T) {
 func TestUnsubscribedClientStaysWhileItsUplinkIsCongested(t *testing.T) {
 	t.Parallel()
 	cluster, mix := startMix(t, 1, 2, smallDeltaBytes)
-	workstation, link := startWorkstation(mix, client.Config{})
+	workstation, link := startWorkstation(mix, 0)
 	// A reply shows that the node has the Hello. Until then it sends heartbeats, and the client would never dial again.
 	header, payload := mix.newDelta(1, 0)
 	require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))

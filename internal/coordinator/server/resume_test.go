@@ -48,7 +48,7 @@ func TestUploadResumesOnItsNodeAfterAnOutageOfTheLink(t *testing.T) {
 				_, mix := startMix(t, 3, 2, resumedDeltaBytes)
 				uploader, link := mix.cohort[0].Client, mix.cohort[0].link
 				if !isSubscribed {
-					uploader, link = startWorkstation(mix, client.Config{})
+					uploader, link = startWorkstation(mix, 0)
 				}
 				sentBytes := measureUploadWithFault(t, mix, uploader, link, func() {
 					link.setPartition(true)
@@ -226,7 +226,7 @@ func TestUploadResumesAfterAnOutageThatEndsAtTheSilenceTimeout(t *testing.T) {
 				_, mix := startMix(t, 3, 2, resumedDeltaBytes)
 				uploader, link := mix.cohort[0].Client, mix.cohort[0].link
 				if !isSubscribed {
-					uploader, link = startWorkstation(mix, client.Config{})
+					uploader, link = startWorkstation(mix, 0)
 				}
 				sentBytes := measureUploadWithFault(t, mix, uploader, link, func() {
 					link.setPartition(true)

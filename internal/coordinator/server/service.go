@@ -48,7 +48,16 @@ func serveRead[Response any](
 // proposeAdmitted counts command against the studio's small uploads, so that a flood of calls cannot fill the log's queue.
 func (s *service) proposeAdmitted(ctx context.Context, command *statepb.Command) (state.Result, error) {
 	caller, costBytes := getCall(ctx).studio, proto.Size(command)+requestOverheadBytes
-	if refusal := caller.rates.commands.admitCost(ctx, max(costBytes, callCostBytes)); refusal != nil {
+	storedBytes := 0
+	if command.GetCommitDecisions() != nil || command.GetSetSharing() != nil {
+		// Apply visits the whole stored consent. One change at a time knows its size, and each must name its predecessor anyway.
+		if err := caller.consentSlot.Acquire(ctx, 1); err != nil {
+			return state.Result{}, err
+		}
+		defer caller.consentSlot.Release(1)
+		storedBytes = s.measureConsent(caller.id)
+	}
+	if refusal := caller.rates.commands.admitCost(ctx, max(costBytes+storedBytes, callCostBytes)); refusal != nil {
 		return state.Result{}, refusal
 	}
 	if refusal := s.inlinePool.reserveBytes(caller, costBytes); refusal != nil {

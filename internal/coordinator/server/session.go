@@ -23,6 +23,8 @@ const (
 	// echoDelay is the longest time from the arrival of any byte to the next message of an unsubscribed session, which is
 	// otherwise silent. Its client watches the node only while it waits for an answer.
 	echoDelay = 200 * time.Millisecond
+	// maxHelloDelayBytes is the traffic of a connection after which a missing Hello ends its session.
+	maxHelloDelayBytes = 8 * apiv1.MaxRequestBytes
 )
 
 type sessionStream = bidiStream[apiv1.SessionRequest, apiv1.SessionResponse]
@@ -129,13 +131,29 @@ func (s *session) canMove() bool {
 	return s.hasProtocol3 && !s.isUnsubscribed.Load() && s.connection.callCount.Load() == 1
 }
 
+// limitHelloTime ends the session unless the connection receives minBodyBytesPerSecond until ctx ends. Other calls' bytes count too,
+// because they delay the Hello.
+func (s *session) limitHelloTime(ctx context.Context) {
+	minBytes := int64(minBodyBytesPerSecond * s.server.bodyTimeout.Seconds())
+	for totalBytes := int64(0); totalBytes < maxHelloDelayBytes; {
+		earlierBytes := s.connection.receivedBytes.Load()
+		if clock.Sleep(ctx, s.server.bodyTimeout) != nil {
+			return
+		}
+		addedBytes := s.connection.receivedBytes.Load() - earlierBytes
+		if totalBytes += addedBytes; addedBytes < minBytes {
+			break
+		}
+	}
+	s.cancel(newTimeoutRefusal("no Hello arrived within %v, or at %d bytes per second", s.server.bodyTimeout, minBodyBytesPerSecond))
+}
+
 func (s *session) readRequests(stream *sessionStream) error {
-	timeout := time.AfterFunc(s.server.bodyTimeout, func() {
-		s.cancel(newTimeoutRefusal("no Hello arrived within %v", s.server.bodyTimeout))
-	})
-	defer timeout.Stop()
+	helloCtx, stopTimeout := context.WithCancel(s.ctx)
+	defer stopTimeout()
+	go s.limitHelloTime(helloCtx)
 	err := stream.receiveMessage(func(message *apiv1.SessionRequest) error {
-		timeout.Stop()
+		stopTimeout()
 		return s.handleFirstMessage(message)
 	})
 	for err == nil {
@@ -152,7 +170,9 @@ func (s *session) handleFirstMessage(message *apiv1.SessionRequest) error {
 	s.protocolVersion = min(max(hello.GetProtocolVersion(), hello.GetMaxProtocolVersion()), apiv1.MaxProtocolVersion)
 	s.isUnsubscribed.Store(!hello.GetIsSubscribed())
 	s.recordHeartbeat(message)
+	release := s.memory.retainMessage()
 	go func() {
+		defer release()
 		if err := s.synchronizeState(hello); err != nil {
 			s.cancel(err)
 		}
@@ -222,7 +242,7 @@ func (s *session) synchronizeState(hello *apiv1.Hello) error {
 		err = s.studio.rates.sessions.runCharged(s.ctx, func() (time.Duration, error) {
 			known := newKnownMixes(hello)
 			return s.server.stateMachine.measureView(func(machine *state.Machine, store kv.Reader) (err error) {
-				if lostMixes, err = listLostMixes(machine, store, known, hello.GetHashPrefixes()); err == nil {
+				if lostMixes, err = listLostMixes(machine, store, s.studio.id, known, hello.GetHashPrefixes()); err == nil {
 					unknownMixes, err = s.subscribeToMixes(machine, store, known)
 				}
 				return err

@@ -18,17 +18,20 @@ type bidiStream[Request, Response any] struct {
 	// reader is nil unless the call has rpc.StreamContentType.
 	reader *rpc.MessageReader
 	writer http.ResponseWriter
+	memory *streamMemory
 }
 
 func newBidiStream[Request, Response any](
 	ctx context.Context, library *connect.BidiStream[Request, Response],
 ) *bidiStream[Request, Response] {
-	return &bidiStream[Request, Response]{library: library, reader: getCall(ctx).reader, writer: getCall(ctx).writer}
+	current := getCall(ctx)
+	return &bidiStream[Request, Response]{library: library, reader: current.reader, writer: current.writer, memory: current.memory}
 }
 
 // receiveMessage returns the result of visit. The byte fields of the message are valid only during that call, and the
 // message may have unknown fields.
 func (s *bidiStream[Request, Response]) receiveMessage(visit func(*Request) error) error {
+	defer s.memory.releaseMessage()
 	if s.reader == nil {
 		message, err := s.library.Receive()
 		if err != nil {
@@ -37,6 +40,9 @@ func (s *bidiStream[Request, Response]) receiveMessage(visit func(*Request) erro
 		return visit(message)
 	}
 	return s.reader.ReadMessage(func(encoded []byte) error {
+		if err := s.memory.reserveMessage(len(encoded)); err != nil {
+			return err
+		}
 		message := new(Request)
 		if err := any(message).(interface{ UnmarshalVTUnsafe([]byte) error }).UnmarshalVTUnsafe(encoded); err != nil {
 			return newInvalidRefusal("a message of %d bytes does not decode: %v", len(encoded), err)

@@ -12,6 +12,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"golang.org/x/sync/semaphore"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
@@ -42,6 +44,8 @@ type call struct {
 	hasProtocol3 bool
 	// reader is set for a bidirectional call with rpc.StreamContentType.
 	reader *rpc.MessageReader
+	// memory is set for every bidirectional call.
+	memory *streamMemory
 	// cancel ends the call with the given Connect error.
 	cancel context.CancelCauseFunc
 	// onFinish, if the handler sets it, is called after the response was written.
@@ -66,6 +70,10 @@ type offerWatch struct {
 // studio is this node's state for one enrolled studio. Its methods never block, so Apply may call them.
 type studio struct {
 	id string
+	// decodedBytes bounds the messages in use; see reserveMessage.
+	decodedBytes *semaphore.Weighted
+	// consentSlot admits one change of the consent at a time; see proposeAdmitted.
+	consentSlot *semaphore.Weighted
 	// wasHeard is set by any message and cleared by each presence report.
 	wasHeard atomic.Bool
 	// hasDownloaded is the field of the next statepb.Heartbeat.
@@ -93,6 +101,7 @@ type studio struct {
 func newStudio(id string) *studio {
 	return &studio{
 		id: id, validationSlots: make(chan struct{}, maxValidationCount), rates: newCallRates(),
+		decodedBytes: semaphore.NewWeighted(maxDecodedBytesPerStudio), consentSlot: semaphore.NewWeighted(1),
 		connections: map[*connection]struct{}{}, calls: map[*call]struct{}{},
 		receivingUploads: map[*largeUpload]chan struct{}{},
 	}

@@ -112,7 +112,7 @@ func (t *transaction) commitDecisions(owner *studio, request *apiv1.CommitDecisi
 	sharing := cmp.Or(request.Sharing, owner.Studio.Sharing)
 	if request.IsWidening {
 		err = cmp.Or(err, t.checkReportedToken(owner, request.BaseToken))
-	} else {
+	} else if err == nil {
 		sharing = apiv1.IntersectSharing(owner.Studio.Sharing, sharing)
 	}
 	if err == nil {

@@ -43,10 +43,10 @@ func (m *Machine) findVersionReceipt(store kv.Reader, number uint64, version uin
 	return nil, err
 }
 
-// HasLostVersion reports whether a live mix lacks the version that a studio holds. hashPrefix is as in apiv1.Hello.
-func (m *Machine) HasLostVersion(store kv.Reader, number uint64, version, hashPrefix uint32) (bool, error) {
+// HasLostVersion reports whether a live mix of studioID lacks the version that it holds. hashPrefix is as in apiv1.Hello.
+func (m *Machine) HasLostVersion(store kv.Reader, studioID string, number uint64, version, hashPrefix uint32) (bool, error) {
 	switch mix := m.liveMixes[number]; {
-	case mix == nil || version == 0:
+	case mix == nil || version == 0 || mix.Spec.FindMember(studioID) < 0:
 		return false, nil
 	case version > mix.Status.Version || hashPrefix == 0:
 		return version > mix.Status.Version, nil

@@ -39,7 +39,7 @@ func TestHeldVersionIsLostIfItIsAbsentOrHasAnotherHash(t *testing.T) {
 		f.uploadDeltas(mix, "a", "b")
 	}
 	hasLostVersion := func(version, hashPrefix uint32) bool {
-		isLost, err := f.machine.HasLostVersion(f.store, mix, version, hashPrefix)
+		isLost, err := f.machine.HasLostVersion(f.store, "a", mix, version, hashPrefix)
 		require.NoError(t, err)
 		return isLost
 	}
@@ -50,4 +50,8 @@ func TestHeldVersionIsLostIfItIsAbsentOrHasAnotherHash(t *testing.T) {
 		require.True(t, hasLostVersion(receipt.Version, apiv1.GetHashPrefix(receipt.Hash)+1))
 	}
 	require.True(t, hasLostVersion(3, 0))
+
+	isLost, err := f.machine.HasLostVersion(f.store, "c", mix, 3, 0)
+	require.NoError(t, err)
+	require.False(t, isLost, "a studio outside the cohort can distinguish the mix from a nonexistent one")
 }

@@ -1,0 +1,135 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+)
+
+// runForEachProtocol runs test on a simulated clock. entryBytes is the encoded size of an empty entry of a list.
+func runForEachProtocol(t *testing.T, test func(t *testing.T, option connect.ClientOption, entryBytes int)) {
+	for name, protocol := range map[string]struct {
+		option     connect.ClientOption
+		entryBytes int
+	}{"binary": {connect.WithClientOptions(), 2}, "JSON": {connect.WithProtoJSON(), 4}, "gRPC": {connect.WithGRPC(), 2}} {
+		t.Run(name, func(t *testing.T) {
+			runOnSimulatedClock(t, func(t *testing.T) { test(t, protocol.option, protocol.entryBytes) })
+		})
+	}
+}
+
+func TestStudioHasAtMostTwoLargeSessionMessagesDecoded(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, option connect.ClientOption, entryBytes int) {
+		cluster := startCluster(t, 1)
+		studios := cluster.startStudios(3)
+		mix := cluster.createMix(cluster.registerModel(largeDeltaBytes), 0, studios[1:]...)
+		batch := &apiv1.SessionRequest{
+			Hello:   &apiv1.Hello{ProtocolVersion: apiv1.ProtocolVersion},
+			Uploads: slices.Repeat([]*apiv1.Upload{{}}, (apiv1.MaxRequestBytes-100)/entryBytes),
+		}
+		ctx, endSessions := context.WithCancel(cluster.ctx)
+		var readers sync.WaitGroup
+		var answeredCount atomic.Int32
+		for range 6 {
+			session := studios[0].newRawClient(cluster.nodes[0], option).OpenSession(ctx)
+			require.NoError(t, session.Send(batch))
+			readers.Go(func() {
+				countAnswer := sync.OnceFunc(func() { answeredCount.Add(1) })
+				for response, err := session.Receive(); err == nil; response, err = session.Receive() {
+					if len(response.GetReplies()) > 0 {
+						countAnswer()
+					}
+				}
+			})
+			context.AfterFunc(ctx, func() { _ = session.CloseRequest() })
+		}
+		time.Sleep(3 * time.Second)
+		require.EqualValues(t, 2, answeredCount.Load())
+		mix.runRounds(1, 1)
+		endSessions()
+		readers.Wait()
+
+		// The ended sessions have returned their reservations.
+		large := &apiv1.StudioProfile{Models: []string{strings.Repeat("m", 60_000)}}
+		require.NoError(t, studios[0].SetProfile(cluster.ctx, large))
+	})
+}
+
+func TestStudioHasAtMostTwoLargeRequestsDecoded(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, option connect.ClientOption, _ int) {
+		cluster := startCluster(t, 1)
+		service := cluster.startStudios(1)[0].newRawClient(cluster.nodes[0], option)
+		const requestCount, requestBytes = 4, 200_000
+		var proposalCount atomic.Int32
+		isReleased := make(chan struct{})
+		cluster.nodes[0].rejectProposal.Store(new(func(command []byte) error {
+			if len(command) >= requestBytes {
+				proposalCount.Add(1)
+				<-isReleased
+			}
+			return nil
+		}))
+		results := make(chan error, requestCount)
+		for range requestCount {
+			go func() {
+				profile := &apiv1.StudioProfile{Description: strings.Repeat("d", requestBytes)}
+				_, err := service.SetProfile(cluster.ctx, connect.NewRequest(&apiv1.SetProfileRequest{Profile: profile}))
+				results <- err
+			}()
+		}
+		time.Sleep(time.Second)
+		concurrentCount := proposalCount.Load()
+		close(isReleased)
+		for range requestCount {
+			requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST, <-results)
+		}
+		require.EqualValues(t, 2, concurrentCount)
+	})
+}
+
+func TestSmallChangeOfALargeConsentIsChargedForThatConsent(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster := startCluster(t, 1)
+		service := cluster.startStudios(1)[0].newRawClient(cluster.nodes[0])
+		sharing := new(apiv1.Sharing)
+		for index := 0; sharing.SizeVT() < 100_000; index++ {
+			sharing.Styles = append(sharing.Styles,
+				&apiv1.StyleSharing{Style: fmt.Sprintf("%060d", index), Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+		}
+		_, err := service.SetSharing(cluster.ctx, connect.NewRequest(&apiv1.SetSharingRequest{Sharing: sharing}))
+		require.NoError(t, err)
+		startTime := time.Now()
+		for range 30 {
+			_, err := service.CommitDecisions(cluster.ctx, connect.NewRequest(new(apiv1.CommitDecisionsRequest)))
+			requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_COMMIT_POINT_OUTDATED, err)
+		}
+		require.GreaterOrEqual(t, time.Since(startTime), 2*time.Second, "3 MB of consent, at 1 MB per second after a burst of 1 MB")
+	})
+}
+
+func TestLargestHelloArrivesOverTheSlowestUplink(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster := startCluster(t, 1)
+		studio := cluster.startStudios(1)[0]
+		studio.mutex.Lock()
+		for number := range uint64(apiv1.MaxKnownMixCount) {
+			studio.mixes[1<<20+number] = new(mixView)
+		}
+		studio.mutex.Unlock()
+		studio.link.uplinkBytesPerSecond.Store(client.MinUplinkBytesPerSecond)
+		startTime := time.Now()
+		studio.moveToNode(cluster.nodes[0])
+		require.Greater(t, time.Since(startTime), 30*time.Second)
+	})
+}
