@@ -2,7 +2,10 @@
 
 package pairfiles
 
-import "os"
+import (
+	"os"
+	"path/filepath"
+)
 
 // readFileStatus follows symbolic links.
 func readFileStatus(path string) (fileStatus, error) {
@@ -14,4 +17,10 @@ func readFileStatus(path string) (fileStatus, error) {
 		isDirectory: info.IsDir(), isRegular: info.Mode().IsRegular(), sizeBytes: info.Size(),
 		modifiedNs: info.ModTime().UnixNano(),
 	}, nil
+}
+
+// readDevice returns a value that is equal for the paths of one mounted file system.
+func readDevice(path string) (string, error) {
+	_, err := os.Stat(path)
+	return filepath.VolumeName(path), err
 }

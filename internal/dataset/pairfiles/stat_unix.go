@@ -2,7 +2,11 @@
 
 package pairfiles
 
-import "golang.org/x/sys/unix"
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
 
 // readFileStatus follows symbolic links. The inode change time also reveals a replacement that restores the size and
 // the modification time, as extracting an archive can.
@@ -16,4 +20,11 @@ func readFileStatus(path string) (fileStatus, error) {
 		sizeBytes: status.Size, modifiedNs: status.Mtim.Nano(), changedNs: status.Ctim.Nano(),
 		hasOtherLinks: status.Mode&unix.S_IFMT == unix.S_IFREG && status.Nlink > 1,
 	}, nil
+}
+
+// readDevice returns a value that is equal for the paths of one mounted file system.
+func readDevice(path string) (string, error) {
+	var status unix.Stat_t
+	err := unix.Stat(path, &status)
+	return fmt.Sprint(status.Dev), err
 }

@@ -39,8 +39,6 @@ type assignment struct {
 	// selection was made with sampleLimit.
 	selection
 	sampleLimit int
-	// undecodedPaths is the set of the photo paths of the pairs with a new or changed file. Another time alone is no change.
-	undecodedPaths map[string]bool
 	// admissionErr is set if the style uses pairs whose admission is not committed. It does so only while it has no others, so
 	// that the studio's own mixes need no coordinator. Nothing that is learned from it may be uploaded then.
 	admissionErr error
@@ -59,33 +57,20 @@ func (s *scanner) listDefinitions() pairfiles.Definitions {
 	return s.config.Decisions.GetPolicy().Membership.ListDefinitions()
 }
 
-// identifyPairs lists the data directory. watcher may be nil.
-func (s *scanner) identifyPairs(
-	ctx context.Context, definitions pairfiles.Definitions, watcher *pairfiles.Watcher,
-) (*pairfiles.Listing, []pairfiles.IdentifiedStyle, error) {
-	listing, err := pairfiles.ScanWithDefinitions(ctx, s.directory, definitions, watcher)
-	if err == nil {
-		err = s.declareSides(listing)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	identified, err := listing.IdentifyPairs(ctx, s.fingerprints, time.Now().Add(-s.config.MaxScanInterval))
-	return listing, identified, err
-}
-
 // assignPairsLocked scans the data directory, records the styles of its pairs, and returns those that the styles may use. It requires
 // decisionMutex.
 func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.Definitions, command ownerCommand) (*Snapshot, error) {
 	if !s.isEvidence.Load() {
 		return nil, errUnverifiedCopy
 	}
-	listing, identified, err := s.identifyPairs(ctx, definitions, s.watcher)
+	found, err := s.scanDirectory(ctx, definitions, s.watcher, s.publishPresence)
 	if err != nil {
 		return nil, err
 	}
-	s.recordScan(identified)
 	base := s.config.Decisions.GetPolicy()
+	locations := base.Membership.ListLocations()
+	isLeaseUnconfirmed := s.keepVanishedStyles(ctx, found, locations)
+	listing, identified := found.listing, found.omitPairs(s.trackPairs(found, locations))
 	scan := buildScan(listing, identified)
 	scan.Sharing, scan.OnlineOnlyStyles, scan.Command = base.Sharing, base.ListOnlineOnlyStyles(), command.Command
 	for index, style := range identified {
@@ -94,6 +79,9 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 		scan.Styles[index].SamplePairCount = current.getSampleLimit(current.findStyle(style.Name))
 	}
 	decision := membership.Decide(base.Membership, scan)
+	if !isLeaseUnconfirmed && (len(found.unmountedProblems) == 0 || decision.Restriction != nil || len(decision.Widenings) > 0) {
+		s.recordScan(found.identified)
+	}
 	restriction := &policypb.Record{
 		Author: command.author, Summary: cmp.Or(command.summary, summarizeRestriction(decision)), Membership: decision.Restriction,
 		Sharing: policy.ListStyleSharing(nil, decision.WithdrawnStyles...), WithdrawnStyles: s.getView().listWithdrawnStyles(decision, base.IsCurrent()),
@@ -130,7 +118,9 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 			s.applyVerdicts(style, report, decision, listDecodedContent)
 		snapshot.reports = append(snapshot.reports, report)
 	}
-	snapshot.membership = s.config.Decisions.GetPolicy().Membership
+	if snapshot.membership = s.config.Decisions.GetPolicy().Membership; snapshot.membership != base.Membership {
+		s.trackPairs(found, snapshot.membership.ListLocations())
+	}
 	return snapshot, nil
 }
 
@@ -203,7 +193,7 @@ func (s *scanner) applyVerdicts(
 ) assignment {
 	sampleLimit := report.style.SamplePairCount
 	result := assignment{
-		listed: style.Style, isInvalid: style.IsInvalid, holds: report.describeHolds(), undecodedPaths: map[string]bool{}, sampleLimit: sampleLimit,
+		listed: style.Style, isInvalid: style.IsInvalid, holds: report.describeHolds(), sampleLimit: sampleLimit,
 	}
 	if countOutcomes(report.verdicts, membership.Assigned) == 0 {
 		result.admissionErr = report.admissionErr
@@ -218,9 +208,6 @@ func (s *scanner) applyVerdicts(
 		result.hasReadError = result.hasReadError || pair.HasReadError || verdict.Reason == membershippb.Reason_REASON_UNREADABLE_STYLE
 		if len(pair.PendingFiles) == 0 || listDecodedContent()[pair.EntryID] {
 			continue
-		}
-		if previous.pairIndex != nil && !previous.pairIndex.ids[pair.EntryID] {
-			result.undecodedPaths[pair.Path] = true
 		}
 		if pair.SketchDigest == "" && !pair.HasFailed {
 			result.unknownSketchCount++

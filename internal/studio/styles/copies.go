@@ -2,7 +2,7 @@ package styles
 
 // This file decides whether the home's data directory is evidence. Each of a studio's two homes has its own, and one may be a missing,
 // partial or old copy of the other. A directory counts if it is the one whose scan last changed the studio's pairs, or once it has been
-// equal to that scan since the other home was the agent. Until then, the styles are those that the records describe.
+// equal to that scan, which a standby checks while it follows. Until then, the styles are those that the records describe.
 
 import (
 	"cmp"
@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
@@ -28,8 +29,9 @@ type HomeIdentity struct{ Own, Enrollment []byte }
 // directoryRecord names a home by its key.
 type directoryRecord struct {
 	Home []byte `json:"home"`
-	// Digest is the result of computeScanDigest.
-	Digest []byte `json:"digest,omitempty"`
+	// Digest and ByteDigest are the results of computeScanDigests. An earlier release has stored only the first.
+	Digest     []byte `json:"digest,omitempty"`
+	ByteDigest []byte `json:"byte_digest,omitempty"`
 }
 
 // directoryTable has the keys of formatKey.
@@ -39,9 +41,12 @@ const (
 	// lastChangeKey has the scan that last differed from its predecessor, and verifiedKey the present agent if its directory has equalled that.
 	lastChangeKey, verifiedKey = "last-change", "verified"
 
-	copyAdvice = "the styles keep their last pairs and training, and no added or deleted pair is noticed, until this data directory " +
+	copyAdvice = "the styles keep their last pairs and training, and no added or changed pair is trained, until this data directory " +
 		"equals the other home's last scan, or you run `sketchmix studio style adopt`"
 )
+
+// maxComparisonInterval keeps two failed comparisons, after which a deposit ends, within 30 s.
+const maxComparisonInterval = 10 * time.Second
 
 var errUnverifiedCopy = errors.New("this home has taken over, and " + copyAdvice)
 
@@ -59,7 +64,8 @@ func (c *Config) openDirectory() (isEvidence bool, err error) {
 			last.Home = c.Identity.Enrollment
 		}
 		isOwn := slices.Equal(verified.Home, c.Identity.Own)
-		if isEvidence = (isVerified && isOwn && slices.Equal(verified.Digest, last.Digest)) || slices.Equal(last.Home, c.Identity.Own); isVerified && !isOwn {
+		isSameScan := slices.Equal(verified.Digest, last.Digest) && slices.Equal(verified.ByteDigest, last.ByteDigest)
+		if isEvidence = (isVerified && isOwn && isSameScan) || slices.Equal(last.Home, c.Identity.Own); isVerified && !isOwn {
 			directoryTable.Delete(batch, c.Identity.formatKey(verifiedKey))
 		}
 		return errors.Join(lastErr, err)
@@ -67,13 +73,20 @@ func (c *Config) openDirectory() (isEvidence bool, err error) {
 	return isEvidence, err
 }
 
-// computeScanDigest is equal for two copies of a data set, whatever their files' times and whichever of them have been decoded.
-func computeScanDigest(identified []pairfiles.IdentifiedStyle) []byte {
-	hash := sha256.New()
+// computeScanDigests returns hashes of the files' middles and of all their bytes. Each is equal for two copies of a data set, whatever
+// their files' times and whichever of them have been decoded.
+func computeScanDigests(identified []pairfiles.IdentifiedStyle) (digest, byteDigest []byte) {
+	hash, byteHash := sha256.New(), sha256.New()
 	for _, style := range identified {
 		fmt.Fprintf(hash, "%q %q %d\n", style.Name, style.Lines, style.FileSum)
+		fmt.Fprintf(byteHash, "%q %d\n", style.Name, style.ByteSum)
 	}
-	return hash.Sum(nil)
+	return hash.Sum(nil), byteHash.Sum(nil)
+}
+
+// getLastChangeVersion returns 0 if no scan is recorded. Unlike a digest, a version does not recur when a change is reverted.
+func (s *scanner) getLastChangeVersion() uint64 {
+	return records.FindRecord(s.config.Records, directoryTable.GetName(), s.config.Identity.formatKey(lastChangeKey)).Version
 }
 
 func (s *scanner) getLastChange() directoryRecord {
@@ -83,27 +96,59 @@ func (s *scanner) getLastChange() directoryRecord {
 
 // recordScan precedes the decisions of a scan, so that no earlier copy of the directory matches a log that has them.
 func (s *scanner) recordScan(identified []pairfiles.IdentifiedStyle) {
-	if digest := computeScanDigest(identified); !slices.Equal(s.getLastChange().Digest, digest) {
+	digest, byteDigest := computeScanDigests(identified)
+	if last := s.getLastChange(); !slices.Equal(last.Digest, digest) || !slices.Equal(last.ByteDigest, byteDigest) {
 		_ = s.config.Records.Update(func(batch *records.Batch) error { // A full disk must not block a withdrawal, and the store logs it.
-			directoryTable.Put(batch, s.config.Identity.formatKey(lastChangeKey), directoryRecord{s.config.Identity.Own, digest})
+			directoryTable.Put(batch, s.config.Identity.formatKey(lastChangeKey), directoryRecord{s.config.Identity.Own, digest, byteDigest})
 			return nil
 		})
 	}
+}
+
+// compareDirectory tracks the directory, and reports whether it is mounted and has equalled last, which is the last change.
+func (s *scanner) compareDirectory(ctx context.Context, state *membership.State, publish func(*presence)) (last directoryRecord, hasEqualled bool) {
+	version, last := s.getLastChangeVersion(), s.getLastChange()
+	found, err := s.scanDirectory(ctx, state.ListDefinitions(), nil, publish)
+	if err != nil {
+		return last, false
+	}
+	s.trackPairs(found, state.ListLocations())
+	digest, byteDigest := computeScanDigests(found.identified)
+	isEqual := slices.Equal(last.Digest, digest) && (slices.Equal(last.ByteDigest, byteDigest) || (last.ByteDigest == nil && s.hasLatestPairs(found)))
+	s.updateHistory(func(next *directoryHistory) {
+		if isEqual {
+			next.EqualVersion = version
+		}
+		hasEqualled = isEqual || (version != 0 && next.EqualVersion == version && len(found.unmountedProblems) == 0)
+	})
+	return last, hasEqualled
+}
+
+// hasLatestPairs reports whether the directory has every byte of each latest revision, for a record without a ByteDigest.
+func (s *scanner) hasLatestPairs(found *directoryScan) bool {
+	histories, err := readHistories(s.config.Records)
+	for name, content := range histories {
+		for id := range content.listLatestPairs() {
+			if len(found.hashedPairs[name]) > 0 && !found.hashedPairs[name][id] {
+				return false
+			}
+		}
+	}
+	return err == nil
 }
 
 // runComparisonLoop returns once the directory counts. It runs beside the scans, because a first reading of a large one is slow.
 func (s *scanner) runComparisonLoop(ctx context.Context) {
 	for isReported := false; !s.isEvidence.Load(); {
 		startTime := time.Now()
-		_, identified, err := s.identifyPairs(ctx, s.listDefinitions(), nil)
-		if last := s.getLastChange(); err == nil && slices.Equal(last.Digest, computeScanDigest(identified)) && s.acceptDirectory(last) == nil {
+		if last, hasEqualled := s.compareDirectory(ctx, s.config.Decisions.GetPolicy().Membership, s.publishPresence); hasEqualled && s.acceptDirectory(last) == nil {
 			return
 		}
 		if !isReported && ctx.Err() == nil {
 			isReported = true
 			s.config.ReportEvent("data_copy_differs", "This home's copy of the pairs is missing or differs from the other home's, so "+copyAdvice+".")
 		}
-		if clock.Sleep(ctx, min(s.config.MaxScanInterval, max(minScanInterval, scanIntervalFactor*time.Since(startTime)))) != nil {
+		if clock.Sleep(ctx, min(maxComparisonInterval, s.config.computeScanInterval(time.Since(startTime)))) != nil {
 			return
 		}
 	}
@@ -112,7 +157,7 @@ func (s *scanner) runComparisonLoop(ctx context.Context) {
 // acceptDirectory lets the directory count until a merge replaces last, as the scan of a cut-off agent does.
 func (s *scanner) acceptDirectory(last directoryRecord) error {
 	return s.config.Records.Update(func(batch *records.Batch) error {
-		directoryTable.Put(batch, s.config.Identity.formatKey(verifiedKey), directoryRecord{s.config.Identity.Own, last.Digest})
+		directoryTable.Put(batch, s.config.Identity.formatKey(verifiedKey), directoryRecord{s.config.Identity.Own, last.Digest, last.ByteDigest})
 		batch.OnCommit(func() {
 			s.isEvidence.Store(true)
 			s.requestScan()
@@ -121,11 +166,12 @@ func (s *scanner) acceptDirectory(last directoryRecord) error {
 	})
 }
 
-// AdoptPairs makes the home's directory count although it differs from the other home's, and returns once a scan has applied it.
+// AdoptPairs makes the home's directory count although it differs from the other home's, with the pairs that the other has withdrawn.
+// It returns once a scan has applied it.
 func (s *scanner) AdoptPairs(ctx context.Context) error {
 	if s.directory != "" && !s.isEvidence.Load() {
-		_, identified, err := s.identifyPairs(ctx, s.listDefinitions(), nil)
-		if err == nil && !slices.ContainsFunc(identified, func(style pairfiles.IdentifiedStyle) bool { return len(style.Pairs) > 0 }) {
+		found, err := s.scanDirectory(ctx, s.listDefinitions(), nil, s.publishPresence)
+		if err == nil && !slices.ContainsFunc(found.identified, func(style pairfiles.IdentifiedStyle) bool { return len(style.Pairs) > 0 }) {
 			err = fmt.Errorf("%s has no pair", s.directory)
 		}
 		if err != nil {
@@ -134,7 +180,53 @@ func (s *scanner) AdoptPairs(ctx context.Context) error {
 			return err
 		}
 	}
+	if s.directory != "" {
+		s.decisionMutex.Lock()
+		s.updateHistory(func(next *directoryHistory) { next.SeenPairs = nil })
+		s.decisionMutex.Unlock()
+	}
 	return s.WaitForNewScan(ctx)
+}
+
+// keepVanishedStyles marks the pairs of each style that has lost all of them as unreadable, unless the home's lease is confirmed. A
+// replaced agent may have resumed without its share, and its records would merge into the successor's.
+func (s *scanner) keepVanishedStyles(ctx context.Context, found *directoryScan, locations map[string]membership.StyleLocations) (isLeaseUnconfirmed bool) {
+	var vanishedPaths []string
+	for name, style := range locations {
+		if slices.ContainsFunc(found.identified, func(other pairfiles.IdentifiedStyle) bool {
+			return formatPath(other.Name) == name && len(other.Pairs) > 0
+		}) {
+			continue
+		}
+		for _, photoPaths := range style.PathsInUse {
+			vanishedPaths = append(vanishedPaths, photoPaths...)
+		}
+	}
+	if vanishedPaths = slices.DeleteFunc(vanishedPaths, found.isUnmounted); len(vanishedPaths) == 0 || s.config.Decisions.ConfirmLease(ctx) == nil {
+		return false
+	}
+	for _, photoPath := range vanishedPaths {
+		found.listing.UnreadablePaths[photoPath] = pairfiles.Problem{Path: photoPath, Reason: "it is missing, and the other home may have taken over"}
+	}
+	return true
+}
+
+// omitPairs returns the styles without the outdated pairs, and adds those to the listing's problems.
+func (d *directoryScan) omitPairs(outdated map[string]map[uint64]bool) []pairfiles.IdentifiedStyle {
+	styles := slices.Clone(d.identified)
+	for index, style := range styles {
+		if len(outdated[style.Name]) == 0 {
+			continue
+		}
+		styles[index].Pairs = slices.DeleteFunc(slices.Clone(style.Pairs), func(pair pairfiles.IdentifiedPair) bool {
+			if outdated[style.Name][pair.EntryID] {
+				d.listing.Problems = append(d.listing.Problems, pairfiles.Problem{Path: pair.Path, Reason: "the pair was deleted or edited in the " +
+					"other home's copy, so it is not used; update this copy, or run `sketchmix studio style adopt` to use it again"})
+			}
+			return outdated[style.Name][pair.EntryID]
+		})
+	}
+	return styles
 }
 
 // buildRecordedSnapshot returns the styles with the pairs of their latest revisions.

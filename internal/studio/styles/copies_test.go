@@ -80,7 +80,7 @@ func TestDifferentCopyDecidesNothing(t *testing.T) {
 	}
 }
 
-func TestEqualCopyCountsUntilTheOtherHomeReturns(t *testing.T) {
+func TestEqualCopyCountsUntilTheOtherHomeChangesItsOwn(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		other, base, token := f.copyHome(), f.FindBase(smallModel, ""), f.decisions.GetPolicy().Point.GetToken()
@@ -90,13 +90,6 @@ func TestEqualCopyCountsUntilTheOtherHomeReturns(t *testing.T) {
 		f.takeOver(other)
 		removeFirstPair(t, other.directory)
 		f.takeOver(other)
-		f.requireUnchanged(base, token)
-
-		f.writePairs(".", pairCount)
-		f.advanceToNextScan()
-		f.stopLibrary()
-		removeFirstPair(t, f.directory)
-		f.restartLibrary()
 		require.ErrorIs(t, f.checkSources("", base.Sources), ErrInvalidSources)
 
 		base, token = f.FindBase(smallModel, ""), f.decisions.GetPolicy().Point.GetToken()

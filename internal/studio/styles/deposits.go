@@ -9,28 +9,29 @@ import (
 	"github.com/sketchmix/sketchmix/internal/common/clock"
 )
 
-// ClassifySources is CheckSourcesOnDisk for the latest scan, without any wait. Neither result is set while a scan or an import has yet to
-// show which pairs exist. A pair with a changed file counts as edited before its decoding, which can wait for the active hours.
+// ClassifySources is CheckSourcesOnDisk for the latest scan, without any wait. isInvalid is also set if the agent cannot show that every pair
+// of sources is unchanged. Neither result is set while those pairs only await an import, or their file system is unmounted.
 func (g *uploadGuard) ClassifySources(styleName string, sources []*apiv1.PairSource) (isValid, isInvalid bool) {
 	current := g.getView()
-	if slices.ContainsFunc(sources, func(source *apiv1.PairSource) bool { return current.findStyle(source.GetStyle()).hasChangedPair() }) {
+	if slices.ContainsFunc(sources, func(source *apiv1.PairSource) bool {
+		index := current.findStyle(source.GetStyle()).pairIndex
+		return current.presence != nil && (index == nil || !index.isIntact[source.GetRevision()] || current.getPairStatus(source.GetStyle()) == pairsMissing)
+	}) {
 		return false, true
 	}
 	result := current.validateUpload(styleName, sources)
 	return result == sourcesValid, result == sourcesInvalid
 }
 
-// hasChangedPair reports whether a pair of the last import has a file that has yet to be decoded.
-func (s *style) hasChangedPair() bool {
-	if len(s.undecodedPaths) == 0 {
-		return false
-	}
-	for _, photoPaths := range s.history.listLatestPairs() {
-		if slices.ContainsFunc(photoPaths, func(photoPath string) bool { return s.undecodedPaths[photoPath] }) {
-			return true
+// ListUncheckedStyles returns the styles whose latest revision has a pair that is deleted, edited, moved or unreadable.
+func (g *uploadGuard) ListUncheckedStyles() (names []string) {
+	current := g.getView()
+	for _, target := range current.listStyles() {
+		if current.getPairStatus(target.name) == pairsMissing {
+			names = append(names, target.name)
 		}
 	}
-	return false
+	return names
 }
 
 // RequireBase starts the one-time training of a model if the style has no valid base, and gives it and its updates precedence until

@@ -24,6 +24,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/importing"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions/decisionstest"
@@ -63,6 +64,9 @@ type fixture struct {
 	beforeDecoding func()
 	// isPausedKind, if set, selects work that waits for the end of its context.
 	isPausedKind func(kind string) bool
+	// readDevice and newHashTimer are as in Config.
+	readDevice   pairfiles.DeviceReader
+	newHashTimer func() func() bool
 	logOutput    bytes.Buffer
 	// beforeWork, if set, runs once, before the next work in a slot.
 	beforeWork atomic.Pointer[func()]
@@ -191,7 +195,7 @@ func (f *fixture) restartLibrary() {
 	f.group = lifecycle.NewGroup()
 	config := Config{
 		Home: f.home, Records: f.records, Data: DirectorySource(f.directory), MaxScanInterval: scanInterval, Decisions: f.decisions,
-		SamplePairCount: f.samplePairCount, Identity: f.identity,
+		SamplePairCount: f.samplePairCount, Identity: f.identity, readDevice: f.readDevice, newHashTimer: f.newHashTimer,
 		RunInSlot: func(ctx context.Context, kind string, _ func() bool, work func(context.Context) error) error {
 			if f.isPausedKind != nil && f.isPausedKind(kind) {
 				return lifecycle.WaitForTrigger(ctx, nil)

@@ -55,6 +55,10 @@ type Config struct {
 	ReportEvent func(kind, message string)
 	Group       *lifecycle.Group
 	Logger      *slog.Logger
+
+	// Tests set readDevice and newHashTimer.
+	readDevice   pairfiles.DeviceReader
+	newHashTimer func() (isExpired func() bool)
 }
 
 // Library joins the package's components. It is safe for concurrent use.
@@ -100,7 +104,7 @@ func Open(config Config) (*Library, error) {
 	}
 	shared.latest.Store(first)
 	library := &Library{
-		&scanner{state: shared, directory: string(directory)}, &preparer{shared}, &uploadGuard{state: shared},
+		newScanner(shared, string(directory)), &preparer{shared}, &uploadGuard{state: shared},
 		&pairReader{state: shared, pageOrders: map[string][]*pageOrder{}}, catalog{shared}, lineage{shared}, shared,
 	}
 	library.isEvidence.Store(isEvidence || !isDirectory)

@@ -149,10 +149,13 @@ type pairIndex struct {
 	contentIDsByID  map[uint64]uint64
 	// unidentifiedPaths is the set of the photos of the pairs without a stored content ID, as those of an earlier release.
 	unidentifiedPaths map[string]bool
+	// latestPairs and isIntact are the results of listLatestPairs and listIntactRevisions.
+	latestPairs map[uint64][]string
+	isIntact    map[uint64]bool
 }
 
 func (h *history) indexPairs() *pairIndex {
-	index := &pairIndex{map[uint64]bool{}, map[uint64]bool{}, map[uint64]uint64{}, map[string]bool{}}
+	index := &pairIndex{map[uint64]bool{}, map[uint64]bool{}, map[uint64]uint64{}, map[string]bool{}, h.listLatestPairs(), h.listIntactRevisions()}
 	for _, step := range h.changes {
 		for id := range maps.Keys(step.Added) {
 			index.ids[id] = true
@@ -161,7 +164,7 @@ func (h *history) indexPairs() *pairIndex {
 			index.contentIDsByID[id], index.contentIDs[contentID] = contentID, true
 		}
 	}
-	for id, photoPaths := range h.listLatestPairs() {
+	for id, photoPaths := range index.latestPairs {
 		for _, photoPath := range photoPaths {
 			if index.contentIDsByID[id] == 0 {
 				index.unidentifiedPaths[photoPath] = true

@@ -32,6 +32,20 @@ type scanner struct {
 	isEvidence atomic.Bool
 	// decisionMutex orders the scans and the commands that write to the decision log.
 	decisionMutex sync.Mutex
+	// trackingMutex orders the readings of directory, and guards the fields below. It is taken after decisionMutex.
+	trackingMutex sync.Mutex
+	history       directoryHistory
+	// failureTime is that of the first of the latest readings, if they have failed.
+	failureTime time.Time
+}
+
+func newScanner(shared *state, directory string) *scanner {
+	return &scanner{state: shared, directory: directory, history: readDirectoryHistory(shared.config.Home, directory)}
+}
+
+// computeScanInterval returns the time that follows a scan of this duration.
+func (c *Config) computeScanInterval(duration time.Duration) time.Duration {
+	return min(c.MaxScanInterval, max(minScanInterval, scanIntervalFactor*duration))
 }
 
 // WaitForNewScan returns once a scan that starts after the call has ended. It delays no upload.
@@ -71,8 +85,10 @@ func (s *scanner) runScanLoop(ctx context.Context) {
 		fingerprints, pairCount := snapshot.summarizeStyles()
 		// One scan that has read new files and stored their styles must not delay the next.
 		duration := time.Since(start)
-		interval := min(s.config.MaxScanInterval, max(minScanInterval, scanIntervalFactor*min(duration, previousDuration)))
-		previousDuration = duration
+		interval := s.config.computeScanInterval(min(duration, previousDuration))
+		if previousDuration = duration; err != nil {
+			interval = min(interval, maxScanFailureDuration)
+		}
 		if pairCount > 0 {
 			lastNonEmptyTime = time.Now()
 			for name, scanned := range snapshot.Styles {
@@ -133,7 +149,7 @@ func (v *view) applyScan(snapshot *Snapshot, fingerprints map[string]string, err
 	}
 	for name, target := range v.styles {
 		if target.assignment = snapshot.assignments[name]; err == nil {
-			target.isListed = snapshot.Styles[name] != nil && !target.isInvalid
+			target.isListed = (snapshot.Styles[name] != nil && !target.isInvalid) || v.getPairStatus(name) == pairsUnmounted
 		}
 		if target.fingerprint != fingerprints[name] {
 			target.snapshot, target.fingerprint, target.importing.retryTime = snapshot.Styles[name], fingerprints[name], time.Time{}

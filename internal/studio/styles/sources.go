@@ -77,6 +77,8 @@ func (v *view) validateSources(styleName string, sources []*apiv1.PairSource) (r
 			return sourcesInvalid
 		case v.snapshot == nil:
 			result = sourcesUnknown
+		case origin != nil && origin.snapshot == nil && v.getPairStatus(origin.name) == pairsUnmounted:
+			result = sourcesUnknown
 		case origin == nil || origin.snapshot == nil:
 			return sourcesInvalid
 		case origin.name != styleName && ((!origin.isVerified && origin.importing.problem != "") || errors.Is(origin.admissionErr, policy.ErrStale)):
@@ -96,7 +98,8 @@ func (v *view) validateSources(styleName string, sources []*apiv1.PairSource) (r
 func (v *view) validateUpload(styleName string, sources []*apiv1.PairSource) validity {
 	result := v.validateSources(styleName, sources)
 	for _, source := range sources {
-		if v.findStyle(source.GetStyle()).admissionErr != nil || v.changedStyles[source.GetStyle()] || v.isBlocked(source.GetStyle()) {
+		if v.findStyle(source.GetStyle()).admissionErr != nil || v.changedStyles[source.GetStyle()] || v.isBlocked(source.GetStyle()) ||
+			v.getPairStatus(source.GetStyle()) == pairsMissing {
 			result = max(result, sourcesUnknown)
 		}
 	}

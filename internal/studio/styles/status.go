@@ -151,7 +151,7 @@ func (v *view) getState(target *style) State {
 		return StateImporting
 	case target.isUsable():
 		return StateReady
-	case v.snapshot == nil || (target.hasChanged() && target.importing.problem != ""):
+	case v.snapshot == nil || v.getPairStatus(target.name) == pairsUnmounted || (target.hasChanged() && target.importing.problem != ""):
 		return StateUnreadable
 	case target.snapshot == nil:
 		return StateAbsent
@@ -170,6 +170,8 @@ func (v *view) findDataProblem(target *style) string {
 	switch {
 	case v.snapshot == nil:
 		return v.scanProblem
+	case !target.isUsable() && v.getPairStatus(target.name) == pairsUnmounted:
+		return v.describeUnmounted()
 	case target.snapshot == nil && target.name == pairfiles.DefaultStyle:
 		return "the data set has no default style; it needs the directories photos and sketches"
 	case target.snapshot == nil:
@@ -214,7 +216,8 @@ func (c catalog) ListAbsentSharedStyles() (names []string) {
 	}
 	sharing := current.getSharing()
 	for _, named := range sharing.GetStyles() {
-		if current.snapshot.Styles[named.GetStyle()] == nil && !policy.IsPrivate(sharing, named.GetStyle()) {
+		if current.snapshot.Styles[named.GetStyle()] == nil && !policy.IsPrivate(sharing, named.GetStyle()) &&
+			current.getPairStatus(named.GetStyle()) != pairsUnmounted {
 			names = append(names, named.GetStyle())
 		}
 	}

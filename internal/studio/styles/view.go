@@ -48,6 +48,8 @@ type view struct {
 	// snapshot is nil before the first scan and while scanProblem is set.
 	snapshot    *Snapshot
 	scanProblem string
+	// presence is nil before the first reading of a directory. It can be later than snapshot.
+	presence *presence
 	// changedStyles is the set of styles in which a check after the scan has found a changed file.
 	changedStyles map[string]bool
 	// Uploads wait while finishedScanCount is below requiredScanCount.

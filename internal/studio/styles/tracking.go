@@ -1,0 +1,224 @@
+package styles
+
+// This file reads the data directory in either role, and remembers what it has had.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/dataset/importing"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
+	"github.com/sketchmix/sketchmix/internal/studio/membership"
+)
+
+const (
+	// maxScanFailureDuration is how long the last presence outlasts failing scans, as while an editor saves a definition.
+	maxScanFailureDuration = 5 * time.Second
+	// maxHashDuration is the time after which a scan that hashes new files lists the directory again, so that they hide no deletion.
+	maxHashDuration = 10 * time.Second
+	// maxUnmountedDuration equals the time after which the deposits of a stopped agent expire.
+	maxUnmountedDuration = 30 * 24 * time.Hour
+)
+
+// directoryHistory is what one machine remembers of its data directory. It is not replicated. Its maps are immutable.
+type directoryHistory struct {
+	Directory string
+	// Mounts is by the keys of pairfiles.MountFinder.ListMountPoints.
+	Mounts map[string]mount
+	// EqualVersion is that of the latest record of a change which the directory has equalled.
+	EqualVersion uint64
+	SeenPairs    seenPairs
+}
+
+type mount struct {
+	Point string
+	// UnmountedUnixSeconds is 0 while the file system is mounted.
+	UnmountedUnixSeconds int64
+}
+
+// seenPairs holds, by style and entry ID, the pairs that the directory has had while their style used them. A value is true if the
+// directory has had the pair ever since.
+type seenPairs map[string]map[uint64]bool
+
+// directoryScan is one complete reading of the data directory.
+type directoryScan struct {
+	listing    *pairfiles.Listing
+	identified []pairfiles.IdentifiedStyle
+	*presence
+}
+
+func getDirectoryHistoryPath(home string) string {
+	return filepath.Join(pki.GetStateDirectory(home), "data-directory-v1")
+}
+
+// readDirectoryHistory returns an empty history if the file is unusable or describes another directory.
+func readDirectoryHistory(home, directory string) (stored directoryHistory) {
+	directory, _ = filepath.Abs(directory) // After an error, all directories share one history.
+	encoded, _ := blobfile.Read(getDirectoryHistoryPath(home))
+	if importing.DecodeGob(encoded, &stored) != nil || stored.Directory != directory {
+		return directoryHistory{Directory: directory}
+	}
+	return stored
+}
+
+// updateHistoryLocked requires trackingMutex.
+func (s *scanner) updateHistoryLocked(update func(next *directoryHistory)) {
+	previous := s.history
+	if update(&s.history); !reflect.DeepEqual(previous, s.history) {
+		if err := blobfile.Write(getDirectoryHistoryPath(s.config.Home), importing.EncodeGob(s.history)); err != nil {
+			s.config.Logger.Warn("cannot store the state of the data directory", "error", err)
+		}
+	}
+}
+
+func (s *scanner) updateHistory(update func(next *directoryHistory)) {
+	s.trackingMutex.Lock()
+	defer s.trackingMutex.Unlock()
+	s.updateHistoryLocked(update)
+}
+
+// scanDirectory lists and hashes the data directory. It passes each new presence to publish, also if it fails or takes long.
+// watcher may be nil.
+func (s *scanner) scanDirectory(
+	ctx context.Context, definitions pairfiles.Definitions, watcher *pairfiles.Watcher, publish func(*presence),
+) (*directoryScan, error) {
+	s.trackingMutex.Lock()
+	defer s.trackingMutex.Unlock()
+	for saveTime, unsavedCount := time.Now(), 0; ; {
+		listing, found, err := s.listDirectoryLocked(ctx, definitions, watcher)
+		if err != nil {
+			if s.failureTime.IsZero() {
+				s.failureTime = time.Now()
+			}
+			if ctx.Err() == nil && time.Since(s.failureTime) >= maxScanFailureDuration {
+				publish(found)
+			}
+			return nil, err
+		}
+		s.failureTime = time.Time{}
+		isExpired := s.config.startHashTimer()
+		readCount, err := listing.HashFiles(ctx, s.fingerprints, isExpired)
+		isComplete := readCount == 0 || !isExpired()
+		if unsavedCount += readCount; unsavedCount > 0 && (isComplete || err != nil || time.Since(saveTime) > fingerprintSaveInterval) {
+			s.saveFingerprints()
+			saveTime, unsavedCount = time.Now(), 0
+		}
+		var identified []pairfiles.IdentifiedStyle
+		if isComplete && err == nil {
+			identified, err = listing.IdentifyPairs(ctx, s.fingerprints, time.Now().Add(-s.config.MaxScanInterval))
+		}
+		if err != nil {
+			return nil, err
+		}
+		found.hashedPairs = listing.ListHashedPairs(s.fingerprints)
+		if publish(found); isComplete {
+			return &directoryScan{listing, identified, found}, nil
+		}
+	}
+}
+
+// startHashTimer returns a function that reports whether maxHashDuration has passed.
+func (c *Config) startHashTimer() (isExpired func() bool) {
+	if c.newHashTimer != nil {
+		return c.newHashTimer()
+	}
+	startTime := time.Now()
+	return func() bool { return time.Since(startTime) > maxHashDuration }
+}
+
+// listDirectoryLocked returns a presence without pairs, also with an error. The listing has the unmounted directories as unreadable.
+func (s *scanner) listDirectoryLocked(
+	ctx context.Context, definitions pairfiles.Definitions, watcher *pairfiles.Watcher,
+) (*pairfiles.Listing, *presence, error) {
+	finder, mounts := pairfiles.MountFinder{Directory: s.directory, ReadDevice: s.config.readDevice}, map[string]mount{}
+	addUnmounted := func() {
+		for name, known := range s.history.Mounts {
+			if finder.IsUnmounted(name, known.Point) {
+				if known.UnmountedUnixSeconds == 0 {
+					known.UnmountedUnixSeconds = time.Now().Unix()
+				}
+				mounts[name] = known
+			}
+		}
+	}
+	addUnmounted() // A file system can leave or return during the scan.
+	listing, err := pairfiles.ScanWithDefinitions(ctx, s.directory, definitions, watcher)
+	if addUnmounted(); err == nil {
+		err = s.declareSides(listing)
+	}
+	found := &presence{isCopy: !s.isEvidence.Load(), seenPairs: s.history.SeenPairs}
+	var unmountedPaths []string
+	for _, name := range slices.Sorted(maps.Keys(mounts)) {
+		if time.Since(time.Unix(mounts[name].UnmountedUnixSeconds, 0)) > maxUnmountedDuration {
+			continue
+		}
+		problem := pairfiles.Problem{Path: name, Reason: fmt.Sprintf("the file system %q is unmounted or unreachable, so the agent counts as stopped "+
+			"for its pairs: their deposits stay in use, and no deletion is noticed until it returns", mounts[name].Point)}
+		found.unmountedProblems = append(found.unmountedProblems, problem)
+		for _, sidePath := range pairfiles.ListSidePaths(name) {
+			if unmountedPaths = append(unmountedPaths, sidePath); err == nil {
+				listing.UnreadablePaths[sidePath] = problem
+			}
+		}
+	}
+	found.unmountedPaths = pairfiles.NewPathSet(unmountedPaths)
+	if err != nil && len(found.unmountedProblems) > 0 {
+		err = errors.New(found.unmountedProblems[0].Reason)
+	}
+	s.updateHistoryLocked(func(next *directoryHistory) {
+		updated := map[string]mount{}
+		if err != nil {
+			maps.Copy(updated, next.Mounts)
+		} else {
+			for name, mountPoint := range finder.ListMountPoints(listing) {
+				updated[name] = mount{Point: mountPoint}
+			}
+		}
+		maps.Copy(updated, mounts)
+		next.Mounts = updated
+	})
+	return listing, found, err
+}
+
+func (s *scanner) publishPresence(found *presence) {
+	s.updateView(func(next *view) { next.presence = found })
+}
+
+// trackPairs updates directoryHistory.SeenPairs, and returns by style the set of the outdated pairs: those that another home has withdrawn,
+// and that this directory has never lacked.
+func (s *scanner) trackPairs(scan *directoryScan, locations map[string]membership.StyleLocations) (outdated map[string]map[uint64]bool) {
+	outdated = map[string]map[uint64]bool{}
+	s.updateHistory(func(next *directoryHistory) {
+		previous := next.SeenPairs
+		next.SeenPairs = seenPairs{}
+		for name, style := range locations {
+			next.SeenPairs[name], outdated[name] = map[uint64]bool{}, map[uint64]bool{}
+			for id, wasPresent := range previous[name] {
+				if style.PathsInUse[id] != nil {
+					next.SeenPairs[name][id] = wasPresent && slices.ContainsFunc(style.PathsInUse[id], scan.isUnmounted)
+				} else if wasPresent && len(scan.unmountedProblems) > 0 && !scan.hashedPairs[name][id] {
+					next.SeenPairs[name][id] = true
+				}
+			}
+		}
+		for _, style := range scan.identified {
+			for _, pair := range style.Pairs {
+				known := locations[style.Name]
+				if previous[style.Name][pair.EntryID] && known.IsWithdrawn(pair.EntryID, formatPath(pair.Path)) {
+					next.SeenPairs[style.Name][pair.EntryID], outdated[style.Name][pair.EntryID] = true, true
+				} else if known.PathsInUse[pair.EntryID] != nil {
+					next.SeenPairs[style.Name][pair.EntryID] = true
+				}
+			}
+		}
+	})
+	return outdated
+}
