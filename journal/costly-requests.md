@@ -21,3 +21,18 @@ The first version waited with the call's context. An interrupted upload drains i
 Charging each studio the measured time of its commands was rejected: a burst is admitted before its first charge, and a pause of the host or the
 averaging of a busy requester's mixes would throttle honest studios. A change of the consent is instead charged in advance for the stored consent's
 size, which is known because such changes run one at a time.
+
+One Apply each, in memory on a loaded host, for a studio in 10,000 live mixes. The second column adds the largest consent and catalogue entry.
+
+| Command | Small consent | Largest consent | Charged for |
+|---|---|---|---|
+| A report of 15 bytes | 5 ms | 33 ms | The consent and the live mixes |
+| A withdrawal from all mixes | 33 ms | 82 ms | The same |
+| `SetProfile`, `AddDepositKeys` | 3 to 8 ms | 6 to 21 ms | The live mixes |
+| `PauseMixes` for all | 28 to 45 ms | 36 to 41 ms | The named mixes |
+| `PauseMixes` with one number 250,000 times | 871 ms | 1,089 ms | The node removes the duplicates |
+| `DropMembers` with 80,000 names | 4 ms | 10 ms | Its size |
+| `CreateMix` | 0.03 ms | 1 to 3 ms | Its size only |
+| A deposit of 97 bytes | 3 ms | 14 ms | Its size only |
+
+The last two remain: at 500 per second and that size, either would take more than all of Apply's time.

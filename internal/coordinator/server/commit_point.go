@@ -31,13 +31,3 @@ func (s *service) CommitDecisions(
 	}
 	return connect.NewResponse(result.CommitPoint), nil
 }
-
-// measureConsent returns the encoded size of a studio's stored consent.
-func (s *Server) measureConsent(studioID string) int {
-	var sharing *apiv1.Sharing
-	_ = s.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error { // It fails only until the state is loaded.
-		sharing = machine.GetStudio(studioID).GetSharing()
-		return nil
-	})
-	return sharing.SizeVT()
-}

@@ -118,6 +118,31 @@ func TestSmallChangeOfALargeConsentIsChargedForThatConsent(t *testing.T) {
 	})
 }
 
+func TestCommandThatVisitsLiveMixesIsChargedForThem(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster := startCluster(t, 1)
+		studios, layout := cluster.startStudios(2), cluster.registerModel(smallDeltaBytes)
+		for range 500 {
+			cluster.createMix(layout, 0, studios...)
+		}
+		startTime := time.Now()
+		for range 300 {
+			require.NoError(t, studios[1].SetProfile(cluster.ctx, &apiv1.StudioProfile{Description: "d"}))
+		}
+		require.GreaterOrEqual(t, time.Since(startTime), 2*time.Second, "3 MB for the visits, at 1 MB per second after a burst of 1 MB")
+
+		var proposedBytes atomic.Int64
+		cluster.nodes[0].rejectProposal.Store(new(func(command []byte) error {
+			proposedBytes.Add(int64(len(command)))
+			return nil
+		}))
+		repeated := &apiv1.PauseMixesRequest{Mixes: slices.Repeat([]uint64{1, 2}, 100_000), Reason: "r"}
+		_, err := studios[1].newRawClient(cluster.nodes[0]).PauseMixes(cluster.ctx, connect.NewRequest(repeated))
+		require.NoError(t, err)
+		require.Less(t, proposedBytes.Load(), int64(100))
+	})
+}
+
 func TestLargestHelloArrivesOverTheSlowestUplink(t *testing.T) {
 	runOnSimulatedClock(t, func(t *testing.T) {
 		cluster := startCluster(t, 1)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -48,16 +49,14 @@ func serveRead[Response any](
 // proposeAdmitted counts command against the studio's small uploads, so that a flood of calls cannot fill the log's queue.
 func (s *service) proposeAdmitted(ctx context.Context, command *statepb.Command) (state.Result, error) {
 	caller, costBytes := getCall(ctx).studio, proto.Size(command)+requestOverheadBytes
-	storedBytes := 0
-	if command.GetCommitDecisions() != nil || command.GetSetSharing() != nil {
-		// Apply visits the whole stored consent. One change at a time knows its size, and each must name its predecessor anyway.
+	if isConsentChange(command) {
+		// One change at a time knows the size of the stored consent, and each must name its predecessor anyway.
 		if err := caller.consentSlot.Acquire(ctx, 1); err != nil {
 			return state.Result{}, err
 		}
 		defer caller.consentSlot.Release(1)
-		storedBytes = s.measureConsent(caller.id)
 	}
-	if refusal := caller.rates.commands.admitCost(ctx, max(costBytes+storedBytes, callCostBytes)); refusal != nil {
+	if refusal := caller.rates.commands.admitCost(ctx, max(costBytes+s.estimateStateCost(caller.id, command), callCostBytes)); refusal != nil {
 		return state.Result{}, refusal
 	}
 	if refusal := s.inlinePool.reserveBytes(caller, costBytes); refusal != nil {
@@ -210,6 +209,8 @@ func (s *service) SetProfile(
 func (s *service) PauseMixes(
 	ctx context.Context, request *connect.Request[apiv1.PauseMixesRequest],
 ) (*connect.Response[apiv1.PauseMixesResponse], error) {
+	slices.Sort(request.Msg.Mixes)
+	request.Msg.Mixes = slices.Compact(request.Msg.Mixes) // Apply advances a mix for each entry.
 	operation := &statepb.Command_PauseMixes{PauseMixes: request.Msg}
 	return serveCommand[apiv1.PauseMixesResponse](ctx, s, &statepb.Command{Operation: operation})
 }

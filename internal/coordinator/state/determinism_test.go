@@ -60,3 +60,16 @@ func TestReplicasAgreeAfterALossyRecoveryWithLiveMixes(t *testing.T) {
 		require.Equal(t, expected, computeCommitToken())
 	}
 }
+
+func TestCommittedVersionHasTheEncodingOfAMapEntry(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.createMix("a", "b")
+	mapWithVersionZero := []byte{0x0a, 4, 0x08, 1, 0x10, 0}
+	decoded := new(statepb.CommittedVersions)
+	require.NoError(t, decoded.UnmarshalVT(mapWithVersionZero))
+	for _, versions := range []*statepb.CommittedVersions{decoded, f.machine.ListCommittedVersions()} {
+		encoded, err := versions.MarshalVT()
+		require.NoError(t, err)
+		require.Equal(t, mapWithVersionZero, encoded)
+	}
+}

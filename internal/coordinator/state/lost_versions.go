@@ -12,7 +12,7 @@ import (
 func (m *Machine) ListCommittedVersions() *statepb.CommittedVersions {
 	committed := new(statepb.CommittedVersions)
 	for _, live := range sortMixes(m.liveMixes) {
-		committed.Versions = append(committed.Versions, &statepb.CommittedVersion{Mix: live.Spec.Number, Version: live.Status.Version})
+		committed.Versions = append(committed.Versions, &statepb.CommittedVersion{Mix: live.Spec.Number, Version: new(live.Status.Version)})
 	}
 	return committed
 }
@@ -21,7 +21,7 @@ func (m *Machine) ListCommittedVersions() *statepb.CommittedVersions {
 // a delta proves that a studio has received its base.
 func (t *transaction) markUnconfirmedVersion(mix *mixEntry, committed *statepb.CommittedVersions) error {
 	isCommitted := func(known *statepb.CommittedVersion) bool {
-		return known.Mix == mix.Spec.Number && known.Version >= mix.Status.Version
+		return known.Mix == mix.Spec.Number && known.GetVersion() >= mix.Status.Version
 	}
 	if committed == nil || mix.Status.Version == 0 || slices.ContainsFunc(committed.Versions, isCommitted) {
 		return nil

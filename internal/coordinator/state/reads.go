@@ -226,6 +226,22 @@ func (m *Machine) GetStudio(studioID string) *apiv1.Studio {
 	return nil
 }
 
+// CountLiveMixes returns the number of a studio's mixes that are held in memory.
+func (m *Machine) CountLiveMixes(studioID string) int {
+	if found := m.studios[studioID]; found != nil {
+		return len(found.liveMixes)
+	}
+	return 0
+}
+
+// MeasureSharing returns the encoded size of a studio's consent.
+func (m *Machine) MeasureSharing(studioID string) int {
+	if found := m.studios[studioID]; found != nil {
+		return found.Studio.Sharing.SizeVT()
+	}
+	return 0
+}
+
 // ListStudios returns every studio that has been invited, by ID.
 func (m *Machine) ListStudios() []*apiv1.Studio {
 	var studios []*apiv1.Studio

@@ -1114,9 +1114,10 @@ func (x *CommittedVersions) GetVersions() []*CommittedVersion {
 
 // CommittedVersion is the last version of mix that is known to be committed.
 type CommittedVersion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mix           uint64                 `protobuf:"varint,1,opt,name=mix,proto3" json:"mix,omitempty"`
-	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mix   uint64                 `protobuf:"varint,1,opt,name=mix,proto3" json:"mix,omitempty"`
+	// Always present. The state hash covers its encoding, which is that of a map's entry in release 2f407166.
+	Version       *uint32 `protobuf:"varint,2,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,8 +1160,8 @@ func (x *CommittedVersion) GetMix() uint64 {
 }
 
 func (x *CommittedVersion) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
+	if x != nil && x.Version != nil {
+		return *x.Version
 	}
 	return 0
 }
@@ -2204,10 +2205,12 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12,\n" +
 	"\x03log\x18\x02 \x01(\v2\x1a.sketchmix.v1.CommittedLogR\x03log\"U\n" +
 	"\x11CommittedVersions\x12@\n" +
-	"\bversions\x18\x01 \x03(\v2$.sketchmix.state.v1.CommittedVersionR\bversions\">\n" +
+	"\bversions\x18\x01 \x03(\v2$.sketchmix.state.v1.CommittedVersionR\bversions\"O\n" +
 	"\x10CommittedVersion\x12\x10\n" +
-	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\rR\aversion\"~\n" +
+	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x1d\n" +
+	"\aversion\x18\x02 \x01(\rH\x00R\aversion\x88\x01\x01B\n" +
+	"\n" +
+	"\b_version\"~\n" +
 	"\x10LostStyleHolders\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\tR\aholders\x128\n" +
@@ -2442,6 +2445,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_UpdateLease)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[6].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[8].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[10].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[11].OneofWrappers = []any{}
