@@ -77,7 +77,7 @@ func (r *preparationRun) endTransfer(hasEnded bool) {
 // runBackgroundWork implements styles.Config.RunInSlot. After a worker's failure it calls work again, which resumes from its checkpoint.
 func (e *Engine) runBackgroundWork(ctx context.Context, kind string, isAwaited func() bool, work func(context.Context) error) error {
 	job := &scheduler.Job{Kind: scheduler.KindImport, RequestTime: time.Now(), IsAwaited: isAwaited, MinSlotClass: scheduler.SlotTrusted}
-	job.IsFingerprinting = kind == apiv1.TaskFingerprint
+	job.IsFingerprinting, job.IgnoresSuspension = kind == apiv1.TaskFingerprint, kind == apiv1.TaskReadPairs
 	if kind == apiv1.TaskPretrain {
 		job.Kind, job.MinSlotClass = scheduler.KindPretrain, scheduler.SlotTraining
 	}

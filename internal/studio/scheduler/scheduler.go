@@ -80,6 +80,8 @@ type Job struct {
 	IsAwaited func() bool
 	// IsFingerprinting marks an import of files that no training needs.
 	IsFingerprinting bool
+	// IgnoresSuspension marks work for which an external trainer's running task waits, because a suspension lets that task finish.
+	IgnoresSuspension bool
 
 	// uploadBytes is EstimatedDeltaBytes until QueueUpload supplies the actual size.
 	uploadBytes int
@@ -155,6 +157,8 @@ func (s *Scheduler) SetStudio(studio string) { s.usage.studio = studio }
 // SetSuspended stops or resumes the dispatch of compute work. Uploads continue.
 func (s *Scheduler) SetSuspended(isSuspended bool) { s.isSuspended = isSuspended }
 
+func (s *Scheduler) isJobSuspended(job *Job) bool { return s.isSuspended && !job.IgnoresSuspension }
+
 // QueueCompute makes job wait for a slot.
 func (s *Scheduler) QueueCompute(job *Job, now time.Time) {
 	job.uploadBytes, job.heldDuration, job.hasBeenPreempted = job.EstimatedDeltaBytes, 0, false
@@ -169,7 +173,7 @@ func (s *Scheduler) SetSpeculative(job *Job, isSpeculative bool) { job.isSpecula
 // MustYield reports whether a more urgent job waits for the slot of a computing job, or that slot has been removed.
 func (s *Scheduler) MustYield(job *Job, now time.Time) bool {
 	s.chargeSlots(now)
-	return job.stage == stageComputing && (s.isSuspended || s.countIdleSlots(job.Pool, job.slotClass) < 0 || s.hasMoreUrgentJob(job))
+	return job.stage == stageComputing && (s.isJobSuspended(job) || s.countIdleSlots(job.Pool, job.slotClass) < 0 || s.hasMoreUrgentJob(job))
 }
 
 // Preempt moves a job back to the queue if it must yield, and reports whether it did.
@@ -287,7 +291,7 @@ func (s *Scheduler) buildStartPredicate(pool string, class SlotClass) func(*Job)
 	// A one-time training cannot move to another machine, so it waits for a shorter job to leave the better class.
 	admitsTraining := class == s.trainingClass || trainingCount >= s.slotCounts[pool][s.trainingClass]
 	return func(job *Job) bool {
-		return job.stage == stageComputeQueued && job.Pool == pool && class >= job.minSlotClass && !s.isSuspended &&
+		return job.stage == stageComputeQueued && job.Pool == pool && class >= job.minSlotClass && !s.isJobSuspended(job) &&
 			(admitsTraining || !job.isOneTimeTraining() || job.minSlotClass == SlotLocal) &&
 			(!job.isLarge() || s.admitsLargeDelta(job, largeDeltas))
 	}
