@@ -12,8 +12,8 @@ import (
 	"golang.org/x/image/bmp"
 )
 
-// This file reads the BMP variants that golang.org/x/image/bmp refuses: run-length encoding, and 16-bit or 32-bit pixels with
-// any channel masks.
+// This file reads the BMP variants that golang.org/x/image/bmp refuses: run-length encoding, 16-bit or 32-bit pixels with
+// any channel masks, and 24-bit or 32-bit pixels after an unused color table.
 
 const (
 	bmpFileHeaderBytes, bmpInfoHeaderBytes = 14, 40
@@ -45,6 +45,11 @@ func readBMPHeader(file *io.SectionReader) *bmpHeader {
 	switch [2]uint32{header.Compression, uint32(header.BitsPerPixel)} {
 	case [2]uint32{bmpUncompressed, 16}:
 		header.Masks = [4]uint32{0x7c00, 0x03e0, 0x001f}
+	case [2]uint32{bmpUncompressed, 24}, [2]uint32{bmpUncompressed, 32}:
+		if header.PixelOffset <= bmpFileHeaderBytes+header.InfoBytes {
+			return nil
+		}
+		header.Masks = [4]uint32{0xff0000, 0x00ff00, 0x0000ff}
 	case [2]uint32{bmpRunLength8, 8}, [2]uint32{bmpRunLength4, 4}, [2]uint32{bmpBitFields, 16}, [2]uint32{bmpBitFields, 32}:
 	default:
 		return nil

@@ -62,7 +62,7 @@ var formats = []format{
 	{"WebP", matchPrefix("RIFF"), wrapStream(webp.DecodeConfig), wrapDecoder(decodeWebP), wrapExif(findWebPExif)},
 	{"BMP", matchPrefix("BM"), decodeBMPConfig, decodeBMP, getUprightOrientation},
 	{"TIFF", matchPrefix("II*\x00", "MM\x00*", "II+\x00", "MM\x00+"), decodeTIFFConfig, decodeTIFF, readOrientation},
-	{"AVIF", matchBrand("avif", "avis"), decodeContainerConfig, decodeAVIF, readAVIFOrientation},
+	{"AVIF", matchBrand("avif", "avis"), decodeContainerConfig, decodeAVIF, readContainerOrientation},
 	{"HEIC", matchBrand("heic", "heix"), decodeContainerConfig, decodeHEIC, getUprightOrientation},
 }
 
@@ -164,6 +164,9 @@ func DecodeImage(ctx context.Context, file *io.SectionReader, target Reduction) 
 }
 
 func (f *format) readDisplayedSize(file *io.SectionReader, config image.Config) image.Point {
+	if f.isWebAssembly() {
+		return readContainerDisplayedSize(file, config)
+	}
 	return transposeIfRotated(image.Pt(config.Width, config.Height), f.readOrientation(file))
 }
 

@@ -145,6 +145,16 @@ func decodeContainerConfig(file *io.SectionReader) (image.Config, error) {
 	return image.Config{Width: consumeInteger(&extents, 4), Height: consumeInteger(&extents, 4)}, nil
 }
 
+// readContainerDisplayedSize applies the clean aperture and the rotation to the result of decodeContainerConfig.
+func readContainerDisplayedSize(file *io.SectionReader, config image.Config) image.Point {
+	stored := image.Rect(0, 0, config.Width, config.Height)
+	properties, _ := readImageProperties(file)
+	if area := parseCleanAperture(findBox(slices.Values(properties), "clap", 0), stored.Size()).Intersect(stored); !area.Empty() {
+		stored = area
+	}
+	return transposeIfRotated(stored.Size(), readContainerOrientation(file))
+}
+
 // decodeHEIC refuses what the module would decode wrongly. The module applies the rotation itself.
 func decodeHEIC(file *io.SectionReader) (rowSource, error) {
 	properties, all := readImageProperties(file)
@@ -250,8 +260,8 @@ func repairFirstPixels(decoded image.Image) {
 	}
 }
 
-// readAVIFOrientation returns the EXIF orientation that equals the image's counterclockwise rotation followed by its mirroring.
-func readAVIFOrientation(file *io.SectionReader) int {
+// readContainerOrientation returns the EXIF orientation that equals the image's counterclockwise rotation followed by its mirroring.
+func readContainerOrientation(file *io.SectionReader) int {
 	properties, _ := readImageProperties(file)
 	rotation := findBox(slices.Values(properties), "irot", 1)
 	orientations := [4]int{1, 8, 3, 6}

@@ -5,7 +5,9 @@ import (
 	"image"
 	"image/jpeg"
 	"io"
+	"slices"
 	"strings"
+	"sync"
 )
 
 // The markers of JPEG segments.
@@ -35,7 +37,7 @@ func decodeJPEGConfig(file *io.SectionReader) (image.Config, error) {
 }
 
 func decodeJPEG(file *io.SectionReader) (rowSource, error) {
-	content := ReadBytes(file, 0, int(file.Size()))
+	content := addImpliedTables(ReadBytes(file, 0, int(file.Size())))
 	if err := checkZeroRuns(content, decodeUncheckedJPEG); err != nil {
 		return nil, err
 	}
@@ -43,6 +45,32 @@ func decodeJPEG(file *io.SectionReader) (rowSource, error) {
 		return StandardImage{decoded}, nil
 	}
 	return decodeUncheckedJPEG(OpenBytes(content))
+}
+
+// findHuffmanSegment returns the first segment of Huffman tables with its header, or nil if none precedes the first scan.
+func findHuffmanSegment(content []byte) []byte {
+	for segment := range iterateJPEGSegments(OpenBytes(content)) {
+		if segment.marker == huffmanTableMarker {
+			return content[segment.offset-segmentHeaderBytes : min(segment.offset+segment.length, int64(len(content)))]
+		}
+	}
+	return nil
+}
+
+// getStandardTables returns a segment with the Huffman tables of annex K of T.81, which image/jpeg writes for every color image.
+var getStandardTables = sync.OnceValue(func() []byte {
+	var encoded bytes.Buffer
+	_ = jpeg.Encode(&encoded, image.NewRGBA(image.Rect(0, 0, 1, 1)), nil) // A buffer cannot fail.
+	return findHuffmanSegment(encoded.Bytes())
+})
+
+// addImpliedTables inserts the standard Huffman tables into a file that has none, such as a frame of a USB camera.
+func addImpliedTables(content []byte) []byte {
+	const markerBytes = 2
+	if len(content) < markerBytes || findHuffmanSegment(content) != nil {
+		return content
+	}
+	return slices.Concat(content[:markerBytes], getStandardTables(), content[markerBytes:])
 }
 
 // decodeUncheckedJPEG also reads a file whose only scan is complete but is not followed by the end marker, as in Samsung's panoramas,

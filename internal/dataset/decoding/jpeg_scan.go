@@ -108,6 +108,18 @@ type jpegScan struct {
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
+// findComponent returns the index of the first component with id that scan does not have yet, or -1. Some encoders give
+// all components one ID.
+func (f *jpegFrame) findComponent(id byte, scan *jpegScan) int {
+	for index := range f.components {
+		component := &f.components[index]
+		if component.id == id && !slices.ContainsFunc(scan.components, func(used scanComponent) bool { return used.jpegComponent == component }) {
+			return index
+		}
+	}
+	return -1
+}
+
 // readScanHeader parses a count, an ID and a selector of tables per component, and three bytes for the progression.
 func (f *jpegFrame) readScanHeader(header []byte) (*jpegScan, error) {
 	const progressionBytes, acClass = 3, 0x10
@@ -120,7 +132,7 @@ func (f *jpegFrame) readScanHeader(header []byte) (*jpegScan, error) {
 		scan.isRefinement, scan.shift = progression[2]>>4 != 0, int(progression[2]&0xf)
 	}
 	for fields := range slices.Chunk(header[1:len(header)-progressionBytes], 2) {
-		index := slices.IndexFunc(f.components, func(component jpegComponent) bool { return component.id == fields[0] })
+		index := f.findComponent(fields[0], scan)
 		if index < 0 || scan.first > scan.last || scan.last >= blockLength {
 			return nil, errInvalidSegment
 		}

@@ -93,6 +93,8 @@ func (d *tiffDecoder) decodeBand(bandIndex int) error {
 	decodeBlock := d.decodeSampleBlock
 	if d.compression == compressionJPEG {
 		decodeBlock = d.decodeJPEGBlock
+	} else if d.pixelFormat.unitSize != (image.Point{}) {
+		decodeBlock = d.decodeSubsampledBlock
 	}
 	blockIndex := bandIndex * ((d.width-1)/d.blockWidth + 1)
 	d.bandEnd = min((bandIndex+1)*d.blockHeight, d.height)
@@ -172,6 +174,32 @@ func (d *tiffDecoder) decodeSampleBlock(blockIndex int, visible image.Rectangle)
 			layout.unpackPlane(encoded, plane, samples)
 		}
 		layout.convertRow(samples, d.band[y].selectColumns(visible.Min.X, visible.Max.X))
+	}
+	return nil
+}
+
+// decodeSubsampledBlock reads rows of units. A unit is the luma of its pixels in row-major order, and then their two chroma samples.
+func (d *tiffDecoder) decodeSubsampledBlock(blockIndex int, visible image.Rectangle) error {
+	reader, err := d.decompressBlock(blockIndex)
+	if err != nil {
+		return err
+	}
+	unitSize := d.pixelFormat.unitSize
+	lumaCount := unitSize.X * unitSize.Y
+	encoded := make([]byte, divideRoundingUp(d.blockWidth, unitSize.X)*(lumaCount+2))
+	var samples []uint16
+	for y := range visible.Dy() {
+		if y%unitSize.Y == 0 {
+			if _, err := io.ReadFull(reader, encoded); err != nil {
+				return err
+			}
+		}
+		samples = samples[:0]
+		for x := range visible.Dx() {
+			unit := encoded[x/unitSize.X*(lumaCount+2):]
+			samples = append(samples, uint16(unit[y%unitSize.Y*unitSize.X+x%unitSize.X]), uint16(unit[lumaCount]), uint16(unit[lumaCount+1]))
+		}
+		d.pixelFormat.convertRow(samples, d.band[y].selectColumns(visible.Min.X, visible.Max.X))
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"image"
 	"image/color"
 	"math"
 	"slices"
@@ -34,6 +35,8 @@ type tiffPixelFormat struct {
 	alphaKind     int // of the first extra sample; any other value marks a channel that is not transparency
 	isDifferenced bool
 	colorMap      []int64 // all red values, then green, then blue
+	// unitSize is the width and height of the pixels that share their chroma. It is zero without subsampling, and in a JPEG stream.
+	unitSize image.Point
 }
 
 func readTIFFPixelFormat(directory *tiffDirectory) (*tiffPixelFormat, error) {
@@ -51,8 +54,12 @@ func readTIFFPixelFormat(directory *tiffDirectory) (*tiffPixelFormat, error) {
 	colorCounts := map[int]int{
 		photometricWhiteIsZero: 1, photometricBlackIsZero: 1, photometricRGB: 3, photometricPalette: 1, photometricCMYK: 4,
 	}
-	if slices.Equal(directory.getValues(tagChromaSubsampling, 2), []int64{1, 1}) {
+	factors := append(directory.getValues(tagChromaSubsampling, 2), 2, 2)[:2]
+	if slices.Equal(factors, []int64{1, 1}) {
 		colorCounts[photometricYCbCr] = 3
+	} else if f.photometric == photometricYCbCr && compression != compressionJPEG && slices.Min(factors) >= 1 && slices.Max(factors) <= 4 &&
+		f.sampleCount == 3 && f.planeCount == 1 && f.bitsPerSample == 8 && !f.isDifferenced {
+		colorCounts[photometricYCbCr], f.unitSize = 3, image.Pt(int(factors[0]), int(factors[1]))
 	}
 	if compression == compressionJPEG {
 		colorCounts = map[int]int{photometricBlackIsZero: 1, photometricRGB: 3, photometricCMYK: 4, photometricYCbCr: 3}

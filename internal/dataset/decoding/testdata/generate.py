@@ -129,6 +129,14 @@ def write_color_files() -> None:
     (OUTPUT_DIRECTORY / "stored.png").unlink()
 
 
+def write_rotatable_heic() -> None:
+    """Both sides exceed the decoder's least width."""
+    stored = OUTPUT_DIRECTORY.parent / "stored.png"
+    draw_sketch(170).convert("RGB").resize((192, 160)).save(stored)
+    subprocess.run(["heif-enc", "-q", "30", stored, "-o", stored.with_name("rotatable.heic")], check=True)
+    stored.unlink()
+
+
 def write_sampling_variants() -> None:
     """Writes valid JPEG files whose sampling factors Go's image/jpeg refuses."""
     with Image.open(OUTPUT_DIRECTORY / "color.png") as original:
@@ -233,6 +241,7 @@ def write_files() -> None:
     write_sampling_variants()
     write_progressive_files()
     write_flat_file()
+    write_rotatable_heic()
 
 
 if __name__ == "__main__":
