@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"image"
 	"image/color"
+	"math"
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
@@ -117,7 +118,7 @@ func (m maskImage) interpretPixels() (*image.Paletted, error) {
 		if isSolid(m.selectPixels(isWhite)) && isSolid(m.selectPixels(isBlack)) {
 			return nil, errUnknownColors // A full mask with colored strokes.
 		}
-		return combineStrokes(green, red)
+		return combineColoredStrokes(green, red)
 	case neutralShare < 1-minShare || green.ComputeMean()+red.ComputeMean() > 0:
 		return nil, errUnknownColors
 	case canvasShare > minCanvasShare && canvasShare > midtoneShare/2:
@@ -160,7 +161,7 @@ func (m maskImage) interpretTransparentLayer() (*image.Paletted, error) {
 	case isSilhouette && m.measureShare(isOpaque, isUnpainted) > minMajority*opaque.ComputeMean():
 		return convertFullMask(opaque, "opaque")
 	case isMostly(green, red):
-		return combineStrokes(green, red)
+		return combineColoredStrokes(green, red)
 	case isMostly(white, black) && (hasBothTones || !isSilhouette):
 		return combineStrokes(white, black)
 	case isSilhouette:
@@ -194,7 +195,7 @@ func (m maskImage) interpretPaintedPhoto() (*image.Paletted, error) {
 	if !isOnlyPaint(green, red, m.selectPixels(isUnpainted).Invert().Erode(1)) {
 		return nil, errors.New("the mask is a copy of the photo, expected only green strokes on its garment and red ones on its backdrop")
 	}
-	return combineStrokes(green, red)
+	return combineColoredStrokes(green, red)
 }
 
 // isOnlyPaint reports whether there is some green or red, and hardly any other paint beyond their edges.
@@ -223,6 +224,21 @@ func isSolid(mask plane.Plane) bool {
 	radius := slices.Max(mask.Invert().ComputeDistances().Values)
 	return radius >= minRadiusShare*float32(max(mask.Width, mask.Height)) &&
 		mask.ComputeMean()*float32(len(mask.Values)) <= maxAreaRatio*radius*radius
+}
+
+// combineColoredStrokes refuses green and red areas that may as well be a full mask in those colors, which means the opposite.
+func combineColoredStrokes(green, red plane.Plane) (*image.Paletted, error) {
+	const minGarmentShare = 0.01 // A smaller solid area is the dab of a brush.
+	const advice = "; paint the garment white on black, or draw green strokes on the garment and red ones on the backdrop"
+	largestRed := red.KeepLargeComponents(1)
+	isRedSilhouette := largestRed.ComputeMean() >= minGarmentShare && red.ComputeBorderMedian() == 0 && isSolid(largestRed)
+	switch {
+	case green.ComputeBorderMedian() > 0:
+		return nil, errors.New("most of the mask's border is green, which means garment" + advice)
+	case isRedSilhouette && green.MultiplyValues(red.FillHoles(math.MaxInt).Invert()).ComputeMean() == 0: // Green inside it may be a print.
+		return nil, errors.New("the mask's solid red area may be the garment, but red means backdrop" + advice)
+	}
+	return combineStrokes(green, red)
 }
 
 func combineStrokes(garment, backdrop plane.Plane) (*image.Paletted, error) {

@@ -88,6 +88,10 @@ func TestStrokesAreReadAsEditorsSaveThem(t *testing.T) {
 		}
 		requireMarks(t, paintStrokes(drawPhoto(), green, red), drawPhoto(), expected)
 	})
+	t.Run("only red", func(t *testing.T) {
+		strokes := paintStrokes(fillCanvas(color.Transparent), color.Transparent, red)
+		requireMarks(t, strokes, photo, strokes)
+	})
 	t.Run("on a white photo", func(t *testing.T) {
 		drawPhoto := func() *image.NRGBA { return paintShirt(fillCanvas(color.White), image.NewUniform(red), shirtMask) }
 		requireMarks(t, paintStrokes(drawPhoto(), green, red), drawPhoto(), expected)
@@ -109,6 +113,13 @@ func TestAmbiguousMaskIsRefusedWithItsCause(t *testing.T) {
 		{paintStrokes(fillCanvas(color.White), blue, red), "colors are ambiguous"},
 		{paintStrokes(phototest.DrawWornShirt(testSize), color.White, red), "copy of the photo"},
 		{photo, "copy of the photo"},
+		{paintShirt(fillCanvas(color.Black), image.NewUniform(color.NRGBA{R: 128, A: 255}), shirtMask), "solid red area"},
+		{paintShirt(fillCanvas(color.White), image.NewUniform(red), shirtMask), "solid red area"},
+		{paintShirt(fillCanvas(color.Transparent), image.NewUniform(red), shirtMask), "solid red area"},
+		{paintShirt(paintShirt(fillCanvas(color.Transparent), image.NewUniform(red), shirtMask), image.NewUniform(green), shirtMask.Erode(25)), "solid red area"},
+		{paintShirt(phototest.DrawWornShirt(testSize), image.NewUniform(red), shirtMask), "solid red area"},
+		{paintShirt(fillCanvas(green), image.White, shirtMask), "border is green"},
+		{paintShirt(fillCanvas(green), image.NewUniform(red), shirtMask), "border is green"},
 		{fillCanvas(color.Black), "only one color"},
 		{fillCanvas(color.Transparent), "fully transparent"},
 		{image.NewGray(image.Rect(0, 0, 200, 150)), "200x150 pixels, expected the aspect ratio of the photo's 200x200"},
