@@ -41,8 +41,7 @@ func getMinLineLength(format *apiv1.SketchFormat, modelSize int) float64 {
 // sketchFile has the properties of a sketch that all formats share.
 type sketchFile struct {
 	// size is in pixels, which are also the units of the curves.
-	size image.Point
-	// page is zero for a PNG file of the model's own pixels, which has no physical size.
+	size          image.Point
 	page          pageSize
 	isTransparent bool
 	metadata      map[string]string
@@ -60,11 +59,11 @@ type sketchContent struct {
 func encodeSketch(sketch *apiv1.Sketch, content sketchContent, output frame, format *apiv1.SketchFormat) (err error) {
 	file := sketchFile{size: output.getSize(), isTransparent: format.GetIsTransparent(), metadata: content.metadata}
 	minLineLength := getMinLineLength(format, output.modelSize)
-	if !format.GetIsSvg() && !format.GetIsPdf() && output.size == output.modelSize && minLineLength == 0 && content.proportions.IsIdentity() {
-		sketch.Png, err = addDigestUnlessFailed(file.encodePNG(output.cropInk(content.ink)))
+	if file.page, err = selectPage(format.GetPage(), file.size); err != nil {
 		return err
 	}
-	if file.page, err = selectPage(format.GetPage(), file.size); err != nil {
+	if !format.GetIsSvg() && !format.GetIsPdf() && output.size <= output.modelSize && minLineLength == 0 && content.proportions.IsIdentity() {
+		sketch.Png, err = addDigestUnlessFailed(file.encodePNG(output.cropInk(content.ink)))
 		return err
 	}
 	curves := output.mapCurves(output.applyProportions(vectorizer.Vectorize(content.ink, output.modelSize, minLineLength), content.proportions))

@@ -107,6 +107,20 @@ func TestPNGFromCurvesHasTheDPIOfItsPage(t *testing.T) {
 	}
 }
 
+func TestSizeAndPageAreObeyedAtAndBelowTheModelsSize(t *testing.T) {
+	const modelSize, a3WidthMM = 32, 277
+	photo := encodeRectanglePhoto(t, image.Rect(0, 0, 64, 64), image.Rect(16, 16, 48, 48))
+	for _, size := range []int{1, 12, modelSize, modelSize + 1} {
+		file := drawCopy(t, modelSize, photo, &apiv1.SketchFormat{Size: uint32(size), Page: "a3"}).GetPng()
+		sketch := decodeGray(t, file)
+		require.Equal(t, image.Rect(0, 0, size, size), sketch.Rect)
+		require.Less(t, sketch.GrayAt(size/2, size/2).Y, uint8(200))
+		_, chunk, hasResolution := bytes.Cut(file, []byte("pHYs"))
+		require.True(t, hasResolution, "size %d", size)
+		require.InDelta(t, 1000*float64(size)/a3WidthMM, binary.BigEndian.Uint32(chunk), 1)
+	}
+}
+
 func decodeGray(t *testing.T, file []byte) *image.Gray {
 	decoded, err := png.Decode(bytes.NewReader(file))
 	require.NoError(t, err)

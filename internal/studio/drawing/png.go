@@ -40,11 +40,9 @@ func (s sketchFile) encodePNG(ink *image.Alpha) ([]byte, error) {
 			file = appendChunk(file, "iTXt", []byte(key+"\x00\x00\x00\x00\x00"+text))
 		}
 	}
-	if s.page != (pageSize{}) {
-		const meterUnit = 1
-		pixelsPerMeter := binary.BigEndian.AppendUint32(nil, uint32(math.Ceil(1000/s.page.getPixelSize(s.size))))
-		file = appendChunk(file, "pHYs", slices.Concat(pixelsPerMeter, pixelsPerMeter, []byte{meterUnit}))
-	}
+	const meterUnit = 1
+	pixelsPerMeter := binary.BigEndian.AppendUint32(nil, uint32(math.Ceil(1000/s.page.getPixelSize(s.size))))
+	file = appendChunk(file, "pHYs", slices.Concat(pixelsPerMeter, pixelsPerMeter, []byte{meterUnit}))
 	var compressed bytes.Buffer
 	compressor := compressors.Get().(*zlib.Writer)
 	defer compressors.Put(compressor)
