@@ -48,12 +48,21 @@ func Run(arguments []string) int {
 	if root.Flag("log-format").Value.String() == "json" {
 		newLogger(command).Error("exiting", "reason", err.Error())
 	} else {
-		fmt.Fprintln(root.ErrOrStderr(), "sketchmix:", err)
+		fmt.Fprintln(root.ErrOrStderr(), "sketchmix:", formatError(err))
 	}
 	if _, isMixFailure := errors.AsType[mixFailure](err); isMixFailure {
 		return exitCodeMixFailed
 	}
 	return exitCodeError
+}
+
+// formatError returns the lines of err, in which no text from a file or a peer acts as a terminal command.
+func formatError(err error) string {
+	lines := strings.Split(strings.ReplaceAll(err.Error(), "\t", "  "), "\n")
+	for index, line := range lines {
+		lines[index] = replaceControlCharacters(line)
+	}
+	return strings.Join(lines, "\n")
 }
 
 func newRootCommand() *cobra.Command {

@@ -66,7 +66,7 @@ func (h generatorHeader) resolveWeights(weights map[string]float64) ([]float32, 
 			members[i].Weight = weights[members[i].Label]
 		}
 		if !(members[i].Weight >= 0) {
-			return nil, fmt.Errorf("the weight of %s is %g, expected a number of at least 0", members[i].Label, members[i].Weight)
+			return nil, fmt.Errorf("the weight of %q is %g, expected a number of at least 0", members[i].Label, members[i].Weight)
 		}
 		sum += members[i].Weight
 	}
@@ -139,7 +139,7 @@ func LoadGenerator(encoded []byte) (*Generator, error) {
 		return nil, fmt.Errorf("load generator: %w", err)
 	}
 	if err := record.ScatterValues(generator.GetTensors(), values); err != nil {
-		return nil, fmt.Errorf("load generator of model %s: %w", header.Model, err)
+		return nil, fmt.Errorf("load generator of model %q: %w", header.Model, err)
 	}
 	return generator, nil
 }
