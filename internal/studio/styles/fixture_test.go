@@ -56,6 +56,8 @@ type fixture struct {
 	identity        HomeIdentity
 	// modelSize, if set, replaces smallSize as the image size of the first model.
 	modelSize int
+	// ignoresParent is training.Model.IgnoresParent.
+	ignoresParent bool
 	// samplePairCount is Config.SamplePairCount.
 	samplePairCount int
 	// decodedFileCount counts the files that the libraries have decoded.
@@ -227,7 +229,7 @@ func (f *fixture) restartLibrary() {
 	for index, name := range []string{smallModel, largeModel} {
 		config.Models = append(config.Models, training.Model{
 			Definition: &apiv1.Model{Manifest: &apiv1.Manifest{Name: name}}, ImageSize: cmp.Or(f.modelSize, smallSize) << index,
-			Pretrain:   f.pretrainBase,
+			Pretrain: f.pretrainBase, IgnoresParent: f.ignoresParent,
 			NewTrainer: func([]byte) (training.StyleTrainer, error) { return nil, nil },
 		})
 	}
