@@ -28,6 +28,9 @@ func TestLevel1LogsReplayBitForBit(t *testing.T) { requireReplayedLogs(t, "testd
 // The same for commit 178d49d, with logs of runRandomWorkload and runLateWorkload.
 func TestLevel2LogsReplayBitForBit(t *testing.T) { requireReplayedLogs(t, "testdata/level-2-logs.gz") }
 
+// The same for commit 2f407166 at levels 3 and 4, with the logs of its tests and of random deposits, consents and recoveries.
+func TestLevel4LogsReplayBitForBit(t *testing.T) { requireReplayedLogs(t, "testdata/level-4-logs.gz") }
+
 func requireReplayedLogs(t *testing.T, path string) {
 	file, err := os.Open(path)
 	require.NoError(t, err)

@@ -50,9 +50,10 @@ func (c *cluster) drawSketch(binary, mixID, token string) []uint8 {
 }
 
 // Each step of an order upgrades all nodes or one agent, while a mix in each direction is live.
-func TestAgentsUpgradeOneAtATime(t *testing.T) {
-	t.Parallel()
-	released, present := buildCommit(t, releasedCommit), buildWorkTree(t)
+func TestAgentsUpgradeOneAtATime(t *testing.T) { runForEachRelease(t, upgradeAgents) }
+
+func upgradeAgents(t *testing.T, commit string) {
+	released, present := buildCommit(t, commit), buildWorkTree(t)
 	for _, order := range []string{"nodes-paris-lagos", "paris-lagos-nodes"} {
 		t.Run(order, func(t *testing.T) {
 			t.Parallel()
@@ -77,7 +78,7 @@ func TestAgentsUpgradeOneAtATime(t *testing.T) {
 
 			for _, step := range append(strings.Split(order, "-"), "upgraded") {
 				expectedModel := "sketch16-v2"
-				if step == "upgraded" {
+				if step == "upgraded" || commit == latestReleaseCommit {
 					expectedModel = "sketch16-v3"
 				}
 				for id, partner := range partners {

@@ -13,8 +13,22 @@ import (
 
 const repositoryDirectory = "../../../.."
 
-// releasedCommit is the only earlier release whose nodes and agents can run beside the present ones.
-const releasedCommit = "88e3997"
+// These are the earlier releases whose nodes and agents can run beside the present ones.
+const (
+	releasedCommit      = "88e3997"
+	latestReleaseCommit = "2f407166"
+)
+
+// runForEachRelease passes test the commit of each such release.
+func runForEachRelease(t *testing.T, test func(t *testing.T, commit string)) {
+	t.Parallel()
+	for _, commit := range []string{releasedCommit, latestReleaseCommit} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, commit)
+		})
+	}
+}
 
 // builds maps the path of a binary to the *sync.Once that builds it for all tests.
 var builds sync.Map

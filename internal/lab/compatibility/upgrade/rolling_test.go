@@ -37,12 +37,30 @@ func (c *cluster) startReleasedAgents(binary string) (runMix func()) {
 	}
 }
 
-func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) {
-	t.Parallel()
-	released, present := buildCommit(t, releasedCommit), buildWorkTree(t)
+// startDepositingAgents is startReleasedAgents for a mix of deposits, whose partner stops after the first one.
+func (c *cluster) startDepositingAgents(binary string) (runMix func()) {
+	for index, id := range []string{"old-1", "old-2"} {
+		c.joinWithPairs(binary, id, index)
+		c.restartAgent(binary, id)
+	}
+	return func() {
+		output := runCommand(c.t, c.directory, binary, "mix", "create", "--with", "old-2", "--wait", "--json", "--home", "old-1")
+		require.Contains(c.t, output, "MIX_STATE_COMPLETE")
+		c.processes["old-2"].Kill()
+	}
+}
+
+func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) { runForEachRelease(t, upgradeNodesUnderLoad) }
+
+func upgradeNodesUnderLoad(t *testing.T, commit string) {
+	released, present := buildCommit(t, commit), buildWorkTree(t)
 	c := initCluster(t, released, 3)
 	c.restartNodes(released, c.nodes...)
-	runReleasedMix := c.startReleasedAgents(released)
+	startAgents, releasedVersionCount := c.startReleasedAgents, int64(4*12)
+	if commit == latestReleaseCommit {
+		startAgents, releasedVersionCount = c.startDepositingAgents, 4
+	}
+	runReleasedMix := startAgents(released)
 	studios, historyPaths := cohort{layout: c.registerModel()}, []string{c.getPath("old-1.jsonl"), c.getPath("old-2.jsonl")}
 	for _, id := range cohortIDs {
 		historyPaths = append(historyPaths, c.getPath(id+".jsonl"))
@@ -96,7 +114,6 @@ func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) {
 	result, err := checker.CheckFile(t.Context(), c.getPath("history.jsonl"))
 	require.NoError(t, err)
 	require.Empty(t, result.Violations)
-	const releasedVersionCount = 4 * 12
 	expectedCount := completedCount.Load()*int64(studios.layout.GetRoundCount()) + releasedVersionCount
 	require.EqualValues(t, expectedCount, result.RecomputedVersionCount)
 	t.Logf("%d mixes, %d at the highest level; %d versions recomputed",
