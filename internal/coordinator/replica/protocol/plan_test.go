@@ -1,12 +1,16 @@
 package protocol
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 // buildMembership makes a voter of each lowercase name, and a suspended voter of each uppercase one.
@@ -223,6 +227,16 @@ func TestLapsedSealCountsUntilAllMembersAreUpgraded(t *testing.T) {
 		survivor.Committed.Version = 2
 		require.Equal(t, seal.IsLapsed, len(requirePlan(t, nil, survivor).Risks) > 0, name)
 	}
+}
+
+func TestKnownBugMajorityBelowLevel3GetsAFalseWarning(t *testing.T) {
+	survivors := buildSummaries("ab", Position{2, 20}, "abc")
+	survivors[0].IsBelowLevel3, survivors[1].IsBelowLevel3 = true, true
+	var violation error
+	if risks := requirePlan(t, nil, survivors...).Risks; len(risks) > 0 {
+		violation = fmt.Errorf("a majority with every write has the risks %q", risks)
+	}
+	knownbug.ExpectFailure(t, "review10-core/04", violation)
 }
 
 func TestRecoveryBelowLevel3AlwaysWarns(t *testing.T) {
