@@ -50,7 +50,9 @@ func (c *cluster) startDepositingAgents(binary string) (runMix func()) {
 	}
 }
 
-func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) { runForEachRelease(t, upgradeNodesUnderLoad) }
+func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) {
+	runForEachRelease(t, upgradeNodesUnderLoad)
+}
 
 func upgradeNodesUnderLoad(t *testing.T, commit string) {
 	released, present := buildCommit(t, commit), buildWorkTree(t)
