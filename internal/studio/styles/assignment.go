@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -79,6 +80,11 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 		scan.Styles[index].SamplePairCount = current.getSampleLimit(current.findStyle(style.Name))
 	}
 	decision := membership.Decide(base.Membership, scan)
+	if absences, isComplete := decision.SelectAbsences(); !isComplete {
+		if err := s.config.Decisions.ConfirmLease(ctx); err != nil {
+			return nil, cmp.Or(s.recordAbsences(absences, decision), fmt.Errorf("the changes of the data directory wait, because %w", err))
+		}
+	}
 	if !isLeaseUnconfirmed && (len(found.unmountedProblems) == 0 || decision.Restriction != nil || len(decision.Widenings) > 0) {
 		s.recordScan(found.identified)
 	}
@@ -122,6 +128,18 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 		s.trackPairs(found, snapshot.membership.ListLocations())
 	}
 	return snapshot, nil
+}
+
+// recordAbsences is all that a scan records without a confirmed lease. The successor may have decided on the other changes, and a hold or
+// a withdrawal from this home's outdated log would merge after that decision.
+func (s *scanner) recordAbsences(absences *membershippb.Change, decision *membership.Decision) error {
+	if len(absences.GetAssignments()) == 0 {
+		return nil
+	}
+	names := slices.DeleteFunc(s.getView().listWithdrawnStyles(decision, false), func(name string) bool {
+		return slices.Contains(decision.WithdrawnStyles, name)
+	})
+	return s.config.Decisions.Restrict(&policypb.Record{Membership: absences, WithdrawnStyles: names})
 }
 
 // commitAdmission commits widening unless the consent differs from that of base after restriction, for which it was decided.
