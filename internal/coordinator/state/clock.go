@@ -112,6 +112,9 @@ func (t *transaction) advanceClock(tick *statepb.Tick) bool {
 	if globals.LastTick = tick; protocol.IsRecoveryBetween(last.GetTerm(), tick.Term) {
 		t.beginGeneration()
 	}
+	if tick.UnixMs-last.GetUnixMs() >= minCorrectedOutageMs {
+		t.correctDropTimes()
+	}
 
 	nodeCount := len(globals.Nodes)
 	globals.Nodes = slices.DeleteFunc(globals.Nodes, func(node *statepb.NodeRecord) bool {

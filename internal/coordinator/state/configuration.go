@@ -51,6 +51,7 @@ func (t *transaction) updateSettings(update *apiv1.Settings) error {
 	}
 	t.globals.Settings = settings
 	resetTimers(t.liveMixes)
+	t.correctDropTimes()
 	return nil
 }
 

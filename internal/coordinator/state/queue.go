@@ -70,11 +70,11 @@ func (t *transaction) startAllQueuedMixes() {
 	}
 }
 
-// interleaveDesigners sorts queued by the number of the same designer's mixes that have started or precede each, and keeps the order of equals.
+// interleaveDesigners sorts queued by the number of the same designer's mixes that run or precede each, and keeps the order of equals.
 func interleaveDesigners(requester *studio, queued []*mixEntry) {
 	counts, ranks := map[string]int{}, map[*mixEntry]int{}
 	for _, live := range requester.liveMixes {
-		if live.studios[0] == requester && !live.isQueued() && !live.Status.State.IsFinal() {
+		if live.studios[0] == requester && live.Status.State == apiv1.MixState_MIX_STATE_RUNNING {
 			counts[live.Spec.Request.Designer]++
 		}
 	}
@@ -93,7 +93,7 @@ func (t *transaction) startQueuedMixes(requester *studio, queued []*mixEntry) {
 		requester.runningCount < min(limit, requester.startedCount) {
 		for _, live := range requester.liveMixes {
 			if live.studios[0] == requester {
-				waits.addMix(live)
+				t.countWaits(waits, live)
 			}
 		}
 	}
@@ -101,7 +101,7 @@ func (t *transaction) startQueuedMixes(requester *studio, queued []*mixEntry) {
 		if requester.startedCount < limit || requester.runningCount < limit && t.wouldRun(mix, waits) {
 			t.startMix(mix)
 			t.advanceMix(mix)
-			waits.addMix(mix)
+			t.countWaits(waits, mix)
 		}
 	}
 }
@@ -115,33 +115,44 @@ func (t *transaction) wouldRun(mix *mixEntry, waits waitCounts) bool {
 	isAvailable := func(index int) bool {
 		isPresent := mix.studios[index].Studio.IsOnline && mix.Status.Members[index].PauseReason == ""
 		return (isPresent || index > 0 && mix.Spec.UsesDeposits()) &&
-			waits[mix.getWorkKind(index)] < t.globals.Settings.MaxConcurrentMixCount
+			waits[t.getWorkKind(mix, index)] < t.globals.Settings.MaxConcurrentMixCount
 	}
 	return isAvailable(0) && (mix.Status.HasFinishedRounds || mix.computeQuorum() <= mix.countMembers(func(index int) bool {
 		return mix.isEligible(index) && (mix.hasDelivered(index) || isAvailable(index))
 	}))
 }
 
-// workKind is what a member may be unable to train while it trains others.
+// workKind is what a member may be unable to deliver while it delivers others. From feature level 5, a waiting mix says nothing about
+// one that needs another revision, or that an online owner decides on separately.
 type workKind struct {
 	member       *studio
 	model, style string
+	isRefresh    bool
+	decidedMix   uint64
 }
 
-func (mix *mixEntry) getWorkKind(index int) workKind {
-	return workKind{mix.studios[index], mix.Spec.Request.Model, mix.Spec.Request.Cohort[index].Style}
+func (m *Machine) getWorkKind(mix *mixEntry, index int) workKind {
+	member, request := mix.studios[index], mix.Spec.Request
+	kind := workKind{member: member, model: request.Model, style: request.Cohort[index].Style}
+	if m.HasLevel5() {
+		kind.isRefresh = request.IsRefresh
+		if index > 0 && member.Studio.IsOnline && member.Studio.Sharing.FindStyle(kind.style).GetRequiresApproval() {
+			kind.decidedMix = mix.Spec.Number
+		}
+	}
+	return kind
 }
 
 // waitCounts holds the number of one requester's mixes that await each kind of work.
 type waitCounts map[workKind]uint64
 
-func (w waitCounts) addMix(mix *mixEntry) {
+func (m *Machine) countWaits(counts waitCounts, mix *mixEntry) {
 	if mix.Status.State != apiv1.MixState_MIX_STATE_WAITING {
 		return
 	}
 	for index, member := range mix.Status.Members {
 		if member.IsAwaited && !member.NeedsApproval {
-			w[mix.getWorkKind(index)]++
+			counts[m.getWorkKind(mix, index)]++
 		}
 	}
 }

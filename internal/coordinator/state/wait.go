@@ -15,6 +15,8 @@ const (
 	maxQuorumWaitMs  = 10_000
 	// A member that was late n times in succession is optional for the next 2^n rounds, and n stops at maxLateCount.
 	maxLateCount = 5
+	// minCorrectedOutageMs is the shortest time without a tick after which the members' drop times are announced again.
+	minCorrectedOutageMs = 60_000
 )
 
 // isDispensable reports whether the mix can still become complete if the open round commits without the member.
@@ -114,9 +116,27 @@ func (t *transaction) updateAbsence(mix *mixEntry, index int) {
 	}
 	member := mix.Status.Members[index]
 	if member.DropUnixMs = 0; isAwaited && t.HasLevel4() {
-		member.DropUnixMs = t.globals.LastTick.GetUnixMs() + int64(t.computeAbsenceExpiry(mix, index)-t.globals.NowMs)
+		member.DropUnixMs = t.computeDropUnixMs(mix, index)
 	}
 	t.markDirty(mix)
+}
+
+func (t *transaction) computeDropUnixMs(mix *mixEntry, index int) int64 {
+	return t.globals.LastTick.GetUnixMs() + int64(t.computeAbsenceExpiry(mix, index)-t.globals.NowMs)
+}
+
+// correctDropTimes follows a change of the absence timeout, or a time in which the logical clock stood still.
+func (t *transaction) correctDropTimes() {
+	if !t.HasLevel5() {
+		return
+	}
+	for _, mix := range sortMixes(t.liveMixes) {
+		for index, member := range mix.Status.Members {
+			if member.DropUnixMs != 0 && !mix.Status.State.IsFinal() {
+				setField(t, mix, &member.DropUnixMs, t.computeDropUnixMs(mix, index))
+			}
+		}
+	}
 }
 
 // computeAbsenceExpiry returns when an awaited member is dropped.
