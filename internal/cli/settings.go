@@ -28,12 +28,21 @@ func getDefaultHome() string {
 	return filepath.Join(directory, "sketchmix")
 }
 
-// newLogger returns the logger that --log-format and --log-level select. It writes to standard error.
+// commandLineAnnotation marks a flag that was set before applySettings.
+const commandLineAnnotation = "command_line"
+
+// isOnCommandLine is false for a flag whose value is from the environment or the configuration file.
+func isOnCommandLine(command *cobra.Command, name string) bool {
+	_, isMarked := command.Flag(name).Annotations[commandLineAnnotation]
+	return isMarked
+}
+
 // applySettings gives each flag that is not on the command line the value of its environment variable (--log-level
 // is SKETCHMIX_LOG_LEVEL), or else its value in the configuration file. It runs before every command, so no
 // command may define a PersistentPreRunE of its own.
 func applySettings(command *cobra.Command) error {
 	flags := command.Flags()
+	flags.Visit(func(flag *pflag.Flag) { _ = flags.SetAnnotation(flag.Name, commandLineAnnotation, nil) }) // The flag exists.
 	isDecided := listDecidedFlags(flags)
 	var err error
 	flags.VisitAll(func(flag *pflag.Flag) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -44,8 +43,7 @@ func runBackupSchedule(call agentCall, request *apiv1.SetBackupScheduleRequest) 
 		return errors.New("--keep is 0, expected at least 1")
 	case hasChange && request.GetIsDisabled():
 		return errors.New("--off takes no directory, --every or --keep")
-	case len(call.arguments) == 0 && !request.GetIsDisabled() && call.command.Flag("passphrase-file").Changed &&
-		os.Getenv("SKETCHMIX_PASSPHRASE_FILE") == "": // The variable may be set for other commands.
+	case len(call.arguments) == 0 && !request.GetIsDisabled() && isOnCommandLine(call.command, "passphrase-file"):
 		return errors.New("--passphrase-file needs DIR, so the passphrase is unchanged; name the schedule's directory to replace it")
 	case !hasChange && !request.GetIsDisabled():
 		status, err := call.getStatus()

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"path/filepath"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -42,7 +41,11 @@ func (s backupSource) CountErasures() (count uint64) {
 
 func (n *node) newBackupScheduler() *backup.Scheduler {
 	schedule := n.config.Backups
-	schedule.Directory = cmp.Or(schedule.Directory, filepath.Join(n.config.Home, "backups"))
+	if schedule.Directory == "" {
+		schedule.Directory = filepath.Join(n.config.Home, "backups")
+	} else {
+		schedule.MemoryPath = filepath.Join(n.config.Home, "backup-directory")
+	}
 	if n.credentials.GetProfile().IsTrial { // A trial may have inherited the live node's name and directory.
 		schedule.Interval = 0
 	}

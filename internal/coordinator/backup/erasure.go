@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,9 @@ func (s *Scheduler) eraseRemovedStudios(ctx context.Context, progress *erasurePr
 	if roster == nil {
 		return
 	}
+	directoryErr := s.prepareDirectory() // An unmounted disk lists no backups.
 	times, err := s.listBackupTimes()
+	err = cmp.Or(directoryErr, err)
 	for _, startTime := range times {
 		name := s.formatBackupName(startTime)
 		if rewriteErr := s.eraseFromBackup(ctx, name, roster); rewriteErr != nil {
@@ -61,7 +64,7 @@ func (s *Scheduler) eraseRemovedStudios(ctx context.Context, progress *erasurePr
 		}
 	}
 	if err == nil {
-		err = errors.Join(os.MkdirAll(s.schedule.Directory, 0o700), atomicfile.WriteFile(s.getErasuresPath(), fmt.Append(nil, erasureCount)))
+		err = atomicfile.WriteFile(s.getErasuresPath(), fmt.Append(nil, erasureCount))
 	}
 	if err == nil {
 		progress.handledCount = erasureCount

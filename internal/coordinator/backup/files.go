@@ -4,6 +4,7 @@
 //	NODE.roster                   the studios and their consent, rewritten within seconds of each change
 //	NODE-20270108T060000Z.roster  the last roster of an earlier node of that name, or of a lost history
 //	NODE.erasures                 the revision of the erasures that all backups reflect, unless that is 0
+//	.NODE.directory               empty; it tells the directory of --backup-directory from an unmounted disk's mount point
 //
 // Backups and rosters are encrypted with pki.Credentials.EncryptStream. A node replaces or deletes only those that its own key
 // decrypts. The others come from an earlier node of its name, which may have belonged to another cluster.
@@ -148,7 +149,7 @@ func (s *Scheduler) listBackupTimes() (times []time.Time, err error) {
 
 // writeEncrypted reuses one temporary name for each kind of file, so that crashes leave no growing remains.
 func (s *Scheduler) writeEncrypted(ctx context.Context, name string, write func(context.Context, io.Writer) error) error {
-	if err := os.MkdirAll(s.schedule.Directory, 0o700); err != nil {
+	if err := s.prepareDirectory(); err != nil {
 		return err
 	}
 	temporaryPath := filepath.Join(s.schedule.Directory, "."+s.nodeName+filepath.Ext(name)+".tmp")

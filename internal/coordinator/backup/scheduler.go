@@ -35,6 +35,8 @@ const (
 // Schedule configures a node's backups.
 type Schedule struct {
 	Directory string
+	// MemoryPath, if set, is a file outside Directory that names the directory which the node has used. That one is not created again.
+	MemoryPath string
 	// Interval is 0 for no backups.
 	Interval time.Duration
 	// RetainedCount is the number of backups that the node keeps.
@@ -63,6 +65,9 @@ type Scheduler struct {
 	minFreeBytes uint64
 	// polledRoster is the last result of Source.GetRoster in writeRosters.
 	polledRoster atomic.Pointer[apiv1.Roster]
+
+	// hasUsedDirectory also holds if the node cannot write Schedule.MemoryPath.
+	hasUsedDirectory atomic.Bool
 
 	mutex          sync.Mutex // guards the fields below
 	lastBackupTime time.Time

@@ -3,14 +3,12 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
+	"math"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,14 +26,23 @@ import (
 const (
 	defaultInterval  = 24 * time.Hour
 	defaultKeptCount = 7
-	// checkInterval is also the shortest interval of a schedule. A longer timer would not count the time that a laptop sleeps.
-	checkInterval = time.Minute
+	minInterval      = time.Minute
+	// pollInterval is short, because a timer does not count the time that a laptop sleeps.
+	pollInterval  = time.Second
 	retryInterval = 10 * time.Minute
+	// admissionTimeout is how long a starting agent waits to learn whether another agent acts for the studio.
+	admissionTimeout = time.Minute
+	// directoryTimeout bounds the check of a schedule's directory.
+	directoryTimeout = 30 * time.Second
 	// maxBackupDuration is far above the time for a large studio's backup to a network share.
 	maxBackupDuration = 6 * time.Hour
-	// incompleteSuffix marks a backup that lacks a lost or damaged file.
-	incompleteSuffix = "-incomplete.age"
-	resultKey        = "result"
+	resultKey         = "result"
+)
+
+var (
+	errSuperseded  = errors.New("a later change of the schedule has interrupted it")
+	errNotAdmitted = errors.New("this home may be a copy of another, so its first backup waits until it has connected to the coordinator; " +
+		"to write one now, run `sketchmix studio backup-schedule --keep NUMBER`")
 )
 
 // ScheduleTable has the owner's schedule and its first backup under an empty key, and the latest automatic backup under resultKey. So
@@ -48,14 +55,17 @@ type Scheduler struct {
 	Records      *records.Store
 	// WriteArchive is WriteSnapshot for this home.
 	WriteArchive func(io.Writer, *records.Store) error
+	// GetAdmission, if set, reports whether the coordinator admits this agent, and whether it admits another instead.
+	GetAdmission func() (isAdmitted, isFenced bool)
 
-	// mutex is held during a backup or a change of the schedule, and guards failureTime.
-	mutex       sync.Mutex
-	failureTime time.Time
-	// failure describes the latest attempt if that wrote no backup.
+	// mutex is held during an operation: a backup or a change of the schedule. Its holder waits for a directory only until it is cancelled.
+	mutex sync.Mutex
+	// cancelOperation belongs to the latest operation, until that ends.
+	cancelOperation atomic.Pointer[context.CancelCauseFunc]
+	// failure describes the latest backup's error.
 	failure atomic.Pointer[string]
-	// startTime is set during a backup. A write to a stalled share does not return an error.
-	startTime atomic.Pointer[time.Time]
+	// dueTime is when this process found the next backup due, or nil.
+	dueTime atomic.Pointer[time.Time]
 }
 
 // readStatus returns the owner's schedule with its latest backup.
@@ -74,40 +84,106 @@ func (s *Scheduler) GetStatus() *apiv1.BackupStatus {
 		return &apiv1.BackupStatus{}
 	}
 	status.Schedule.Recipient, status.Schedule.WrappedIdentity = "", nil
+	var problems []string
 	if failure := s.failure.Load(); failure != nil {
-		status.Problem = *failure
+		problems = append(problems, *failure)
+	} else if s.isOverdue(status) {
+		cause := "the next one has not ended, so check its disk"
+		if _, isFenced := s.getAdmission(); isFenced {
+			cause = "this home writes none while another agent acts for the studio"
+		}
+		problems = append(problems, fmt.Sprintf("the latest scheduled backup is from %s; %s",
+			time.UnixMilli(status.GetLatestUnixMs()).Format(time.DateTime), cause))
 	}
-	if startTime := s.startTime.Load(); startTime != nil && time.Since(*startTime) > maxBackupDuration {
-		status.Problem = "the scheduled backup that began at " + startTime.Format(time.DateTime) + " has not ended; check its disk"
+	if status.GetProblem() != "" {
+		problems = append(problems, status.GetProblem())
 	}
+	status.Problem = strings.Join(problems, "; ")
 	return status
+}
+
+// getAge is also positive if the clock was set back.
+func getAge(status *apiv1.BackupStatus) time.Duration {
+	return time.Since(time.UnixMilli(status.GetLatestUnixMs())).Abs()
+}
+
+func getInterval(status *apiv1.BackupStatus) time.Duration {
+	return time.Duration(min(status.GetSchedule().GetIntervalMs(), math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
+}
+
+// isOverdue leaves an agent that starts or wakes the time for a backup.
+func (s *Scheduler) isOverdue(status *apiv1.BackupStatus) bool {
+	interval, dueTime := getInterval(status), s.dueTime.Load()
+	return getAge(status)-interval > min(interval, maxBackupDuration) && dueTime != nil && time.Since(*dueTime) > min(interval/2, retryInterval)
+}
+
+func (s *Scheduler) getAdmission() (isAdmitted, isFenced bool) {
+	if s.GetAdmission == nil {
+		return true, false
+	}
+	return s.GetAdmission()
+}
+
+// runOperation calls run with the mutex. It first cancels the current operation if preempts is set, and otherwise skips run if there is one.
+func (s *Scheduler) runOperation(ctx context.Context, preempts bool, run func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if !preempts && !s.cancelOperation.CompareAndSwap(nil, &cancel) {
+		return nil
+	} else if preempts {
+		if cancelCurrent := s.cancelOperation.Swap(&cancel); cancelCurrent != nil {
+			(*cancelCurrent)(errSuperseded)
+		}
+	}
+	defer s.cancelOperation.CompareAndSwap(&cancel, nil)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return run(ctx)
+}
+
+// accessDirectory returns the result of access, or abandons it when ctx ends. A call on a stalled share can block without a limit.
+func accessDirectory(ctx context.Context, access func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- access() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // SetSchedule writes a backup with the changed schedule, and stores the schedule only if that succeeds.
 func (s *Scheduler) SetSchedule(ctx context.Context, request *apiv1.SetBackupScheduleRequest) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if request.GetIsDisabled() {
-		return s.Records.Update(func(batch *records.Batch) error {
-			ScheduleTable.Delete(batch, "")
-			return nil
-		})
-	}
-	status, _, err := ScheduleTable.Get(s.Records, "")
-	schedule := &apiv1.BackupSchedule{IntervalMs: uint64(defaultInterval.Milliseconds()), KeptCount: defaultKeptCount}
-	proto.Merge(schedule, status.GetSchedule())
-	proto.Merge(schedule, request.GetSchedule())
-	if err := cmp.Or(err, s.validateSchedule(schedule)); err != nil {
-		return err
-	}
-	// Only this call creates the subdirectory, so a backup fails if its disk is not mounted.
-	if err = atomicfile.CreateDirectory(s.getSubdirectory(schedule), 0o700); err == nil {
-		err = s.writeBackupLocked(ctx, schedule, "", resultKey)
-	}
-	if err != nil {
-		return apiv1.NewInvalidRequest("the schedule is unchanged, because its first backup has failed: %v", err)
-	}
-	return nil
+	return s.runOperation(ctx, true, func(ctx context.Context) error {
+		if request.GetIsDisabled() {
+			return s.Records.Update(func(batch *records.Batch) error {
+				ScheduleTable.Delete(batch, "")
+				return nil
+			})
+		}
+		status, _, err := ScheduleTable.Get(s.Records, "")
+		schedule := &apiv1.BackupSchedule{IntervalMs: uint64(defaultInterval.Milliseconds()), KeptCount: defaultKeptCount}
+		proto.Merge(schedule, status.GetSchedule())
+		proto.Merge(schedule, request.GetSchedule())
+		checkCtx, cancel := context.WithTimeoutCause(ctx, directoryTimeout,
+			apiv1.NewInvalidRequest("the schedule is unchanged, because %s does not respond", schedule.GetDirectory()))
+		defer cancel()
+		if err := cmp.Or(err, accessDirectory(checkCtx, func() error { return s.validateSchedule(schedule) })); err != nil {
+			return err
+		}
+		// The subdirectory shows that the disk is mounted, so only the choice of another directory creates it.
+		if filepath.Clean(schedule.GetDirectory()) != filepath.Clean(status.GetSchedule().GetDirectory()) {
+			err = accessDirectory(checkCtx, func() error { return atomicfile.CreateDirectory(s.getSubdirectory(schedule), 0o700) })
+		}
+		if err == nil {
+			err = s.writeBackupLocked(ctx, schedule, true, "", resultKey)
+		}
+		if err != nil {
+			return apiv1.NewInvalidRequest("the schedule is unchanged, because its first backup has failed: %v", err)
+		}
+		return nil
+	})
 }
 
 func (s *Scheduler) validateSchedule(schedule *apiv1.BackupSchedule) error {
@@ -121,8 +197,8 @@ func (s *Scheduler) validateSchedule(schedule *apiv1.BackupSchedule) error {
 		return apiv1.NewInvalidRequest("the directory must exist on the agent's machine: %v", err)
 	case filepath.IsLocal(pathInHome):
 		return apiv1.NewInvalidRequest("%s is in the studio's home, and would be lost with it; choose another disk", schedule.GetDirectory())
-	case schedule.GetIntervalMs() < uint64(checkInterval.Milliseconds()):
-		return apiv1.NewInvalidRequest("the interval is %d ms, expected at least %s", schedule.GetIntervalMs(), checkInterval)
+	case schedule.GetIntervalMs() < uint64(minInterval.Milliseconds()):
+		return apiv1.NewInvalidRequest("the interval is %d ms, expected at least %s", schedule.GetIntervalMs(), minInterval)
 	}
 	return nil
 }
@@ -133,36 +209,63 @@ func (s *Scheduler) getSubdirectory(schedule *apiv1.BackupSchedule) string {
 
 // Run writes each backup that is due, until ctx ends.
 func (s *Scheduler) Run(ctx context.Context) error {
-	for s.writeBackupIfDue(ctx); clock.Sleep(ctx, checkInterval) == nil; {
-		s.writeBackupIfDue(ctx)
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	var failureTime time.Time // guarded by the mutex
+	for startTime := time.Now(); ctx.Err() == nil; _ = clock.Sleep(ctx, pollInterval) {
+		if _, isDue := s.findDueBackup(); !isDue {
+			s.dueTime.Store(nil)
+			continue
+		}
+		s.dueTime.CompareAndSwap(nil, new(time.Now()))
+		isAdmitted, isFenced := s.getAdmission()
+		if isFenced || !isAdmitted && time.Since(startTime) < admissionTimeout {
+			continue
+		}
+		writers.Go(func() {
+			_ = s.runOperation(ctx, false, func(ctx context.Context) error { // GetStatus reports a failure.
+				status, isDue := s.findDueBackup()
+				if !isDue || time.Since(failureTime) < min(retryInterval, getInterval(status)) {
+					return nil
+				}
+				if err := s.writeBackupLocked(ctx, status.GetSchedule(), isAdmitted, resultKey); err != nil && ctx.Err() == nil {
+					failureTime = time.Now()
+					s.recordFailure("the scheduled backup has failed", err)
+				}
+				return nil
+			})
+		})
 	}
 	return nil
 }
 
-func (s *Scheduler) writeBackupIfDue(ctx context.Context) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (s *Scheduler) findDueBackup() (status *apiv1.BackupStatus, isDue bool) {
 	status, exists := s.readStatus()
-	// The age is negative if the clock was set back.
-	ageMs := time.Since(time.UnixMilli(status.GetLatestUnixMs())).Abs().Milliseconds()
-	if !exists || uint64(ageMs) < status.GetSchedule().GetIntervalMs() ||
-		uint64(time.Since(s.failureTime).Milliseconds()) < min(uint64(retryInterval.Milliseconds()), status.GetSchedule().GetIntervalMs()) {
-		return
-	}
-	if err := s.writeBackupLocked(ctx, status.GetSchedule(), resultKey); err != nil && ctx.Err() == nil {
-		s.failureTime = time.Now()
-		s.failure.Store(new(strings.ToValidUTF8("the scheduled backup has failed: "+err.Error(), "?")))
-	}
+	return status, exists && getAge(status) >= getInterval(status)
 }
 
-// writeBackupLocked stores the schedule and its result under each of keys.
-func (s *Scheduler) writeBackupLocked(ctx context.Context, schedule *apiv1.BackupSchedule, keys ...string) error {
-	// The key's digest keeps a new home from deleting the backups of a lost one.
-	prefix, now := fmt.Sprintf("%.4x-", sha256.Sum256([]byte(schedule.GetRecipient()))), time.Now()
-	s.startTime.Store(&now)
-	defer s.startTime.Store(nil)
-	stem := filepath.Join(s.getSubdirectory(schedule), prefix+now.UTC().Format("2006-01-02T150405Z"))
-	status := &apiv1.BackupStatus{Schedule: schedule, LatestPath: stem + ".age", LatestUnixMs: now.UnixMilli()}
+func (s *Scheduler) recordFailure(summary string, err error) {
+	s.failure.Store(new(strings.ToValidUTF8(summary+": "+err.Error(), "?")))
+}
+
+// writeBackupLocked stores the schedule and its result under each of keys, unless it returns an error.
+func (s *Scheduler) writeBackupLocked(ctx context.Context, schedule *apiv1.BackupSchedule, mayBeginSeries bool, keys ...string) error {
+	var files series
+	err := accessDirectory(ctx, func() (err error) {
+		var isNew bool
+		if files, isNew, err = openSeries(s.Home, s.getSubdirectory(schedule), schedule.GetRecipient()); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s is missing; mount its disk, or create that directory on a new one", files.directory)
+		} else if err == nil && isNew && !mayBeginSeries {
+			return errNotAdmitted
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	stem := files.formatStem(now)
+	status := &apiv1.BackupStatus{Schedule: schedule, LatestPath: stem + formatSuffix(nil), LatestUnixMs: now.UnixMilli()}
 	putStatus := func(batch *records.Batch) error {
 		for _, key := range keys {
 			ScheduleTable.Put(batch, key, status)
@@ -174,64 +277,54 @@ func (s *Scheduler) writeBackupLocked(ctx context.Context, schedule *apiv1.Backu
 	if err := snapshot.Update(putStatus); err != nil {
 		return err
 	}
-	var omissions OmissionError
-	err := atomicfile.WriteStream(stem+incompleteSuffix, func(file io.Writer) error {
-		encrypted, err := age.Encrypt(contextWriter{ctx, file}, scheduleRecipient{schedule})
-		if err == nil {
-			err = s.WriteArchive(encrypted, snapshot)
-		}
-		if err != nil && !errors.As(err, &omissions) {
-			return err
-		}
-		return encrypted.Close()
-	})
-	if len(omissions) > 0 {
-		status.LatestPath = stem + incompleteSuffix
-		status.Problem = fmt.Sprintf("the scheduled backup lacks %d unreadable file(s), such as %s", len(omissions), omissions[0])
-	} else if err == nil {
-		err = atomicfile.Rename(stem+incompleteSuffix, status.GetLatestPath())
-	}
+	omissions, err := s.writeEncryptedFile(ctx, stem+incompleteSuffix, schedule, snapshot)
 	if err != nil {
 		return err
 	}
+	if status.LatestPath = stem + formatSuffix(omissions); len(omissions) > 0 {
+		status.Problem = fmt.Sprintf("the scheduled backup lacks %d unreadable file(s), such as %s", len(omissions), omissions[0])
+	}
+	if err := accessDirectory(ctx, func() error { return atomicfile.Rename(stem+incompleteSuffix, status.GetLatestPath()) }); err != nil {
+		return err
+	} else if err := files.recordBackup(s.Home, now); err != nil {
+		return err
+	} else if err := s.Records.Update(putStatus); err != nil {
+		return err
+	}
 	s.failure.Store(nil)
-	return errors.Join(removeExpiredBackups(status.GetLatestPath(), prefix, int(schedule.GetKeptCount())), s.Records.Update(putStatus))
-}
-
-// removeExpiredBackups also removes the temporary files of interrupted backups.
-func removeExpiredBackups(latestPath, prefix string, keptCount int) error {
-	directory, latestName := filepath.Split(latestPath)
-	names, namesErr := fs.Glob(os.DirFS(directory), prefix+"*.age")
-	temporaryNames, err := fs.Glob(os.DirFS(directory), "."+prefix+"*.tmp")
-	names = append(slices.DeleteFunc(names, func(name string) bool { return name == latestName }), latestName)
-	for _, name := range slices.Concat(temporaryNames, selectExpiredNames(names, keptCount)) {
-		err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
+	s.dueTime.Store(nil)
+	err = accessDirectory(ctx, func() error {
+		return files.removeExpiredBackups(ctx, filepath.Base(status.GetLatestPath()), int(schedule.GetKeptCount()))
+	})
+	if err != nil && ctx.Err() == nil {
+		s.recordFailure("an expired backup cannot be deleted", err)
 	}
-	return errors.Join(namesErr, err)
+	return nil
 }
 
-// selectExpiredNames returns all names but the last keptCount and the last complete backup, which may have the only copy of a file.
-func selectExpiredNames(names []string, keptCount int) (expired []string) {
-	hasLaterComplete := false
-	for index, name := range slices.Backward(names) {
-		isComplete := !strings.HasSuffix(name, incompleteSuffix)
-		if index < len(names)-keptCount && (hasLaterComplete || !isComplete) {
-			expired = append(expired, name)
+// writeEncryptedFile passes the archive through a pipe, so that a stalled write holds nothing of the home after ctx has ended.
+func (s *Scheduler) writeEncryptedFile(
+	ctx context.Context, path string, schedule *apiv1.BackupSchedule, snapshot *records.Store,
+) (OmissionError, error) {
+	reader, writer := io.Pipe()
+	fileErr := make(chan error, 1)
+	go func() {
+		err := accessDirectory(ctx, func() error {
+			return atomicfile.WriteStream(path, func(file io.Writer) error {
+				_, err := io.Copy(file, reader)
+				return err
+			})
+		})
+		_ = reader.CloseWithError(err) // It never fails.
+		fileErr <- err
+	}()
+	var omissions OmissionError
+	encrypted, err := age.Encrypt(writer, scheduleRecipient{schedule})
+	if err == nil {
+		if err = s.WriteArchive(encrypted, snapshot); err == nil || errors.As(err, &omissions) {
+			err = encrypted.Close()
 		}
-		hasLaterComplete = hasLaterComplete || isComplete
 	}
-	return expired
-}
-
-// contextWriter fails once ctx has ended, so that a long backup does not delay the agent's exit.
-type contextWriter struct {
-	ctx    context.Context
-	output io.Writer
-}
-
-func (c contextWriter) Write(data []byte) (int, error) {
-	if err := c.ctx.Err(); err != nil {
-		return 0, err
-	}
-	return c.output.Write(data)
+	_ = writer.CloseWithError(err)
+	return omissions, cmp.Or(<-fileErr, err)
 }

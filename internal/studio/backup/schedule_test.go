@@ -149,7 +149,7 @@ func TestAutomaticBackupSupersedesNoChangeOfTheSchedule(t *testing.T) {
 			time.Sleep(time.Second)
 			require.NoError(t, setSchedule(t.Context(), current, laterDirectory))
 			require.NoError(t, current.SetSchedule(t.Context(), &apiv1.SetBackupScheduleRequest{IsDisabled: isDisabled}))
-			require.Len(t, listBackupsAfter(t, time.Hour+checkInterval, directory), 2)
+			require.Len(t, listBackupsAfter(t, time.Hour+minInterval, directory), 2)
 			require.NoError(t, outdated.Records.Update(func(batch *records.Batch) error {
 				batch.Merge(current.Records.ListRecords()...)
 				return nil

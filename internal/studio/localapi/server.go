@@ -122,7 +122,8 @@ func Listen(config Config) (_ *Server, err error) {
 		statuses:    lru.NewCache[statusKey, *apiv1.MixStatus](maxCachedTimingCount),
 		bodyBudget:  semaphore.NewWeighted(maxDrawRequestBytes), generatorSlots: semaphore.NewWeighted(generatorSlotCount),
 	}
-	server.backups = &backup.Scheduler{Home: config.Home, Studio: config.Studio, Records: config.Records, WriteArchive: server.writeArchive}
+	server.backups = &backup.Scheduler{Home: config.Home, Studio: config.Studio, Records: config.Records, WriteArchive: server.writeArchive,
+		GetAdmission: server.getAdmission}
 	if server.accounts, err = openAccounts(config.Home, config.Records, config.Gateway.tokens); err != nil {
 		return nil, err
 	}

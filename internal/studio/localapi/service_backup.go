@@ -36,6 +36,10 @@ func (s *Server) writeArchive(output io.Writer, snapshot *records.Store) error {
 	return err
 }
 
+func (s *Server) getAdmission() (isAdmitted, isFenced bool) {
+	return s.mixes.GetSessionStatus().IsConnected, s.mixes.IsFenced() || s.mixes.IsTentativelyFenced()
+}
+
 type backupWriter struct {
 	stream *connect.ServerStream[apiv1.BackupChunk]
 }
