@@ -93,5 +93,5 @@ file, which the first sweep missed because its starts all failed earlier, at the
 ## Open
 
 - A studio can create and cancel mixes to upload accepted deltas at its link's rate. Only the bytes in progress limit that.
-- Handshakes precede authentication, so one studio's dials use the limit that others' new connections need.
+- Handshakes precede authentication, so beside one address's flood, others get only a [small reserve](bugs/dials-exclude-other-studios.md).
 - One version, one checkpoint, and a session's snapshot of its live mixes are each still read under the lock.
