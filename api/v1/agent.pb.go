@@ -546,8 +546,11 @@ type SetLocalSharingResponse struct {
 	EndedMixes []*LocalMix `protobuf:"bytes,2,rep,name=ended_mixes,json=endedMixes,proto3" json:"ended_mixes,omitempty"`
 	// The change is unconfirmed because the studio has left the consortium or was removed from it.
 	IsStudioRemoved bool `protobuf:"varint,3,opt,name=is_studio_removed,json=isStudioRemoved,proto3" json:"is_studio_removed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The style's name as the studio spells it, and the stored consent for all styles. A dry run has neither.
+	Style         string   `protobuf:"bytes,4,opt,name=style,proto3" json:"style,omitempty"`
+	Sharing       *Sharing `protobuf:"bytes,5,opt,name=sharing,proto3" json:"sharing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetLocalSharingResponse) Reset() {
@@ -599,6 +602,20 @@ func (x *SetLocalSharingResponse) GetIsStudioRemoved() bool {
 		return x.IsStudioRemoved
 	}
 	return false
+}
+
+func (x *SetLocalSharingResponse) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
+func (x *SetLocalSharingResponse) GetSharing() *Sharing {
+	if x != nil {
+		return x.Sharing
+	}
+	return nil
 }
 
 type ListUsesRequest struct {
@@ -1472,12 +1489,14 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"is_dry_run\x18\x04 \x01(\bR\bisDryRun\x12%\n" +
 	"\vdescription\x18\x05 \x01(\tH\x00R\vdescription\x88\x01\x01B\x0e\n" +
-	"\f_description\"\xa1\x01\n" +
+	"\f_description\"\xe8\x01\n" +
 	"\x17SetLocalSharingResponse\x12!\n" +
 	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\x127\n" +
 	"\vended_mixes\x18\x02 \x03(\v2\x16.sketchmix.v1.LocalMixR\n" +
 	"endedMixes\x12*\n" +
-	"\x11is_studio_removed\x18\x03 \x01(\bR\x0fisStudioRemoved\"b\n" +
+	"\x11is_studio_removed\x18\x03 \x01(\bR\x0fisStudioRemoved\x12\x14\n" +
+	"\x05style\x18\x04 \x01(\tR\x05style\x12/\n" +
+	"\asharing\x18\x05 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"b\n" +
 	"\x0fListUsesRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x19\n" +
 	"\x05style\x18\x02 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x14\n" +
@@ -1723,136 +1742,137 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	28, // 8: sketchmix.v1.AgentStatus.standby:type_name -> sketchmix.v1.StandbyStatus
 	22, // 9: sketchmix.v1.SetLocalSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
 	29, // 10: sketchmix.v1.SetLocalSharingResponse.ended_mixes:type_name -> sketchmix.v1.LocalMix
-	29, // 11: sketchmix.v1.ListUsesResponse.mixes:type_name -> sketchmix.v1.LocalMix
-	9,  // 12: sketchmix.v1.ListUsesResponse.holders:type_name -> sketchmix.v1.StyleHolder
-	30, // 13: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
-	0,  // 14: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
-	10, // 15: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
-	19, // 16: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
-	31, // 17: sketchmix.v1.LedgerEntry.deposit:type_name -> sketchmix.v1.DepositHeader
-	2,  // 18: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
-	32, // 19: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	32, // 20: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	33, // 21: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
-	33, // 22: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
-	34, // 23: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
-	35, // 24: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
-	36, // 25: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
-	34, // 26: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
-	37, // 27: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
-	38, // 28: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
-	34, // 29: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
-	39, // 30: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	39, // 31: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	40, // 32: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
-	41, // 33: sketchmix.v1.AgentService.GetOutline:input_type -> sketchmix.v1.OutlineRequest
-	41, // 34: sketchmix.v1.AgentService.SetCorrection:input_type -> sketchmix.v1.OutlineRequest
-	42, // 35: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	43, // 36: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
-	44, // 37: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
-	45, // 38: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
-	46, // 39: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
-	47, // 40: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
-	48, // 41: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
-	49, // 42: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
-	10, // 43: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
-	12, // 44: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
-	14, // 45: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
-	5,  // 46: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
-	24, // 47: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
-	25, // 48: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
-	50, // 49: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
-	51, // 50: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
-	52, // 51: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
-	53, // 52: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
-	54, // 53: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
-	7,  // 54: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
-	34, // 55: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
-	34, // 56: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	55, // 57: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
-	56, // 58: sketchmix.v1.AgentService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
-	57, // 59: sketchmix.v1.AgentService.ForgetCorrections:input_type -> sketchmix.v1.ForgetCorrectionsRequest
-	58, // 60: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	10, // 61: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	15, // 62: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	10, // 63: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
-	10, // 64: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	59, // 65: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
-	59, // 66: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
-	60, // 67: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
-	61, // 68: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	62, // 69: sketchmix.v1.AgentService.SetWorkerPermission:input_type -> sketchmix.v1.WorkerPermission
-	60, // 70: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
-	17, // 71: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	20, // 72: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	63, // 73: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
-	64, // 74: sketchmix.v1.AgentService.AddStandby:input_type -> sketchmix.v1.StandbySelector
-	45, // 75: sketchmix.v1.AgentService.AdoptPairs:input_type -> sketchmix.v1.ListStylesRequest
-	64, // 76: sketchmix.v1.AgentService.RemoveStandby:input_type -> sketchmix.v1.StandbySelector
-	3,  // 77: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	29, // 78: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	65, // 79: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
-	29, // 80: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
-	65, // 81: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
-	29, // 82: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	66, // 83: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	29, // 84: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	29, // 85: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	29, // 86: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	29, // 87: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 88: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	67, // 89: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	67, // 90: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	68, // 91: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	69, // 92: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
-	69, // 93: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
-	70, // 94: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	71, // 95: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	72, // 96: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	73, // 97: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
-	74, // 98: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
-	75, // 99: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
-	75, // 100: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
-	75, // 101: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
-	10, // 102: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
-	13, // 103: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	1,  // 104: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
-	6,  // 105: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	24, // 106: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
-	25, // 107: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
-	73, // 108: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
-	73, // 109: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
-	73, // 110: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
-	76, // 111: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
-	73, // 112: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
-	8,  // 113: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
-	29, // 114: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	29, // 115: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	77, // 116: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
-	78, // 117: sketchmix.v1.AgentService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
-	79, // 118: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
-	80, // 119: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	11, // 120: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	16, // 121: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	11, // 122: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
-	1,  // 123: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	81, // 124: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	1,  // 125: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	82, // 126: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	83, // 127: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	1,  // 128: sketchmix.v1.AgentService.SetWorkerPermission:output_type -> sketchmix.v1.EmptyResponse
-	1,  // 129: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	18, // 130: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	21, // 131: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	26, // 132: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
-	84, // 133: sketchmix.v1.AgentService.AddStandby:output_type -> sketchmix.v1.AddStandbyResponse
-	73, // 134: sketchmix.v1.AgentService.AdoptPairs:output_type -> sketchmix.v1.ListStylesResponse
-	1,  // 135: sketchmix.v1.AgentService.RemoveStandby:output_type -> sketchmix.v1.EmptyResponse
-	77, // [77:136] is the sub-list for method output_type
-	18, // [18:77] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	22, // 11: sketchmix.v1.SetLocalSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
+	29, // 12: sketchmix.v1.ListUsesResponse.mixes:type_name -> sketchmix.v1.LocalMix
+	9,  // 13: sketchmix.v1.ListUsesResponse.holders:type_name -> sketchmix.v1.StyleHolder
+	30, // 14: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
+	0,  // 15: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
+	10, // 16: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
+	19, // 17: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
+	31, // 18: sketchmix.v1.LedgerEntry.deposit:type_name -> sketchmix.v1.DepositHeader
+	2,  // 19: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
+	32, // 20: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	32, // 21: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	33, // 22: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
+	33, // 23: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
+	34, // 24: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
+	35, // 25: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
+	36, // 26: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
+	34, // 27: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
+	37, // 28: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
+	38, // 29: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
+	34, // 30: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
+	39, // 31: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	39, // 32: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	40, // 33: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
+	41, // 34: sketchmix.v1.AgentService.GetOutline:input_type -> sketchmix.v1.OutlineRequest
+	41, // 35: sketchmix.v1.AgentService.SetCorrection:input_type -> sketchmix.v1.OutlineRequest
+	42, // 36: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	43, // 37: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
+	44, // 38: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
+	45, // 39: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
+	46, // 40: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
+	47, // 41: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
+	48, // 42: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
+	49, // 43: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
+	10, // 44: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
+	12, // 45: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
+	14, // 46: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
+	5,  // 47: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
+	24, // 48: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
+	25, // 49: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
+	50, // 50: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
+	51, // 51: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
+	52, // 52: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
+	53, // 53: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
+	54, // 54: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
+	7,  // 55: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
+	34, // 56: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
+	34, // 57: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
+	55, // 58: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
+	56, // 59: sketchmix.v1.AgentService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
+	57, // 60: sketchmix.v1.AgentService.ForgetCorrections:input_type -> sketchmix.v1.ForgetCorrectionsRequest
+	58, // 61: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	10, // 62: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	15, // 63: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	10, // 64: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
+	10, // 65: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	59, // 66: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	59, // 67: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	60, // 68: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	61, // 69: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	62, // 70: sketchmix.v1.AgentService.SetWorkerPermission:input_type -> sketchmix.v1.WorkerPermission
+	60, // 71: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	17, // 72: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	20, // 73: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	63, // 74: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
+	64, // 75: sketchmix.v1.AgentService.AddStandby:input_type -> sketchmix.v1.StandbySelector
+	45, // 76: sketchmix.v1.AgentService.AdoptPairs:input_type -> sketchmix.v1.ListStylesRequest
+	64, // 77: sketchmix.v1.AgentService.RemoveStandby:input_type -> sketchmix.v1.StandbySelector
+	3,  // 78: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	29, // 79: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	65, // 80: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
+	29, // 81: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
+	65, // 82: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
+	29, // 83: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	66, // 84: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	29, // 85: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	29, // 86: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	29, // 87: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	29, // 88: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 89: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	67, // 90: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	67, // 91: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	68, // 92: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	69, // 93: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
+	69, // 94: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
+	70, // 95: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	71, // 96: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	72, // 97: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	73, // 98: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
+	74, // 99: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
+	75, // 100: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
+	75, // 101: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
+	75, // 102: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
+	10, // 103: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
+	13, // 104: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	1,  // 105: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
+	6,  // 106: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	24, // 107: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
+	25, // 108: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
+	73, // 109: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
+	73, // 110: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
+	73, // 111: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
+	76, // 112: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
+	73, // 113: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
+	8,  // 114: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
+	29, // 115: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	29, // 116: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	77, // 117: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
+	78, // 118: sketchmix.v1.AgentService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
+	79, // 119: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
+	80, // 120: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 121: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 122: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	11, // 123: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
+	1,  // 124: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	81, // 125: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 126: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	82, // 127: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	83, // 128: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 129: sketchmix.v1.AgentService.SetWorkerPermission:output_type -> sketchmix.v1.EmptyResponse
+	1,  // 130: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 131: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 132: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	26, // 133: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
+	84, // 134: sketchmix.v1.AgentService.AddStandby:output_type -> sketchmix.v1.AddStandbyResponse
+	73, // 135: sketchmix.v1.AgentService.AdoptPairs:output_type -> sketchmix.v1.ListStylesResponse
+	1,  // 136: sketchmix.v1.AgentService.RemoveStandby:output_type -> sketchmix.v1.EmptyResponse
+	78, // [78:137] is the sub-list for method output_type
+	19, // [19:78] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_agent_proto_init() }

@@ -110,6 +110,11 @@ func isExportPath(argument string) bool {
 }
 
 func (o *drawOptions) drawWithAgent(call agentCall) error {
+	if o.request.GetCorrection() != nil {
+		if status, err := call.getStatus(); err != nil || isOlderAgent(status.GetPolicy()) {
+			return cmp.Or(err, errOlderAgent)
+		}
+	}
 	// A request without photos checks the weights, and resolves a name once for all batches.
 	o.request.Mix = call.arguments[0]
 	resolved, err := call.agent.Draw(call.ctx, connect.NewRequest(&o.request))

@@ -52,7 +52,7 @@ func newAccountResetCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {
 		response, err := call.agent.ResetToken(call.ctx, connect.NewRequest(&apiv1.Account{Name: call.arguments[0]}))
-		return printResponse(call, response, err, printAccountToken)
+		return reportRevocation(call, response, printResponse(call, response, err, printAccountToken))
 	})
 }
 
@@ -101,8 +101,8 @@ func newAccountRemoveCommand() *cobra.Command {
 		Example: "  sketchmix studio account remove maria",
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {
-		_, err := call.agent.RemoveAccount(call.ctx, connect.NewRequest(&apiv1.Account{Name: call.arguments[0]}))
-		return err
+		response, err := call.agent.RemoveAccount(call.ctx, connect.NewRequest(&apiv1.Account{Name: call.arguments[0]}))
+		return reportRevocation(call, response, err)
 	})
 }
 

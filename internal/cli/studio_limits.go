@@ -35,18 +35,13 @@ func newStudioLimitsCommand() *cobra.Command {
 }
 
 func newStudioPauseCommand() *cobra.Command {
-	return attachAgentQuery(&cobra.Command{
+	pause := func(call agentCall) error { return updateLimits(call, &apiv1.ComputeLimits{IsPaused: new(true)}) }
+	return attachRestriction(&cobra.Command{
 		Use:     "pause",
 		Short:   "Stop all training and end all deposits until studio resume, also across restarts; drawing continues",
 		Example: "  sketchmix studio pause",
 		Args:    cobra.NoArgs,
-	}, func(call agentCall) error {
-		err := updateLimits(call, &apiv1.ComputeLimits{IsPaused: new(true)})
-		if err == nil {
-			warnOfUnconfirmedRestriction(call)
-		}
-		return err
-	})
+	}, pause, pause)
 }
 
 func newStudioResumeCommand() *cobra.Command {
@@ -60,13 +55,20 @@ func newStudioResumeCommand() *cobra.Command {
 
 func updateLimits(call agentCall, change *apiv1.ComputeLimits) error {
 	response, err := call.agent.UpdateLimits(call.ctx, connect.NewRequest(change))
-	return printResponse(call, response, err, func(output io.Writer, limits *apiv1.ComputeLimits) error {
+	err = printResponse(call, response, err, func(output io.Writer, limits *apiv1.ComputeLimits) error {
 		_, err := fmt.Fprintf(output, "Training: %s.\n", describeLimits(limits))
 		return err
 	})
+	if !change.GetIsPaused() {
+		return err
+	}
+	return checkConfirmation(call, response, err)
 }
 
 func describeLimits(limits *apiv1.ComputeLimits) string {
+	if limits.GetIsPaused() && limits.SlotCount == nil { // No agent runs.
+		return "paused until `sketchmix studio resume`"
+	}
 	text := fmt.Sprintf("%s, on %d slots", cmp.Or(limits.GetActiveHours(), "at all hours"), limits.GetSlotCount())
 	if limits.GetMaxUplinkKbps() > 0 {
 		text += fmt.Sprintf(", with an uplink of at most %d kbit/s", limits.GetMaxUplinkKbps())

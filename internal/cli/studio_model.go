@@ -55,8 +55,8 @@ func newModelDisableCommand() *cobra.Command {
 		Example: "  sketchmix studio model disable style-gan-v2",
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {
-		_, err := call.agent.DisableModel(call.ctx, connect.NewRequest(&apiv1.ModelSelector{Name: call.arguments[0]}))
-		return err
+		response, err := call.agent.DisableModel(call.ctx, connect.NewRequest(&apiv1.ModelSelector{Name: call.arguments[0]}))
+		return reportRevocation(call, response, err)
 	})
 }
 

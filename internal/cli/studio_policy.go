@@ -1,19 +1,31 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
 func newStudioPolicyCommand() *cobra.Command {
 	var holdsAdditions, isForbidden, allowsOfflineUse bool
-	command := attachAgentQuery(&cobra.Command{
+	buildChange := func(call agentCall) *apiv1.StudioPolicy {
+		return &apiv1.StudioPolicy{
+			ForbidsUnsharedRequests: getOptionalFlag(call.command, "forbid-unshared-requests", &isForbidden),
+			HoldsAdditions:          getOptionalFlag(call.command, "hold-additions", &holdsAdditions),
+			AllowsOfflineUse:        getOptionalFlag(call.command, "offline-use", &allowsOfflineUse),
+		}
+	}
+	command := attachRestriction(&cobra.Command{
 		Use:   "policy",
 		Short: "Show or change the rules for all styles: unshared requests, new drawings and offline use",
 		Long: "By default, a designer may start a mix of a built-in model from a style that is not shared with its partners. Such a\n" +
@@ -21,22 +33,16 @@ func newStudioPolicyCommand() *cobra.Command {
 			"With offline use, the agent leaves a sealed deposit of each shared style at the coordinator.\n" + policy.OfflineUseNotice,
 		Example: "  sketchmix studio policy --forbid-unshared-requests",
 		Args:    cobra.NoArgs,
-	}, func(call agentCall) error {
-		change := &apiv1.StudioPolicy{ForbidsUnsharedRequests: getOptionalFlag(call.command, "forbid-unshared-requests", &isForbidden)}
-		change.HoldsAdditions = getOptionalFlag(call.command, "hold-additions", &holdsAdditions)
-		change.AllowsOfflineUse = getOptionalFlag(call.command, "offline-use", &allowsOfflineUse)
-		response, err := call.agent.UpdatePolicy(call.ctx, connect.NewRequest(change))
-		if err == nil && change.AllowsOfflineUse != nil {
-			defer warnOfUnconfirmedRestriction(call)
+	}, func(call agentCall) error { return updatePolicy(call, buildChange(call)) }, func(call agentCall) error {
+		change := buildChange(call)
+		if !agentclient.IsRestriction(change) {
+			return errNeedsAgent
 		}
-		return printResponse(call, response, err, func(output io.Writer, policy *apiv1.StudioPolicy) error {
-			fmt.Fprintln(output, describeOfflineUse(policy.AllowsOfflineUse))
-			if policy.GetHoldsAdditions() {
-				fmt.Fprintln(output, "New drawings of a shared style need `sketchmix studio style release`.")
-			}
-			_, err := fmt.Fprintf(output, "Designers may mix a style %s.\n", describePolicy(policy))
-			return err
-		})
+		err := updatePolicy(call, change)
+		if err == nil && (allowsOfflineUse || (change.HoldsAdditions != nil && !holdsAdditions) || (change.ForbidsUnsharedRequests != nil && !isForbidden)) {
+			return errWideningWithoutAgent
+		}
+		return err
 	})
 	command.Flags().BoolVar(&isForbidden, "forbid-unshared-requests", false, "refuse such requests; =false allows them again")
 	command.Flags().BoolVar(&holdsAdditions, "hold-additions", false, "hold each new drawing of a shared style until it is released")
@@ -45,22 +51,41 @@ func newStudioPolicyCommand() *cobra.Command {
 	return command
 }
 
-func describeOfflineUse(isAllowed *bool) string {
-	switch {
-	case isAllowed == nil:
-		return policy.OfflineUseQuestion
-	case *isAllowed:
-		return "Offline use is on, except for a style that turns it off. " + policy.OfflineUseNotice
+func updatePolicy(call agentCall, change *apiv1.StudioPolicy) error {
+	response, err := call.agent.UpdatePolicy(call.ctx, connect.NewRequest(change))
+	if err == nil && isOlderAgent(response.Msg) && cmp.Or(change.HoldsAdditions, change.AllowsOfflineUse) != nil {
+		return errOlderAgent
 	}
-	return "Offline use is off, except for a style that turns it on."
+	err = printResponse(call, response, err, func(output io.Writer, settings *apiv1.StudioPolicy) error {
+		fmt.Fprintln(output, describeOfflineUse(settings))
+		if settings.GetHoldsAdditions() {
+			fmt.Fprintln(output, "New drawings of a shared style need `sketchmix studio style release`.")
+		}
+		_, err := fmt.Fprintf(output, "Designers may mix a style %s.\n", describePolicy(settings))
+		return err
+	})
+	if !agentclient.IsRestriction(change) {
+		return err
+	}
+	return checkConfirmation(call, response, err)
 }
 
-// warnOfUnconfirmedRestriction follows a change that is saved, so it has no error.
-func warnOfUnconfirmedRestriction(call agentCall) {
-	if status, _ := call.getStatus(); status.GetHasUnconfirmedRestriction() {
-		call.printNotice("The coordinator has not confirmed the change. Until the agent reconnects, partners can still use the deposits, " +
-			"and any other home of this studio lacks the change.")
+func describeOfflineUse(settings *apiv1.StudioPolicy) string {
+	if settings.AllowsOfflineUse == nil {
+		return policy.OfflineUseQuestion
 	}
+	var styles []string
+	for _, style := range slices.Sorted(maps.Keys(settings.GetOfflineUseExceptions())) {
+		styles = append(styles, policy.DescribeStyle(style))
+	}
+	exceptions := ""
+	if len(styles) > 0 {
+		exceptions = ", except for " + strings.Join(styles, ", ")
+	}
+	if settings.GetAllowsOfflineUse() {
+		return "Offline use is on" + exceptions + ". " + policy.OfflineUseNotice
+	}
+	return "Offline use is off" + exceptions + "."
 }
 
 func describePolicy(policy *apiv1.StudioPolicy) string {

@@ -12,18 +12,18 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
-	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio"
-	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
-	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
+type shareOptions struct {
+	style                                        string
+	terms                                        termsOptions
+	requiresApproval, allowsOfflineUse, isDryRun bool
+}
+
 func newStudioShareCommand() *cobra.Command {
-	var style string
-	var terms termsOptions
-	var requiresApproval, allowsOfflineUse, isDryRun bool
-	command := attachAgentQuery(&cobra.Command{
+	var options shareOptions
+	command := attachRestriction(&cobra.Command{
 		Use:   "share all|none|STUDIO,...",
 		Short: "Replace the list of studios that may use one of this studio's styles",
 		Long: "Replace the list of studios that may use a style. The agent stops uploading at once, and leaves each unfinished\n" +
@@ -31,152 +31,145 @@ func newStudioShareCommand() *cobra.Command {
 		Example: "  sketchmix studio share studio-07,studio-19 --require-approval\n" +
 			"  sketchmix studio share all --max-share 30% --end-with-withdrawal\n  sketchmix studio share none --style flats",
 		Args: cobra.MinimumNArgs(1),
-	}, func(call agentCall) error {
-		sharing, err := parseSharing(strings.Join(call.arguments, ","))
-		if err != nil {
-			return err
-		}
-		status, err := call.getStatus()
-		if err != nil {
-			return err
-		}
-		names := policy.ListStyleNames(status.GetSharing())
-		for _, listed := range status.GetStyles() {
-			names = append(names, listed.GetName())
-		}
-		style, _ = apiv1.MatchName(slices.Compact(slices.Sorted(slices.Values(names))), style)
-		request := &apiv1.SetLocalSharingRequest{Sharing: sharing, Style: style, IsDryRun: isDryRun}
-		if sharing.RequiresApproval = requiresApproval; !call.command.Flag("require-approval").Changed {
-			sharing.RequiresApproval = status.GetSharing().FindStyle(style).GetRequiresApproval()
-			request.BaseTag = policy.ComputeTag(status.GetSharing(), style)
-		}
-		present := status.GetSharing().FindStyle(style)
-		if sharing.Terms, err = terms.buildTerms(call.command, present.GetTerms()); sharing.Terms != nil {
-			request.BaseTag = policy.ComputeTag(status.GetSharing(), style)
-		} else if err == nil && present.GetTerms().IsEmpty() && sharing.IsWiderThan(present) && !isDryRun && !call.printsJSON() &&
-			isInteractive(call.command) {
-			sharing.Terms, err = askForTerms(call.command)
-		}
-		if err != nil {
-			return err
-		}
-		offlineUse := getOptionalFlag(call.command, "offline-use", &allowsOfflineUse)
-		setOfflineUse := func(isAllowed bool) (err error) {
-			if offlineUse != nil && *offlineUse == isAllowed && !isDryRun {
-				_, err = call.agent.UpdatePolicy(call.ctx, connect.NewRequest(&apiv1.StudioPolicy{StyleOfflineUse: map[string]bool{style: isAllowed}}))
-			}
-			return err
-		}
-		// A restriction of either kind precedes a widening of the other. The list is restricted even if the first call fails.
-		forbiddingErr := setOfflineUse(false)
-		if forbiddingErr != nil {
-			request.Sharing = apiv1.IntersectSharing(policy.ExtractStyle(status.GetSharing(), style), sharing)
-		}
-		response, err := call.agent.SetSharing(call.ctx, connect.NewRequest(request))
-		if err = cmp.Or(forbiddingErr, err); err == nil {
-			err = setOfflineUse(true)
-		}
-		err = printResponse(call, response, err, func(output io.Writer, response *apiv1.SetLocalSharingResponse) error {
-			request.Sharing.Terms = cmp.Or(request.GetSharing().GetTerms(), present.GetTerms())
-			return printSharingChange(output, request, response)
-		})
-		if err != nil || isDryRun {
-			return err
-		}
-		if sharing.IsShared() && !sharing.GetRequiresApproval() && !call.printsJSON() {
-			printOfflineUse(call, style)
-		}
-		if style == "" && policy.IsPrivate(sharing, "") {
-			printSharedStyles(call.command.ErrOrStderr(), status.GetSharing())
-		}
-		partners := slices.DeleteFunc(sharing.GetStudios(), func(studio string) bool { return studio == status.GetStudio() })
-		// The change has taken effect, so a failure to check it is not an error.
-		if len(partners) > 0 && (!response.Msg.GetIsConfirmed() || warnOfUnknownStudios(call, partners) != nil) {
-			call.printNotice("Warning: the spelling of the studio IDs is not checked. Compare them with `sketchmix mix partners` later.")
-		}
-		return nil
-	})
-	runWithAgent := command.RunE
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		_, identityErr := pki.OpenRoleCredentials(getHome(command), pki.RoleStudio)
-		if isDryRun || identityErr != nil || command.Flag("agent").Value.String()+command.Flag("token").Value.String() != "" ||
-			store.CheckUnlocked(store.GetDirectory(getHome(command))) != nil {
-			return runWithAgent(command, arguments)
-		}
-		return restrictWithoutAgent(command, strings.Join(arguments, ","), style, requiresApproval, &terms,
-			getOptionalFlag(command, "offline-use", &allowsOfflineUse))
-	}
+	}, options.shareWithAgent, options.restrictWithoutAgent)
 	flags := command.Flags()
-	flags.StringVar(&style, "style", "", "`name` of the style (default: the default style)")
-	flags.BoolVar(&requiresApproval, "require-approval", false,
+	flags.StringVar(&options.style, "style", "", "`name` of the style (default: the default style)")
+	flags.BoolVar(&options.requiresApproval, "require-approval", false,
 		"take part in another studio's mix only after approval; =false turns it off (default: unchanged)")
-	flags.BoolVar(&allowsOfflineUse, "offline-use", false,
+	flags.BoolVar(&options.allowsOfflineUse, "offline-use", false,
 		"let partners use the style while the agent is off; =false sends it for each mix instead (default: unchanged)")
-	terms.addFlags(command)
-	flags.BoolVar(&isDryRun, "dry-run", false, "change nothing, and list the mixes that the change would end")
+	options.terms.addFlags(command)
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "change nothing, and list the mixes that the change would end")
 	return command
 }
 
-// restrictWithoutAgent fails unless the coordinator now has the stated consent, because no agent is there to send it later.
-func restrictWithoutAgent(
-	command *cobra.Command, list, style string, requiresApproval bool, terms *termsOptions, offlineUse *bool,
-) error {
-	stated, err := parseSharing(list)
+// buildSharing applies the arguments and the flags to the style's present consent. The result has no terms unless a flag sets one.
+func (o *shareOptions) buildSharing(call agentCall, present *apiv1.Sharing) (*apiv1.Sharing, error) {
+	sharing, err := parseSharing(strings.Join(call.arguments, ","))
+	if err != nil {
+		return nil, err
+	}
+	sharing.RequiresApproval = *cmp.Or(getOptionalFlag(call.command, "require-approval", &o.requiresApproval), new(present.GetRequiresApproval()))
+	sharing.Terms, err = o.terms.buildTerms(call.command, present.GetTerms())
+	return sharing, err
+}
+
+// setOfflineUse does nothing unless --offline-use is isAllowed.
+func (o *shareOptions) setOfflineUse(call agentCall, style string, isAllowed bool) (err error) {
+	if call.command.Flag("offline-use").Changed && o.allowsOfflineUse == isAllowed && !o.isDryRun {
+		_, err = call.agent.UpdatePolicy(call.ctx, connect.NewRequest(&apiv1.StudioPolicy{StyleOfflineUse: map[string]bool{style: isAllowed}}))
+	}
+	return err
+}
+
+func (o *shareOptions) shareWithAgent(call agentCall) error {
+	if _, err := o.buildSharing(call, nil); err != nil {
+		return err
+	}
+	status, err := call.getStatus()
 	if err != nil {
 		return err
 	}
-	stated.RequiresApproval = requiresApproval
-	if stated.Terms, err = terms.buildTerms(command, nil); err != nil {
+	names := policy.ListStyleNames(status.GetSharing())
+	for _, listed := range status.GetStyles() {
+		names = append(names, listed.GetName())
+	}
+	style, _ := apiv1.MatchName(slices.Compact(slices.Sorted(slices.Values(names))), o.style)
+	present := policy.ExtractStyle(status.GetSharing(), style)
+	sharing, err := o.buildSharing(call, present)
+	if err != nil {
 		return err
 	}
-	restriction, err := studio.RestrictSharing(command.Context(), getHome(command), style, stated, offlineUse != nil && !*offlineUse)
-	result := policy.ExtractStyle(restriction.Sharing, restriction.Style)
-	if !command.Flag("require-approval").Changed {
-		stated.RequiresApproval = result.GetRequiresApproval()
+	request := &apiv1.SetLocalSharingRequest{Sharing: sharing, Style: style, IsDryRun: o.isDryRun}
+	if !call.command.Flag("require-approval").Changed || sharing.Terms != nil {
+		request.BaseTag = policy.ComputeTag(status.GetSharing(), style)
 	}
-	stated.Terms, _ = terms.buildTerms(command, result.GetTerms()) // The flags are valid.
-	stated.Terms = cmp.Or(stated.GetTerms(), result.GetTerms())
-	switch {
-	case err != nil:
+	if sharing.Terms == nil && present.GetTerms().IsEmpty() && sharing.IsWiderThan(present) && !o.isDryRun && !call.printsJSON() && isInteractive(call.command) {
+		if sharing.Terms, err = askForTerms(call.command); err != nil {
+			return err
+		}
+	}
+	// A restriction of either kind precedes a widening of the other. The list is restricted even if the first one fails.
+	forbiddingErr := errOlderAgent
+	if !isOlderAgent(status.GetPolicy()) || (sharing.GetTerms().IsEmpty() && !call.command.Flag("offline-use").Changed) {
+		forbiddingErr = o.setOfflineUse(call, style, false)
+	}
+	if forbiddingErr != nil {
+		request.Sharing = apiv1.IntersectSharing(present, sharing)
+	}
+	response, err := call.agent.SetSharing(call.ctx, connect.NewRequest(request))
+	if err = cmp.Or(forbiddingErr, err); err == nil {
+		err = o.setOfflineUse(call, style, true)
+	}
+	if err != nil {
 		return err
-	case policy.AllowsMore(result, stated) || (offlineUse != nil && *offlineUse):
-		return fmt.Errorf("%w, and wider sharing needs one; any restriction is saved. Start it with `sketchmix studio run`",
-			agentclient.ErrNotRunning)
-	case !restriction.IsConfirmed && !restriction.IsStudioRemoved:
-		return fmt.Errorf("%w, and the coordinator has not confirmed the change, which is saved only in this home; "+
-			"repeat the command, or start the agent with `sketchmix studio run`", agentclient.ErrNotRunning)
 	}
-	if style == "" && !result.IsShared() {
-		defer printSharedStyles(command.ErrOrStderr(), restriction.Sharing)
+	if response.Msg.GetSharing() == nil && !o.isDryRun { // The agent is of an earlier release.
+		if status, err = call.getStatus(); err != nil {
+			return err
+		}
+		response.Msg.Style, response.Msg.Sharing = style, status.GetSharing()
 	}
-	response := connect.NewResponse(&apiv1.SetLocalSharingResponse{IsConfirmed: restriction.IsConfirmed, IsStudioRemoved: restriction.IsStudioRemoved})
-	return printResponse(agentCall{command: command, output: command.OutOrStdout()}, response, nil,
-		func(output io.Writer, response *apiv1.SetLocalSharingResponse) error {
-			return printSharingChange(output, &apiv1.SetLocalSharingRequest{Sharing: result, Style: restriction.Style}, response)
-		})
+	if err = o.printSharingChange(call, response); o.isDryRun {
+		return err
+	}
+	if err == nil && sharing.IsShared() && !sharing.GetRequiresApproval() && !call.printsJSON() {
+		printOfflineUse(call, style)
+	}
+	partners := slices.DeleteFunc(sharing.GetStudios(), func(studio string) bool { return studio == status.GetStudio() })
+	// The change has taken effect, so a failure to check it is not an error.
+	if len(partners) > 0 && (!response.Msg.GetIsConfirmed() || warnOfUnknownStudios(call, partners) != nil) {
+		call.printNotice("Warning: the spelling of the studio IDs is not checked. Compare them with `sketchmix mix partners` later.")
+	}
+	return err
 }
 
-func printSharingChange(output io.Writer, request *apiv1.SetLocalSharingRequest, response *apiv1.SetLocalSharingResponse) error {
-	subject := strings.TrimSpace("sharing " + request.GetStyle())
-	lines := []string{fmt.Sprintf("Now %s with %s.", subject, enrollment.DescribeSharing(request.GetSharing()))}
-	verb := "Leaving"
-	if request.GetIsDryRun() {
-		lines, verb = []string{"Nothing was changed."}, "Would leave"
-	} else if response.GetIsStudioRemoved() {
-		lines = []string{"The change is saved only in this home. This studio shares nothing, because it has left the consortium or was removed."}
-	} else if !response.GetIsConfirmed() {
-		lines = append(lines,
-			"The coordinator has not answered. The agent already enforces the change, and sends it when it reconnects.",
-			"Until then, the previous consent still applies to the style's deposits, and to any other home of this studio.")
+// restrictWithoutAgent fails unless the coordinator now has the stated consent.
+func (o *shareOptions) restrictWithoutAgent(call agentCall) error {
+	stated, err := o.buildSharing(call, nil)
+	if err != nil || o.isDryRun {
+		return cmp.Or(err, errNeedsAgent)
 	}
-	if sharing := request.GetSharing(); sharing.IsShared() && !sharing.GetTerms().IsEmpty() && !request.GetIsDryRun() {
+	response, err := call.agent.SetSharing(call.ctx, connect.NewRequest(&apiv1.SetLocalSharingRequest{Sharing: stated, Style: o.style}))
+	if err := cmp.Or(err, o.setOfflineUse(call, o.style, false)); err != nil {
+		return err
+	}
+	stored := policy.ExtractStyle(response.Msg.GetSharing(), response.Msg.GetStyle())
+	stated, _ = o.buildSharing(call, stored) // The flags are valid.
+	if stated.Terms = cmp.Or(stated.GetTerms(), stored.GetTerms()); policy.AllowsMore(stored, stated) || o.allowsOfflineUse {
+		return errWideningWithoutAgent
+	}
+	return o.printSharingChange(call, response)
+}
+
+// printSharingChange prints what the home has stored, and fails if that is not in force.
+func (o *shareOptions) printSharingChange(call agentCall, response *connect.Response[apiv1.SetLocalSharingResponse]) error {
+	change := response.Msg
+	stored, subject := policy.ExtractStyle(change.GetSharing(), change.GetStyle()), strings.TrimSpace("sharing "+change.GetStyle())
+	lines, verb := []string{fmt.Sprintf("Now %s with %s.", subject, enrollment.DescribeSharing(stored))}, "Leaving"
+	var confirmationErr error
+	switch {
+	case o.isDryRun:
+		lines, verb = []string{"Nothing was changed."}, "Would leave"
+	case change.GetIsStudioRemoved():
+		lines = []string{"The change is saved only in this home. This studio shares nothing, because it has left the consortium or was removed."}
+	case !change.GetIsConfirmed():
+		lines, confirmationErr = []string{fmt.Sprintf("Saved in this home: %s with %s.", subject, enrollment.DescribeSharing(stored))}, errUnconfirmed
+	}
+	if stored.IsShared() && !stored.GetTerms().IsEmpty() {
 		lines = append(lines, termsNotice)
 	}
-	for _, mix := range response.GetEndedMixes() {
+	for _, mix := range change.GetEndedMixes() {
 		lines = append(lines, fmt.Sprintf("%s mix %d (%s).", verb, mix.GetMix().GetSpec().GetNumber(), formatRequestedBlend(mix)))
 	}
-	_, err := fmt.Fprintln(output, strings.Join(lines, "\n"))
-	return err
+	err := printResponse(call, response, nil, func(output io.Writer, _ *apiv1.SetLocalSharingResponse) error {
+		_, err := fmt.Fprintln(output, strings.Join(lines, "\n"))
+		return err
+	})
+	if change.GetStyle() == "" && !stored.IsShared() {
+		printSharedStyles(call.command.ErrOrStderr(), change.GetSharing())
+	}
+	return cmp.Or(err, confirmationErr)
 }
 
 var offlineUseNotices = map[apiv1.OfflineUse]string{

@@ -46,8 +46,10 @@ func TestAllowingOfflineUseKeepsTheRestrictionOfOneStyle(t *testing.T) {
 	home := testHome{t, cluster.EnrollStudio("a").Home}
 	home.startAgent("--synthetic")
 	home.requireSuccess("studio", "share", "all", "--offline-use=false")
-	require.Contains(t, home.requireSuccess("studio", "policy", "--offline-use"), "except for a style that turns it off")
+	require.Contains(t, home.requireSuccess("studio", "policy", "--offline-use"), "Offline use is on, except for the default style.")
 	require.Contains(t, home.requireSuccess("studio", "share", "all"), "Offline use is off")
+	home.requireSuccess("studio", "share", "all", "--offline-use")
+	require.Contains(t, home.requireSuccess("studio", "policy", "--offline-use=false"), "Offline use is off.")
 }
 
 func TestStudioThatHasLeftIsNotWarnedOfItsDeposits(t *testing.T) {

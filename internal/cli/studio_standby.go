@@ -96,7 +96,7 @@ func useStandbyHome(command *cobra.Command, use func(*standby.Home, standby.Summ
 	if err != nil {
 		return err
 	}
-	dial, err := client.NewDialer(credentials.GetProfile().ProxyURL)
+	dial, err := client.NewDialer(credentials.GetProfile().GetAgentProxyURL())
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ func newStyleAddCommand() *cobra.Command {
 	}, func(call agentCall) error {
 		request := &apiv1.DefineStyleRequest{Name: call.arguments[0], Subdirectories: call.arguments[1:]}
 		response, err := call.agent.DefineStyle(call.ctx, connect.NewRequest(request))
-		return printResponse(call, response, err, printStyles)
+		return checkConfirmation(call, response, printResponse(call, response, err, printStyles))
 	})
 }
 
@@ -85,7 +85,7 @@ func newStyleRemoveCommand() *cobra.Command {
 	}, func(call agentCall) error {
 		request.Name = call.arguments[0]
 		response, err := call.agent.RemoveStyle(call.ctx, connect.NewRequest(request))
-		return printResponse(call, response, err, printStyles)
+		return checkConfirmation(call, response, printResponse(call, response, err, printStyles))
 	})
 	command.Flags().BoolVar(&request.AllowsWiderSharing, "allow-wider-sharing", false,
 		"accept that the pairs may be shared more widely")
@@ -106,7 +106,7 @@ func newStyleSplitCommand() *cobra.Command {
 			request.GroupNames = append(request.GroupNames, strings.TrimPrefix(name, "-"))
 		}
 		response, err := call.agent.SplitStyle(call.ctx, connect.NewRequest(request))
-		return printResponse(call, response, err, printStyles)
+		return checkConfirmation(call, response, printResponse(call, response, err, printStyles))
 	})
 	command.Flags().StringVar(&request.Name, "style", "", "`name` of the style to split (default: the default style)")
 	return command

@@ -112,7 +112,9 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	replacement.startAgent("--data", data)
 	replacement.requireSuccess("draw", "spring coats", photo, "--output", filepath.Join(directory, "restored"), "--token", token)
 	require.Equal(t, blend, readTestFile(t, directory, "restored", "000256.png"))
-	require.Contains(t, replacement.requireWarnings("studio", "share", "studoi-b"), "the spelling of the studio IDs is not checked")
+	_, shareWarnings, err := executeInHome(t.Context(), replacement.path, "", "studio", "share", "studoi-b")
+	require.ErrorIs(t, err, errUnconfirmed)
+	require.Contains(t, shareWarnings, "the spelling of the studio IDs is not checked")
 }
 
 func TestEachPhotoGetsItsOwnSketchFile(t *testing.T) {

@@ -12,6 +12,6 @@ func newStudioVetoCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {
 		response, err := call.agent.VetoMix(call.ctx, call.getSelector())
-		return printResponse(call, response, err, printMixSummary)
+		return checkConfirmation(call, response, printResponse(call, response, err, printMixSummary))
 	})
 }

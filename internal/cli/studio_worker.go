@@ -136,8 +136,11 @@ func newWorkerPermissionCommand(allowsSketches bool) *cobra.Command {
 	return attachAgentCall(&cobra.Command{
 		Use: name + " NAME", Short: summary, Example: "  sketchmix studio worker " + name + " desk-3", Args: cobra.ExactArgs(1),
 	}, func(call agentCall) error {
-		_, err := call.agent.SetWorkerPermission(call.ctx, connect.NewRequest(&apiv1.WorkerPermission{Name: call.arguments[0], AllowsSketches: allowsSketches}))
-		return err
+		response, err := call.agent.SetWorkerPermission(call.ctx, connect.NewRequest(&apiv1.WorkerPermission{Name: call.arguments[0], AllowsSketches: allowsSketches}))
+		if allowsSketches {
+			return err
+		}
+		return reportRevocation(call, response, err)
 	})
 }
 
@@ -148,7 +151,7 @@ func newWorkerRevokeCommand() *cobra.Command {
 		Example: "  sketchmix studio worker revoke desk-3",
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {
-		_, err := call.agent.RevokeWorker(call.ctx, connect.NewRequest(&apiv1.WorkerSelector{Name: call.arguments[0]}))
-		return err
+		response, err := call.agent.RevokeWorker(call.ctx, connect.NewRequest(&apiv1.WorkerSelector{Name: call.arguments[0]}))
+		return reportRevocation(call, response, err)
 	})
 }

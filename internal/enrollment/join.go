@@ -74,6 +74,7 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 		profile.Sharing = response.GetSharing()
 	}
 	profile.Addresses, profile.ProxyURL, profile.EnrollmentFingerprint = response.GetNodeAddresses(), request.ProxyURL, nil
+	profile.AgentProxyURL, profile.HasOfflineUseNotice = nil, true
 	if err := credentials.Save(request.Home, profile); err != nil {
 		return nil, err
 	}

@@ -57,12 +57,27 @@ type Profile struct {
 	DataDirectory string `json:"data_directory,omitempty"`
 	// ProxyURL is the --proxy of the last join, which the agent uses unless it has its own.
 	ProxyURL string `json:"proxy_url,omitempty"`
+	// AgentProxyURL is the proxy of the agent's last run, unless that has always been ProxyURL.
+	AgentProxyURL *string `json:"agent_proxy_url,omitempty"`
+	// HasOfflineUseNotice is set by a join that has told the owner of deposits.
+	HasOfflineUseNotice bool `json:"has_offline_use_notice,omitempty"`
 	// ConsortiumID is empty unless the consortium has replaced its authority. See GetConsortiumID.
 	ConsortiumID string `json:"consortium_id,omitempty"`
 	// EnrollmentFingerprint is set in a home that has joined as a standby. See GetEnrollmentFingerprint.
 	EnrollmentFingerprint []byte `json:"enrollment_fingerprint,omitempty"`
 	// Sharing is the owner's consent.
 	Sharing *apiv1.Sharing `json:"sharing,omitempty"`
+}
+
+// GetAgentProxyURL returns the proxy through which the studio's agent reaches the coordinator.
+func (p Profile) GetAgentProxyURL() string { return *cmp.Or(p.AgentProxyURL, &p.ProxyURL) }
+
+// SetAgentProxyURL stores the result of GetAgentProxyURL, if it has changed.
+func (c *Credentials) SetAgentProxyURL(url string) error {
+	if c.GetProfile().GetAgentProxyURL() == url {
+		return nil
+	}
+	return c.UpdateProfile(func(profile *Profile) { profile.AgentProxyURL = &url })
 }
 
 // AddressChange gives a member of the replicated membership other addresses.
@@ -139,22 +154,18 @@ func (c *Credentials) loadProfile() Profile {
 	return c.profile
 }
 
-// ReadSharing returns the consent in the profile of home, or nil if that cannot be read. It needs no credentials.
-func ReadSharing(home string) *apiv1.Sharing {
+// ReadProfile returns the profile of home, which is empty if that cannot be read. It needs no credentials.
+func ReadProfile(home string) Profile {
 	profile, err := readProfile(home)
 	if err != nil {
-		return nil
+		return Profile{}
 	}
-	return profile.Sharing
+	return profile
 }
 
 // ReadRestoreCount returns the RestoreCount in the profile of home, or 0 if that cannot be read. It needs no credentials.
 func ReadRestoreCount(home string) uint32 {
-	profile, err := readProfile(home)
-	if err != nil {
-		return 0
-	}
-	return profile.RestoreCount
+	return ReadProfile(home).RestoreCount
 }
 
 func readProfile(home string) (profile Profile, err error) {

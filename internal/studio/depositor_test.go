@@ -64,7 +64,7 @@ func (s *depositScenario) waitUntilConfirmed() {
 func (s *depositScenario) restrictStoppedHome(sharing *apiv1.Sharing) {
 	s.owner.stopAgent()
 	coordinatortest.WaitUntil(s.t, "the restriction is confirmed", func() bool {
-		result, err := RestrictSharing(s.owner.ctx, s.owner.config.Home, "", sharing, false)
+		result, err := restrictHome(s.owner.ctx, s.owner.config.Home, sharing)
 		require.NoError(s.t, err)
 		return result.IsConfirmed
 	})

@@ -1,7 +1,6 @@
 package studio
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -83,27 +82,6 @@ func TestStyleSharedWithoutItsFilesHasItsImageSize(t *testing.T) {
 	imageSizes := studio.listPublishedImageSizes("missing directory")
 	require.Contains(t, imageSizes, "anna")
 	require.EqualValues(t, testImageSize, imageSizes["anna"])
-}
-
-func TestKnownBugReplacedHomeWithdrawsBeforeItsFirstRefusal(t *testing.T) {
-	cluster, studios := enrollStudios(t, 1)
-	replaced := studios[0]
-	startAgents(replaced)
-	replaced.stopAgent()
-	acting := cluster.EnrollStudio("a").NewClient(t)
-	cluster.StopNode("node-1")
-	replaced.startAgent()
-	withdrawalErr := getCallError(replaced, replaced.api.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}})
-
-	cluster.StartNode("node-1")
-	replaced.waitUntilRefused()
-	sharing, err := acting.GetSharing(replaced.ctx)
-	require.NoError(t, err)
-	var violation error
-	if withdrawalErr == nil && sharing.GetSharing().GetIsSharedWithAll() {
-		violation = errors.New("the withdrawal has succeeded, but the studio still shares with all")
-	}
-	knownbug.ExpectFailure(t, "unrefused-agent", violation)
 }
 
 func TestMixWithAWithdrawnStyleIsOutdated(t *testing.T) {

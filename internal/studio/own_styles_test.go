@@ -193,3 +193,24 @@ func TestDefaultModelSuitsEveryOwnStyle(t *testing.T) {
 		require.Equal(t, expected, callAgent(requester, requester.api.PlanMix, request).GetModel())
 	}
 }
+
+func TestForbiddingUnsharedRequestsCoversEveryOwnStyle(t *testing.T) {
+	_, requester := startStudiosWithOwnStyles(t)
+	request := &apiv1.CreateLocalMixRequest{Id: "coats", Style: new("anna"), Weights: []*apiv1.StudioWeight{{Studio: "b"}, {Studio: "a", Style: "ben"}}}
+	callAgent(requester, requester.api.CreateMix, request)
+	requester.requireFinalState("coats", stateComplete)
+	for style, expected := range map[string]apiv1.Disclosure{"anna": apiv1.Disclosure_DISCLOSURE_DELTAS, "ben": apiv1.Disclosure_DISCLOSURE_NOTHING} {
+		uses := callAgent(requester, requester.api.ListUses, &apiv1.ListUsesRequest{Style: &style})
+		require.Equal(t, expected, uses.GetMixes()[0].GetDisclosure(), style)
+	}
+
+	requester.agent.compute.SetSuspended(true)
+	request.Id = "unfinished"
+	callAgent(requester, requester.api.CreateMix, request)
+	callAgent(requester, requester.api.UpdatePolicy, &apiv1.StudioPolicy{ForbidsUnsharedRequests: new(true)})
+	requester.agent.compute.SetSuspended(false)
+	ended := requester.waitForMix("unfinished", "has ended", func(mix *apiv1.LocalMix) bool { return mix.GetMix().GetStatus().GetState().IsFinal() })
+	require.NotEqual(t, stateComplete, ended.GetMix().GetStatus().GetState())
+	request.Id = "refused"
+	require.ErrorContains(t, getCallError(requester, requester.api.CreateMix, request), "style a/ben is not shared with b")
+}

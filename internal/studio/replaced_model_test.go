@@ -62,3 +62,14 @@ func TestEnablingAnEnabledModelNeedsNoCoordinator(t *testing.T) {
 	cluster.StopNode("node-1")
 	callAgent(studios[0], studios[0].api.EnableModel, &apiv1.ModelSelector{Name: externalModelName})
 }
+
+func TestModelDownloadDoesNotBlockDisablingAModel(t *testing.T) {
+	requester, member := startExternalMix(t)
+	member.waitForMix(getNumberSelector(callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"})).GetMix(), "is recorded",
+		func(*apiv1.LocalMix) bool { return true })
+	_, err := member.agent.compute.EnableModel("large", func() (*apiv1.Model, error) {
+		return newTestModel(t, "large", time.Hour), getCallError(member, member.api.DisableModel, &apiv1.ModelSelector{Name: externalModelName})
+	})
+	require.NoError(t, err)
+	requester.requireFinalState("coats", stateFailed)
+}

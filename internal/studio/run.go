@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
@@ -46,6 +48,9 @@ func Run(ctx context.Context, config Config, runAgent func(context.Context, *Age
 	}
 	if r.dial, err = client.NewDialer(config.ProxyURL); err != nil {
 		return err
+	}
+	if err := r.credentials.SetAgentProxyURL(config.ProxyURL); err != nil { // A full disk must not hide the agent's own error.
+		r.logger.Warn("cannot store the proxy for the commands that run without an agent", "error", err)
 	}
 	r.logger = r.logger.With("studio", r.credentials.GetIdentity().Name)
 	if r.home, err = standby.Open(standby.Config{Home: config.Home, Credentials: r.credentials, Dial: r.dial, Logger: r.logger}); err != nil {
@@ -116,6 +121,8 @@ func (r *roleRunner) runStandby(ctx context.Context) error {
 		defer cancel()
 		homeErr = follower.WatchHome(ctx)
 	})
+	replicaLock := semaphore.NewWeighted(1)
+	background.Go(func() { r.serveRestrictions(ctx, follower.GetRecords(), replicaLock) })
 	background.Go(func() { refuseConnections(reserved) })
 	background.Go(func() { enrollment.RunRenewalLoop(ctx, r.credentials, r.dial, r.logger) })
 	background.Go(func() {
@@ -128,6 +135,10 @@ func (r *roleRunner) runStandby(ctx context.Context) error {
 				return err
 			}
 			defer httpClient.CloseIdleConnections()
+			if err := replicaLock.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer replicaLock.Release(1)
 			ctx, cancel := context.WithCancel(ctx)
 			var forwarding sync.WaitGroup
 			defer forwarding.Wait()

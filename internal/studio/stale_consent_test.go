@@ -85,7 +85,7 @@ func TestEarlierHomeConfirmsNoSharingThatIsNotInForce(t *testing.T) {
 	member.setSharing(&apiv1.Sharing{Studios: []string{"b"}})
 	member.stopAgent()
 
-	result, err := RestrictSharing(t.Context(), stoppedHome, "", all, false)
+	result, err := restrictHome(t.Context(), stoppedHome, all)
 	require.NoError(t, err)
 	require.True(t, result.IsConfirmed)
 	require.Equal(t, []string{"b"}, result.Sharing.GetStudios())

@@ -261,7 +261,7 @@ func TestStoppedHomeLeavesRevocationsToTheAgent(t *testing.T) {
 		return nil
 	}))
 	require.NoError(t, tables.Close())
-	result, err := RestrictSharing(laptop.ctx, laptop.config.Home, "", &apiv1.Sharing{}, false)
+	result, err := restrictHome(laptop.ctx, laptop.config.Home, &apiv1.Sharing{})
 	require.NoError(t, err)
 	require.True(t, result.IsConfirmed)
 

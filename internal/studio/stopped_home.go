@@ -1,33 +1,44 @@
 package studio
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
+	"time"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/localapi"
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
-	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
-// useDecisionLog opens the log of a home in which no agent runs. With a standby it commits no revocation of a token or a worker: the
-// agent would end all that it cannot tell from the revoked one, although the next merge brings it the record.
+// replicaLockTimeout covers a connection to a silent agent, and another command's wait for the coordinator.
+const replicaLockTimeout = 15 * time.Second
+
+// useDecisionLog opens the log of a home in which no process runs.
 func useDecisionLog(home string, credentials *pki.Credentials, dial client.DialFunc, use func(*decisions.Log, *client.Client) error) (err error) {
 	tables, err := migrate.OpenHome(home, slog.Default())
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, tables.Close()) }()
+	return useOpenDecisionLog(home, tables, credentials, dial, use)
+}
+
+// useOpenDecisionLog is useDecisionLog for open tables. With a standby it commits no revocation of a token or a worker: the agent would
+// end all that it cannot tell from the revoked one, although the next merge brings it the record.
+func useOpenDecisionLog(
+	home string, tables *records.Store, credentials *pki.Credentials, dial client.DialFunc, use func(*decisions.Log, *client.Client) error,
+) error {
 	cluster, err := client.New(client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS(), Dial: dial})
 	if err != nil {
 		return err
@@ -41,52 +52,41 @@ func useDecisionLog(home string, credentials *pki.Credentials, dial client.DialF
 	return use(log, cluster)
 }
 
-// Restriction is the result of RestrictSharing.
-type Restriction struct {
-	// Style is the name as the studio spells it.
-	Style string
-	// Sharing is the consent for all of the studio's styles.
-	Sharing     *apiv1.Sharing
-	IsConfirmed bool
-	// IsStudioRemoved is set if the studio has left the consortium or was removed, so that nothing needs a confirmation.
-	IsStudioRemoved bool
-}
-
-// RestrictSharing narrows a style's consent to what it has in common with stated. It needs no agent and no free disk space, so
-// nothing that keeps the agent from running blocks a withdrawal.
-func RestrictSharing(ctx context.Context, home, style string, stated *apiv1.Sharing, forbidsOfflineUse bool) (result Restriction, err error) {
+// OpenHomeService returns a client that stores restrictions in a home without an agent: in this process, or through the home's standby.
+// It needs no free disk space, so nothing that keeps the agent from running blocks a withdrawal.
+func OpenHomeService(home string) (apiv1connect.AgentServiceClient, error) {
 	credentials, err := pki.OpenRoleCredentials(home, pki.RoleStudio)
 	if err != nil {
-		return result, err
+		return nil, err
 	}
-	dial, err := client.NewDialer(credentials.GetProfile().ProxyURL)
-	if err := cmp.Or(err, store.CheckUnlocked(store.GetDirectory(home))); err != nil {
-		return result, err
+	if store.CheckUnlocked(store.GetDirectory(home)) != nil {
+		url, token, err := agentclient.ReadAddress(home)
+		return agentclient.NewForStandby(url, token), err
 	}
-	err = useDecisionLog(home, credentials, dial, func(log *decisions.Log, _ *client.Client) error {
-		name, isKnown := log.GetPolicy().MatchStyleName(style)
-		if !isKnown {
-			return fmt.Errorf("this home shares no style named %q; check its spelling", style)
-		}
-		narrowed := apiv1.IntersectSharing(policy.ExtractStyle(log.GetPolicy().Sharing, name), stated)
-		if err := log.SetSharing(ctx, decisions.SharingCommand{Author: account.OwnerName, Style: name, Sharing: narrowed}); err != nil {
-			return err
-		}
-		if forbidsOfflineUse {
-			if err := log.SetOfflineUse(ctx, account.OwnerName, &name, false); err != nil {
-				return err
-			}
-		}
-		ctx, cancel := context.WithTimeout(ctx, decisions.ConfirmationTimeout)
+	dial, err := client.NewDialer(credentials.GetProfile().GetAgentProxyURL())
+	return localapi.NewHomeClient(func(_ context.Context, use func(*decisions.Log) error) error {
+		return useDecisionLog(home, credentials, dial, func(log *decisions.Log, _ *client.Client) error { return use(log) })
+	}), err
+}
+
+// serveRestrictions stores the owner's restrictions in a standby's replica until ctx ends, and returns once none is in progress. Each
+// holds replicaLock, which a connection to the agent holds too: the agent merges the replica's records only when it connects.
+func (r *roleRunner) serveRestrictions(ctx context.Context, tables *records.Store, replicaLock *semaphore.Weighted) {
+	r.config.gateway.SetHomeLog(func(callCtx context.Context, use func(*decisions.Log) error) error {
+		lockCtx, cancel := context.WithTimeout(callCtx, replicaLockTimeout)
 		defer cancel()
-		log.BeginSession()
-		err := log.Synchronize(ctx)
-		result.IsConfirmed, result.IsStudioRemoved = err == nil && log.GetPolicy().IsConfirmed(), rpc.FindDetail[*apiv1.LeaveResponse](err) != nil
-		if !result.IsStudioRemoved && (errors.Is(err, client.ErrNotAuthorized) || errors.Is(err, client.ErrWrongAuthority)) {
-			return fmt.Errorf("any restriction is saved in this home, but is not in force for the studio if another home acts for it: %w", err)
+		if replicaLock.Acquire(lockCtx, 1) != nil {
+			return localapi.ErrAgentPresent
 		}
-		result.Style, result.Sharing = name, log.GetPolicy().Sharing // Another home may have narrowed it.
-		return nil
+		defer replicaLock.Release(1)
+		if ctx.Err() != nil {
+			return localapi.ErrAgentPresent
+		}
+		return useOpenDecisionLog(r.config.Home, tables, r.credentials, r.dial, func(log *decisions.Log, _ *client.Client) error { return use(log) })
 	})
-	return result, err
+	<-ctx.Done()
+	r.config.gateway.SetHomeLog(nil)
+	if replicaLock.Acquire(context.WithoutCancel(ctx), 1) == nil {
+		replicaLock.Release(1)
+	}
 }

@@ -8,8 +8,8 @@ import (
 
 const (
 	// maxSharingLength bounds the list of one style, and maxSharingBytes the whole consent, which is held in memory.
-	maxSharingLength = 1000
-	maxSharingBytes  = 128 << 10
+	maxSharingLength = apiv1.MaxSharingLength
+	maxSharingBytes  = apiv1.MaxSharingBytes
 )
 
 func (t *transaction) replaceSharing(owner *studio, request *apiv1.SetSharingRequest) error {

@@ -87,6 +87,17 @@ func New(url, token string) apiv1connect.AgentServiceClient {
 	return target.newClient([]endpoint{{url, token, target.newTransport(nil)}})
 }
 
+// NewForStandby returns a client of the procedures at HomeServicePrefix. url and token are those that the standby has published.
+func NewForStandby(url, token string) apiv1connect.AgentServiceClient {
+	transport := endpoint{url, token, Target{URL: url, Token: token}.newTransport(nil)}
+	return apiv1connect.NewAgentServiceClient(&http.Client{Transport: transport}, url+HomeServicePrefix)
+}
+
+// RoundTrip implements http.RoundTripper.
+func (e endpoint) RoundTrip(request *http.Request) (*http.Response, error) {
+	return e.sendRequest(request.Context(), request)
+}
+
 // Target selects an agent and an account.
 type Target struct {
 	// URL may list the URLs of both homes of a studio with a standby, separated by commas.

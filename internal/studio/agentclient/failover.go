@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -34,14 +33,6 @@ const (
 	// absenceTimeout is how long a request waits while no home listens. It covers the start of a process.
 	absenceTimeout = 4 * time.Second
 )
-
-// readVerbs begin the names of the procedures that change nothing. Any other counts as a write, including one that is added later.
-var readVerbs = []string{"Get", "List", "Plan", "Watch", "Export", "Download", "Draw", "Read", "CreateBackup"}
-
-// IsReadProcedure reports whether a procedure of the local API changes nothing.
-func IsReadProcedure(procedure string) bool {
-	return slices.ContainsFunc(readVerbs, func(verb string) bool { return strings.HasPrefix(path.Base(procedure), verb) })
-}
 
 // repeatableKey marks the context of a write that has one effect however often it is executed.
 type repeatableKey struct{}

@@ -27,6 +27,8 @@ const (
 	MaybeExecuted   = "maybe-executed"
 	// ProbePath answers an account's POST request with the status 200 while the home acts as the agent, or reaches it.
 	ProbePath = "/agent-probe"
+	// HomeServicePrefix precedes the path of a restriction that a standby stores in its own home, because it reaches no agent.
+	HomeServicePrefix = "/without-agent"
 )
 
 // knownHomes is the latest HomesHeader of a target, and the URL that has answered last.

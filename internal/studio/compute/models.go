@@ -64,8 +64,6 @@ func (e *Engine) refuseBuiltInModel(name string) error {
 // EnableModel is the only call in which the agent takes a model from the coordinator. It keeps that copy, and pauses any
 // mix whose model differs from it. After such a mix it downloads the model again, and replaces the copy if that has changed.
 func (e *Engine) EnableModel(name string, downloadModel func() (*apiv1.Model, error)) (*apiv1.LocalModel, error) {
-	e.modelMutex.Lock()
-	defer e.modelMutex.Unlock()
 	enabled := e.findEntry(name)
 	isFileMissing := len(external.ListMissingModelFiles(e.config.Home, name)) > 0
 	if differing, _ := e.differingLayouts.Load(name); enabled.external != nil && differing != enabled.layout && !isFileMissing {
@@ -84,6 +82,12 @@ func (e *Engine) EnableModel(name string, downloadModel func() (*apiv1.Model, er
 	}
 	if received := definition.GetManifest().GetName(); received != name {
 		return nil, fmt.Errorf("the coordinator served model %q, expected %q", received, name)
+	}
+	e.modelMutex.Lock() // It is not held during the download, which would block DisableModel.
+	defer e.modelMutex.Unlock()
+	wasEnabled := enabled.external != nil
+	if enabled = e.findEntry(name); wasEnabled && enabled.external == nil {
+		return nil, apiv1.NewInvalidRequest("model %q was disabled during its download; repeat the command to enable it", name)
 	}
 	if enabled.external != nil {
 		if bytes.Equal(layout.GetDigest(), enabled.layout.GetDigest()) {

@@ -153,3 +153,14 @@ func TestDecisionDoesNotReplayEarlierConsents(t *testing.T) {
 	testing.AllocsPerRun(150, changeSharing)
 	require.Less(t, testing.AllocsPerRun(10, changeSharing), 2*earlyCount)
 }
+
+func TestJoinOfAStaleHomeSetsOnlyTheDefaultStyleAfterAnUnconfirmedWithdrawal(t *testing.T) {
+	t.Parallel()
+	coordinator, lost := startSharingHome(t)
+	stale := coordinator.openLog(lost.copyRecords())
+	require.NoError(t, lost.setStyleSharing(t, "flats", sharedWithAll))
+	require.NoError(t, stale.Restrict(&policypb.Record{Sharing: policy.ListStyleSharing(nil, ""), WithdrawsOtherStyles: true}))
+	coordinator.joinLog("second", stale.copyRecords()).requireConfirmation(t)
+	require.Equal(t, []string{"a"}, coordinator.point.GetSharing().GetStudios())
+	require.Empty(t, coordinator.point.GetSharing().GetStyles())
+}

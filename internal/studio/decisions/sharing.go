@@ -66,6 +66,8 @@ type SharingCommand struct {
 	BaseTag string
 	// MayConfirm lets the command confirm the style in a stale home.
 	MayConfirm bool
+	// OnlyRestricts ignores whatever Sharing allows beyond the present consent.
+	OnlyRestricts bool
 }
 
 // Resolve returns the style's consent after the command, given the studio's present one.
@@ -97,14 +99,15 @@ func (l *Log) SetSharing(ctx context.Context, command SharingCommand) error {
 		return cmp.Or(l.SetSharing(ctx, command), error(apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED,
 			"terms need the upgrade of every coordinator node, so neither they nor a wider list were saved; any narrower list is in force")))
 	}
-	restriction := &policypb.Record{Author: author, Sharing: []*apiv1.StyleSharing{{Style: style, Sharing: stated}}}
+	restriction := &policypb.Record{Author: author, Sharing: []*apiv1.StyleSharing{{Style: style, Sharing: policy.ExtractStyle(command.Sharing, "")}}}
 	if policy.AllowsMore(stated, previous) {
 		restriction.Summary = describeSharing(style, apiv1.IntersectSharing(previous, stated))
 	} else if slices.Contains(l.GetPolicy().ListMissedWidenings(), style) {
 		restriction.Summary = describeSharing(style, apiv1.IntersectSharing(policy.ExtractStyle(l.GetPolicy().Point.GetSharing(), style), stated))
 	}
 	overflowErr := l.GetPolicy().FitRestriction(restriction)
-	if err := l.RestrictWith(restriction, func(*records.Batch) error { return command.CheckBase(l.GetPolicy()) }); err != nil || overflowErr != nil {
+	if err := l.RestrictWith(restriction, func(*records.Batch) error { return command.CheckBase(l.GetPolicy()) }); err != nil ||
+		overflowErr != nil || command.OnlyRestricts {
 		return cmp.Or(err, overflowErr)
 	}
 	build := func(current *policy.Policy) *policypb.Record {

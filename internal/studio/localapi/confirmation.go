@@ -5,7 +5,6 @@ package localapi
 import (
 	"context"
 	"net/http"
-	"slices"
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -14,21 +13,20 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
-// restrictingProcedures are the writes that a cut-off agent stores for its owner. Their restrictions merge by union.
-var restrictingProcedures = []string{
-	apiv1connect.AgentServiceSetSharingProcedure, apiv1connect.AgentServiceVetoMixProcedure,
-	apiv1connect.AgentServiceRemoveAccountProcedure, apiv1connect.AgentServiceRevokeWorkerProcedure,
-}
+// isLocal reports whether the caller is on the agent's own machine.
+func isLocal(ctx context.Context) bool { return !isEncrypted(getOrigin(ctx)) && !isForwarded(ctx) }
 
-// isLocalOwner reports whether the caller is an owner on the agent's own machine.
-func isLocalOwner(ctx context.Context) bool {
-	return getCaller(ctx).IsOwner && !isEncrypted(getOrigin(ctx)) && !isForwarded(ctx)
-}
+func isLocalOwner(ctx context.Context) bool { return getCaller(ctx).IsOwner && isLocal(ctx) }
 
 // unconfirmedError follows a handler that has run. A client may repeat the request at the other home if that has no second effect.
 type unconfirmedError struct{ error }
 
 func (e unconfirmedError) Unwrap() error { return e.error }
+
+// unexecutedError refuses a request whose handler has not run.
+type unexecutedError struct{ error }
+
+func (e unexecutedError) Unwrap() error { return e.error }
 
 func newNotActingError(cause error) error {
 	if cause == nil {
@@ -57,10 +55,10 @@ func (s *Server) confirmRequest(request *http.Request) error {
 		}
 	}
 	isStream := strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+") // A later error has no header.
-	switch {
-	case request.Method == http.MethodGet || (isStream && agentclient.IsReadProcedure(procedure)) || strings.HasPrefix(procedure, "/"+apiv1connect.ExecutorServiceName):
+	switch kind := agentclient.FindProcedure(procedure).Kind; {
+	case request.Method == http.MethodGet || (isStream && kind == agentclient.KindRead) || strings.HasPrefix(procedure, "/"+apiv1connect.ExecutorServiceName):
 		return s.confirmRead(ctx)
-	case agentclient.IsReadProcedure(procedure), isLocalOwner(ctx) && slices.Contains(restrictingProcedures, procedure):
+	case kind == agentclient.KindRead, kind != agentclient.KindWrite && isLocal(ctx): // serveRestriction reads the request.
 		return nil
 	default:
 		return newNotActingError(s.config.Standby.Confirm(ctx))

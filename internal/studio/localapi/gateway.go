@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -53,6 +54,8 @@ type Gateway struct {
 	getKeyDigest func() string
 	// startOnce defers the first connection to the first backend, for which a client waits in the kernel's queue.
 	startOnce sync.Once
+	// homeHandler is set in a standby.
+	homeHandler atomic.Pointer[http.Handler]
 
 	mutex   sync.Mutex // guards the fields below
 	backend *backend
@@ -87,6 +90,7 @@ func NewGateway(config GatewayConfig) *Gateway {
 		g.mutex.Unlock()
 		return findProofKey(keyID)
 	}))
+	mux.Handle("POST "+agentclient.HomeServicePrefix+"/", http.StripPrefix(agentclient.HomeServicePrefix, http.HandlerFunc(g.serveHome)))
 	page := web.NewHandler(g.listPeerURLs)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPost || strings.HasPrefix(request.URL.Path, workspaceFilesPath) {

@@ -3,10 +3,12 @@ package localapi
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
 type (
@@ -38,10 +40,18 @@ type interceptor struct{ server *Server }
 func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		err = runUnaryHandler(ctx, func() (err error) {
-			response, err = next(ctx, request)
+			if agentclient.FindProcedure(request.Spec().Procedure).Kind == agentclient.KindRestriction {
+				response, err = i.server.serveRestriction(ctx, request, next)
+			} else {
+				response, err = next(ctx, request)
+			}
 			return err
 		})
-		if err == nil {
+		if _, isUnexecuted := errors.AsType[unexecutedError](err); isUnexecuted {
+			encoded, _ := errors.AsType[*connect.Error](encodeError(err))
+			encoded.Meta().Set(agentclient.NotActingHeader, agentclient.NotExecuted)
+			return nil, encoded
+		} else if err == nil {
 			err = i.server.syncBeforeShowing(response.Any())
 		}
 		return response, encodeError(cmp.Or(findTokenError(ctx), i.server.confirmResponse(ctx, request.Spec().Procedure), err))

@@ -129,24 +129,28 @@ func (s *Server) selectModel(ctx context.Context, name string, weights []*apiv1.
 	return name, nil
 }
 
-// checkUnsharedStudios names the partners with which the first style is not shared, and refuses a plan that must have none.
+// checkUnsharedStudios names the partners with which the first style is not shared, and refuses a plan in which one of the studio's
+// styles must have none.
 func (s *Server) checkUnsharedStudios(plan *apiv1.MixPlan) error {
-	sharing, own := s.getSharing(), plan.GetWeights()[0]
-	for _, entry := range plan.GetWeights() {
-		if entry.GetStudio() != s.studio && !sharing.FindStyle(own.GetStyle()).IsSharedWith(entry.GetStudio()) {
-			plan.UnsharedStudios = append(plan.UnsharedStudios, entry.GetStudio())
+	sharing := s.getSharing()
+	for index, own := range plan.GetWeights() {
+		var unshared []string
+		for _, entry := range plan.GetWeights() {
+			if own.GetStudio() == s.studio && entry.GetStudio() != s.studio && !sharing.FindStyle(own.GetStyle()).IsSharedWith(entry.GetStudio()) {
+				unshared = append(unshared, entry.GetStudio())
+			}
 		}
-	}
-	if len(plan.GetUnsharedStudios()) == 0 {
-		return nil
-	}
-	fact := fmt.Sprintf("style %s is not shared with %s", apiv1.FormatLabel(own), strings.Join(plan.GetUnsharedStudios(), ", "))
-	if sharing.GetForbidsPrivateRequests() {
-		return apiv1.NewAgentError(codeUnsharedRequestForbidden, "%s, and your studio's owner forbids such mixes", fact)
-	}
-	if s.compute.GetImageSize(plan.GetModel()) == 0 {
-		return apiv1.NewAgentError(codeUnsharedRequestForbidden, "%s, and external model %s would upload deltas of it; ask your owner to "+
-			"allow that with `sketchmix studio share`, or choose a built-in model", fact, plan.GetModel())
+		if index == 0 {
+			plan.UnsharedStudios = unshared
+		}
+		switch fact := fmt.Sprintf("style %s is not shared with %s", apiv1.FormatLabel(own), strings.Join(unshared, ", ")); {
+		case len(unshared) == 0:
+		case sharing.GetForbidsPrivateRequests():
+			return apiv1.NewAgentError(codeUnsharedRequestForbidden, "%s, and your studio's owner forbids such mixes", fact)
+		case s.compute.GetImageSize(plan.GetModel()) == 0:
+			return apiv1.NewAgentError(codeUnsharedRequestForbidden, "%s, and external model %s would upload deltas of it; ask your owner to "+
+				"allow that with `sketchmix studio share`, or choose a built-in model", fact, plan.GetModel())
+		}
 	}
 	return nil
 }

@@ -32,6 +32,9 @@ func (s *Server) newRouter() http.Handler {
 // Serve returns once the agent has stopped and every request has ended.
 func (s *Server) Serve() {
 	group := s.config.Group
+	if _, err := s.compute.FollowPause(false); err != nil { // A command may have stored a pause while no agent ran.
+		s.config.Logger.Error("cannot pause the training", "error", err)
+	}
 	group.StartLoop(s.hook.Run)
 	group.StartLoop(s.runEventLoop)
 	group.StartLoop(s.backups.Run)

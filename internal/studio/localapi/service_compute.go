@@ -1,7 +1,6 @@
 package localapi
 
 import (
-	"cmp"
 	"context"
 
 	"connectrpc.com/connect"
@@ -37,7 +36,7 @@ func (s *agentService) DisableModel(ctx context.Context, request *connect.Reques
 		return nil, err
 	}
 	err := s.recordRevocation(ctx, policypb.AccessKind_ACCESS_KIND_MODELS, "disabled model %s", request.Msg.GetName())
-	return buildResponse(&apiv1.EmptyResponse{}, cmp.Or(err, s.checkActiveAgent(ctx, confirmationTimeout)))
+	return buildResponse(&apiv1.EmptyResponse{}, err)
 }
 
 func (s *agentService) AddWorker(
@@ -57,11 +56,7 @@ func (s *agentService) ListWorkers(
 }
 
 func (s *agentService) SetWorkerPermission(ctx context.Context, request *connect.Request[apiv1.WorkerPermission]) (*emptyResponse, error) {
-	err := s.compute.SetWorkerPermission(ctx, getCaller(ctx).Name, request.Msg)
-	if s.decisions.GetPolicy().IsSynchronized {
-		s.decisions.WaitForConfirmation(ctx)
-	}
-	return buildResponse(&apiv1.EmptyResponse{}, err)
+	return buildResponse(&apiv1.EmptyResponse{}, s.compute.SetWorkerPermission(ctx, getCaller(ctx).Name, request.Msg))
 }
 
 func (s *agentService) RevokeWorker(ctx context.Context, request *connect.Request[apiv1.WorkerSelector]) (*emptyResponse, error) {

@@ -6,14 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
@@ -23,52 +20,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-const (
-	confirmationTimeout = decisions.ConfirmationTimeout
-	// recheckTimeout is the timeout of checkActiveAgent in a call that has already waited for the coordinator.
-	recheckTimeout = time.Second
-	// maxSharedStudioCount keeps a consent within what the coordinator accepts.
-	maxSharedStudioCount = 1000
-)
-
-// checkActiveAgent fails while another agent may act for the studio, because that one lacks the decisions that this home has stored.
-// The session's state can be outdated, so it counts only if the coordinator does not answer within timeout.
-func (s *Server) checkActiveAgent(ctx context.Context, timeout time.Duration) error {
-	_, err := s.checkMembership(ctx, timeout)
-	return err
-}
-
-// checkMembership returns the error of checkActiveAgent, and whether the coordinator reports the studio as removed.
-func (s *Server) checkMembership(ctx context.Context, timeout time.Duration) (isRemoved bool, _ error) {
-	isRemoved, refusal := s.findSessionRefusal(ctx, timeout)
-	if refusal == "" {
-		return isRemoved, nil
-	}
-	return false, apiv1.NewInvalidRequest("the change is saved and enforced in this home, but is not in force for the studio if another "+
-		"agent acts for it; the coordinator has refused this one: %s", refusal)
-}
-
-func (s *Server) findSessionRefusal(ctx context.Context, timeout time.Duration) (isRemoved bool, refusal string) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	switch _, err := s.client.GetSharing(ctx); {
-	case err == nil:
-	case rpc.FindDetail[*apiv1.LeaveResponse](err) != nil:
-		return true, "" // No agent acts for a removed studio.
-	case errors.Is(err, client.ErrNotAuthorized), errors.Is(err, client.ErrWrongAuthority):
-		refusal = err.Error()
-	case s.mixes.IsTentativelyFenced():
-		refusal = "it still counts another process as the agent, as for some seconds after a reboot; repeat the change when this " +
-			"agent is connected"
-	default:
-		refusal = s.mixes.GetSessionRefusal()
-	}
-	return false, refusal
-}
-
 func validateSharing(sharing *apiv1.Sharing) error {
-	if sharing == nil || len(sharing.GetStudios()) > maxSharedStudioCount {
-		return apiv1.NewInvalidRequest("sharing must be present and name at most %d studios", maxSharedStudioCount)
+	if sharing == nil {
+		return apiv1.NewInvalidRequest("sharing must be present")
 	}
 	for _, studio := range sharing.GetStudios() {
 		if err := apiv1.CheckStudioID(studio); err != nil {
@@ -78,12 +32,17 @@ func validateSharing(sharing *apiv1.Sharing) error {
 	return sharing.GetTerms().Validate()
 }
 
+// resolveDecidedStyle is resolveStyle for a decision, which is possible while the style's files are missing.
+func (s *Server) resolveDecidedStyle(ctx context.Context, name string) (string, error) {
+	current := s.decisions.GetPolicy()
+	return s.resolveStyle(ctx, name, slices.Concat(policy.ListStyleNames(current.Sharing), current.ListMissedWidenings())...)
+}
+
 func (s *agentService) SetSharing(
 	ctx context.Context, request *connect.Request[apiv1.SetLocalSharingRequest],
 ) (*connect.Response[apiv1.SetLocalSharingResponse], error) {
 	change, response := request.Msg, &apiv1.SetLocalSharingResponse{}
-	// A consent can be withdrawn while the style's files are missing.
-	style, err := s.resolveStyle(ctx, change.GetStyle(), policy.ListStyleNames(s.getSharing())...)
+	style, err := s.resolveDecidedStyle(ctx, change.GetStyle())
 	if err := cmp.Or(err, validateSharing(change.GetSharing()), catalog.ValidateDescription(change.GetDescription())); err != nil {
 		return nil, err
 	}
@@ -110,9 +69,9 @@ func (s *agentService) SetSharing(
 			return nil, fmt.Errorf("the sharing is saved and in force, but the description is not: %w", err)
 		}
 	}
-	if response.IsConfirmed = s.decisions.WaitForConfirmation(ctx); !response.IsConfirmed {
-		response.IsStudioRemoved, err = s.checkMembership(ctx, recheckTimeout)
-	} else if actual := policy.ExtractStyle(s.getSharing(), style); policy.AllowsMore(actual, command.Resolve(s.getSharing())) {
+	result, err := s.waitForOutcome(ctx)
+	response.IsConfirmed, response.IsStudioRemoved, response.Style, response.Sharing = result.isConfirmed, result.isStudioRemoved, style, s.getSharing()
+	if actual := policy.ExtractStyle(s.getSharing(), style); result.isConfirmed && policy.AllowsMore(actual, command.Resolve(s.getSharing())) {
 		err = apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_SHARING_CHANGED, "another decision has narrowed this style's sharing, so "+
 			"the studio shares it with %s; repeat the change to widen that", enrollment.DescribeSharing(actual))
 	}
@@ -123,10 +82,15 @@ func (s *Server) getSharing() *apiv1.Sharing { return s.decisions.GetPolicy().Sh
 
 // getStudioPolicy returns the owner's settings, with every field set.
 func (s *Server) getStudioPolicy() *apiv1.StudioPolicy {
-	texts := s.config.Catalog.GetDescriptions()
+	texts, settings := s.config.Catalog.GetDescriptions(), describeSettings(s.decisions.GetPolicy())
+	settings.Description, settings.StyleDescriptions = &texts.Studio, texts.Styles
+	return settings
+}
+
+func describeSettings(current *policy.Policy) *apiv1.StudioPolicy {
 	return &apiv1.StudioPolicy{
-		ForbidsUnsharedRequests: new(s.getSharing().GetForbidsPrivateRequests()), Description: &texts.Studio, StyleDescriptions: texts.Styles,
-		HoldsAdditions: new(s.decisions.GetPolicy().Membership.HoldsAdditions()), AllowsOfflineUse: s.decisions.GetPolicy().GetDefaultOfflineUse(),
+		ForbidsUnsharedRequests: new(current.Sharing.GetForbidsPrivateRequests()), HoldsAdditions: new(current.Membership.HoldsAdditions()),
+		AllowsOfflineUse: current.GetDefaultOfflineUse(), OfflineUseExceptions: current.ListOfflineUseExceptions(),
 	}
 }
 
@@ -152,7 +116,8 @@ func (s *Server) listForbiddenMixes(ctx context.Context, sharing *apiv1.Sharing)
 	err = s.visitLiveRecords(func(record *storepb.MixRecord) error {
 		mix := record.GetMix()
 		if s.getOwnMember(mix).IsActive() && !mixes.IsLocal(mix.GetSpec()) &&
-			s.decisions.GetPolicy().DecideMixUnder(sharing, mix.GetSpec()).Refusal != "" && s.mixes.GetProgress(getMixNumber(record)).Departure == "" {
+			s.decisions.GetPolicy().DecideMixUnder(sharing, mix.GetSpec(), record.GetOwnStyles()...).Refusal != "" &&
+			s.mixes.GetProgress(getMixNumber(record)).Departure == "" {
 			views = append(views, s.buildView(getCaller(ctx), record))
 		}
 		return nil
@@ -180,13 +145,9 @@ func (s *agentService) UpdatePolicy(
 			return nil, s.explainWideningError(ctx, err)
 		}
 	}
-	switch err = s.config.Catalog.UpdateDescriptions(request.Msg.Description, descriptions); {
-	case err != nil:
-	case len(restrictions)+len(widenings) > 0:
-		s.decisions.WaitForConfirmation(ctx)
-		err = s.checkActiveAgent(ctx, recheckTimeout)
-	case request.Msg.Description != nil || len(descriptions) > 0:
-		err = s.checkActiveAgent(ctx, confirmationTimeout)
+	err = s.config.Catalog.UpdateDescriptions(request.Msg.Description, descriptions)
+	if err == nil && (len(restrictions)+len(widenings)+len(descriptions) > 0 || request.Msg.Description != nil) {
+		_, err = s.waitForOutcome(ctx)
 	}
 	return buildResponse(s.getStudioPolicy(), err)
 }
@@ -205,7 +166,7 @@ func (s *Server) listPolicyDecisions(ctx context.Context, change *apiv1.StudioPo
 		addDecision(!*isAllowed, func() error { return s.decisions.SetOfflineUse(ctx, author, nil, *isAllowed) })
 	}
 	for name, isAllowed := range change.GetStyleOfflineUse() {
-		style, err := s.resolveStyle(ctx, name, policy.ListStyleNames(s.getSharing())...)
+		style, err := s.resolveDecidedStyle(ctx, name)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -249,14 +210,15 @@ func (s *agentService) VetoMix(ctx context.Context, request *selectorRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	dropCtx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	response, err := s.changeMix(dropCtx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) })
-	if hasErrorCode(err, codeOutcomeUnknown) {
-		if err := s.checkActiveAgent(ctx, recheckTimeout); err != nil {
-			return nil, err
-		}
+	if result, err := s.waitForOutcome(ctx); err != nil {
+		return nil, err
+	} else if !result.isConfirmed && !result.isStudioRemoved {
 		return buildResponse(s.readView(getCaller(ctx), getMixNumber(record)))
+	}
+	response, err := s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) })
+	if hasErrorCode(err, codeOutcomeUnknown) {
+		// The coordinator has the veto's record, but serves the deposit until it has dropped the studio.
+		return nil, apiv1.NewAgentError(codeOutcomeUnknown, "the veto is saved, and the agent sends it again, but %v", err)
 	}
 	return response, err
 }

@@ -27,14 +27,10 @@ func (s *Server) recordRevocation(ctx context.Context, kind policypb.AccessKind,
 	return s.recordRestriction(ctx, &policypb.Record{Summary: fmt.Sprintf(format, name), Revocations: []*policypb.Revocation{{Kind: kind}}})
 }
 
-// recordRestriction stores a restriction of the caller, and waits for its confirmation if the agent is connected.
+// recordRestriction stores a restriction of the caller.
 func (s *Server) recordRestriction(ctx context.Context, record *policypb.Record) error {
 	record.Author = getCaller(ctx).Name
-	err := s.decisions.Restrict(record)
-	if s.decisions.GetPolicy().IsSynchronized {
-		s.decisions.WaitForConfirmation(ctx)
-	}
-	return err
+	return s.decisions.Restrict(record)
 }
 
 // EndAccess implements decisions.Config.EndAccess.

@@ -29,8 +29,8 @@ func (s *agentService) UpdateLimits(
 			limits, err = s.compute.FollowPause(true)
 		}
 	}
-	if err == nil && request.Msg.IsPaused != nil { // The other limits concern only this machine.
-		err = s.checkActiveAgent(ctx, confirmationTimeout)
+	if err == nil && isResume { // The other limits concern only this machine.
+		_, err = s.waitForOutcome(ctx)
 	}
 	return buildResponse(limits, err)
 }

@@ -51,14 +51,18 @@ func (s *agentService) ListUses(
 	}
 	err = s.store.VisitMixes(func(record *storepb.MixRecord) error {
 		revisions := s.listUsedRevisions(record, styleNames)
+		isUploaded := slices.ContainsFunc(removeGeneratorRevisions(slices.Clone(revisions), record), isSelected)
 		if slices.ContainsFunc(revisions, isSelected) {
 			if limit := int(request.Msg.GetLimit()); limit == 0 || len(response.Mixes) < limit {
-				response.Mixes = append(response.Mixes, s.buildView(getCaller(ctx), record))
+				view := s.buildView(getCaller(ctx), record)
+				if response.Mixes = append(response.Mixes, view); !isUploaded {
+					view.Disclosure = apiv1.Disclosure_DISCLOSURE_NOTHING
+				}
 			}
 		} else if slices.ContainsFunc(revisions, isUncertain) {
 			response.UncertainMixNumbers = append(response.UncertainMixNumbers, record.GetMix().GetSpec().GetNumber())
 		}
-		if slices.ContainsFunc(removeGeneratorRevisions(revisions, record), isSelected) {
+		if isUploaded {
 			s.addHolders(holders, record, successors)
 		}
 		return nil

@@ -2,6 +2,7 @@ package localapi
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
 func (s *agentService) GetStatus(
@@ -49,13 +52,18 @@ func (s *Server) listProblems() []compute.Problem {
 		s.mixes.ListMixProblems(time.Now()), s.listStandbyProblems(), s.listStalenessProblems(), s.listDepositProblems())
 }
 
-func (s *Server) listStalenessProblems() []compute.Problem {
+func (s *Server) listStalenessProblems() (problems []compute.Problem) {
 	if current := s.decisions.GetPolicy(); current.WasSynchronized {
 		if err := current.CheckOfflineUse(); err != nil {
-			return []compute.Problem{{Source: "stale home", Message: err.Error()}}
+			problems = append(problems, compute.Problem{Source: "stale home", Message: err.Error()})
+		}
+		for _, style := range current.ListMissedWidenings() {
+			problems = append(problems, compute.Problem{Source: "missed sharing of " + style, Message: fmt.Sprintf(
+				"the coordinator shares %s with %s, by a decision that this home lacks; restore that, or state the sharing with `sketchmix studio share`",
+				policy.DescribeStyle(style), enrollment.DescribeSharing(current.Point.GetSharing().FindStyle(style)))})
 		}
 	}
-	return nil
+	return problems
 }
 
 func (s *Server) listDepositProblems() []compute.Problem {

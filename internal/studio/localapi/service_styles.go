@@ -176,7 +176,7 @@ func (s *agentService) ListStyles(ctx context.Context, _ *connect.Request[apiv1.
 // buildStylesResponse answers a change of the styles that has ended with err.
 func (s *Server) buildStylesResponse(ctx context.Context, err error) (*stylesResponse, error) {
 	if err == nil {
-		err = s.checkActiveAgent(ctx, confirmationTimeout)
+		_, err = s.waitForOutcome(ctx)
 	} else {
 		err = s.explainWideningError(ctx, err)
 	}

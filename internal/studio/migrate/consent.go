@@ -38,13 +38,20 @@ func hasAnyFile(home string, names ...string) bool {
 // migrateConsent leaves the consent of a home in which no agent has run to decisions.Log.ImportEnrollment. A wider consent that
 // the coordinator has not confirmed ends at the first report.
 func migrateConsent(home string, batch *records.Batch) error {
-	sharing := pki.ReadSharing(home)
+	profile := pki.ReadProfile(home)
+	sharing := profile.Sharing
+	if len(profile.EnrollmentFingerprint) > 0 { // No earlier release has a standby, whose join writes sealingKeysFile.
+		return nil
+	}
 	if sharing == nil && hasAnyFile(home, pendingSharingFile) {
 		// The lost profile may have had any unconfirmed restriction.
 		sharing = &apiv1.Sharing{RequiresApproval: true, ForbidsPrivateRequests: true}
 	}
-	if sharing == nil || !hasAnyFile(home, "identity/owner-token", sealingKeysFile, pendingSharingFile) {
+	hasRun := hasAnyFile(home, "identity/owner-token", sealingKeysFile, pendingSharingFile)
+	if sharing == nil || (!hasRun && profile.HasOfflineUseNotice) {
 		return nil
+	} else if !hasRun {
+		return putDecision(batch, &policypb.Record{Kind: policypb.Kind_KIND_BASELINE, BaselineName: policy.UpgradedJoinName})
 	}
 	if credentials, err := pki.ReadCertificates(home); err == nil {
 		decisions.MarkEnrollmentImported(batch, credentials.GetIdentity().KeyFingerprint)

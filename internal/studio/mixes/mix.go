@@ -170,7 +170,7 @@ func (m *liveMix) collectInputs() mixInputs {
 		roundDuration: m.getRoundDuration(), hasTrained: len(m.training.localState) > 0, hasSentHead: m.hasSentHead,
 	}
 	current := runner.getPolicy()
-	decided := current.DecideMix(m.spec)
+	decided := current.DecideMix(m.spec, m.record.GetOwnStyles()...)
 	inputs.isConsentUncompared, inputs.isSynchronized = !IsLocal(m.spec) && !current.WasSynchronized, current.IsSynchronized
 	inputs.ownerRefusal, inputs.isApprovalPending, inputs.isPrivate = decided.Refusal, decided.IsApprovalPending, decided.IsPrivate
 	switch {

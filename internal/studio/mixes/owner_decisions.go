@@ -37,7 +37,9 @@ func (r *Runner) ListActiveMixes() (active []policy.LiveMix) {
 	for _, mix := range r.liveMixes {
 		if !IsLocal(mix.spec) && mix.getMember().IsActive() {
 			// The replacement of an ended deposit needs the approval, so a mix of deposits is never exempt.
-			active = append(active, policy.LiveMix{Spec: mix.spec, HasDeliveredDelta: mix.hasDeliveredDelta() && !mix.spec.UsesDeposits()})
+			active = append(active, policy.LiveMix{
+				Spec: mix.spec, OwnStyles: mix.record.GetOwnStyles(), HasDeliveredDelta: mix.hasDeliveredDelta() && !mix.spec.UsesDeposits(),
+			})
 		}
 	}
 	return active

@@ -50,10 +50,25 @@ func (p *Policy) buildReportedSharing() *apiv1.Sharing {
 	if p.lacksRecords && !p.HasUncommitted(policypb.Kind_KIND_BASELINE) {
 		limit = enforced
 		for _, record := range p.uncommitted {
-			limit = apiv1.IntersectSharing(limit, ApplySharing(limit, record))
+			if record.GetKind() == policypb.Kind_KIND_JOIN {
+				limit = p.addSafeguards(applyRepeatedJoin(limit, record))
+			} else {
+				limit = ApplySharing(limit, record)
+			}
 		}
 	}
 	return fitSafeguards(apiv1.IntersectSharing(enforced, p.omitSecretStyles(limit)), enforced)
+}
+
+// addSafeguards returns sharing with the home's approvals, terms and policy. A join keeps them, and a removal ends them without a record.
+func (p *Policy) addSafeguards(sharing *apiv1.Sharing) *apiv1.Sharing {
+	restriction := &policypb.Record{
+		Sharing: ListStyleSharing(p.Sharing, ListStyleNames(p.Sharing)...), ForbidsPrivateRequests: new(p.Sharing.GetForbidsPrivateRequests()),
+	}
+	for _, named := range restriction.GetSharing() {
+		named.Sharing.IsSharedWithAll = true
+	}
+	return ApplySharing(sharing, restriction)
 }
 
 // ListMissedWidenings returns the styles that the coordinator shares more widely than the home, by a decision that the home lacks.
@@ -63,6 +78,15 @@ func (p *Policy) ListMissedWidenings() []string {
 	}
 	reported := p.buildReportedSharing()
 	return slices.DeleteFunc(ListStyleNames(reported), func(style string) bool { return !IsNarrowed(reported, p.Sharing, style) })
+}
+
+// GetStudioSharing returns Sharing with the widenings that the coordinator has and the home lacks.
+func (p *Policy) GetStudioSharing() *apiv1.Sharing {
+	sharing, reported := p.Sharing.CloneVT(), p.buildReportedSharing()
+	for _, style := range p.ListMissedWidenings() {
+		ReplaceStyle(sharing, style, reported.FindStyle(style))
+	}
+	return sharing
 }
 
 // isSecret reports whether style is private, and the coordinator does not have its name. No request may name it.

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
@@ -68,19 +69,25 @@ type Decision struct {
 	IsPrivate bool
 }
 
-// DecideMix applies the policy to a mix of which the studio is a member.
-func (p *Policy) DecideMix(spec *apiv1.MixSpec) Decision { return p.DecideMixUnder(p.Sharing, spec) }
+// DecideMix applies the policy to a mix of which the studio is a member. ownStyles are those of the studio's own request, of which
+// spec names only the first.
+func (p *Policy) DecideMix(spec *apiv1.MixSpec, ownStyles ...*apiv1.StudioWeight) Decision {
+	return p.DecideMixUnder(p.Sharing, spec, ownStyles...)
+}
 
 // DecideMixUnder is DecideMix with sharing instead of the present consent.
-func (p *Policy) DecideMixUnder(sharing *apiv1.Sharing, spec *apiv1.MixSpec) Decision {
+func (p *Policy) DecideMixUnder(sharing *apiv1.Sharing, spec *apiv1.MixSpec, ownStyles ...*apiv1.StudioWeight) Decision {
 	recorded := p.mixes[string(spec.GetGenesisHash())]
 	cohort, isRequester := spec.GetRequest().GetCohort(), spec.GetRequester() == p.Studio
 	style := sharing.FindStyle(cohort[spec.FindMember(p.Studio)].GetStyle())
 	isShared := style.FindForbiddenStudio(p.Studio, cohort) == ""
+	hasUnsharedStyle := !isShared || slices.ContainsFunc(ownStyles, func(own *apiv1.StudioWeight) bool {
+		return sharing.FindStyle(own.GetStyle()).FindForbiddenStudio(p.Studio, cohort) != ""
+	})
 	switch {
 	case recorded.departure != "":
 		return Decision{Refusal: recorded.departure}
-	case !isShared && (!isRequester || sharing.GetForbidsPrivateRequests()):
+	case hasUnsharedStyle && (!isRequester || sharing.GetForbidsPrivateRequests()):
 		return Decision{Refusal: reasonNotShared}
 	case spec.LacksTerms(spec.FindMember(p.Studio), style.GetTerms()):
 		return Decision{Refusal: reasonStricterTerms}
@@ -91,6 +98,7 @@ func (p *Policy) DecideMixUnder(sharing *apiv1.Sharing, spec *apiv1.MixSpec) Dec
 // LiveMix is an unfinished mix of which the studio is an active member.
 type LiveMix struct {
 	Spec              *apiv1.MixSpec
+	OwnStyles         []*apiv1.StudioWeight
 	HasDeliveredDelta bool
 }
 
@@ -99,7 +107,7 @@ type LiveMix struct {
 func (p *Policy) ListMixEffects(restriction *policypb.Record, mixes []LiveMix) (effects []*policypb.MixDecision) {
 	next := ApplySharing(p.Sharing, restriction)
 	for _, mix := range mixes {
-		after := p.DecideMixUnder(next, mix.Spec)
+		after := p.DecideMixUnder(next, mix.Spec, mix.OwnStyles...)
 		isExempt := after.IsApprovalPending && p.DecideMix(mix.Spec) == Decision{} && mix.HasDeliveredDelta
 		if isExempt || after.Refusal != "" {
 			effects = append(effects, &policypb.MixDecision{GenesisHash: mix.Spec.GetGenesisHash(), Departure: after.Refusal, IsApproved: isExempt})

@@ -13,7 +13,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
-	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
@@ -130,11 +129,10 @@ func (s *scanner) ReleasePairs(ctx context.Context, author string, paths []strin
 func (s *scanner) SetHoldsAdditions(ctx context.Context, author string, isHeld bool) error {
 	s.decisionMutex.Lock()
 	defer s.decisionMutex.Unlock()
-	record := &policypb.Record{Author: author, Summary: "required a release for new pairs", Membership: &membershippb.Change{HoldsAdditions: &isHeld}}
-	if isHeld {
+	record := policy.BuildHold(isHeld)
+	if record.Author = author; isHeld {
 		return s.config.Decisions.Restrict(record)
 	}
-	record.Summary = "allowed new pairs without a release"
 	return s.config.Decisions.Widen(ctx, func(*policy.Policy) (*policypb.Record, error) { return record, nil })
 }
 

@@ -46,7 +46,9 @@ func TestWithdrawalOutlastsCopiesAndRestores(t *testing.T) {
 
 			c.processes[c.nodes[0].Name].Kill()
 			c.restartAgent(binary, "lagos")
-			require.Contains(t, runCommand(t, c.directory, binary, "studio", "share", "none", "--home", "lagos"), "has not answered")
+			unconfirmed, err := exec.CommandContext(ctx, binary, "studio", "share", "none", "--home", c.getPath("lagos")).CombinedOutput()
+			require.Error(t, err)
+			require.Contains(t, string(unconfirmed), "the change is saved and this home enforces it")
 			c.processes["lagos"].Kill()
 			c.restartNodes(binary, c.nodes...)
 

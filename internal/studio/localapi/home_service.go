@@ -1,0 +1,175 @@
+package localapi
+
+// This file serves the restrictions of an owner whose home reaches no agent, because it is stopped or waits as a standby.
+
+import (
+	"cmp"
+	"context"
+	"crypto/subtle"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
+)
+
+// ErrAgentPresent means that the home is the agent or is connected to it, so that the agent must store the restriction.
+var ErrAgentPresent = connect.NewError(connect.CodeUnimplemented, errors.New("this home has an agent"))
+
+// HomeLog calls use with the decision log of a home without an agent.
+type HomeLog func(ctx context.Context, use func(*decisions.Log) error) error
+
+// homeService stores only the restricting part of a request.
+type homeService struct {
+	apiv1connect.UnimplementedAgentServiceHandler
+
+	useLog HomeLog
+}
+
+func newHomeHandler(useLog HomeLog) http.Handler {
+	_, handler := apiv1connect.NewAgentServiceHandler(homeService{useLog: useLog}, connect.WithReadMaxBytes(maxSmallRequestBytes))
+	return handler
+}
+
+// handlerTransport passes each request to a handler in this process.
+type handlerTransport struct{ handler http.Handler }
+
+func (t handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	t.handler.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
+// NewHomeClient returns a client that stores restrictions with useLog, in this process.
+func NewHomeClient(useLog HomeLog) apiv1connect.AgentServiceClient {
+	return apiv1connect.NewAgentServiceClient(&http.Client{Transport: handlerTransport{newHomeHandler(useLog)}}, "http://localhost")
+}
+
+// SetHomeLog makes g store restrictions with useLog, at agentclient.HomeServicePrefix. nil ends that.
+func (g *Gateway) SetHomeLog(useLog HomeLog) {
+	if useLog == nil {
+		g.homeHandler.Store(nil)
+	} else {
+		g.homeHandler.Store(new(newHomeHandler(useLog)))
+	}
+}
+
+// serveHome accepts only the token that the process has published in its home, because a standby's accounts may be outdated.
+func (g *Gateway) serveHome(writer http.ResponseWriter, request *http.Request) {
+	switch handler := g.homeHandler.Load(); {
+	case subtle.ConstantTimeCompare([]byte(getBearerToken(request.Header)), []byte(g.tokens.GetPublishedToken())) != 1:
+		writeError(writer, request, apiv1.NewAgentError(codeTokenInvalid, "only a command in this home can restrict without the agent"))
+	case handler == nil:
+		writeError(writer, request, ErrAgentPresent)
+	default:
+		(*handler).ServeHTTP(writer, request)
+	}
+}
+
+// synchronizeLog makes one attempt to commit the restrictions of log. It fails only if the coordinator refuses the home's key.
+func synchronizeLog(ctx context.Context, log *decisions.Log) (result outcome, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	log.BeginSession()
+	err := log.Synchronize(ctx)
+	result = outcome{isConfirmed: err == nil && log.GetPolicy().IsConfirmed(), isStudioRemoved: rpc.FindDetail[*apiv1.LeaveResponse](err) != nil}
+	if !result.isStudioRemoved && (errors.Is(err, client.ErrNotAuthorized) || errors.Is(err, client.ErrWrongAuthority)) {
+		return result, apiv1.NewInvalidRequest("any restriction is saved in this home, but is not in force for the studio if another home "+
+			"acts for it: %v", err)
+	}
+	return result, nil
+}
+
+// serveInHome calls restrict, commits what that has stored, and answers with the result of describe.
+func serveInHome[T any](
+	ctx context.Context, useLog HomeLog, restrict func(*decisions.Log) error, describe func(*policy.Policy, outcome) *T,
+) (response *connect.Response[T], _ error) {
+	err := useLog(ctx, func(log *decisions.Log) error {
+		restrictErr := restrict(log) // It may have stored a part.
+		result, err := synchronizeLog(ctx, log)
+		response = connect.NewResponse(describe(log.GetPolicy(), result))
+		response.Header().Set(agentclient.ConfirmedHeader, result.formatHeader())
+		return cmp.Or(restrictErr, err)
+	})
+	if err != nil {
+		return nil, encodeError(err)
+	}
+	return response, nil
+}
+
+// resolveHomeStyle asks the coordinator for a name that the home lacks, because another home may have shared that style.
+func resolveHomeStyle(ctx context.Context, log *decisions.Log, typed string) (string, error) {
+	if _, isKnown := log.GetPolicy().MatchStyleName(typed); !isKnown {
+		_, _ = synchronizeLog(ctx, log)
+	}
+	if name, isKnown := log.GetPolicy().MatchStyleName(typed); isKnown {
+		return name, nil
+	}
+	return "", apiv1.NewInvalidRequest("this home shares no style named %.80q; check its spelling", typed)
+}
+
+func (h homeService) SetSharing(
+	ctx context.Context, request *connect.Request[apiv1.SetLocalSharingRequest],
+) (*connect.Response[apiv1.SetLocalSharingResponse], error) {
+	if err := validateSharing(request.Msg.GetSharing()); err != nil || request.Msg.GetIsDryRun() {
+		return nil, encodeError(cmp.Or(err, error(apiv1.NewInvalidRequest("a dry run needs the agent"))))
+	}
+	var style string
+	return serveInHome(ctx, h.useLog, func(log *decisions.Log) (err error) {
+		if style, err = resolveHomeStyle(ctx, log, request.Msg.GetStyle()); err != nil {
+			return err
+		}
+		return log.SetSharing(ctx, decisions.SharingCommand{Author: account.OwnerName, Style: style, Sharing: request.Msg.GetSharing(), OnlyRestricts: true})
+	}, func(current *policy.Policy, result outcome) *apiv1.SetLocalSharingResponse {
+		return &apiv1.SetLocalSharingResponse{
+			IsConfirmed: result.isConfirmed, IsStudioRemoved: result.isStudioRemoved, Style: style, Sharing: current.GetStudioSharing(),
+		}
+	})
+}
+
+func (h homeService) UpdatePolicy(ctx context.Context, request *connect.Request[apiv1.StudioPolicy]) (*connect.Response[apiv1.StudioPolicy], error) {
+	change := request.Msg
+	return serveInHome(ctx, h.useLog, func(log *decisions.Log) (err error) {
+		if change.GetForbidsUnsharedRequests() {
+			err = log.SetForbidsPrivateRequests(ctx, account.OwnerName, true)
+		}
+		if change.GetHoldsAdditions() {
+			record := policy.BuildHold(true)
+			record.Author = account.OwnerName
+			err = cmp.Or(err, log.Restrict(record))
+		}
+		if change.AllowsOfflineUse != nil && !change.GetAllowsOfflineUse() {
+			err = cmp.Or(err, log.SetOfflineUse(ctx, account.OwnerName, nil, false))
+		}
+		for name, isAllowed := range change.GetStyleOfflineUse() {
+			style, styleErr := resolveHomeStyle(ctx, log, name)
+			if styleErr == nil && !isAllowed {
+				styleErr = log.SetOfflineUse(ctx, account.OwnerName, &style, false)
+			}
+			err = cmp.Or(err, styleErr)
+		}
+		return err
+	}, func(current *policy.Policy, _ outcome) *apiv1.StudioPolicy { return describeSettings(current) })
+}
+
+func (h homeService) UpdateLimits(ctx context.Context, request *connect.Request[apiv1.ComputeLimits]) (*connect.Response[apiv1.ComputeLimits], error) {
+	if !request.Msg.GetIsPaused() {
+		return nil, encodeError(apiv1.NewInvalidRequest("only a pause needs no agent"))
+	}
+	return serveInHome(ctx, h.useLog, func(log *decisions.Log) error {
+		record := log.GetPolicy().BuildPause()
+		record.Author = account.OwnerName
+		return log.Restrict(record)
+	}, func(current *policy.Policy, _ outcome) *apiv1.ComputeLimits {
+		return &apiv1.ComputeLimits{IsPaused: new(current.IsPaused())}
+	})
+}
