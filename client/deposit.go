@@ -37,6 +37,12 @@ func (c *Client) AddDepositKeys(ctx context.Context, commitPoint uint64, digest 
 	}
 }
 
+// ConfirmRefreshes states that a standing deposit has the pairs that its style had when each of mixes was requested.
+func (c *Client) ConfirmRefreshes(ctx context.Context, commitPoint uint64, digest []byte, mixes []uint64) error {
+	_, err := callUnary(ctx, c, service.AddDepositKeys, &apiv1.AddDepositKeysRequest{CommitPoint: commitPoint, Digest: digest, RefreshedMixes: mixes})
+	return err
+}
+
 // ListDeposits returns the studio's deposits that a mix can still start to use, with the requesters that lack a key.
 func (c *Client) ListDeposits(ctx context.Context) (*apiv1.ListDepositsResponse, error) {
 	return callUnary(ctx, c, service.ListDeposits, &apiv1.ListDepositsRequest{})

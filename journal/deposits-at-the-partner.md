@@ -28,8 +28,3 @@ homes, and pairs that change. These choices were reasoned, and the rejected opti
   now polled four times a second while a deposit exists, and the deposit was gone within the trial's first second.
 - After a studio joined again, the catalogue still had its old key for a moment, and partners wrapped for the lost home again. The end of a
   studio's key now also ends its published one.
-
-## Open
-
-- A requester whose styles are all private publishes no image size. Its first mix with a larger studio waits for that one.
-- A mix whose budget cannot hold a head and a delta waits, and only the partner's log says why. Agents request no such mix.

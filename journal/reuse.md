@@ -17,8 +17,8 @@ These options were reasoned, and only the last was built.
 | Train each generator against a mean of two | The mix's own average would do no work. |
 | **The coordinator decides within `GetDeposit`** | Every withdrawal already ends a deposit, and the delivery already costs a log entry, so reuse adds no round trip. |
 
-The kept files therefore need no fsync, no backup and no migration. Consent counts at the delivery, as it does for a head: a mix that then
-waits for its slot does not ask again unless its work restarts.
+The kept files therefore need no fsync, no backup and no migration. Consent first counted only at the delivery, as it does for a head. That was
+wrong, and [it now counts again at the completion](deposits-under-change.md#when-consent-counts).
 
 ## Each change by itself
 

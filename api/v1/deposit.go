@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 )
 
+// MaxRefreshedMixCount bounds AddDepositKeysRequest.refreshed_mixes.
+const MaxRefreshedMixCount = 1024
+
 // IsDeposit reports whether the upload is a deposit.
 func (x *DeltaHeader) IsDeposit() bool { return x.GetDeposit() != nil && x.GetMix() == 0 }
 
@@ -26,4 +29,12 @@ func (x *Deposit) GetKeySetID() []byte {
 func ComputeHeadKeyID(headKey []byte) uint64 {
 	digest := sha256.Sum256(headKey)
 	return binary.BigEndian.Uint64(digest[:])
+}
+
+// CountReplacedDeposits returns the value of CompleteMixRequest.replacement_count.
+func (x *MixStatus) CountReplacedDeposits() (count uint32) {
+	for _, member := range x.GetMembers() {
+		count += uint32(len(member.GetReplacedDeposits()))
+	}
+	return count
 }

@@ -243,8 +243,11 @@ type StudioProfile struct {
 	Styles []*StyleProfile `protobuf:"bytes,4,rep,name=styles,proto3" json:"styles,omitempty"`
 	// A restore of the cluster sets it, also for a studio whose entry the backup lacks. The studio's next SetProfile clears it.
 	PredatesRestore bool `protobuf:"varint,5,opt,name=predates_restore,json=predatesRestore,proto3" json:"predates_restore,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The distinct image sizes of the styles that styles omits, at most 16. Other studios receive them only within
+	// ListDepositsResponse.image_sizes. The coordinator keeps them from feature level 5.
+	PrivateImageSizes []uint32 `protobuf:"varint,30,rep,packed,name=private_image_sizes,json=privateImageSizes,proto3" json:"private_image_sizes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StudioProfile) Reset() {
@@ -310,6 +313,13 @@ func (x *StudioProfile) GetPredatesRestore() bool {
 		return x.PredatesRestore
 	}
 	return false
+}
+
+func (x *StudioProfile) GetPrivateImageSizes() []uint32 {
+	if x != nil {
+		return x.PrivateImageSizes
+	}
+	return nil
 }
 
 // StyleProfile describes one style in the catalogue.
@@ -898,13 +908,14 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x05terms\x18\x06 \x01(\v2\x13.sketchmix.v1.TermsR\x05terms\"U\n" +
 	"\fStyleSharing\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12/\n" +
-	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"\xc3\x01\n" +
+	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"\xf3\x01\n" +
 	"\rStudioProfile\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06models\x18\x02 \x03(\tR\x06models\x12\x19\n" +
 	"\bhead_key\x18\x03 \x01(\fR\aheadKey\x122\n" +
 	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\x12)\n" +
-	"\x10predates_restore\x18\x05 \x01(\bR\x0fpredatesRestore\"\x8a\x03\n" +
+	"\x10predates_restore\x18\x05 \x01(\bR\x0fpredatesRestore\x12.\n" +
+	"\x13private_image_sizes\x18\x1e \x03(\rR\x11privateImageSizes\"\x8a\x03\n" +
 	"\fStyleProfile\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1a\n" +

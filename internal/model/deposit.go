@@ -9,6 +9,11 @@ func (l *Layout) EncodeDeposit(trunk []float32, budgetBytes int) ([]byte, error)
 	return l.EncodeDelta(0, l.shared.convertToFloat(l.initialShared), trunk, budgetBytes)
 }
 
+// GetMinDepositBytes returns the smallest budget that holds every delta together with a sealed head.
+func (l *Layout) GetMinDepositBytes() int {
+	return l.phases[0].getMinBudgetBytes() + l.getMinHeadBytes()
+}
+
 // DecodeDeposit inverts EncodeDeposit, apart from the quantization.
 func (l *Layout) DecodeDeposit(payload []byte) ([]float32, error) {
 	if l.IsPerMember(0) {

@@ -70,10 +70,13 @@ func validateHead(payload []byte, mustBeFinal bool) *apiv1.Refusal {
 	return nil
 }
 
+func (l *Layout) getMinHeadBytes() int {
+	return l.row.weightCount/headWeightsPerByte + headTensorBytes*len(l.row.tensors) + l.row.getHeaderBytes() + SealingOverheadBytes
+}
+
 // CheckHeadBudget returns an error unless every head of the model, once sealed, fits budgetBytes.
 func (l *Layout) CheckHeadBudget(budgetBytes int) error {
-	overheadBytes := headTensorBytes*len(l.row.tensors) + l.row.getHeaderBytes() + SealingOverheadBytes
-	minBytes := l.row.weightCount/headWeightsPerByte + overheadBytes
+	minBytes := l.getMinHeadBytes()
 	switch {
 	case !l.HasRows():
 	case minBytes > MaxPayloadBytes:

@@ -314,7 +314,7 @@ func TestLostGeneratorNeedsItsDeposits(t *testing.T) {
 	require.Contains(t, mix.GetExplanation(), "was withdrawn")
 }
 
-func TestReplacedHomeRecoversOnceThePartnerSendsAKey(t *testing.T) {
+func TestReplacedHomeRecoversWhileThePartnerIsOff(t *testing.T) {
 	cluster, studios := enrollLearningStudios(t, 2)
 	startAndDeposit(studios...)
 	requester, partner := studios[0], studios[1]
@@ -328,10 +328,6 @@ func TestReplacedHomeRecoversOnceThePartnerSendsAKey(t *testing.T) {
 	_, err := backup.RestoreArchive(&archive, requester.config.Home)
 	require.NoError(t, err)
 	startAgents(requester.testStudio)
-	requester.waitForMix("m", "waits for the key", func(mix *apiv1.LocalMix) bool {
-		return strings.Contains(mix.GetExplanation(), "has yet to send the key") && !mix.GetIsGeneratorUnrecoverable()
-	})
-	startAgents(partner.testStudio)
 	requester.requirePartners("m", "head 2 average 1.5")
 }
 

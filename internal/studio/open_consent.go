@@ -52,7 +52,7 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 		if published.GetRevision() == 0 {
 			published.UndersizedRevision = a.compute.Styles.GetLastKnownRevision(style.Name)
 		}
-		published.State = publishedStates[style.State]
+		published.State, published.ConfirmsRefreshes = publishedStates[style.State], true
 		profile.Styles = append(profile.Styles, published)
 	}
 	for _, name := range policy.ListStyleNames(a.decisions.GetPolicy().Sharing) {

@@ -221,10 +221,15 @@ func (u *largeUpload) acquireClaim(ctx context.Context) error {
 	}
 }
 
-// renewClaim fails if the rest of the body is of no use.
+func isOutdated(err error) bool {
+	return apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_COMMIT_POINT_OUTDATED
+}
+
+// renewClaim fails if the rest of the body is of no use. A client can offer the body again under a new commit point, and would have to
+// repeat the bytes that are in flight.
 func (u *largeUpload) renewClaim(ctx context.Context) error {
 	err := u.proposeClaim(ctx)
-	if isClaimedElsewhere(err) || apiv1.FindRefusal(err).GetRetryAfterMs() > 0 {
+	if isClaimedElsewhere(err) || apiv1.FindRefusal(err).GetRetryAfterMs() > 0 || isOutdated(err) && u.canResume {
 		return nil
 	}
 	return err
@@ -277,7 +282,7 @@ func (u *largeUpload) getPartialBodyKey() partialBodyKey {
 // storeInterruptedBody keeps payload, which may be the whole body, if the client will repeat its offer after err.
 func (u *largeUpload) storeInterruptedBody(payload []byte, err error) {
 	refusal := apiv1.FindRefusal(err)
-	isInterrupted := err != nil && !errors.Is(err, errDelivered) && (refusal == nil || refusal.GetRetryAfterMs() > 0)
+	isInterrupted := err != nil && !errors.Is(err, errDelivered) && (refusal == nil || refusal.GetRetryAfterMs() > 0 || isOutdated(err))
 	if isInterrupted && u.canResume && len(payload) > 0 {
 		u.server.partialBodies.storeBody(u.getPartialBodyKey(), payload)
 	}

@@ -67,6 +67,8 @@ type transaction struct {
 	hasPostponedCommit bool
 	// prefetchSum keeps the compiler from removing the loads of prefetchMixes. Nothing reads it.
 	prefetchSum uint64
+	// depositCandidates caches the lists for listCandidates. writeDeposits deletes an entry.
+	depositCandidates map[*studio]candidateIndex
 	// err is the first storage or encoding error.
 	err error
 }

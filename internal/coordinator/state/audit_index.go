@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -67,9 +66,8 @@ func (x *AuditIndex) addEventLocked(event *apiv1.AuditEvent) {
 			removalUnixMs: max(event.UnixMs, subject.removalUnixMs+1), keyFingerprints: subject.keyFingerprints,
 		}
 	case apiv1.AuditAction_AUDIT_ACTION_REVOKE_CERTIFICATE:
-		name, isAdministrator := strings.CutPrefix(event.Subject, "admin ")
 		for studioID, invited := range x.studios {
-			if isAdministrator && invited.isInvited && (invited.inviter == name || invited.inviter == "") {
+			if invited.isInvited && revokesInviter(event.Subject, invited.inviter) {
 				invited.isInviterRevoked = true
 				x.studios[studioID] = invited
 			}

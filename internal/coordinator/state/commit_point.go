@@ -79,7 +79,7 @@ func (m *Machine) checkCommitPoint(caller *studio, token uint64) error {
 	if !m.HasLevel4() || !caller.HasCommitted && token == 0 {
 		return nil
 	}
-	return m.checkReportedToken(caller, token)
+	return m.checkUploadToken(caller, token)
 }
 
 func (m *Machine) checkReportedToken(caller *studio, token uint64) error {
@@ -121,6 +121,7 @@ func (t *transaction) commitDecisions(owner *studio, request *apiv1.CommitDecisi
 	if err != nil {
 		return err
 	}
+	t.updateEarlierTokenCount(owner, base, request)
 	log.Digests, owner.IsReported = cmp.Or(request.Digests, log.Digests), request.IsWidening || !request.IsPartial
 	t.writeCommittedLog(owner, log)
 	result.CommitPoint, err = t.GetCommitPoint(t.batch, owner.Studio.Id)

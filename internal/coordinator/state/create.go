@@ -240,6 +240,7 @@ func (t *transaction) addMix(request *apiv1.MixRequest, layout *model.Layout) *m
 	}
 	mix := t.resolveMix(record)
 	record.Status.Members[0].IsPrivate = request.AllowsPrivateRequester && !mix.isSharedWithCohort(0)
+	t.recordRequestedRevisions(mix)
 	t.addLiveMix(mix)
 	t.batch.Set(newKey(livePrefix, number), t.encodeRecord(mix)) // ListMixes needs the key before writeDirtyRecords runs.
 	t.markChanged(mix)

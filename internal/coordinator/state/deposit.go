@@ -18,9 +18,7 @@ import (
 
 const (
 	// depositSilenceMs without contact end a studio's deposits.
-	depositSilenceMs = 30 * dayMs
-	// maxDepositCount bounds a studio's deposits. Beyond it, the oldest superseded one is deleted early.
-	maxDepositCount     = 512
+	depositSilenceMs    = 30 * dayMs
 	maxParentStyleCount = 64
 )
 
@@ -29,6 +27,8 @@ const (
 	depositDeltaPart = 'd'
 	depositHeadPart  = 'h'
 	depositKeyPart   = 'k'
+	// depositRetainedKeyPart has the keys of requesters whose own key has ended since. They serve only the mixes that have the deposit.
+	depositRetainedKeyPart = 'r'
 )
 
 type depositRecord = statepb.DepositRecord
@@ -64,6 +64,7 @@ func (t *transaction) listDeposits(owner *studio) []*depositRecord {
 }
 
 func (t *transaction) writeDeposits(owner *studio, deposits []*depositRecord) {
+	delete(t.depositCandidates, owner)
 	if listKey := newKey(depositListPrefix).addName(owner.Studio.Id); len(deposits) == 0 {
 		t.batch.Delete(listKey)
 		owner.NextDepositSweepMs = 0
@@ -85,16 +86,31 @@ func (t *transaction) deleteDeposits(owner *studio, isSelected func(*depositReco
 			kept = append(kept, stored)
 		}
 	}
-	for index, stored := range deleted {
+	if len(deleted) == 0 {
+		return
+	}
+	isHandled := map[string]bool{}
+	for _, stored := range kept {
+		isHandled[string(stored.Deposit.GetKeySetID())] = true
+	}
+	for _, stored := range deleted {
 		t.batch.Delete(owner.getDepositKey(stored.Deposit.Digest, depositDeltaPart))
 		t.batch.Delete(owner.getDepositKey(stored.Deposit.Digest, depositHeadPart))
-		if keySetID := stored.Deposit.GetKeySetID(); !hasKeySet(kept, keySetID) && !hasKeySet(deleted[:index], keySetID) {
-			t.deletePrefix(owner.getKeySetPrefix(stored.Deposit))
+		if keySetID := string(stored.Deposit.GetKeySetID()); !isHandled[keySetID] {
+			isHandled[keySetID] = true
+			t.deleteKeySet(owner, stored.Deposit)
 		}
 	}
-	if len(deleted) > 0 {
-		t.writeDeposits(owner, kept)
+	t.writeDeposits(owner, kept)
+	// No mix that waits could have selected a superseded deposit.
+	if !t.HasLevel5() || slices.ContainsFunc(deleted, func(stored *depositRecord) bool { return !stored.IsSuperseded }) {
 		resetTimers(owner.liveMixes)
+	}
+}
+
+func (t *transaction) deleteKeySet(owner *studio, deposit *apiv1.Deposit) {
+	if t.deletePrefix(owner.getKeySetPrefix(deposit)); t.HasLevel5() {
+		t.deletePrefix(owner.getRetainedKeyPrefix(deposit))
 	}
 }
 
@@ -108,39 +124,27 @@ func (t *transaction) deleteAllDeposits(owner *studio) {
 	t.deleteDeposits(owner, func(*depositRecord) bool { return true })
 }
 
-// deleteRestrictedDeposits ends the deposits of each style whose consent is narrower in any respect than in previous, and
-// those whose training has started from such a style.
-func (t *transaction) deleteRestrictedDeposits(owner *studio, previous *apiv1.Sharing, withdrawnStyles []string) {
-	isRestricted := func(style string) bool {
-		before, after := previous.FindStyle(style), owner.Studio.Sharing.FindStyle(style)
-		return slices.Contains(withdrawnStyles, style) || before.GetIsSharedWithAll() && !after.GetIsSharedWithAll() ||
-			after.GetRequiresApproval() && !before.GetRequiresApproval() || after.GetTerms().IsStricterThan(before.GetTerms()) ||
-			slices.ContainsFunc(before.GetStudios(), func(partner string) bool { return !after.IsSharedWith(partner) })
-	}
-	t.deleteDeposits(owner, func(stored *depositRecord) bool {
-		return isRestricted(stored.Deposit.Header.Style) || slices.ContainsFunc(stored.Deposit.Header.ParentStyles, isRestricted)
-	})
-}
-
 // sweepDeposits keeps a superseded deposit for as long as the weights of the mixes that have used it, so that their requesters can
 // train their generators again.
 func (t *transaction) sweepDeposits(owner *studio) {
 	nowMs, deposits := t.globals.NowMs, t.listDeposits(owner)
+	isUsed := map[string]bool{}
 	for _, mix := range owner.liveMixes {
-		digest := mix.getMemberRecord(slices.Index(mix.studios, owner)).GetDepositDigest()
-		if used := findDeposit(deposits, digest); used != nil && !mix.Status.State.IsFinal() {
-			used.UsedUntilMs = nowMs + hourMs
+		if !mix.Status.State.IsFinal() {
+			isUsed[string(mix.getMemberRecord(slices.Index(mix.studios, owner)).GetDepositDigest())] = true
 		}
 	}
 	for _, stored := range deposits {
-		if number := stored.Deposit.Header.Mix; number != 0 && (t.liveMixes[number] == nil || !t.liveMixes[number].awaitsDeposits()) {
-			stored.IsSuperseded = true
+		if isUsed[string(stored.Deposit.Digest)] {
+			stored.UsedUntilMs = nowMs + hourMs
 		}
 	}
+	owner.supersedeUnawaitedDeposits(deposits)
 	owner.NextDepositSweepMs = min(nowMs+hourMs, owner.LastHeardMs+depositSilenceMs)
 	t.writeDeposits(owner, deposits)
+	findUsers := owner.indexDepositUsers()
 	t.deleteDeposits(owner, func(stored *depositRecord) bool {
-		return nowMs >= owner.LastHeardMs+depositSilenceMs || t.isDepositExpired(stored)
+		return nowMs >= owner.LastHeardMs+depositSilenceMs || t.isDepositExpired(stored) || stored.IsNarrowed && len(findUsers(stored)) == 0
 	})
 }
 
@@ -180,7 +184,7 @@ func (t *transaction) checkDeposit(owner *studio, upload *apiv1.DeltaHeader, siz
 	hasRetiredKey := func(stored *depositRecord) bool {
 		return stored.Deposit.IsGroupKeyRetired && stored.Deposit.Header.GroupKeyId == header.GroupKeyId
 	}
-	switch err := t.checkReportedToken(owner, upload.CommitPoint); {
+	switch err, countErr := t.checkUploadToken(owner, upload.CommitPoint), t.checkDepositCount(owner, deposits, header); {
 	case sizeBytes >= apiv1.MaxBudgetBytes:
 		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET,
 			"the deposit has %d bytes, expected fewer than %d", sizeBytes, apiv1.MaxBudgetBytes)
@@ -195,8 +199,8 @@ func (t *transaction) checkDeposit(owner *studio, upload *apiv1.DeltaHeader, siz
 	case header.Mix == 0 && owner.Invitation != nil && t.globals.LastTick.GetUnixMs() < owner.Invitation.ExpiresUnixMs:
 		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
 			"studio %q has an invitation that replaces its key, so it can have no standing deposit until that is used or expires", owner.Studio.Id)
-	case len(deposits) >= maxDepositCount && !slices.ContainsFunc(deposits, (*depositRecord).GetIsSuperseded):
-		return false, apiv1.NewInvalidRequest("studio %q has %d deposits, which is the limit", owner.Studio.Id, len(deposits))
+	case countErr != nil:
+		return false, countErr
 	case header.Mix == 0 && (sharing.GetRequiresApproval() || !sharing.GetIsSharedWithAll() && len(sharing.GetStudios()) == 0):
 		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
 			"style %.80q is private or requires approval, so it can have no standing deposit", header.Style)
@@ -221,7 +225,7 @@ func (t *transaction) storeDeposit(owner *studio, upload *statepb.Upload, norm u
 		StyleRevision: upload.Header.StyleRevision, AncestryDigest: upload.Header.AncestryDigest,
 	}
 	if t.readSweepCursor() != nil && !hasKeySet(deposits, deposit.GetKeySetID()) { // An ended deposit may have left keys under that ID.
-		t.deletePrefix(owner.getKeySetPrefix(deposit))
+		t.deleteKeySet(owner, deposit)
 	}
 	t.batch.Set(owner.getDepositKey(upload.Digest, depositDeltaPart), payload[:header.DeltaBytes])
 	t.batch.Set(owner.getDepositKey(upload.Digest, depositHeadPart), payload[header.DeltaBytes:])
@@ -229,17 +233,14 @@ func (t *transaction) storeDeposit(owner *studio, upload *statepb.Upload, norm u
 	for index, earlier := range listUsableDeposits(deposits, header) {
 		earlier.IsSuperseded = index > 0
 	}
-	var evicted []byte
-	if len(deposits) >= maxDepositCount {
-		evicted = deposits[slices.IndexFunc(deposits, (*depositRecord).GetIsSuperseded)].Deposit.Digest
-	}
+	isEvicted := t.selectEvictedDeposits(owner, deposits)
 	t.writeDeposits(owner, append(deposits, &depositRecord{Norm: norm, Deposit: deposit}))
 	t.deleteDeposits(owner, func(stored *depositRecord) bool {
-		return t.isDepositExpired(stored) || bytes.Equal(stored.Deposit.Digest, evicted)
+		return t.isDepositExpired(stored) || isEvicted[string(stored.Deposit.Digest)]
 	})
 	owner.Studio.AcceptedDeltaBytes += uint64(len(payload))
 	t.recordProgress(owner)
-	t.advanceDepositMixes(owner)
+	t.advanceMixesOfDeposit(owner, header)
 	return nil
 }
 

@@ -23,6 +23,10 @@ func (s *studio) getKeySetPrefix(deposit *apiv1.Deposit) key {
 	return s.getDepositKey(deposit.GetKeySetID(), depositKeyPart)
 }
 
+func (s *studio) getRetainedKeyPrefix(deposit *apiv1.Deposit) key {
+	return s.getDepositKey(deposit.GetKeySetID(), depositRetainedKeyPart)
+}
+
 // readWrappedKey returns nil if the deposit has no key for requester.
 func (s *studio) readWrappedKey(store kv.Reader, deposit *apiv1.Deposit, requester string) (*apiv1.DepositKey, error) {
 	return readRecord[apiv1.DepositKey](store, s.getKeySetPrefix(deposit).addName(requester))
@@ -51,7 +55,8 @@ func (t *transaction) retireGroupKey(owner *studio, deposits []*depositRecord, d
 }
 
 // endDepositAccess follows the end of a studio's key. It deletes the studio's deposits, the keys that are wrapped for it, and its
-// published head_key, for which partners would otherwise wrap them again after its next join.
+// published head_key, for which partners would otherwise wrap them again after its next join. From feature level 5, the mixes that have a
+// deposit retain its key, so that a restored home can train their generators again.
 func (t *transaction) endDepositAccess(ended *studio) {
 	t.deleteAllDeposits(ended)
 	if !ended.isEnrolled() { // Only an enrolled studio has keys.
@@ -59,10 +64,19 @@ func (t *transaction) endDepositAccess(ended *studio) {
 	}
 	for _, studioID := range slices.Sorted(maps.Keys(t.studios)) {
 		owner, isChanged := t.studios[studioID], false
-		deposits := t.listDeposits(owner)
-		for index, stored := range deposits {
-			if !hasKeySet(deposits[:index], stored.Deposit.GetKeySetID()) {
+		deposits, isUsed, isHandled := t.listDeposits(owner), map[string]bool{}, map[string]bool{}
+		for _, stored := range deposits {
+			if stored.UsedUntilMs != 0 {
+				isUsed[string(stored.Deposit.GetKeySetID())] = true
+			}
+		}
+		for _, stored := range deposits {
+			if keySetID := string(stored.Deposit.GetKeySetID()); !isHandled[keySetID] {
+				isHandled[keySetID] = true
 				isChanged = t.retireGroupKey(owner, deposits, stored.Deposit, ended.Studio.Id, 0) || isChanged
+				if isUsed[keySetID] && t.HasLevel5() {
+					t.retainWrappedKey(owner, stored.Deposit, ended.Studio.Id)
+				}
 				t.batch.Delete(owner.getKeySetPrefix(stored.Deposit).addName(ended.Studio.Id))
 			}
 		}
@@ -76,13 +90,23 @@ func (t *transaction) endDepositAccess(ended *studio) {
 	}
 }
 
+func (t *transaction) retainWrappedKey(owner *studio, deposit *apiv1.Deposit, requester string) {
+	wrapped, err := owner.readWrappedKey(t.batch, deposit, requester)
+	if t.recordError(err); wrapped != nil {
+		t.writeRecord(owner.getRetainedKeyPrefix(deposit).addName(requester), wrapped)
+	}
+}
+
 func (t *transaction) addDepositKeys(owner *studio, request *apiv1.AddDepositKeysRequest) error {
-	if err := t.checkReportedToken(owner, request.CommitPoint); err != nil {
+	if err := t.checkUploadToken(owner, request.CommitPoint); err != nil {
 		return err
+	}
+	if count := len(request.RefreshedMixes); count > apiv1.MaxRefreshedMixCount && t.HasLevel5() {
+		return apiv1.NewInvalidRequest("refreshed_mixes has %d entries and must have at most %d", count, apiv1.MaxRefreshedMixCount)
 	}
 	deposits := t.listDeposits(owner)
 	stored := findDeposit(deposits, request.Digest)
-	if stored == nil {
+	if stored == nil || stored.IsNarrowed {
 		return newEndedDepositRefusal(owner)
 	}
 	header := stored.Deposit.Header
@@ -107,7 +131,8 @@ func (t *transaction) addDepositKeys(owner *studio, request *apiv1.AddDepositKey
 	}
 	t.writeDeposits(owner, deposits)
 	t.deleteDeposits(owner, t.isDepositExpired)
-	t.advanceDepositMixes(owner)
+	t.confirmRefreshes(owner, stored.Deposit, request.RefreshedMixes)
+	t.advanceMixesOfDeposit(owner, header)
 	return nil
 }
 
@@ -124,9 +149,13 @@ func (m *Machine) SummarizeRequester(store kv.Reader, studioID string) (string, 
 
 // addImageSizes adds those of profile to the ascending and distinct sizes.
 func addImageSizes(sizes []uint32, profile *apiv1.StudioProfile) []uint32 {
+	added := slices.Clone(profile.GetPrivateImageSizes())
 	for _, style := range profile.GetStyles() {
-		if index, isPresent := slices.BinarySearch(sizes, style.ImageSize); !isPresent {
-			sizes = slices.Insert(sizes, index, style.ImageSize)
+		added = append(added, style.ImageSize)
+	}
+	for _, size := range added {
+		if index, isPresent := slices.BinarySearch(sizes, size); !isPresent {
+			sizes = slices.Insert(sizes, index, size)
 		}
 	}
 	return sizes
@@ -144,12 +173,14 @@ func (m *Machine) ListDeposits(store kv.Reader, studioID string, response *apiv1
 		return err
 	}
 	response.HeadKeys, response.ImageSizes = map[string][]byte{}, imageSizes
-	deposits = slices.DeleteFunc(deposits, (*depositRecord).GetIsSuperseded)
-	for index, stored := range deposits {
+	owner.supersedeUnawaitedDeposits(deposits)
+	isListed := map[string]bool{}
+	for _, stored := range slices.DeleteFunc(deposits, (*depositRecord).GetIsSuperseded) {
 		deposit := stored.Deposit
-		if response.Deposits = append(response.Deposits, deposit); hasKeySet(deposits[:index], deposit.GetKeySetID()) {
+		if response.Deposits = append(response.Deposits, deposit); isListed[string(deposit.GetKeySetID())] {
 			continue
 		}
+		isListed[string(deposit.GetKeySetID())] = true
 		var keys []*apiv1.DepositKey
 		err := scanYielding(store, owner.getKeySetPrefix(deposit), func(_, value []byte) error {
 			keys = append(keys, new(apiv1.DepositKey))
@@ -163,8 +194,11 @@ func (m *Machine) ListDeposits(store kv.Reader, studioID string, response *apiv1
 		for _, wrapped := range keys {
 			keyIDs[wrapped.Requester], wrapped.WrappedKey = wrapped.HeadKeyId, nil
 		}
+		if deposit.Header.Mix != 0 {
+			continue
+		}
 		for requester, headKey := range publishedKeys {
-			if deposit.Header.Mix == 0 && sharing.IsSharedWith(requester) && keyIDs[requester] != apiv1.ComputeHeadKeyID(headKey) {
+			if sharing.IsSharedWith(requester) && keyIDs[requester] != apiv1.ComputeHeadKeyID(headKey) {
 				response.HeadKeys[requester] = headKey
 			}
 		}

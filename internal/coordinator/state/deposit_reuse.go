@@ -23,6 +23,9 @@ type reuseMember struct {
 	isActive, hasTerms bool
 	// isDepositStored is set while its deposit, and the key for the requester, exist. isStanding is set if that deposit serves any mix.
 	isDepositStored, isStanding bool
+	// digest is that of its deposit. If isNarrowed is set, the deposit serves only the mixes that have it.
+	digest     string
+	isNarrowed bool
 }
 
 // hasEnded reports whether the member no longer allows any use of what its deposit has shaped.
@@ -34,19 +37,32 @@ func allowsReuse(origin, later []reuseMember, target reuseMember) bool {
 		return member.studio == target.studio && member.style == target.style && member.revision == target.revision &&
 			member.ancestryDigest == target.ancestryDigest && member.revision != 0
 	}
-	return slices.ContainsFunc(origin, hasSameRevision) && !slices.ContainsFunc(origin, func(shaper reuseMember) bool {
+	return slices.ContainsFunc(origin, hasSameRevision) && allowsShapers(origin, later)
+}
+
+// allowsShapers reports whether a mix with the partners in later may use what the partners in origin have shaped.
+func allowsShapers(origin, later []reuseMember) bool {
+	return !slices.ContainsFunc(origin, func(shaper reuseMember) bool {
 		isInLaterMix := slices.ContainsFunc(later, func(member reuseMember) bool {
-			return member.studio == shaper.studio && member.style == shaper.style && member.isActive
+			return member.studio == shaper.studio && member.style == shaper.style && member.isActive &&
+				(!shaper.isNarrowed || member.digest == shaper.digest)
 		})
-		return shaper.hasEnded() || (!shaper.isStanding || shaper.hasTerms) && !isInLaterMix
+		return shaper.hasEnded() || (!shaper.isStanding || shaper.hasTerms || shaper.isNarrowed) && !isInLaterMix
 	})
+}
+
+func (mix *mixEntry) describePartners() (partners []reuseMember) {
+	for index := 1; index < len(mix.studios); index++ {
+		partners = append(partners, mix.describeReuseMember(index))
+	}
+	return partners
 }
 
 func (mix *mixEntry) describeReuseMember(index int) reuseMember {
 	share, member := mix.Spec.Request.Cohort[index], mix.Status.Members[index]
 	return reuseMember{
 		studio: share.Studio, style: share.Style, revision: member.StyleRevision, ancestryDigest: member.AncestryDigest, isActive: member.IsActive(),
-		hasTerms: mix.Spec.GetTerms(index) != nil,
+		hasTerms: mix.Spec.GetTerms(index) != nil, digest: string(mix.getMemberRecord(index).GetDepositDigest()),
 	}
 }
 
@@ -79,6 +95,7 @@ func (m *Machine) readOrigin(store kv.Reader, requester string, number uint64) (
 		}
 		shaper := origin.describeReuseMember(index)
 		shaper.isDepositStored, shaper.isStanding = stored != nil && wrapped != nil, stored.GetDeposit().GetHeader().GetMix() == 0
+		shaper.isNarrowed = stored.GetIsNarrowed()
 		if len(origin.Status.Members[index].ReplacedDeposits) > 0 { // The version holds the ended one.
 			shaper.isDepositStored = false
 		}
@@ -96,11 +113,7 @@ func (m *Machine) findAllowedOrigin(store kv.Reader, mix *mixEntry, request *api
 	if origin == nil || origin.Spec.Request.Model != mix.Spec.Request.Model {
 		return nil, err
 	}
-	var later []reuseMember
-	for index := 1; index < len(mix.studios); index++ {
-		later = append(later, mix.describeReuseMember(index))
-	}
-	if !allowsReuse(shapers, later, mix.describeReuseMember(int(request.MemberIndex))) {
+	if !allowsReuse(shapers, mix.describePartners(), mix.describeReuseMember(int(request.MemberIndex))) {
 		return nil, nil
 	}
 	return origin, nil
@@ -148,7 +161,7 @@ func (m *Machine) ListEndedOrigins(store kv.Reader, requester string, numbers []
 		if err != nil {
 			return nil, err
 		}
-		if origin == nil || slices.ContainsFunc(shapers, reuseMember.hasEnded) {
+		if origin == nil || slices.ContainsFunc(shapers, func(shaper reuseMember) bool { return shaper.hasEnded() || shaper.isNarrowed }) {
 			ended = append(ended, number)
 		}
 	}

@@ -43,8 +43,15 @@ func (t *transaction) checkDepositRequest(request *apiv1.MixRequest) error {
 			return err
 		}
 	}
-	_, err := t.GetDepositLayout(request.Model)
-	return err
+	layout, err := t.GetDepositLayout(request.Model)
+	if err != nil || !t.HasLevel5() {
+		return err
+	}
+	if minBytes := layout.GetMinDepositBytes(); int(request.BudgetBytes) < minBytes {
+		return apiv1.NewInvalidRequest("budget_bytes is %d, and a deposit of model %q needs at least %d for its delta and its head",
+			request.BudgetBytes, request.Model, minBytes)
+	}
+	return nil
 }
 
 func (t *transaction) advanceDepositMixes(member *studio) {
@@ -55,17 +62,62 @@ func (t *transaction) advanceDepositMixes(member *studio) {
 	}
 }
 
+// advanceMixesOfDeposit follows the arrival of a deposit with header, or of its keys.
+func (t *transaction) advanceMixesOfDeposit(owner *studio, header *apiv1.DepositHeader) {
+	if header.Mix == 0 || !t.HasLevel5() {
+		t.advanceDepositMixes(owner)
+	} else if owner.hasWaitingMix(header.Mix) {
+		t.advanceMix(owner.liveMixes[header.Mix])
+	}
+}
+
+// depositSlot identifies the deposits that supersede each other.
+type depositSlot struct {
+	model, style string
+	mix          uint64
+}
+
+// candidateIndex has a studio's deposits, and the indexes of those that are not superseded.
+type candidateIndex struct {
+	deposits []*depositRecord
+	indexes  map[depositSlot][]int
+}
+
+// listCandidates returns the member's deposits that are for the mix and not superseded, oldest first. The caller must not modify them. All
+// mixes of a batch share one decoded list.
+func (t *transaction) listCandidates(mix *mixEntry, index int) (candidates []*depositRecord) {
+	owner, request := mix.studios[index], mix.Spec.Request
+	cached, isCached := t.depositCandidates[owner]
+	if !isCached {
+		cached = candidateIndex{t.listDeposits(owner), map[depositSlot][]int{}}
+		for depositIndex, stored := range cached.deposits {
+			if header := stored.Deposit.Header; !stored.IsSuperseded {
+				slot := depositSlot{header.Model, header.Style, header.Mix}
+				cached.indexes[slot] = append(cached.indexes[slot], depositIndex)
+			}
+		}
+		if t.depositCandidates == nil {
+			t.depositCandidates = map[*studio]candidateIndex{}
+		}
+		t.depositCandidates[owner] = cached
+	}
+	style := request.Cohort[index].Style
+	indexes := slices.Concat(cached.indexes[depositSlot{request.Model, style, 0}], cached.indexes[depositSlot{request.Model, style, mix.Spec.Number}])
+	slices.Sort(indexes)
+	for _, depositIndex := range indexes {
+		candidates = append(candidates, cached.deposits[depositIndex])
+	}
+	return candidates
+}
+
 // selectDeposit returns the member's newest deposit that the mix can use, or what the nearest one lacks.
 func (t *transaction) selectDeposit(mix *mixEntry, index int) (*depositRecord, apiv1.DepositNeed) {
-	owner, request, need := mix.studios[index], mix.Spec.Request, apiv1.DepositNeed_DEPOSIT_NEED_DEPOSIT
-	var requiredRevision uint64
-	if request.IsRefresh {
-		requiredRevision = t.readStyleProfile(request.Cohort[index]).GetRevision()
-	}
-	for _, stored := range slices.Backward(t.listDeposits(owner)) {
+	candidates, need := t.listCandidates(mix, index), apiv1.DepositNeed_DEPOSIT_NEED_DEPOSIT
+	isRecentEnough := t.buildRevisionFilter(mix, index, candidates)
+	for _, stored := range slices.Backward(candidates) {
 		switch deposit := stored.Deposit; {
-		case stored.IsSuperseded || !mix.acceptsDeposit(index, deposit.Header) || deposit.SizeBytes >= request.BudgetBytes:
-		case deposit.Header.Mix == 0 && requiredRevision != 0 && deposit.StyleRevision != requiredRevision:
+		case !mix.acceptsDeposit(index, deposit.Header) || deposit.SizeBytes >= mix.Spec.Request.BudgetBytes:
+		case deposit.Header.Mix == 0 && !isRecentEnough(stored):
 			need = max(need, apiv1.DepositNeed_DEPOSIT_NEED_REVISION)
 		default:
 			wrapped, err := mix.readDepositKey(t.batch, index, deposit)
@@ -85,6 +137,18 @@ func (mix *mixEntry) readDepositKey(store kv.Reader, index int, deposit *apiv1.D
 		return nil, err
 	}
 	return wrapped, nil
+}
+
+// readDeliveredKey is readDepositKey for a deposit that the mix already has, whose key outlasts a new join of the requester.
+func (mix *mixEntry) readDeliveredKey(store kv.Reader, index int, deposit *apiv1.Deposit) (*apiv1.DepositKey, error) {
+	if wrapped, err := mix.readDepositKey(store, index, deposit); wrapped != nil || err != nil {
+		return wrapped, err
+	}
+	retained, err := readRecord[apiv1.DepositKey](store, mix.studios[index].getRetainedKeyPrefix(deposit).addName(mix.Spec.GetRequester()))
+	if retained.GetHeadKeyId() != apiv1.ComputeHeadKeyID(mix.Spec.Request.HeadKey) {
+		return nil, err
+	}
+	return retained, nil
 }
 
 // advanceDepositRound is makeTransition for the open round. It commits only while the requester is online, so that a withdrawal
@@ -156,10 +220,9 @@ func (m *Machine) findDeliverableDeposit(
 	case state == apiv1.MixState_MIX_STATE_FAILED || state == apiv1.MixState_MIX_STATE_CANCELLED || mix.Status.IsDeleted:
 		return nil, nil, mix.newEndedRefusal()
 	}
-	owner, digest := mix.studios[index], mix.MemberRecords[index].DepositDigest
-	deposits, err := owner.readDeposits(store)
-	stored := findDeposit(deposits, digest)
-	wrapped, keyErr := mix.readDepositKey(store, index, stored.GetDeposit())
+	owner := mix.studios[index]
+	stored, err := mix.readAssignedDeposit(store, index)
+	wrapped, keyErr := mix.readDeliveredKey(store, index, stored.GetDeposit())
 	if err = cmp.Or(err, keyErr); err != nil {
 		return nil, nil, err
 	}

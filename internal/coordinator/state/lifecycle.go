@@ -143,6 +143,9 @@ func (t *transaction) completeMix(mix *mixEntry, callerIndex int, request *apiv1
 	if status.State.IsFinal() {
 		return nil
 	}
+	if canComplete, err := t.checkGeneratorConsent(mix, request); !canComplete {
+		return err
+	}
 	t.recordProgress(mix.studios[0])
 	t.deleteRejectedReuses(mix, request.OriginMixes)
 	t.creditMix(mix)

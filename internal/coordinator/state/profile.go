@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	maxDescriptionBytes = 1024
+	maxDescriptionBytes      = 1024
+	maxPrivateImageSizeCount = 16
 	// maxProfileBytes bounds what one studio adds to every other studio's catalogue.
 	maxProfileBytes = 64 << 10
 )
@@ -39,6 +40,9 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 	err := cmp.Or(checkLength("the profile", received.SizeVT(), maxProfileBytes),
 		checkLength("description", len(profile.Description), maxDescriptionBytes),
 		checkLength("head_key", len(profile.HeadKey), maxHeadKeyBytes))
+	if sizes := received.GetPrivateImageSizes(); t.HasLevel5() {
+		profile.PrivateImageSizes = sizes[:min(len(sizes), maxPrivateImageSizeCount)]
+	}
 	for _, name := range received.GetModels() {
 		profile.Models = append(profile.Models, sanitizeText(name))
 	}
@@ -55,6 +59,7 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 		if t.HasLevel4() {
 			stored.State = style.State
 		}
+		stored.ConfirmsRefreshes = style.ConfirmsRefreshes && t.HasLevel5()
 		profile.Styles = append(profile.Styles, stored)
 	}
 	if err != nil {

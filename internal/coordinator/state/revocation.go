@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -37,7 +38,7 @@ func (t *transaction) setRevocationList(list *statepb.RevocationList) error {
 	}
 	list.SignedForks = current.GetSignedForks()
 	t.writeRecord(newKey(revocationListPrefix), list)
-	t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REVOKE_CERTIFICATE, Subject: list.Subject})
+	t.recordRevocation(list.Subject)
 	return nil
 }
 
@@ -54,9 +55,28 @@ func (t *transaction) addRevocationForks(forks *statepb.RevocationForks) error {
 	list.SignedForks = append(list.SignedForks, added...)
 	t.writeRecord(newKey(revocationListPrefix), list)
 	for _, subject := range forks.Subjects {
-		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REVOKE_CERTIFICATE, Subject: subject})
+		t.recordRevocation(subject)
 	}
 	return nil
+}
+
+// recordRevocation also deletes the invitations of enrolled studios that AuditIndex.CheckInviter now refuses, because they forbid standing deposits.
+func (t *transaction) recordRevocation(subject string) {
+	t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REVOKE_CERTIFICATE, Subject: subject})
+	for _, studioID := range t.studioIDs {
+		invited := t.studios[studioID]
+		if invited.isEnrolled() && invited.Invitation != nil && invited.Inviter != nil && revokesInviter(subject, *invited.Inviter) {
+			invited.Invitation, invited.Inviter = nil, nil
+			t.markStudioDirty(invited)
+			t.rekeyedStudios = append(t.rekeyedStudios, studioID)
+		}
+	}
+}
+
+// revokesInviter reports whether the revocation of subject ends an invitation of inviter, who may have no name.
+func revokesInviter(subject, inviter string) bool {
+	name, isAdministrator := strings.CutPrefix(subject, "admin ")
+	return isAdministrator && (inviter == name || inviter == "")
 }
 
 // ListUnreplicatedForms returns those of signedForms that list does not hold.

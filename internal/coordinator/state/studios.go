@@ -41,6 +41,9 @@ func (t *transaction) inviteStudio(studioID string, invitation *statepb.Invite) 
 		}
 		if !bytes.Equal(invited.Invitation.GetInvitationFingerprint(), invitation.InvitationFingerprint) {
 			t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_INVITE, Subject: studioID})
+			if t.HasLevel5() {
+				invited.Inviter = new(t.administrator)
+			}
 			t.deleteAllDeposits(invited) // Its owner may have lost the machine with which she would withdraw them.
 			if invited.isEnrolled() {
 				t.rekeyedStudios = append(t.rekeyedStudios, studioID)

@@ -70,7 +70,7 @@ func (m *mixChecker) checkContributedDeposit(current *event, memberIndex int, di
 			afterNs = max(afterNs, read.RequestTimeNs)
 		}
 	}
-	m.checkWithdrawals(deposit, current, afterNs)
+	m.checkWithdrawals(deposit, current, afterNs, nil)
 	return new(*deposit)
 }
 
@@ -99,7 +99,7 @@ func (m *mixChecker) checkDepositDeliveries() {
 			version != nil && !bytes.Equal(findContribution(version.Receipt, index).GetDigest(), delivery.Digest) && !m.mayBeReplacement(delivery) {
 			m.reportViolation(RuleDisclosure, events, "studio %s received a deposit that is in no version of its own mix", delivery.Studio)
 		} else if deposit := m.findDeposit(index, delivery.Digest); deposit != nil {
-			m.checkWithdrawals(deposit, delivery, delivery.RequestTimeNs)
+			m.checkWithdrawals(deposit, delivery, delivery.RequestTimeNs, m.getCohort())
 		}
 	}
 }
@@ -136,11 +136,12 @@ func (m *mixChecker) isForMix(header *apiv1.DepositHeader, memberIndex int) bool
 }
 
 // checkWithdrawals reports a use after afterNs of a deposit whose style or a parent style was withdrawn between its last upload and that time.
-func (m *mixChecker) checkWithdrawals(deposit *upload, use *event, afterNs int64) {
+// sparedCohort is that of a mix which already has the deposit, and keeps it after a shorter list that still has the whole cohort.
+func (m *mixChecker) checkWithdrawals(deposit *upload, use *event, afterNs int64, sparedCohort []*apiv1.Share) {
 	header := deposit.start.Header.GetDeposit()
 	styles := append([]string{header.GetStyle()}, header.GetParentStyles()...)
 	for _, commit := range m.index.commits[deposit.studio] {
-		if slices.ContainsFunc(styles, func(style string) bool { return withdrawsStyle(commit, style) }) && m.isBefore(commit, "", afterNs) &&
+		if slices.ContainsFunc(styles, func(style string) bool { return withdrawsStyle(commit, style, sparedCohort) }) && m.isBefore(commit, "", afterNs) &&
 			!slices.ContainsFunc(deposit.events, func(sent *event) bool {
 				return sent.Kind == history.KindUploadStart && !m.isBefore(sent, commit.Source, commit.RequestTimeNs)
 			}) {
@@ -151,12 +152,13 @@ func (m *mixChecker) checkWithdrawals(deposit *upload, use *event, afterNs int64
 	}
 }
 
-func withdrawsStyle(commit *event, style string) bool {
+func withdrawsStyle(commit *event, style string, sparedCohort []*apiv1.Share) bool {
 	before, after := commit.PreviousSharing.FindStyle(style), commit.Sharing.FindStyle(style)
+	isSpared := sparedCohort != nil && after.FindForbiddenStudio(commit.Studio, sparedCohort) == ""
 	// No list holds the empty ID, which stands for every other studio.
 	return slices.Contains(commit.WithdrawnStyles, style) || after.GetRequiresApproval() && !before.GetRequiresApproval() ||
 		after.GetTerms().IsStricterThan(before.GetTerms()) ||
-		slices.ContainsFunc(append([]string{""}, before.GetStudios()...), func(partner string) bool {
+		!isSpared && slices.ContainsFunc(append([]string{""}, before.GetStudios()...), func(partner string) bool {
 			return before.IsSharedWith(partner) && !after.IsSharedWith(partner)
 		})
 }

@@ -104,6 +104,9 @@ func (a *audit) isExplained(source string, field protoreflect.FieldDescriptor, v
 		return value.List().Len() == 1 // An audit covers one mix.
 	case field.Parent().Name() == "HeldMixes" || field.FullName() == "sketchmix.v1.Hello.hash_prefixes":
 		return value.List().Len() <= a.mixCount // An agent that reconnects sends single integers for each live mix.
+	case field.FullName() == "sketchmix.v1.StudioProfile.private_image_sizes": // An audited studio has images for one model.
+		size := value.List().Get(0).Uint()
+		return value.List().Len() == 1 && size <= 256 && size&(size-1) == 0
 	case field.Name() == "ids":
 		const maxRecordCount = 16 // A studio's join, its first scan, its pinned keys and a few commands. The IDs are random.
 		return value.List().Len() <= maxRecordCount

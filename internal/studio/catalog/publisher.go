@@ -196,7 +196,11 @@ func (p *Publisher) publishProfile(ctx context.Context, current *policy.Policy) 
 	sharing, texts := current.Sharing, p.GetDescriptions()
 	profile.Description = texts.Studio
 	profile.Styles = slices.DeleteFunc(profile.Styles, func(style *apiv1.StyleProfile) bool {
-		return policy.IsPrivate(sharing, style.GetStyle())
+		isPrivate := policy.IsPrivate(sharing, style.GetStyle())
+		if size := style.GetImageSize(); isPrivate && size != 0 && !slices.Contains(profile.PrivateImageSizes, size) {
+			profile.PrivateImageSizes = append(profile.PrivateImageSizes, size) // Partners deposit for the models of its mixes too.
+		}
+		return isPrivate
 	})
 	for _, style := range profile.GetStyles() {
 		style.Description = texts.Styles[style.GetStyle()]

@@ -31,7 +31,7 @@ func TestDepositFitsEveryBudgetThatAMixMayHave(t *testing.T) {
 	require.NoError(t, err)
 	layout, err := model.NewLayout(definition)
 	require.NoError(t, err)
-	for _, budgetBytes := range []int{apiv1.MaxBudgetBytes, 8000, 4000, 2000, 1400} {
+	for _, budgetBytes := range []int{apiv1.MaxBudgetBytes, 8000, 4000, 2000, 1400, layout.GetMinDepositBytes()} {
 		delta, head, err := encodeDeposit(layout, training.Deposit{Trunk: weights[0], Head: weights[1]}, budgetBytes)
 		require.NoError(t, err, budgetBytes)
 		require.Less(t, len(delta)+len(head)+sealing.OverheadBytes, budgetBytes)

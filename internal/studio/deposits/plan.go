@@ -46,8 +46,6 @@ type styleLibrary interface {
 // baseState describes a valid base of a model with deposits.
 type baseState struct {
 	sources []*apiv1.PairSource
-	// isUpdating is set while a base with added pairs is on its way.
-	isUpdating bool
 }
 
 // inputs is everything on which a plan depends.
@@ -68,6 +66,10 @@ type inputs struct {
 	records  map[slot]record
 	// needs holds the mixes that lack a deposit or a key of the studio.
 	needs []*apiv1.MixSpec
+	// isBlocked marks, by number, those that also wait for an absent studio.
+	isBlocked map[uint64]bool
+	// depositsBySlot is buildPlan's index of listed.
+	depositsBySlot map[slot][]*apiv1.Deposit
 	// keyValidity caches sealing.IsValidHeadKey, which costs as much as wrapping a key.
 	keyValidity map[string]bool
 	// isDeferred marks the slots whose last attempt has failed.
@@ -84,7 +86,7 @@ type task struct {
 	// usesGroupKey is set for an upload that every studio may open. groupKey is nil if it needs a new one.
 	usesGroupKey bool
 	groupKey     []byte
-	// isAwaited is set if a mix waits for the task.
+	// isAwaited is set if a mix that is not blocked waits for the task.
 	isAwaited bool
 }
 
@@ -94,7 +96,7 @@ type plan struct {
 	// firstKeys holds the keys to pin, by studio.
 	firstKeys map[string][]byte
 	tasks     []task
-	// missingBases holds the standing slots whose one-time training or update must run.
+	// missingBases holds the standing slots whose one-time training must run.
 	missingBases []slot
 	// currentSlots holds the slots that lack nothing.
 	currentSlots map[slot]bool
@@ -104,6 +106,10 @@ func buildPlan(in inputs) plan {
 	result := plan{withdrawnStyles: in.listWithdrawnStyles(), firstKeys: map[string][]byte{}, currentSlots: map[slot]bool{}}
 	if len(result.withdrawnStyles) > 0 || in.isPaused {
 		return result
+	}
+	in.depositsBySlot = map[slot][]*apiv1.Deposit{}
+	for _, deposit := range in.listed {
+		in.depositsBySlot[getSlot(deposit)] = append(in.depositsBySlot[getSlot(deposit)], deposit)
 	}
 	needsBySlot := map[slot][]*apiv1.MixSpec{}
 	for _, candidate := range slices.Concat(slices.Collect(maps.Keys(in.bases)), slices.Collect(maps.Keys(in.records)), in.expectedSlots) {
@@ -164,11 +170,6 @@ func (in inputs) allowsStandingDeposit(standing slot) bool {
 	return in.policy.CheckStandingDeposit(standing.Style, in.bases[standing].sources) == nil
 }
 
-// listDeposits returns the listed deposits of target, oldest first.
-func (in inputs) listDeposits(target slot) []*apiv1.Deposit {
-	return slices.DeleteFunc(slices.Clone(in.listed), func(deposit *apiv1.Deposit) bool { return getSlot(deposit) != target })
-}
-
 // selectSlot returns the slot that serves a mix: the standing one if possible.
 func (in inputs) selectSlot(spec *apiv1.MixSpec) (_ slot, isAllowed bool) {
 	request, memberIndex := spec.GetRequest(), spec.FindMember(in.policy.Studio)
@@ -179,7 +180,7 @@ func (in inputs) selectSlot(spec *apiv1.MixSpec) (_ slot, isAllowed bool) {
 	}
 	standing := perMix.getStandingSlot()
 	exceedsBudget := func(deposit *apiv1.Deposit) bool { return deposit.GetSizeBytes() >= request.GetBudgetBytes() }
-	if !in.allowsStandingDeposit(standing) || in.isDeferred[standing] || slices.ContainsFunc(in.listDeposits(standing), exceedsBudget) {
+	if !in.allowsStandingDeposit(standing) || in.isDeferred[standing] || slices.ContainsFunc(in.depositsBySlot[standing], exceedsBudget) {
 		return perMix, true
 	}
 	return standing, true
@@ -187,19 +188,18 @@ func (in inputs) selectSlot(spec *apiv1.MixSpec) (_ slot, isAllowed bool) {
 
 // addSlot adds the next step toward a deposit of the newest base in target, with all its keys. needs holds the mixes that wait for it.
 func (p *plan) addSlot(in inputs, target slot, needs []*apiv1.MixSpec) {
-	next := task{slot: target, content: policy.Upload{Style: target.Style}, isAwaited: len(needs) > 0}
+	next := task{slot: target, content: policy.Upload{Style: target.Style}}
+	next.isAwaited = slices.ContainsFunc(needs, func(spec *apiv1.MixSpec) bool { return !in.isBlocked[spec.GetNumber()] })
 	if target.Mix != 0 {
 		next.content.Mix = needs[0]
 	}
-	deposits, base := in.listDeposits(target), in.bases[target.getStandingSlot()]
+	deposits, base := in.depositsBySlot[target], in.bases[target.getStandingSlot()]
 	if len(deposits) > 0 {
 		next.deposit = deposits[len(deposits)-1]
 		next.content.Sources = in.findSources(next.deposit)
 	}
 	hasRevision := next.content.Sources != nil && next.deposit.GetStyleRevision() == in.styles.GetRevision(target.Style)
-	isRefresh := slices.ContainsFunc(needs, func(spec *apiv1.MixSpec) bool { return spec.GetRequest().GetIsRefresh() })
-	awaitsUpdate := isRefresh && base.isUpdating
-	if awaitsUpdate || (base.sources == nil && !hasRevision && in.styles.GetRevision(target.Style) != 0) {
+	if base.sources == nil && !hasRevision && in.styles.GetRevision(target.Style) != 0 {
 		p.missingBases = append(p.missingBases, target.getStandingSlot())
 	}
 	// The old deposit's keys come first, because a requester without one would wait for the upload.
@@ -214,7 +214,7 @@ func (p *plan) addSlot(in inputs, target slot, needs []*apiv1.MixSpec) {
 	if target.Mix == 0 && in.policy.Sharing.FindStyle(target.Style).GetIsSharedWithAll() {
 		next.usesGroupKey, next.groupKey = true, in.findGroupKey()
 	}
-	if in.allowsUpload(next.content) && (target.Mix == 0 || !awaitsUpdate) {
+	if in.allowsUpload(next.content) {
 		p.tasks = append(p.tasks, next)
 	}
 }

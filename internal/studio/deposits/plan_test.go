@@ -93,7 +93,7 @@ func (f *planFixture) addPairsToGroupDeposit() {
 
 func (f *planFixture) addPairs(isTrained bool) {
 	f.library.revision = 2
-	if f.bases[standing] = (baseState{f.bases[standing].sources, true}); isTrained {
+	if isTrained {
 		f.bases[standing] = baseState{sources: []*apiv1.PairSource{{Revision: 2}}}
 	}
 }
@@ -191,7 +191,6 @@ func TestPlan(t *testing.T) {
 		"deferred":          {func(f *planFixture) { f.addNeed("a"); f.listed, f.isDeferred = nil, map[slot]bool{standing: true} }, []string{mixUpload}},
 		"pairs in training": {func(f *planFixture) { f.addPairs(false) }, nil},
 		"added pairs":       {func(f *planFixture) { f.addPairs(true) }, []string{"upload revision 2 for mix 0"}},
-		"refresh":           {func(f *planFixture) { f.addPairs(false); f.addNeed("a").IsRefresh = true }, []string{"train"}},
 		"lost last batch": {
 			func(f *planFixture) {
 				f.listed = slices.Insert(f.listed, 0, &apiv1.Deposit{Header: f.listed[0].GetHeader(), StyleRevision: 3})

@@ -25,6 +25,8 @@ import (
 const (
 	// listingIntervalPerStudio spaces the listings that other studios' joins cause, whose cost at a node grows with the consortium.
 	listingIntervalPerStudio = 10 * time.Millisecond
+	// listingIntervalPerDeposit bounds the listings to about 30 KB/s of the downlink.
+	listingIntervalPerDeposit = 10 * time.Millisecond
 	// A deferral follows a refusal that a new listing does not explain, and a failure to encode or to store a deposit. Its duration
 	// doubles, because each attempt uploads the whole deposit, and a refusal can last for days.
 	minDeferralDuration, maxDeferralDuration = 30 * time.Second, time.Hour
@@ -46,19 +48,28 @@ type Config struct {
 type listing struct {
 	// session and commitToken are those of the policy under which it was read.
 	session, commitToken uint64
-	readTime             time.Time
-	deposits             []*apiv1.Deposit
-	keySets              map[string]*apiv1.DepositKeySet
-	headKeys             map[string][]byte
-	keyValidity          map[string]bool
-	imageSizes           []uint32
+	// changeCount is Publisher.changeCount before the read.
+	changeCount uint64
+	readTime    time.Time
+	deposits    []*apiv1.Deposit
+	keySets     map[string]*apiv1.DepositKeySet
+	headKeys    map[string][]byte
+	keyValidity map[string]bool
+	imageSizes  []uint32
 }
 
-// settlement is the result of the last plan that had no step left. It holds only under the same commit point and pause.
+func (l *listing) getDeposits() []*apiv1.Deposit {
+	if l == nil {
+		return nil
+	}
+	return l.deposits
+}
+
+// settlement is the result of the last plan. It holds only under the same commit point, listing and pause.
 type settlement struct {
-	commitToken uint64
-	isPaused    bool
-	// baseVersions identifies the bases whose deposit is current, refused or paused.
+	commitToken, changeCount uint64
+	isPaused                 bool
+	// baseVersions identifies the bases whose style is paused, or has their deposit and those of the smaller models that partners need.
 	baseVersions []string
 }
 
@@ -68,29 +79,35 @@ type deferral struct {
 	cause                error
 	duration             time.Duration
 	endTime              time.Time
+	// changeCount is that of the listing. A later change, such as the end of an invitation, causes another attempt.
+	changeCount uint64
 }
 
 // extend returns the deferral that follows d, which may be the zero value.
 func (d deferral) extend(current *policy.Policy, cause error, now time.Time) deferral {
 	duration := min(max(2*d.duration, minDeferralDuration), maxDeferralDuration)
-	return deferral{current.Session, current.Point.GetToken(), cause, duration, now.Add(duration)}
+	return deferral{session: current.Session, commitToken: current.Point.GetToken(), cause: cause, duration: duration, endTime: now.Add(duration)}
 }
 
 // Publisher executes the plans. It is safe for concurrent use.
 type Publisher struct {
 	config  Config
 	trigger chan struct{}
-	// isListingOutdated is set when the coordinator has announced a change.
-	isListingOutdated atomic.Bool
-	status            atomic.Pointer[[]*apiv1.StyleDeposit]
-	settled           atomic.Pointer[settlement]
-	problem           atomic.Pointer[string]
+	// changeCount counts the changes that the coordinator has announced.
+	changeCount atomic.Uint64
+	status      atomic.Pointer[[]*apiv1.StyleDeposit]
+	settled     atomic.Pointer[settlement]
+	problem     atomic.Pointer[string]
 
 	// The remaining fields belong to Run. listing is nil after an error, and after the upload of a new key set.
 	listing *listing
 	records map[slot]record
-	// deferrals keeps that of a standing slot after its end, for the next duration.
+	// deferrals keeps one after its end, for the next duration.
 	deferrals map[slot]deferral
+	// refreshes is by mix number.
+	refreshes map[uint64]*refresh
+	// unsent is the latest deposit whose upload has failed, or nil.
+	unsent *sealedDeposit
 	// baseWaits cancels the call that gives precedence to each missing base.
 	baseWaits map[slot]context.CancelFunc
 	// wakeTime is when the next step is due without any event, or zero.
@@ -111,23 +128,23 @@ func (p *Publisher) RequestPlan() { lifecycle.SendTrigger(p.trigger) }
 
 // RequestListing follows a change at the coordinator that no commit point shows. It does not block.
 func (p *Publisher) RequestListing() {
-	p.isListingOutdated.Store(true)
+	p.changeCount.Add(1)
 	p.RequestPlan()
 }
 
 // ListDeposits returns the value of AgentStatus.deposits, which the caller must not modify.
 func (p *Publisher) ListDeposits() []*apiv1.StyleDeposit { return *p.status.Load() }
 
-// GetProblem says why a style lacks its standing deposit, or returns "".
+// GetProblem says why a style or a mix lacks its deposit, or returns "".
 func (p *Publisher) GetProblem() string { return *p.problem.Load() }
 
-// IsReady is false while the agent is connected and has yet to upload a standing deposit, or its keys, for the present bases and
-// decisions. After that, the owner can turn the machine off.
+// IsReady is false while the agent is connected and the coordinator lacks a standing deposit, or its keys, for the present bases, decisions
+// and partners. After that, the owner can turn the machine off.
 func (p *Publisher) IsReady() bool {
 	current := p.config.Decisions.GetPolicy()
 	bases, _ := p.config.Compute.Styles.ListBases()
 	settled := p.settled.Load()
-	isUnchanged := current.IsConfirmed() && settled.commitToken == current.Point.GetToken() &&
+	isUnchanged := current.IsConfirmed() && settled.commitToken == current.Point.GetToken() && settled.changeCount == p.changeCount.Load() &&
 		settled.isPaused == p.config.Compute.GetLimits().GetIsPaused()
 	return !current.IsSynchronized || current.Point.GetToken() == 0 || !slices.ContainsFunc(bases, func(base *styles.Base) bool {
 		isSettled := isUnchanged && slices.Contains(settled.baseVersions, base.Version)
@@ -181,40 +198,61 @@ func (p *Publisher) runStep(ctx context.Context, current *policy.Policy, bases [
 	if !current.IsSynchronized || !current.IsConfirmed() || current.Point.GetToken() == 0 { // Below feature level 4, it is 0.
 		return false, nil
 	}
-	needs := p.config.Mixes.ListDepositNeeds()
-	if err := p.updateListing(ctx, current, len(needs) > 0); err != nil {
+	waiting := p.config.Mixes.ListWaitingMixes()
+	if err := p.updateListing(ctx, current, waiting); err != nil {
 		return false, err
 	}
+	needs, isBlocked := selectNeeds(waiting, p.listing.deposits)
 	in := p.collectInputs(current, bases, needs)
+	in.needs, in.isBlocked = p.followRefreshes(ctx, current.Studio, needs), isBlocked
 	next := buildPlan(in)
 	p.publishStatus(next)
+	p.publishSettlement(in, next, bases)
 	p.waitForBases(ctx, next.missingBases)
+	refreshed, refreshedMixes := p.findConfirmation(current)
 	switch {
 	case len(next.withdrawnStyles) > 0:
 		return true, p.config.Decisions.Restrict(&policypb.Record{WithdrawnStyles: next.withdrawnStyles})
+	case refreshed != nil:
+		return true, p.confirmRefreshes(ctx, current, refreshed, refreshedMixes)
 	case len(next.firstKeys) > 0:
 		return true, p.config.Mixes.PinFirstKeys(next.firstKeys)
 	case len(next.tasks) > 0:
 		return true, p.runTask(ctx, current, next.tasks[0])
 	}
-	settled := &settlement{commitToken: current.Point.GetToken(), isPaused: in.isPaused}
+	return false, p.deleteUnusedRecords(needs)
+}
+
+func (p *Publisher) publishSettlement(in inputs, next plan, bases []*styles.Base) {
+	settled := &settlement{commitToken: in.policy.Point.GetToken(), changeCount: p.listing.changeCount, isPaused: in.isPaused}
+	isSettled := func(target slot) bool {
+		code := apiv1.FindRefusal(p.deferrals[target].cause).GetCode() // No partner can request a model that the cluster lacks.
+		return next.currentSlots[target] || code == apiv1.RefusalCode_REFUSAL_CODE_MODEL_UNKNOWN
+	}
+	lacksDeposit := map[string]bool{}
+	for _, expected := range in.expectedSlots {
+		if !isSettled(expected) && in.allowsStandingDeposit(expected) {
+			lacksDeposit[expected.Style] = true
+		}
+	}
 	for _, base := range bases {
-		if standing := (slot{Style: base.Style, Model: base.Model}); next.currentSlots[standing] || in.isDeferred[standing] || in.isPaused {
+		if isSettled(slot{Style: base.Style, Model: base.Model}) && !lacksDeposit[base.Style] || in.isPaused {
 			settled.baseVersions = append(settled.baseVersions, base.Version)
 		}
 	}
 	p.settled.Store(settled)
-	return false, p.deleteUnusedRecords(needs)
 }
 
 // updateListing reads the list under each commit point. While a mix waits it does so every second, because the list may be what is wrong.
-func (p *Publisher) updateListing(ctx context.Context, current *policy.Policy, isAwaited bool) error {
+func (p *Publisher) updateListing(ctx context.Context, current *policy.Policy, waiting []mixes.WaitingMix) error {
+	needs, _ := selectNeeds(waiting, p.listing.getDeposits())
+	isAwaited, changeCount := len(needs) > 0, p.changeCount.Load()
 	if held := p.listing; held != nil && held.session == current.Session && held.commitToken == current.Point.GetToken() {
-		var interval time.Duration
+		interval := time.Duration(len(held.deposits)) * listingIntervalPerDeposit
 		for _, keySet := range held.keySets {
 			interval = max(interval, time.Duration(keySet.GetKeyCount())*listingIntervalPerStudio)
 		}
-		if !p.isListingOutdated.Load() {
+		if held.changeCount == changeCount {
 			if interval = max(interval, lifecycle.RetryInterval); !isAwaited {
 				return nil
 			}
@@ -224,13 +262,12 @@ func (p *Publisher) updateListing(ctx context.Context, current *policy.Policy, i
 			return nil
 		}
 	}
-	p.isListingOutdated.Store(false)
 	response, err := p.config.Client.ListDeposits(ctx)
 	if err != nil {
 		return err
 	}
 	p.listing = &listing{
-		session: current.Session, commitToken: current.Point.GetToken(), readTime: time.Now(),
+		session: current.Session, commitToken: current.Point.GetToken(), changeCount: changeCount, readTime: time.Now(),
 		deposits: response.GetDeposits(), headKeys: response.GetHeadKeys(), imageSizes: response.GetImageSizes(),
 		keySets: map[string]*apiv1.DepositKeySet{}, keyValidity: map[string]bool{},
 	}
@@ -250,28 +287,28 @@ func (p *Publisher) collectInputs(current *policy.Policy, bases []*styles.Base, 
 		policy: current, isPaused: p.config.Compute.GetLimits().GetIsPaused(), styles: library, bases: map[slot]baseState{},
 		listed: p.listing.deposits, headKeys: p.listing.headKeys, records: p.records, isDeferred: map[slot]bool{},
 		keySets: p.listing.keySets, keyValidity: p.listing.keyValidity,
-		needs: slices.DeleteFunc(slices.Clone(needs), func(spec *apiv1.MixSpec) bool {
-			return !p.config.Compute.UsesDeposits(spec.GetRequest().GetModel())
-		}),
 	}
 	for _, base := range bases {
 		if !p.config.Compute.UsesDeposits(base.Model) {
 			continue
 		}
-		in.bases[slot{Style: base.Style, Model: base.Model}] = baseState{base.Sources, library.ExplainUpdate(base.Model, base.Style).Stage != ""}
+		in.bases[slot{Style: base.Style, Model: base.Model}] = baseState{base.Sources}
 		for _, imageSize := range p.listing.imageSizes {
 			if smaller := library.SelectMethod(library.LimitModel(base.Model, int(imageSize)), true); p.config.Compute.UsesDeposits(smaller) {
 				in.expectedSlots = append(in.expectedSlots, slot{Style: base.Style, Model: smaller})
 			}
 		}
 	}
+	isNeeded := map[uint64]bool{0: true}
+	for _, spec := range needs {
+		isNeeded[spec.GetNumber()] = true
+	}
 	for target, deferred := range p.deferrals {
-		if isCurrent := deferred.session == current.Session && deferred.commitToken == current.Point.GetToken(); isCurrent &&
-			time.Now().Before(deferred.endTime) {
+		if deferred.session != current.Session || deferred.commitToken != current.Point.GetToken() || !isNeeded[target.Mix] {
+			delete(p.deferrals, target)
+		} else if deferred.changeCount == p.listing.changeCount && time.Now().Before(deferred.endTime) {
 			in.isDeferred[target] = true
 			p.scheduleStep(deferred.endTime)
-		} else if !isCurrent || target.Mix != 0 {
-			delete(p.deferrals, target)
 		}
 	}
 	return in
@@ -299,6 +336,9 @@ func (p *Publisher) publishStatus(next plan) {
 	if deferred := slices.SortedFunc(maps.Keys(p.deferrals), compareSlots); len(deferred) > 0 && deferred[0].Mix == 0 {
 		problem = fmt.Sprintf("the agent cannot deposit %s, so partners' mixes may have to wait for it: %v",
 			policy.DescribeStyle(deferred[0].Style), p.deferrals[deferred[0]].cause)
+	} else if len(deferred) > 0 {
+		problem = fmt.Sprintf("the agent cannot deposit %s for mix %d, which waits for it: %v",
+			policy.DescribeStyle(deferred[0].Style), deferred[0].Mix, p.deferrals[deferred[0]].cause)
 	}
 	p.problem.Store(&problem)
 }

@@ -1,6 +1,7 @@
 package deposits
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -21,7 +22,22 @@ import (
 // errDeferred wraps a failure that an immediate retry would repeat.
 var errDeferred = errors.New("the deposit is postponed")
 
+// sealedDeposit is kept for a repeated attempt, which then sends only the bytes that the node lacks. No key has been wrapped since it was sealed.
+type sealedDeposit struct {
+	task            task
+	header          *apiv1.DeltaHeader
+	payload, digest []byte
+}
+
+// isFor reports whether d, which may be nil, is what sealing next would give, apart from its random values. stored is the slot's record.
+func (d *sealedDeposit) isFor(current *policy.Policy, next task, stored record) bool {
+	return d != nil && d.task.slot == next.slot && bytes.Equal(d.digest, stored.Digest) && stored.ReplacedPinCount == current.ReplacedPinCount &&
+		slices.EqualFunc(stored.Sources, next.content.Sources, isEqualSource) &&
+		d.task.usesGroupKey == next.usesGroupKey && bytes.Equal(d.task.groupKey, next.groupKey)
+}
+
 func (p *Publisher) runTask(ctx context.Context, current *policy.Policy, next task) (err error) {
+	changeCount := p.listing.changeCount
 	if next.deposit == nil {
 		err = p.uploadDeposit(ctx, current, next)
 	} else {
@@ -31,7 +47,9 @@ func (p *Publisher) runTask(ctx context.Context, current *policy.Policy, next ta
 	if errors.Is(err, errDeferred) ||
 		(refusal != nil && !decisions.IsOutdated(err) && refusal.GetCode() != apiv1.RefusalCode_REFUSAL_CODE_DEPOSIT_ENDED) {
 		p.config.Logger.Warn("cannot deposit a style", "style", next.slot.Style, "model", next.slot.Model, "mix", next.slot.Mix, "error", err)
-		p.deferrals[next.slot] = p.deferrals[next.slot].extend(current, err, time.Now())
+		deferred := p.deferrals[next.slot].extend(current, err, time.Now())
+		deferred.changeCount = changeCount
+		p.deferrals[next.slot] = deferred
 		return nil
 	} else if err == nil {
 		delete(p.deferrals, next.slot)
@@ -44,17 +62,23 @@ func (p *Publisher) uploadDeposit(ctx context.Context, current *policy.Policy, n
 	if base == nil || !slices.EqualFunc(base.Sources, next.content.Sources, isEqualSource) {
 		return nil // The next plan has the change.
 	}
-	loaded, err := base.LoadContent()
-	if err != nil {
-		return nil //nolint:nilerr // The library has withdrawn the base, which the next plan has too.
+	if !p.unsent.isFor(current, next, p.records[next.slot]) {
+		loaded, err := base.LoadContent()
+		if err != nil {
+			return nil //nolint:nilerr // The library has withdrawn the base, which the next plan has too.
+		}
+		header, payload, err := p.sealDeposit(current, next, loaded.Trainer.GetDeposit())
+		if err != nil {
+			return fmt.Errorf("%w: %w", errDeferred, err)
+		}
+		p.unsent = &sealedDeposit{task: next, header: header, payload: payload, digest: p.records[next.slot].Digest}
 	}
-	header, payload, err := p.sealDeposit(current, next, loaded.Trainer.GetDeposit())
-	if err != nil {
-		return fmt.Errorf("%w: %w", errDeferred, err)
-	}
+	header, payload := p.unsent.header.CloneVT(), p.unsent.payload
+	header.CommitPoint = current.Point.GetToken()
 	if err := p.config.Mixes.UploadDeposit(ctx, next.content, header, payload); err != nil {
 		return err
 	}
+	p.unsent = nil
 	p.listing.deposits = append(p.listing.deposits, &apiv1.Deposit{
 		Header: header.GetDeposit(), Digest: p.records[next.slot].Digest, SizeBytes: uint32(len(payload)),
 		StyleRevision: header.GetStyleRevision(), UnixMs: time.Now().UnixMilli(),
@@ -92,8 +116,7 @@ func (p *Publisher) sealDeposit(current *policy.Policy, next task, deposit train
 	sealed.Digest = model.Digest(payload)
 	header := &apiv1.DeltaHeader{
 		StyleRevision: sealed.Sources[0].GetRevision(), AncestryDigest: p.config.Keyring.DeriveAncestryDigest(next.slot.Style, sealed.Sources),
-		CommitPoint: current.Point.GetToken(),
-		Deposit:     &apiv1.DepositHeader{Model: next.slot.Model, Style: next.slot.Style, Mix: next.slot.Mix, DeltaBytes: uint32(len(delta))},
+		Deposit: &apiv1.DepositHeader{Model: next.slot.Model, Style: next.slot.Style, Mix: next.slot.Mix, DeltaBytes: uint32(len(delta))},
 	}
 	if next.usesGroupKey {
 		header.Deposit.GroupKeyId = sealing.DeriveGroupKeyID(sealed.Key)
@@ -113,6 +136,7 @@ func (p *Publisher) sealDeposit(current *policy.Policy, next task, deposit train
 }
 
 func (p *Publisher) uploadKeys(ctx context.Context, current *policy.Policy, next task) error {
+	p.unsent = nil // It may be stored after all, and its key must not outlast a requester's permission.
 	sealed, keys := p.records[next.slot], make([]*apiv1.DepositKey, 0, len(next.headKeys))
 	for _, requester := range next.content.Recipients {
 		wrapped, err := sealing.WrapDepositKey(current.Studio, sealed.Key, requester, current.GetPinnedKey(requester))

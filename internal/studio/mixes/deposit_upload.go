@@ -13,15 +13,39 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 )
 
-// ListDepositNeeds returns the mixes that lack a deposit or a key of the studio, and may have it, oldest first.
-func (r *Runner) ListDepositNeeds() []*apiv1.MixSpec {
-	specs := r.listLiveSpecs(func(mix *liveMix) bool {
-		member := mix.getMember()
-		return needsDeposit(member) && mix.isCurrent && member.IsActive() &&
-			!member.GetNeedsApproval() && !mix.record.GetIsVetoed() && mix.plan != nil
+// WaitingMix is a mix that lacks a deposit or a key of some member.
+type WaitingMix struct {
+	Spec *apiv1.MixSpec
+	// Need is what it lacks of the studio, and may have.
+	Need apiv1.DepositNeed
+	// IsBlocked is set if it also waits for another studio that is offline, has paused it or has not approved it.
+	IsBlocked bool
+}
+
+// ListWaitingMixes returns those that have a need or are blocked, oldest first.
+func (r *Runner) ListWaitingMixes() (waiting []WaitingMix) {
+	r.mutex.Lock()
+	for _, mix := range r.liveMixes {
+		if !mix.spec.UsesDeposits() || mix.plan == nil || !r.compute.UsesDeposits(mix.getModelName()) {
+			continue
+		}
+		described, member := WaitingMix{Spec: mix.spec}, mix.getMember()
+		if mix.isCurrent && member.IsActive() && !member.GetNeedsApproval() && !mix.record.GetIsVetoed() {
+			described.Need = member.GetDepositNeed()
+		}
+		for index, other := range mix.getStatus().GetMembers() {
+			isAbsent := other.GetIsOffline() || other.GetNeedsApproval() || other.GetPauseReason() != ""
+			described.IsBlocked = described.IsBlocked || index != mix.memberIndex && isAbsent && (other.GetIsAwaited() || index == 0)
+		}
+		if described.Need != apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED || described.IsBlocked {
+			waiting = append(waiting, described)
+		}
+	}
+	r.mutex.Unlock()
+	slices.SortFunc(waiting, func(first, second WaitingMix) int {
+		return cmp.Compare(first.Spec.GetNumber(), second.Spec.GetNumber())
 	})
-	slices.SortFunc(specs, func(first, second *apiv1.MixSpec) int { return cmp.Compare(first.GetNumber(), second.GetNumber()) })
-	return specs
+	return waiting
 }
 
 // UploadDeposit makes one attempt, under the commit point that header names. Calls must not overlap.
@@ -38,7 +62,7 @@ func (r *Runner) UploadDeposit(ctx context.Context, content policy.Upload, heade
 		Kind: scheduler.KindHead, Mix: content.Mix.GetNumber(), Model: header.GetDeposit().GetModel(), Requester: r.studio, RequestTime: time.Now(),
 	}
 	return r.compute.RunOnUplink(ctx, job, len(payload), func() error {
-		return r.runDepositUpload(ctx, content, header.GetCommitPoint(), func(ctx context.Context) error {
+		return r.runDepositUpload(ctx, content, func(ctx context.Context) error {
 			return r.sendPayload(ctx, job, header, tensors, payload)
 		})
 	})
@@ -46,21 +70,20 @@ func (r *Runner) UploadDeposit(ctx context.Context, content policy.Upload, heade
 
 // UploadDepositKeys makes one attempt to add keys for content.Recipients to the deposit with digest.
 func (r *Runner) UploadDepositKeys(ctx context.Context, content policy.Upload, commitToken uint64, digest []byte, keys []*apiv1.DepositKey) error {
-	return r.runDepositUpload(ctx, content, commitToken, func(ctx context.Context) error {
+	return r.runDepositUpload(ctx, content, func(ctx context.Context) error {
 		return r.client.AddDepositKeys(ctx, commitToken, digest, keys)
 	})
 }
 
-// runDepositUpload calls send for as long as the policy allows content and the session lasts.
-func (r *Runner) runDepositUpload(ctx context.Context, content policy.Upload, commitToken uint64, send func(context.Context) error) error {
+// runDepositUpload calls send for as long as the policy allows content and the session lasts. The coordinator decides whether a
+// commit since the caller's commit point concerns the upload.
+func (r *Runner) runDepositUpload(ctx context.Context, content policy.Upload, send func(context.Context) error) error {
 	upload := &openUpload{content: content}
 	upload.ctx, upload.cancel = context.WithCancel(ctx)
 	defer upload.cancel()
 	r.mutex.Lock()
-	currentToken, err := r.getPolicy().CheckUpload(content)
-	if err == nil && currentToken != commitToken {
-		err = apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_COMMIT_POINT_OUTDATED, "commit point %x has been replaced", commitToken)
-	} else if err == nil {
+	_, err := r.getPolicy().CheckUpload(content)
+	if err == nil {
 		r.depositUploads[upload] = struct{}{}
 	}
 	r.mutex.Unlock()

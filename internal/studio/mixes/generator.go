@@ -72,7 +72,29 @@ func (m *liveMix) deliverGenerator(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return m.completeMix(ctx, inputs.record.GetMix().GetStatus())
+	err = m.completeMix(ctx, inputs.record.GetMix().GetStatus())
+	if m.spec.UsesDeposits() && apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_GENERATOR_OUTDATED {
+		// The next attempt asks for each deposit again, and so waits for a replacement or stops reusing a generator.
+		if err = m.runner.discardGenerator(ctx, m.spec.GetNumber()); err == nil {
+			return m.deliverGenerator(ctx)
+		}
+	}
+	return err
+}
+
+// discardGenerator deletes the generator of an unfinished mix, unless ctx has ended.
+func (r *Runner) discardGenerator(ctx context.Context, number uint64) error {
+	fileMutex := r.getGeneratorMutex(number)
+	fileMutex.Lock()
+	defer fileMutex.Unlock()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	err := r.UpdateRecord(number, func(record *storepb.MixRecord) error {
+		record.Generator = nil
+		return nil
+	})
+	return r.group.CheckStoreError(errors.Join(err, r.store.Sync(), r.store.Generators.DeleteGenerator(number)))
 }
 
 // waitForUpdates keeps a refresh from using the studio's previous revisions, which it is meant to replace.
@@ -132,7 +154,7 @@ func (m *liveMix) completeMix(ctx context.Context, status *apiv1.MixStatus) erro
 		MemberCount: uint32(status.CountActiveMembers()),
 	}
 	m.runner.mutex.Lock()
-	request.ComputeMs = uint64(m.computeTime.Milliseconds())
+	request.ComputeMs, request.ReplacementCount = uint64(m.computeTime.Milliseconds()), new(m.record.GetGenerator().GetReplacementCount())
 	for _, style := range m.record.GetGenerator().GetStyles() {
 		if style.GetOriginMix() != 0 {
 			request.OriginMixes = append(request.OriginMixes, style.GetOriginMix())

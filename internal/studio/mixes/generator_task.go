@@ -226,7 +226,7 @@ func (t *generatorTrainer) trainGenerator(ctx context.Context, kind scheduler.Ki
 		}
 		return &apiv1.TrainingTask{Generator: task}, nil
 	}
-	info := &apiv1.GeneratorInfo{Version: mix.GetStatus().GetVersion(), Styles: styles}
+	info := &apiv1.GeneratorInfo{Version: mix.GetStatus().GetVersion(), Styles: styles, ReplacementCount: mix.GetStatus().CountReplacedDeposits()}
 	if reportPreview != nil {
 		request.ReportProgress = func(progress *apiv1.GeneratorResult) {
 			reportPreview(&storepb.Generator{Info: info, Generator: progress.GetGenerator()}, progress.GetCompletedFraction())

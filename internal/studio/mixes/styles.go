@@ -124,10 +124,13 @@ func isGeneratorCurrent(info *apiv1.GeneratorInfo, status *apiv1.MixStatus) bool
 }
 
 // GetCurrentGenerator hides a generator that still draws the style of a member that has, or may have, been dropped, and one whose mix was
-// cancelled between its storage and the mix's completion.
+// cancelled between its storage and the mix's completion. One from deposits appears only once the coordinator has checked the consent again.
 func GetCurrentGenerator(record *storepb.MixRecord) *apiv1.GeneratorInfo {
 	status := record.GetMix().GetStatus()
 	if record.GetIsStatusUnconfirmed() && !status.GetState().IsFinal() {
+		return nil
+	}
+	if spec := record.GetMix().GetSpec(); spec.UsesDeposits() && spec.GetFeatureLevel() >= 5 && !HasSucceeded(status) {
 		return nil
 	}
 	if status.GetState() != apiv1.MixState_MIX_STATE_CANCELLED && isGeneratorCurrent(record.GetGenerator(), status) {

@@ -78,12 +78,13 @@ func (f *flight) waitForResult(ctx context.Context) (*storepb.KeptStyle, error) 
 type cache struct {
 	directory string
 
-	mutex   sync.Mutex // guards flights and the files
-	flights map[styleKey]*flight
+	mutex sync.Mutex // guards flights and the files
+	// flights has several for one key while mixes may not share a generator, as when they have different deposits of one revision.
+	flights map[styleKey][]*flight
 }
 
 func newCache(directory string) *cache {
-	return &cache{directory: directory, flights: map[styleKey]*flight{}}
+	return &cache{directory: directory, flights: map[styleKey][]*flight{}}
 }
 
 // readFile returns nil if the file is absent, damaged or of another format version. The caller holds the mutex.
@@ -112,12 +113,12 @@ func (c *cache) acquireSource(key styleKey, own *flight, isUsable func(*flight) 
 			return kept, stored
 		}
 	}
-	if running := c.flights[key]; running == nil {
-		c.flights[key] = own
-	} else if isUsable(running) {
+	if index := slices.IndexFunc(c.flights[key], isUsable); index >= 0 {
+		running := c.flights[key][index]
 		running.isShared.CompareAndSwap(false, running.designer != own.designer)
 		return kept, running
 	}
+	c.flights[key] = append(c.flights[key], own)
 	return kept, own
 }
 
@@ -125,7 +126,7 @@ func (c *cache) acquireSource(key styleKey, own *flight, isUsable func(*flight) 
 func (c *cache) finishFlight(key styleKey, own *flight, result *storepb.KeptStyle) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.flights[key] == own {
+	if c.flights[key] = slices.DeleteFunc(c.flights[key], func(running *flight) bool { return running == own }); len(c.flights[key]) == 0 {
 		delete(c.flights, key)
 	}
 	own.result = result

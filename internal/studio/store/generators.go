@@ -250,6 +250,9 @@ func (g *Generators) DeleteWarmStarts(mix uint64) error {
 	return os.RemoveAll(getMixPath(g.getWarmStartDirectory(), mix))
 }
 
+// DeleteGenerator durably removes a generator that its mix may not use.
+func (g *Generators) DeleteGenerator(mix uint64) error { return g.removeMixFiles(mix) }
+
 // removeMixFiles durably removes the generator and the warm starts of a mix.
 func (g *Generators) removeMixFiles(mix uint64) error {
 	defer g.reportChange(mix)

@@ -463,8 +463,10 @@ type StudioRecord struct {
 	EndedKeyNumber uint64 `protobuf:"varint,150,opt,name=ended_key_number,json=endedKeyNumber,proto3" json:"ended_key_number,omitempty"`
 	// The number of its latest commits that have restricted nothing. An upload may name the token before any of them. Feature level 5.
 	EarlierTokenCount uint64 `protobuf:"varint,170,opt,name=earlier_token_count,json=earlierTokenCount,proto3" json:"earlier_token_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The administrator who has issued invitation, or empty for one without a name. Absent below feature level 5.
+	Inviter       *string `protobuf:"bytes,171,opt,name=inviter,proto3,oneof" json:"inviter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
@@ -649,6 +651,13 @@ func (x *StudioRecord) GetEarlierTokenCount() uint64 {
 		return x.EarlierTokenCount
 	}
 	return 0
+}
+
+func (x *StudioRecord) GetInviter() string {
+	if x != nil && x.Inviter != nil {
+		return *x.Inviter
+	}
+	return ""
 }
 
 type MixRecord struct {
@@ -1420,7 +1429,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\x85\b\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xb1\b\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1446,7 +1455,10 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x15next_deposit_sweep_ms\x18  \x01(\x04R\x12nextDepositSweepMs\x12.\n" +
 	"\x05lease\x18( \x01(\v2\x18.sketchmix.v1.AgentLeaseR\x05lease\x12)\n" +
 	"\x10ended_key_number\x18\x96\x01 \x01(\x04R\x0eendedKeyNumber\x12/\n" +
-	"\x13earlier_token_count\x18\xaa\x01 \x01(\x04R\x11earlierTokenCountJ\x06\b\x8c\x01\x10\x8d\x01\"\xbd\x05\n" +
+	"\x13earlier_token_count\x18\xaa\x01 \x01(\x04R\x11earlierTokenCount\x12\x1e\n" +
+	"\ainviter\x18\xab\x01 \x01(\tH\x00R\ainviter\x88\x01\x01B\n" +
+	"\n" +
+	"\b_inviterJ\x06\b\x8c\x01\x10\x8d\x01\"\xbd\x05\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
@@ -1593,6 +1605,7 @@ func file_internal_coordinator_state_statepb_record_proto_init() {
 	}
 	file_internal_coordinator_state_statepb_command_proto_init()
 	file_internal_coordinator_state_statepb_pin_proto_init()
+	file_internal_coordinator_state_statepb_record_proto_msgTypes[4].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_record_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_record_proto_msgTypes[6].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_record_proto_msgTypes[12].OneofWrappers = []any{}

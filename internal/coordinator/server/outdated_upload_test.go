@@ -1,0 +1,45 @@
+package server_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+)
+
+func TestBodyIsSentOnceAlthoughARestrictionOutdatesItsOffer(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster, mix := startMix(t, 1, 2, resumedDeltaBytes)
+		studio := mix.cohort[0]
+		point, err := studio.GetCommitPoint(cluster.ctx, nil)
+		require.NoError(t, err)
+		point, err = studio.CommitDecisions(cluster.ctx, point, &apiv1.CommitDecisionsRequest{})
+		require.NoError(t, err)
+		var sentBytes atomic.Int64
+		isHalfSent, isCommitted := make(chan struct{}), make(chan struct{})
+		uploader := cluster.newClient(client.Config{TLS: studio.tls, Dial: new(faultyLink).dialAddress, OnUploadProgress: func(_ *apiv1.DeltaHeader, sizeBytes int) {
+			if total := sentBytes.Add(int64(sizeBytes)); total > resumedDeltaBytes/2 && total-int64(sizeBytes) <= resumedDeltaBytes/2 {
+				close(isHalfSent)
+				<-isCommitted
+			}
+		}})
+		header, payload := mix.newDelta(1, 0)
+		header.CommitPoint = point.GetToken()
+		firstResult := make(chan error)
+		go func() { firstResult <- uploader.UploadDelta(cluster.ctx, header.CloneVT(), payload) }()
+		<-isHalfSent
+		point, err = studio.CommitDecisions(cluster.ctx, point, &apiv1.CommitDecisionsRequest{WithdrawnStyles: []string{"other"}})
+		require.NoError(t, err)
+		time.Sleep(state.ClaimDuration / 2) // The node renews the claim.
+		close(isCommitted)
+		requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_COMMIT_POINT_OUTDATED, <-firstResult)
+		header.CommitPoint = point.GetToken()
+		require.NoError(t, uploader.UploadDelta(cluster.ctx, header, payload))
+		require.EqualValues(t, len(payload), sentBytes.Load())
+	})
+}

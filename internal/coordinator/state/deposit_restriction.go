@@ -1,0 +1,176 @@
+package state
+
+// This file decides which deposits a restriction ends, and checks that none has ended when a mix completes.
+
+import (
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+)
+
+// consentChange compares a studio's consent before and after a command.
+type consentChange struct {
+	before, after   *apiv1.Sharing
+	withdrawnStyles []string
+}
+
+// restrictsEveryMix reports whether the style is restricted in another respect than its list.
+func (c consentChange) restrictsEveryMix(style string) bool {
+	before, after := c.before.FindStyle(style), c.after.FindStyle(style)
+	return slices.Contains(c.withdrawnStyles, style) || after.GetRequiresApproval() && !before.GetRequiresApproval() ||
+		after.GetTerms().IsStricterThan(before.GetTerms())
+}
+
+// restrictsStyle reports whether the style's consent is narrower in any respect.
+func (c consentChange) restrictsStyle(style string) bool {
+	before, after := c.before.FindStyle(style), c.after.FindStyle(style)
+	if c.restrictsEveryMix(style) || before.GetIsSharedWithAll() && !after.GetIsSharedWithAll() {
+		return true
+	}
+	kept := slices.Sorted(slices.Values(after.GetStudios()))
+	return !after.GetIsSharedWithAll() && slices.ContainsFunc(before.GetStudios(), func(partner string) bool {
+		_, isKept := slices.BinarySearch(kept, partner)
+		return !isKept
+	})
+}
+
+func listSourceStyles(deposit *apiv1.Deposit) []string {
+	return append([]string{deposit.Header.Style}, deposit.Header.ParentStyles...)
+}
+
+func memoizeByStyle(predicate func(style string) bool) func(style string) bool {
+	results := map[string]bool{}
+	return func(style string) bool {
+		if _, isKnown := results[style]; !isKnown {
+			results[style] = predicate(style)
+		}
+		return results[style]
+	}
+}
+
+// deleteRestrictedDeposits ends the deposits of each style whose consent is narrower in any respect than in previous, and
+// those whose training has started from such a style. From feature level 5, a shorter list spares the unfinished mixes that it still allows.
+func (t *transaction) deleteRestrictedDeposits(owner *studio, previous *apiv1.Sharing, withdrawnStyles []string) {
+	change := consentChange{previous, owner.Studio.Sharing, withdrawnStyles}
+	restrictsStyle, restrictsEveryMix := memoizeByStyle(change.restrictsStyle), memoizeByStyle(change.restrictsEveryMix)
+	deposits, isEnded, hasNarrowed := t.listDeposits(owner), map[string]bool{}, false
+	var findUsers func(*depositRecord) []*mixEntry
+	for _, stored := range deposits {
+		styles := listSourceStyles(stored.Deposit)
+		if !slices.ContainsFunc(styles, restrictsStyle) {
+			continue
+		}
+		if findUsers == nil {
+			findUsers = owner.indexDepositUsers()
+		}
+		if !t.HasLevel5() || slices.ContainsFunc(styles, restrictsEveryMix) || !owner.allowsUsersToFinish(stored.Deposit, findUsers(stored)) {
+			isEnded[string(stored.Deposit.Digest)] = true
+		} else if stored.Deposit.Header.Mix == 0 {
+			stored.IsNarrowed, stored.IsSuperseded, hasNarrowed = true, true, true
+		}
+	}
+	if hasNarrowed {
+		t.writeDeposits(owner, deposits)
+		resetTimers(owner.liveMixes)
+	}
+	if len(isEnded) > 0 {
+		t.deleteDeposits(owner, func(stored *depositRecord) bool { return isEnded[string(stored.Deposit.Digest)] })
+	}
+}
+
+// allowsUsersToFinish reports whether the studio stays a partner in one of users, and shares the deposit's parent styles with the cohort of
+// each such mix. setSharing drops it from the others.
+func (s *studio) allowsUsersToFinish(deposit *apiv1.Deposit, users []*mixEntry) (isAllowed bool) {
+	for _, mix := range users {
+		if index := slices.Index(mix.studios, s); index == 0 && deposit.Header.Mix == 0 || !mix.isSharedWithCohort(index) {
+			continue
+		}
+		isAllowed = !slices.ContainsFunc(deposit.Header.ParentStyles, func(parent string) bool {
+			return s.Studio.Sharing.FindStyle(parent).FindForbiddenStudio(s.Studio.Id, mix.Spec.Request.Cohort) != ""
+		})
+		if !isAllowed {
+			return false
+		}
+	}
+	return isAllowed
+}
+
+// indexDepositUsers returns a function that lists, in no order, the unfinished mixes that have a deposit of the studio, or for which it was made.
+func (s *studio) indexDepositUsers() func(*depositRecord) []*mixEntry {
+	usersByDigest := map[string][]*mixEntry{}
+	for _, mix := range s.liveMixes {
+		index := slices.Index(mix.studios, s)
+		if digest := mix.getMemberRecord(index).GetDepositDigest(); len(digest) > 0 && !mix.Status.State.IsFinal() && mix.Status.Members[index].IsActive() {
+			usersByDigest[string(digest)] = append(usersByDigest[string(digest)], mix)
+		}
+	}
+	return func(stored *depositRecord) []*mixEntry {
+		if number := stored.Deposit.Header.Mix; number != 0 && !stored.IsSuperseded && s.hasWaitingMix(number) {
+			return []*mixEntry{s.liveMixes[number]}
+		}
+		return usersByDigest[string(stored.Deposit.Digest)]
+	}
+}
+
+func (s *studio) hasWaitingMix(number uint64) bool {
+	mix := s.liveMixes[number]
+	return mix != nil && mix.awaitsDeposits()
+}
+
+// readAssignedDeposit returns the member's deposit in the mix, or nil if that has ended for this mix.
+func (mix *mixEntry) readAssignedDeposit(store kv.Reader, index int) (*depositRecord, error) {
+	deposits, err := mix.studios[index].readDeposits(store)
+	stored := findDeposit(deposits, mix.getMemberRecord(index).GetDepositDigest())
+	if stored.GetIsNarrowed() && mix.Status.State.IsFinal() {
+		return nil, err
+	}
+	return stored, err
+}
+
+// listWithdrawnPartners returns the indexes of the active partners whose part in the generator of request may no longer be used. A partner
+// counts for each ended origin that it is in.
+func (t *transaction) listWithdrawnPartners(mix *mixEntry, request *apiv1.CompleteMixRequest) (indexes []int) {
+	var endedOrigins []*mixEntry
+	for _, number := range mix.AllowedOrigins {
+		if !slices.Contains(request.OriginMixes, number) {
+			continue
+		}
+		origin, shapers, err := t.readOrigin(t.batch, mix.Spec.GetRequester(), number)
+		if t.recordError(err); origin == nil || !allowsShapers(shapers, mix.describePartners()) {
+			origin, _, _ = t.findMix(t.batch, mix.Spec.GetRequester(), number) // Without its record, every partner counts.
+			endedOrigins = append(endedOrigins, origin)
+		}
+	}
+	for index := 1; index < len(mix.studios); index++ {
+		stored, err := mix.readAssignedDeposit(t.batch, index)
+		t.recordError(err)
+		isInOrigin := func(origin *mixEntry) bool {
+			return origin == nil || slices.Contains(origin.studios, mix.studios[index])
+		}
+		if mix.Status.Members[index].IsActive() && (stored == nil || slices.ContainsFunc(endedOrigins, isInOrigin)) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// checkGeneratorConsent precedes the completion of a mix. A requester without replacement_count cannot discard a stored generator, unless the
+// mix loses a member.
+func (t *transaction) checkGeneratorConsent(mix *mixEntry, request *apiv1.CompleteMixRequest) (canComplete bool, err error) {
+	if !t.HasLevel5() || !mix.Spec.UsesDeposits() {
+		return true, nil
+	}
+	withdrawn := t.listWithdrawnPartners(mix, request)
+	if request.ReplacementCount == nil {
+		for _, index := range withdrawn {
+			t.dropMember(mix, index, "its deposit was withdrawn before the mix was complete")
+		}
+		return len(withdrawn) == 0, nil
+	}
+	if len(withdrawn) > 0 || request.GetReplacementCount() != mix.Status.CountReplacedDeposits() {
+		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_GENERATOR_OUTDATED,
+			"a deposit that has shaped the generator of mix %d has ended; train it again", mix.Spec.Number)
+	}
+	return true, nil
+}

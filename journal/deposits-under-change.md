@@ -1,0 +1,75 @@
+# Deposits while studios change their pairs and lists
+
+## Problem
+
+The rules for deposits held for studios that change nothing while mixes run. Independent testers (models) changed things, and found four faults of
+the design. The figures are single runs of their scripts on a shared machine. Except where a figure is given, the rejected options were reasoned and not built.
+
+## When consent counts
+
+Consent counted at the download. A mix that then waited for the requester's active hours drew a client's mark (darkness 0.7) after its confirmed withdrawal.
+
+| Option | Why not |
+|---|---|
+| Ask again when the slot is granted | A training can be suspended for hours too, and a stored generator outlasts a restart. |
+| Ask again before storing the generator | It adds a round trip to every mix, and leaves the same window before the completion. |
+| Replace a deposit in every mix at its withdrawal | It needs a second rule for reused generators, and the agent still has to discard what it has stored. |
+| **`CompleteMix` checks every deposit and origin, and the generator is hidden until then** | No further round trip. A refusal makes the agent start again, where `GetDeposit` already has every rule. |
+
+The mark's darkness is now 0.01. The cost is that a generator appears one round trip later, and not at all while the coordinator is unreachable. A pause of a partner
+now also holds the mixes that have downloaded its deposit. An agent of 2f407166 would repeat the refused request forever and draw meanwhile, so for a request without
+`replacement_count` the coordinator drops the partner, which is the only event that makes such an agent discard a generator.
+
+The training of a lost generator of a finished mix still asks only at its download. That generator had been delivered with consent.
+
+## A shorter list
+
+With that check, each change of a list would restart every unfinished mix. It already did for those that had not downloaded: of 200 mixes, 36 completed in
+130 s and 16 MB, and some dropped the partner after 16 replacements.
+
+| Option | Why not |
+|---|---|
+| Keep the deposit, and check the present list at each delivery | A studio that is removed and added again would regain the old deposit. |
+| Store the intersection of all lists with each deposit | Up to 1,000 names in each of 512 records, which every commit rewrites. |
+| Delete the removed studios' keys | A group key's set also serves other styles. |
+| **Keep the deposit only for the unfinished mixes that have it** | Their cohorts are known, and a mix with a removed studio drops the partner for good. |
+
+Such a deposit shapes a reused generator only in a mix that has the same deposit. A style can therefore have several trainings in progress, each shared by the mixes that may
+use it. Before, each mix that was refused the first one trained alone. All 200 mixes now complete in 19 s and 2.3 MB, against 13 s and 1.4 MB without changes.
+
+## Which commit ends an upload
+
+Every commit changed the token, and adding a pair is a commit. A round sent up to 8.6 MB.
+
+- The coordinator counts the commits since the last restriction, and accepts their tokens. It tells a restriction from the consent, the withdrawn styles and
+  the digests, so agents of 2f407166 gain too. A veto needs no token: it drops the member.
+- A count per style was rejected. A live round's delta does not name its parent styles, so the node cannot tell which restrictions concern it.
+- Instead, a node reads an outdated body to its end and keeps it, and the agent keeps the sealed deposit. The repeated offer then sends nothing. Refusing early, as before, wastes the bytes
+  in flight. The agent forgets the sealed bytes before it wraps any key, so no removed studio can hold their key.
+
+## What a refresh needs
+
+The published revision is both too new (it precedes the deposit by one training, for as long as pairs arrive) and too old (the partner may not have scanned).
+
+| Option | Why not |
+|---|---|
+| The revision published at the request | The partner may skip it, and it lacks the pairs that were not imported. |
+| The second deposit stored after the request | Without additions there is none. |
+| A deposit per refresh | 85 KB of uplink each, although usually nothing has changed. |
+| **An online agent waits once for its update, and confirms a deposit** | It is the wait of live rounds. It costs a scan and a round trip per refresh. |
+
+An offline partner's deposit must have the revision published at the request or now. An agent announces in its profile that it confirms, so that no refresh waits for an older one.
+
+## The limit
+
+One limit of 512 covered standing deposits, those of waiting mixes, and those kept for finished ones, so waiting mixes starved the others.
+
+| Option | Why not |
+|---|---|
+| Deposit only when every other member is ready | Two such partners that are never online together would never mix. |
+| Evict the deposits of waiting mixes | The agent uploads them again, without an end. |
+| Store each with its mix, like a head | It needs a migration and a paged listing. It is the way to remove the last bound. |
+| **A bound per kind** | Standing deposits and those of finished mixes have 512 each. An agent makes at most 1,024 for mixes that wait for an absent studio, and serves the other mixes first, up to 4,096 in all. |
+
+A studio's deposits can thus take 1.6 GB instead of 0.2 GB at the largest size, and 350 MB with real photos. A deposit for one mix now advances only that mix, and a batch
+decodes each list once for all waiting mixes.
