@@ -46,6 +46,8 @@ Every commit changed the token, and adding a pair is a commit. A round sent up t
 - A count per style was rejected. A live round's delta does not name its parent styles, so the node cannot tell which restrictions concern it.
 - Instead, a node reads an outdated body to its end and keeps it, and the agent keeps the sealed deposit. The repeated offer then sends nothing. Refusing early, as before, wastes the bytes
   in flight. The agent forgets the sealed bytes before it wraps any key, so no removed studio can hold their key.
+- We first took the token for the only cause. With five new private pairs a second, a delta still took 13 attempts and 455 KB: each sketch without a fingerprint aborted
+  the uploads of all shared styles. It now only delays their start, and the delta takes one attempt and 378 KB.
 
 ## What a refresh needs
 

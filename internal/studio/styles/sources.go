@@ -93,13 +93,21 @@ func (v *view) validateSources(styleName string, sources []*apiv1.PairSource) (r
 	return result
 }
 
-// validateUpload is validateSources, and also requires that the admission of every source's pairs is committed, and that every
-// less widely shared or held sketch has its fingerprint.
+// validateUpload is validateStartedUpload, and also requires that every less widely shared or held sketch has its fingerprint.
 func (v *view) validateUpload(styleName string, sources []*apiv1.PairSource) validity {
+	result := v.validateStartedUpload(styleName, sources)
+	if slices.ContainsFunc(sources, func(source *apiv1.PairSource) bool { return v.isBlocked(source.GetStyle()) }) {
+		return max(result, sourcesUnknown)
+	}
+	return result
+}
+
+// validateStartedUpload is validateSources, and also requires that the admission of every source's pairs is committed. A sketch that
+// arrives during an upload could as well have arrived after it, and ends it only by causing a hold.
+func (v *view) validateStartedUpload(styleName string, sources []*apiv1.PairSource) validity {
 	result := v.validateSources(styleName, sources)
 	for _, source := range sources {
-		if v.findStyle(source.GetStyle()).admissionErr != nil || v.changedStyles[source.GetStyle()] || v.isBlocked(source.GetStyle()) ||
-			v.getPairStatus(source.GetStyle()) == pairsMissing {
+		if v.findStyle(source.GetStyle()).admissionErr != nil || v.changedStyles[source.GetStyle()] || v.getPairStatus(source.GetStyle()) == pairsMissing {
 			result = max(result, sourcesUnknown)
 		}
 	}

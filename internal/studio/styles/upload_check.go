@@ -59,8 +59,8 @@ func (g *uploadGuard) RunWhileValid(
 	if err := g.waitForCurrentScan(ctx); err != nil {
 		return err
 	}
-	mustAbort := func(current *view) bool { return current.validateUpload(styleName, sources) != sourcesValid }
-	if mustAbort(g.getView()) {
+	mustAbort := func(current *view) bool { return current.validateStartedUpload(styleName, sources) != sourcesValid }
+	if g.getView().validateUpload(styleName, sources) != sourcesValid {
 		return context.Canceled
 	}
 	ctx, cancel := context.WithCancel(ctx)
