@@ -36,9 +36,11 @@ func (t *transaction) applyTick(tick *statepb.Tick) {
 	if tick.LostHistory != nil {
 		t.raiseLevelAtOnce(3)
 	}
+	previousUnixMs := t.GetUnixMs()
 	if !t.advanceClock(tick) {
 		return
 	}
+	t.announceExpiredInvitations(previousUnixMs)
 	for _, member := range t.studios {
 		if member.Studio.IsOnline && t.globals.NowMs-member.LastHeardMs >= t.globals.Settings.OfflineTimeoutMs {
 			t.setPresenceFlag(member, &member.Studio.IsOnline, false)

@@ -196,7 +196,7 @@ func (t *transaction) checkDeposit(owner *studio, upload *apiv1.DeltaHeader, siz
 	case len(header.ParentStyles) > maxParentStyleCount || slices.ContainsFunc(header.ParentStyles, isUnshared):
 		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
 			"parent_styles must name at most %d styles, each of which is shared", maxParentStyleCount)
-	case header.Mix == 0 && owner.Invitation != nil && t.globals.LastTick.GetUnixMs() < owner.Invitation.ExpiresUnixMs:
+	case header.Mix == 0 && owner.hasOpenInvitation(t.GetUnixMs()):
 		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
 			"studio %q has an invitation that replaces its key, so it can have no standing deposit until that is used or expires", owner.Studio.Id)
 	case countErr != nil:

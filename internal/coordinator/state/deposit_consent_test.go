@@ -179,3 +179,18 @@ func TestRevocationOfTheInviterAllowsStandingDeposits(t *testing.T) {
 	f.requireApplied(f.newDeposit("b", 3, 0))
 	f.requireRefused(f.newDeposit("c", 3, 0), apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE)
 }
+
+func TestExpiryOfAnInvitationIsAnnounced(t *testing.T) {
+	f := newDepositFixture(t)
+	invite := newInvite("b", "second")
+	f.requireApplied(invite)
+	before, err := f.machine.SummarizeRequester(f.store, "b")
+	require.NoError(t, err)
+	f.tick.MonotonicMs, f.tick.UnixMs = f.tick.MonotonicMs+1, invite.GetInvite().ExpiresUnixMs
+	_, changes, err := f.machine.Apply(f.store, []*statepb.Command{{Operation: &statepb.Command_Tick{Tick: f.tick}}})
+	require.NoError(t, err)
+	require.Equal(t, []string{"b"}, changes.RekeyedStudios)
+	after, err := f.machine.SummarizeRequester(f.store, "b")
+	require.NoError(t, err)
+	require.NotEqual(t, before, after)
+}

@@ -137,11 +137,11 @@ func (t *transaction) addDepositKeys(owner *studio, request *apiv1.AddDepositKey
 }
 
 // SummarizeRequester returns a text that changes with what ListDeposits says of a studio, with each join, which deletes the
-// keys that were wrapped for it, and with each invitation, which deletes its deposits.
+// keys that were wrapped for it, and with the start and the end of each invitation, which forbids its standing deposits.
 func (m *Machine) SummarizeRequester(store kv.Reader, studioID string) (string, error) {
 	profile, err := readRecord[apiv1.StudioProfile](store, newKey(profilePrefix).addName(studioID))
 	var invitation []byte
-	if found := m.studios[studioID]; found != nil {
+	if found := m.studios[studioID]; found != nil && found.hasOpenInvitation(m.GetUnixMs()) {
 		invitation = found.Invitation.GetInvitationFingerprint()
 	}
 	return fmt.Sprintf("%x %x %x %d", m.GetStudio(studioID).GetKeyFingerprint(), invitation, profile.GetHeadKey(), addImageSizes(nil, profile)), err

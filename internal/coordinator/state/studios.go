@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
@@ -53,6 +54,22 @@ func (t *transaction) inviteStudio(studioID string, invitation *statepb.Invite) 
 		t.markStudioDirty(invited)
 	}
 	return nil
+}
+
+func (s *studio) hasOpenInvitation(unixMs int64) bool {
+	return s.Invitation != nil && unixMs < s.Invitation.ExpiresUnixMs
+}
+
+// announceExpiredInvitations tells the agents that may deposit again since the tick at previousUnixMs.
+func (t *transaction) announceExpiredInvitations(previousUnixMs int64) {
+	var expired []string
+	for studioID, invited := range t.studios {
+		if invited.hasOpenInvitation(previousUnixMs) && !invited.hasOpenInvitation(t.GetUnixMs()) && invited.isEnrolled() && t.HasLevel5() {
+			expired = append(expired, studioID)
+		}
+	}
+	slices.Sort(expired)
+	t.rekeyedStudios = append(t.rekeyedStudios, expired...)
 }
 
 // hasRedeemed reports whether s, which may be nil, is enrolled by this very enrollment.
