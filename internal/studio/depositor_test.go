@@ -129,9 +129,17 @@ func TestEachWithdrawalEndsTheDeposits(t *testing.T) {
 			for index, mix := range mixes {
 				requireEndedDeposit(t, requester, completedMixes[index])
 				// Only an owner that still consents may replace the deposit. The sharing of "anna" does not change.
-				keepsConsent := slices.Contains([]string{"narrower list", "offline use", "deleted pair"}, name) ||
+				keepsConsent := slices.Contains([]string{"offline use", "deleted pair"}, name) ||
 					index == 1 && slices.Contains([]string{"none", "approval"}, name)
-				if !keepsConsent {
+				if name == "narrower list" || name == "stopped home" { // The list still has the cohort, so only later mixes lose the deposit.
+					require.Equal(t, digests[index], requester.requireHead(mix).GetDeposit().GetDigest())
+					later := requester.createMix(mix.GetSpec().GetRequest().GetCohort()[1].GetStyle())
+					if name == "stopped home" {
+						requireNeed(t, later, apiv1.DepositNeed_DEPOSIT_NEED_DEPOSIT)
+					} else {
+						require.NotContains(t, digests, requester.requireHead(later).GetDeposit().GetDigest())
+					}
+				} else if !keepsConsent {
 					requireEndedDeposit(t, requester, mix)
 				} else if download, err := requester.downloadDeposit(mix); apiv1.FindRefusal(err) == nil {
 					require.NoError(t, err)
@@ -415,7 +423,7 @@ func TestAgentIsReadyOnlyOnceItsDepositFollowsADecision(t *testing.T) {
 	}
 }
 
-func TestRequesterThatJoinsAgainGetsTheLatestDeposit(t *testing.T) {
+func TestRequesterThatJoinsAgainKeepsASupersededDeposit(t *testing.T) {
 	s := newDepositScenario(t)
 	requester := s.addRequester("b")
 	s.owner.stopAgent = func() {}
@@ -436,7 +444,7 @@ func TestRequesterThatJoinsAgainGetsTheLatestDeposit(t *testing.T) {
 	s.owner.stopAgent()
 	startAgents(s.owner)
 	s.waitForDeposit("", 1)
-	require.NotEqual(t, firstRevision, requester.requireHead(mix).GetDeposit().GetStyleRevision())
+	require.Equal(t, firstRevision, requester.requireHead(mix).GetDeposit().GetStyleRevision())
 }
 
 func TestUsesListsTheVersionsDepositAndItsReplacement(t *testing.T) {
