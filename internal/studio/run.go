@@ -24,6 +24,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 	"github.com/sketchmix/sketchmix/internal/studio/witness"
 )
 
@@ -127,6 +128,12 @@ func (r *roleRunner) runStandby(ctx context.Context) error {
 	background.Go(func() { enrollment.RunRenewalLoop(ctx, r.credentials, r.dial, r.logger) })
 	background.Go(func() {
 		witness.New(witness.Config{Credentials: r.credentials, Dial: r.dial, GetGeneration: r.formatPin, Logger: r.logger}).Run(ctx)
+	})
+	background.Go(func() {
+		styles.FollowDirectory(ctx, styles.FollowerConfig{
+			Home: r.config.Home, Studio: r.credentials.GetIdentity().Name, Records: follower.GetRecords(), Data: r.config.Data, Logger: r.logger,
+			Identity: styles.HomeIdentity{Enrollment: r.credentials.GetEnrollmentFingerprint()}, MaxScanInterval: dataScanInterval,
+		})
 	})
 	r.home.RunStandbyLoop(ctx, standby.Standby{
 		Follow: func(ctx context.Context, holder *apiv1.StudioHome, followerID string) error {
