@@ -68,6 +68,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [The studio agent: reconciliation, storage and the first scheduling policy](studio-agent.md)
 - [Deposits at the partner](deposits-at-the-partner.md)
 - [The keys of deposits in a large consortium](deposit-keys.md)
+- [Deposits while studios change their pairs and lists](deposits-under-change.md)
 - [Where a studio keeps its records](studio-records.md)
 - [Confining damage in the agent's store](agent-store.md)
 - [Replication between a studio's two homes](replication-between-homes.md)
