@@ -4,22 +4,91 @@ import (
 	"math"
 
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
+// maxLostArea is the largest core area, in pixels, of the tones and textures that a drawing may lose without a second attempt.
+const maxLostArea = 60
+
+// attempt is one tracing of a sketch, with its differences from the raster.
+type attempt struct {
+	parts      sketchParts
+	isFaithful bool
+	lostArea   float64
+	// loss exceeds 1 if the ink is distorted or lostArea exceeds maxLostArea.
+	loss float64
+}
+
+// traceFaithfully returns the most editable parts that show ink, which is part of a sketch of the given size: strokes with fills and
+// washes, or else strokes on all tones, or else only tones.
+func traceFaithfully(ink plane.Plane, size int) sketchParts {
+	// Without strokes, a drawing is hard to edit. So only a loss of a whole feature leads to that.
+	const maxLostAreaWithStrokes = 8 * maxLostArea
+	const maxLossShare = 0.7 // A smaller gain is not worth the further shapes.
+	runAttempt := func(keepsTones bool) attempt {
+		parts := traceParts(ink, keepsTones)
+		rendered, distortion := parts.chooseLines(ink)
+		var lostArea float64
+		if !parts.isGrainy { // Grain has every tone, and another attempt would turn it into strokes.
+			lostArea = measureLostArea(rendered, ink)
+		}
+		return attempt{parts, isFaithful(rendered, ink, parts.isOmitted, size), lostArea, max(distortion, lostArea/maxLostArea)}
+	}
+	best := runAttempt(false)
+	if size > minTracedSize && (!best.isFaithful || best.loss > 1) { // In a smaller sketch, no region is wider than a stroke.
+		if second := runAttempt(true); second.isFaithful && (!best.isFaithful || second.loss < max(1, maxLossShare*best.loss)) {
+			best = second
+		}
+	}
+	if !best.isFaithful || best.lostArea > maxLostAreaWithStrokes {
+		return sketchParts{shading: traceAllTones(ink)}
+	}
+	return best.parts
+}
+
+// measureLostArea returns the core area in which ink is an even tone and rendered has another one, or in which ink is a texture
+// that rendered lacks.
+func measureLostArea(rendered, ink plane.Plane) float64 {
+	const noiseSigma = 0.6 // The blur removes the checkerboard of generators.
+	const evenRadius, maxEvenRange, maxToneError, darkInk = 2, 0.08, 0.045, 0.88
+	const textureRadius, minTextureRange, minKeptShare = 4, 0.14, 0.55
+	rendered, ink = rendered.Blur(noiseSigma), ink.Blur(noiseSigma)
+	localRanges, inkRanges, renderedRanges := measureRanges(ink, evenRadius), measureRanges(ink, textureRadius), measureRanges(rendered, textureRadius)
+	hasWrongTone, hasLostTexture := plane.New(ink.Width, ink.Height), plane.New(ink.Width, ink.Height)
+	for index, expected := range ink.Values {
+		difference, inkRange := min(rendered.Values[index], darkInk)-min(expected, darkInk), inkRanges.Values[index]
+		hasWrongTone.Values[index] = plane.ConvertBool(localRanges.Values[index] < maxEvenRange && max(difference, -difference) > maxToneError)
+		hasLostTexture.Values[index] = plane.ConvertBool(inkRange > minTextureRange && renderedRanges.Values[index] < minKeptShare*inkRange)
+	}
+	// A single lost speck does not survive the second erosion.
+	return measureCoreArea(hasWrongTone, 1) + measureCoreArea(hasLostTexture, textureRadius+2)
+}
+
+// measureRanges returns the difference between the largest and the least value within radius of each pixel.
+func measureRanges(source plane.Plane, radius int) plane.Plane {
+	return applyFunction(kernel.Combine, kernel.Constants{1, -1}, dilatePlane(source, radius), erodePlane(source, radius))
+}
+
+// measureCoreArea returns the number of the pixels of mask that an erosion by radius leaves.
+func measureCoreArea(mask plane.Plane, radius int) float64 {
+	return float64(erodePlane(mask, radius).ComputeMean()) * float64(len(mask.Values))
+}
+
 // chooseLines keeps the lines with few pens unless they distort ink and the measured lines are closer, as where a blend has dark
-// and faint lines side by side. It returns the rendering of its choice.
-func (p *sketchParts) chooseLines(ink plane.Plane) plane.Plane {
-	rendered := rasterizePlane(p.buildDrawing(0), ink)
-	distortion := computeDistortion(rendered, ink)
+// and faint lines side by side. It returns the rendering of its choice, and the result of computeDistortion for it.
+func (p *sketchParts) chooseLines(ink plane.Plane) (rendered plane.Plane, distortion float64) {
+	rendered = rasterizePlane(p.buildDrawing(0), ink)
+	distortion = computeDistortion(rendered, ink)
 	if distortion <= 1 || p.measuredLines == nil {
-		return rendered
+		return rendered, distortion
 	}
 	measured := *p
 	measured.lines = p.measuredLines
-	if candidate := rasterizePlane(measured.buildDrawing(0), ink); computeDistortion(candidate, ink) < distortion {
-		*p, rendered = measured, candidate
+	candidate := rasterizePlane(measured.buildDrawing(0), ink)
+	if measuredDistortion := computeDistortion(candidate, ink); measuredDistortion < distortion {
+		*p, rendered, distortion = measured, candidate, measuredDistortion
 	}
-	return rendered
+	return rendered, distortion
 }
 
 // computeDistortion exceeds 1 if rendered misplaces too much of ink, or gains or loses too many of its dark pixels.

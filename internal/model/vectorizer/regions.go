@@ -36,19 +36,27 @@ type regions struct {
 	isGrainy bool
 }
 
-func findRegions(ink, isOutline plane.Plane, penWidth float64) regions {
+// findRegions takes every region for a tone if keepsTones is set, even a narrow or black one, or one of merged lines.
+func findRegions(ink, isOutline plane.Plane, penWidth float64, keepsTones bool) regions {
 	radius := min(max(int(0.7*penWidth+1.5), 4), 9)
+	if keepsTones {
+		radius = 3
+	}
 	opened, means := openPlane(ink.Blur(0.6), radius), ink.Blur(1.5)
 	// The blur in opened fills the gaps between dense lines, which the envelope keeps.
 	envelope := openPlane(ink, radius)
 	solidMask, isNearSolid := findSolids(ink, opened, isOutline, penWidth)
+	if keepsTones {
+		clear(solidMask.Values)
+		clear(isNearSolid.Values)
+	}
 	result := regions{solids: multiplyPlanes(ink, solidMask).Blur(0.5), isOmitted: multiplyPlanes(isNearSolid, dilatePlane(solidMask, 1).Invert())}
 	if result.isGrainy = detectGrain(ink, opened, envelope, means, isNearSolid); result.isGrainy {
 		// The opening of a grainy tone is far below its mean. The second operand keeps the blur from spreading it.
 		limit := applyFunction(kernel.Combine, kernel.Constants{2.5}, opened, opened)
 		result.tones = applyFunction(kernel.Minimum, kernel.Constants{}, openPlane(means, radius), limit)
 	} else {
-		result.tones = closeHalos(selectEvenTones(ink, opened, envelope, means, isNearSolid), means)
+		result.tones = closeHalos(selectEvenTones(ink, opened, envelope, means, isNearSolid, keepsTones), means)
 	}
 	var interior []int
 	for index, value := range erodePlane(result.tones, 2).Values {
@@ -68,8 +76,10 @@ func findRegions(ink, isOutline plane.Plane, penWidth float64) regions {
 
 // closeHalos continues tones across narrow holes that are on average as dark. A blend moves a wash's ink into the lines on it.
 func closeHalos(tones, means plane.Plane) plane.Plane {
-	const radius = 6
-	closed := applyFunction(kernel.Minimum, kernel.Constants{}, erodePlane(dilatePlane(tones, radius), radius), means)
+	const radius, minMeanShare = 6, 0.6
+	closed := erodePlane(dilatePlane(tones, radius), radius).CombineValues(means, func(tone, mean float32) float32 {
+		return min(tone, mean) * plane.ConvertBool(mean > minMeanShare*tone) // The gap between two stripes is no halo.
+	})
 	return applyFunction(kernel.Maximum, kernel.Constants{}, tones, closed)
 }
 
@@ -129,7 +139,7 @@ func removeSmallComponents(mask plane.Plane, minArea float64) plane.Plane {
 
 // selectEvenTones keeps the connected parts of opened that are even in the sketch. The others are where dense lines merge, and get
 // only the tone that shows between those lines, if any. No tone exceeds envelope by more than its noise.
-func selectEvenTones(ink, opened, envelope, means, isNearSolid plane.Plane) plane.Plane {
+func selectEvenTones(ink, opened, envelope, means, isNearSolid plane.Plane, keepsTones bool) plane.Plane {
 	const minEvenArea, minEvenShare, maxUnevenness, minWashArea, minUnevenArea = 60, 0.2, 1.25, 500, 3000
 	tones, interior, floors := plane.New(opened.Width, opened.Height), erodePlane(opened, 2), erodePlane(ink, 3)
 	for _, component := range opened.SelectAbove(minToneInk).FindComponents() {
@@ -151,7 +161,7 @@ func selectEvenTones(ink, opened, envelope, means, isNearSolid plane.Plane) plan
 		}
 		isFlatBetweenLines := grayCount >= minWashArea && float64(flatCount) >= minFlatShare*float64(grayCount)
 		var maxTone float32
-		if unlinedCount >= minWashArea || (evenCount >= minEvenArea && float64(evenCount) >= minEvenShare*float64(grayCount)) {
+		if keepsTones || unlinedCount >= minWashArea || (evenCount >= minEvenArea && float64(evenCount) >= minEvenShare*float64(grayCount)) {
 			maxTone = 1
 		} else if floor := floorInks.computeMedian(); floor > minToneInk && (isFlatBetweenLines || grayCount >= minUnevenArea) {
 			maxTone = floor

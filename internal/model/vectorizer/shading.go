@@ -1,6 +1,8 @@
 package vectorizer
 
 import (
+	"slices"
+
 	"github.com/sketchmix/sketchmix/internal/model/curve"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
@@ -9,17 +11,20 @@ import (
 // minLineLengthOnGrain leaves shorter marks in the grain, where they do not stand out as specks.
 const minLineLengthOnGrain = 10
 
-// traceTones returns nested shapes for levelCount equal steps from paper to black. The first step is subdivided, so that no
-// visible tone is rounded to paper.
-func traceTones(tones plane.Plane, levelCount int, options fillOptions) (shapes []curve.Shape) {
+// listLevels returns levelCount equal steps from paper to black. The first step is subdivided, so that no visible tone is rounded to paper.
+func listLevels(levelCount int) (inks []float32) {
 	step := 1 / float32(levelCount)
-	var inks []float32
 	for ink := float32(2 * minToneInk); 1.5*ink < step; ink *= 2 {
 		inks = append(inks, ink)
 	}
 	for level := 1; level <= levelCount; level++ {
 		inks = append(inks, float32(level)*step)
 	}
+	return inks
+}
+
+// traceTones returns nested shapes for the ascending inks.
+func traceTones(tones plane.Plane, inks []float32, options fillOptions) (shapes []curve.Shape) {
 	lower := float32(0)
 	for _, ink := range inks {
 		count := len(shapes)
@@ -30,20 +35,54 @@ func traceTones(tones plane.Plane, levelCount int, options fillOptions) (shapes 
 	return shapes
 }
 
-// traceShading traces smooth tones, in steps that are too small to show as bands.
+// traceEditableTones is traceTones with a coarser fit if the result has too many segments for an editor.
+func traceEditableTones(tones plane.Plane, inks []float32, options fillOptions) []curve.Shape {
+	const maxSegmentCount, maxRetryCount, maxTolerance = 1900, 3, 1.2
+	for retry := 0; ; retry++ {
+		shapes, segmentCount := traceTones(tones, inks, options), 0
+		for _, shape := range shapes {
+			for _, path := range shape.Paths {
+				segmentCount += 1 + len(path)
+			}
+		}
+		if segmentCount <= maxSegmentCount || retry == maxRetryCount {
+			return shapes
+		}
+		options.minArea, options.fit.Tolerance = 1.6*options.minArea, min(1.6*options.fit.Tolerance, maxTolerance)
+	}
+}
+
+// traceShading traces smooth tones, in steps that are too small to show as bands. It omits the steps that only edges have,
+// which would blur those edges.
 func traceShading(tones plane.Plane) []curve.Shape {
-	return traceTones(tones, 32, fillOptions{minArea: 20, fit: curve.FitOptions{Tolerance: 0.5, SmoothingCount: 2.5, CornerCount: 5}})
+	const levelCount, maxEvenRange, minEvenArea = 32, 0.06, 30
+	levels := slices.Insert(listLevels(levelCount), 0, 0)
+	evenAreas := make([]int, len(levels))
+	for index, toneRange := range measureRanges(tones, 1).Values {
+		if toneRange < maxEvenRange {
+			evenAreas[findNearestLevel(levels, tones.Values[index])]++
+		}
+	}
+	var inks []float32
+	for index, level := range levels {
+		if level > 0 && evenAreas[index] >= minEvenArea {
+			inks = append(inks, level)
+		}
+	}
+	return traceEditableTones(tones, inks, fillOptions{minArea: 20, fit: curve.FitOptions{Tolerance: 0.5, SmoothingCount: 2.5, CornerCount: 5}})
 }
 
 var grainOptions = fillOptions{minArea: 2, fit: curve.FitOptions{Tolerance: 0.5, SmoothingCount: 1, CornerCount: 3}}
 
 // traceGrain traces a texture, which hides the steps between its tones.
-func traceGrain(grain plane.Plane) []curve.Shape { return traceTones(grain, 10, grainOptions) }
+func traceGrain(grain plane.Plane) []curve.Shape {
+	return traceEditableTones(grain, listLevels(10), grainOptions)
+}
 
 // traceAllTones traces the whole sketch as tones with steep edges.
 func traceAllTones(ink plane.Plane) []curve.Shape {
 	const scale = 2
-	shapes := traceTones(enlargeSharply(ink, scale, 2), 12, grainOptions)
+	shapes := traceTones(enlargeSharply(ink, scale, 2), listLevels(12), grainOptions)
 	return curve.Drawing{{Shapes: shapes}}.Transform(1.0/scale, curve.Point{})[0].Shapes
 }
 

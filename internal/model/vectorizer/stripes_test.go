@@ -5,27 +5,36 @@ import (
 	"image"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
-// checkStripeContrast returns an error unless dark stripes with light gaps of 1 pixel still alternate after tracing.
-func checkStripeContrast(period int) error {
-	const stripeInk, gapInk, minContrast = 240, 130, 40
+// checkStripeContrast returns an error unless dark stripes with lighter gaps of 1 pixel keep over a third of their contrast after tracing.
+func checkStripeContrast(period int, gapInk uint8) error {
+	const stripeInk = 240
 	drawing := Vectorize(buildTonedSkirt(0, func(_, y int) uint8 {
 		if y%period == 0 {
 			return gapInk
 		}
 		return stripeInk
 	}), testSize, 0)
-	rendered, gapRow := drawing.Rasterize(image.Pt(testSize, testSize)), 40*period
-	gap, stripe := rendered.Pix[gapRow*testSize+testSize/2], rendered.Pix[(gapRow+1)*testSize+testSize/2]
-	if int(stripe)-int(gap) < minContrast {
-		return fmt.Errorf("the stripe has ink %d, and the gap %d", stripe, gap)
+	rendered, gapRow := drawing.Rasterize(image.Pt(testSize, testSize)), 120/period*period
+	gap, stripe := rendered.AlphaAt(testSize/2, gapRow).A, rendered.AlphaAt(testSize/2, gapRow+period/2).A
+	if int(stripe)-int(gap) < (stripeInk-int(gapInk))*4/11 {
+		return fmt.Errorf("at period %d, the stripe has ink %d, and the gap %d instead of %d", period, stripe, gap, gapInk)
 	}
 	return nil
 }
 
 func TestFineDarkStripesStayStripes(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "fine-stripes", checkStripeContrast(3))
+	for _, period := range []int{2, 3, 4, 6, 8} {
+		require.NoError(t, checkStripeContrast(period, 130))
+	}
+}
+
+func TestFaintFineStripesStayStripes(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "fine-stripes", checkStripeContrast(3, 190))
 }

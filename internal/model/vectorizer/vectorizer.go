@@ -40,10 +40,7 @@ func Vectorize(pixels []uint8, size int, minLineLength float64) curve.Drawing {
 		whole = enlargeSharply(whole, scale, 1.3)
 	}
 	ink, origin := cropInk(whole)
-	parts := traceParts(ink)
-	if !isFaithful(parts.chooseLines(ink), ink, parts.isOmitted, scale*size) {
-		parts = sketchParts{shading: traceAllTones(ink)}
-	}
+	parts := traceFaithfully(ink, scale*size)
 	offset := curve.Point{X: float64(origin.X), Y: float64(origin.Y)}
 	return parts.buildDrawing(minLineLength*float64(scale)).Transform(1/float64(scale), offset.Scale(1/float64(scale)))
 }
@@ -53,17 +50,19 @@ type sketchParts struct {
 	lines, outline         []*stroke
 	// measuredLines is the alternative to lines in which each stroke has its own ink and width.
 	measuredLines []*stroke
-	// isOmitted is that of regions.
+	// isOmitted and isGrainy are those of regions.
 	isOmitted plane.Plane
+	isGrainy  bool
 }
 
-func traceParts(original plane.Plane) (parts sketchParts) {
+// traceParts passes keepsTones to findRegions.
+func traceParts(original plane.Plane, keepsTones bool) (parts sketchParts) {
 	ink := removeCheckerboard(original)
 	silhouette := findSilhouette(ink)
 	outline, penWidth := traceOutline(ink, silhouette)
 	parts.outline = assignPens(convertToStrokes(outline), outlineWidthRatio)
-	wide := findRegions(ink, rasterizePlane(widenStrokes(parts.outline, 0.5), ink), penWidth)
-	parts.fills, parts.isOmitted = wide.traceSolids(ink), wide.isOmitted
+	wide := findRegions(ink, rasterizePlane(widenStrokes(parts.outline, 0.5), ink), penWidth, keepsTones)
+	parts.fills, parts.isOmitted, parts.isGrainy = wide.traceSolids(ink), wide.isOmitted, wide.isGrainy
 	lines := convertToStrokes(traceLines(ink, parts.outline, wide))
 	parts.measuredLines = copyWithMeasuredInks(lines)
 	parts.lines = assignPens(removeSmudges(lines), lineWidthRatio)
@@ -74,7 +73,7 @@ func traceParts(original plane.Plane) (parts sketchParts) {
 		grain := removeStrokes(ink, wide.tones, slices.Concat(parts.outline, parts.lines))
 		parts.shading = traceGrain(multiplyPlanes(grain, limitToOutline(silhouette, parts.outline)))
 	case wide.hasShading:
-		parts.shading = traceShading(multiplyPlanes(wide.tones.Blur(1), limitToOutline(silhouette, parts.outline)))
+		parts.shading = traceShading(multiplyPlanes(wide.tones.Blur(0.7), limitToOutline(silhouette, parts.outline)))
 	case len(wide.washes) > 0:
 		parts.washes = wide.traceWashes(limitToOutline(silhouette, parts.outline))
 	}

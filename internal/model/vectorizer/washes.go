@@ -53,9 +53,10 @@ func findNearestLevel(levels []float32, value float32) (nearest int) {
 
 // clusterValues returns ascending k-means levels and the RMS error of quantizing to them.
 func (h *histogram) clusterValues(levelCount int) (levels []float32, rmsError float64) {
-	const iterationCount = 8
+	const iterationCount, outlierShare = 8, 0.01
+	low, high := h.computeQuantile(outlierShare), h.computeQuantile(1-outlierShare)
 	for i := range levelCount {
-		levels = append(levels, solidInk*(float32(i)+0.5)/float32(levelCount))
+		levels = append(levels, low+(high-low)*(float32(i)+0.5)/float32(levelCount))
 	}
 	var squaredError, total float32
 	for range iterationCount {
@@ -86,9 +87,21 @@ func (h *histogram) prependFaintLevel(levels []float32) []float32 {
 	return slices.Insert(levels, 0, faint.computeMedian())
 }
 
+// hasUnmatchedTone reports whether a visible area among indexes is far from all levels. A small one hardly raises the RMS error.
+func hasUnmatchedTone(tones plane.Plane, levels []float32, indexes []int) bool {
+	const maxError = 0.03
+	isUnmatched := plane.New(tones.Width, tones.Height)
+	for _, index := range indexes {
+		difference := tones.Values[index] - levels[findNearestLevel(levels, tones.Values[index])]
+		isUnmatched.Values[index] = plane.ConvertBool(max(difference, -difference) > maxError)
+	}
+	return measureCoreArea(isUnmatched, 3) > maxLostArea
+}
+
 // selectWashes returns the fewest washes that quantize tones closely at the given indexes, or isShading if maxWashCount do not.
 func selectWashes(tones, ink plane.Plane, indexes []int) (washes []wash, isShading bool) {
 	// The limit falls with the count, because any gradient is near one of many levels.
+	const maxFlatError = 0.016
 	maxErrors := [maxWashCount]float64{0.045, 0.035, 0.025}
 	var values histogram
 	for _, index := range indexes {
@@ -101,7 +114,11 @@ func selectWashes(tones, ink plane.Plane, indexes []int) (washes []wash, isShadi
 		if rmsError > maxErrors[count-1] {
 			continue
 		}
-		levels = values.prependFaintLevel(levels)
+		if levels = values.prependFaintLevel(levels); hasUnmatchedTone(tones, levels, indexes) {
+			// A further wash must be as flat as a drawn one. Otherwise its border would be a false edge in a gradient.
+			maxErrors = [maxWashCount]float64{maxFlatError, maxFlatError, maxFlatError}
+			continue
+		}
 		inks := make([]histogram, len(levels))
 		for _, index := range indexes {
 			if ink.Values[index] < tones.Values[index]+maxWashNoise {

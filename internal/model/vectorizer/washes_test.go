@@ -102,3 +102,26 @@ func TestWashContinuesAcrossTheHalosOfLines(t *testing.T) {
 	require.Equal(t, WashLayer, drawing[0].Name)
 	require.Len(t, drawing[0].Shapes[0].Paths, 1)
 }
+
+func TestSecondToneStaysWhateverItsAreaAndInk(t *testing.T) {
+	t.Parallel()
+	for name, area := range map[string]image.Rectangle{
+		"side": image.Rect(0, 40, 110, 180), "belt": image.Rect(0, 100, testSize, 114), "pocket": image.Rect(130, 110, 158, 138),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, inks := range [][2]uint8{{61, 87}, {69, 84}, {87, 61}, {25, 45}, {130, 160}, {172, 198}, {195, 225}} {
+				pixels := buildTonedSkirt(inks[0], func(x, y int) uint8 { return inks[int(plane.ConvertBool(image.Pt(x, y).In(area)))] })
+				drawing := Vectorize(pixels, testSize, 0)
+				requireEvenTone(t, drawing, inks[0], 5)
+				rendered, core := drawing.Rasterize(image.Pt(testSize, testSize)), area.Intersect(image.Rect(96, 0, 164, testSize)).Inset(4)
+				for y := core.Min.Y; y < core.Max.Y; y++ {
+					for x := core.Min.X; x < core.Max.X; x++ {
+						require.InDelta(t, inks[1], rendered.AlphaAt(x, y).A, 5, "inks %v at (%d, %d)", inks, x, y)
+					}
+				}
+				require.Greater(t, len(drawing), 1, "inks %v give no strokes", inks)
+			}
+		})
+	}
+}
