@@ -36,6 +36,9 @@ func (h *StudioHome) IsSameDirectory(other *StudioHome) bool {
 // request.Caller.KeyFingerprint. The result shares no memory with its arguments, and its IsExpired is undefined.
 func (l *AgentLease) ApplyUpdate(request *UpdateLeaseRequest) (*AgentLease, error) {
 	next, request := l.CloneVT(), request.CloneVT()
+	if request.GetAction() == LeaseAction_LEASE_ACTION_REPEAT_HOMES {
+		return l.repeatHomes(request.Caller, request.Standby)
+	}
 	caller, isActing := request.GetCaller(), request.GetInstance() != 0 && request.GetInstance() == l.GetInstance()
 	if request.GetAction() == LeaseAction_LEASE_ACTION_ADD_STANDBY && isActing && !l.HasStandby() {
 		next.Homes = []*StudioHome{caller, request.GetStandby()}
@@ -81,6 +84,19 @@ func (l *AgentLease) ApplyUpdate(request *UpdateLeaseRequest) (*AgentLease, erro
 			"home %q may not make the update %v in the present state of the lease", caller.Name, request.Action)
 	}
 	next.Counter++
+	return next, nil
+}
+
+// repeatHomes applies LEASE_ACTION_REPEAT_HOMES. other may be nil.
+func (l *AgentLease) repeatHomes(caller, other *StudioHome) (*AgentLease, error) {
+	if l.HasStandby() && (!l.AwaitsReports || l.FindHome(caller.GetKeyFingerprint()) < 0) {
+		return nil, NewRefusal(RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "home %q may not replace the homes of a lease that has a holder", caller.GetName())
+	}
+	next := &AgentLease{Generation: l.Generation, Counter: max(l.Counter, caller.GetReport().GetCounter()) + 1}
+	if other != nil {
+		caller.Report, other.Report = nil, nil
+		next.Homes, next.AwaitsReports = []*StudioHome{caller, other}, true
+	}
 	return next, nil
 }
 

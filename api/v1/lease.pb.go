@@ -40,6 +40,9 @@ const (
 	LeaseAction_LEASE_ACTION_ADD_STANDBY      LeaseAction = 7
 	// Ends the standby's key. The caller's key is then Studio.key_fingerprint.
 	LeaseAction_LEASE_ACTION_REMOVE_STANDBY LeaseAction = 8
+	// After a restore or a recovery, either home repeats a lost addition or removal: the other home becomes standby, which may be absent.
+	// The lease must await reports or have no homes. No process acts afterwards, and two homes must both report. Feature level 5.
+	LeaseAction_LEASE_ACTION_REPEAT_HOMES LeaseAction = 9
 )
 
 // Enum value maps for LeaseAction.
@@ -54,6 +57,7 @@ var (
 		6: "LEASE_ACTION_SET_SYNCHRONIZED",
 		7: "LEASE_ACTION_ADD_STANDBY",
 		8: "LEASE_ACTION_REMOVE_STANDBY",
+		9: "LEASE_ACTION_REPEAT_HOMES",
 	}
 	LeaseAction_value = map[string]int32{
 		"LEASE_ACTION_UNSPECIFIED":      0,
@@ -65,6 +69,7 @@ var (
 		"LEASE_ACTION_SET_SYNCHRONIZED": 6,
 		"LEASE_ACTION_ADD_STANDBY":      7,
 		"LEASE_ACTION_REMOVE_STANDBY":   8,
+		"LEASE_ACTION_REPEAT_HOMES":     9,
 	}
 )
 
@@ -411,7 +416,7 @@ type UpdateLeaseRequest struct {
 	Action   LeaseAction `protobuf:"varint,5,opt,name=action,proto3,enum=sketchmix.v1.LeaseAction" json:"action,omitempty"`
 	// For ACQUIRE: the earlier processes of the caller's directory.
 	Predecessors []uint64 `protobuf:"fixed64,6,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
-	// For ADD_STANDBY. For SET_SYNCHRONIZED, only directory_id is read, and 0 means out of sync.
+	// For ADD_STANDBY and REPEAT_HOMES. For SET_SYNCHRONIZED, only directory_id is read, and 0 means out of sync.
 	Standby       *StudioHome `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -537,7 +542,7 @@ const file_api_v1_lease_proto_rawDesc = "" +
 	"\binstance\x18\x04 \x01(\x06R\binstance\x121\n" +
 	"\x06action\x18\x05 \x01(\x0e2\x19.sketchmix.v1.LeaseActionR\x06action\x12\"\n" +
 	"\fpredecessors\x18\x06 \x03(\x06R\fpredecessors\x122\n" +
-	"\astandby\x18\a \x01(\v2\x18.sketchmix.v1.StudioHomeR\astandby*\x90\x02\n" +
+	"\astandby\x18\a \x01(\v2\x18.sketchmix.v1.StudioHomeR\astandby*\xaf\x02\n" +
 	"\vLeaseAction\x12\x1c\n" +
 	"\x18LEASE_ACTION_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14LEASE_ACTION_ACQUIRE\x10\x01\x12\x1a\n" +
@@ -547,7 +552,8 @@ const file_api_v1_lease_proto_rawDesc = "" +
 	"\x14LEASE_ACTION_RELEASE\x10\x05\x12!\n" +
 	"\x1dLEASE_ACTION_SET_SYNCHRONIZED\x10\x06\x12\x1c\n" +
 	"\x18LEASE_ACTION_ADD_STANDBY\x10\a\x12\x1f\n" +
-	"\x1bLEASE_ACTION_REMOVE_STANDBY\x10\bB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\x1bLEASE_ACTION_REMOVE_STANDBY\x10\b\x12\x1d\n" +
+	"\x19LEASE_ACTION_REPEAT_HOMES\x10\tB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_lease_proto_rawDescOnce sync.Once

@@ -160,7 +160,7 @@ func (a *Agent) openClient() (err error) {
 		Observer: trafficObserver{a.config.Observer, a}, OnAddressesChanged: a.storeAddresses,
 		Instances: a.instance.Numbers, IsInstanceTentative: a.instance.IsTentative,
 		MaxUplinkBytesPerSecond: a.config.MaxUplinkKbps * 1000 / 8, OnUploadProgress: a.ledger.RecordProgress,
-		OnHeadKeysChanged: func() { a.deposits.RequestListing() }, PrepareCommand: a.config.Standby.WaitForReplication,
+		OnHeadKeysChanged: func() { a.deposits.RequestListing() }, PrepareCommand: a.config.Standby.PrepareCommand,
 	})
 	a.witness = witness.New(witness.Config{Credentials: a.credentials, Dial: a.dial, GetGeneration: a.client.GetGeneration, Logger: a.logger})
 	return err

@@ -2,6 +2,7 @@ package studio
 
 // This file runs a restored copy of a home whose studio has a standby. The lease lets it act only after a promotion, and following the
 // agent would delete what it was restored for. So it serves its own data, and has no contact with the other homes.
+// A detached standby runs in the same way.
 
 import (
 	"context"
@@ -18,13 +19,13 @@ import (
 // isolatedPollInterval bounds how late a copy notices its promotion.
 const isolatedPollInterval = time.Second
 
-var errIsolated = errors.New("this home is a restored copy, and serves only its own data; " +
-	"if the studio's homes are lost, run `sketchmix studio standby promote` here")
+var errIsolated = errors.New("this home is a restored copy or a former standby, and serves only its own data; if the studio's " +
+	"homes are lost, run `sketchmix studio standby promote` here, or `sketchmix studio join` if its key has ended")
 
 func refuseIsolatedDial(context.Context, string) (net.Conn, error) { return nil, errIsolated }
 
 func (r *roleRunner) isIsolated() bool {
-	return r.home.GetRole() == standby.RoleStandby && !r.home.HasBeenComplete() && backup.IsRestoredCopy(r.config.Home)
+	return r.home.GetRole() == standby.RoleStandby && (r.home.IsDetached() || !r.home.HasBeenComplete() && backup.IsRestoredCopy(r.config.Home))
 }
 
 // runIsolatedAgent returns once ctx has ended or the home has another role.

@@ -24,6 +24,9 @@ func (s *service) GetLease(ctx context.Context, _ *connect.Request[apiv1.GetLeas
 func (s *service) UpdateLease(
 	ctx context.Context, request *connect.Request[apiv1.UpdateLeaseRequest],
 ) (*connect.Response[apiv1.AgentLease], error) {
+	if request.Msg.Action == apiv1.LeaseAction_LEASE_ACTION_REPEAT_HOMES && s.directory.featureLevel.Load() < 5 {
+		return nil, s.encodeError(ctx, apiv1.NewLevelRefusal()) // The home repeats the call.
+	}
 	if request.Msg.Caller != nil {
 		request.Msg.Caller.KeyFingerprint = getCall(ctx).keyFingerprint
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	noInstance = 2
 
 	maxLeaseUpdateBytes = 4096
+	// maxReportedCounter leaves room for more updates than a lease can get, so that its counter never wraps.
+	maxReportedCounter = 1 << 62
 )
 
 // GetLease returns a copy of the lease of an enrolled studio.
@@ -79,6 +82,13 @@ func (t *transaction) updateLease(owner *studio, request *apiv1.UpdateLeaseReque
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"the lease's counter is %d, not %d, or its generation has changed; read it again", base.Counter, request.Counter)
 	}
+	if t.HasLevel5() {
+		if err := t.checkLeaseValues(owner, request); err != nil {
+			return err
+		}
+	} else if request.Action == apiv1.LeaseAction_LEASE_ACTION_REPEAT_HOMES {
+		return apiv1.NewInvalidRequest("action is %d, which is unknown", request.Action) // A node of 2f407166 has proposed it.
+	}
 	next, err := base.ApplyUpdate(request)
 	if err != nil {
 		return err
@@ -86,23 +96,62 @@ func (t *transaction) updateLease(owner *studio, request *apiv1.UpdateLeaseReque
 	owner.Instance = next.Instance
 	next.Generation, next.Instance, next.IsExpired = 0, 0, false
 	owner.Lease = next
-	switch request.Action {
-	case apiv1.LeaseAction_LEASE_ACTION_ACQUIRE:
+	if request.Action == apiv1.LeaseAction_LEASE_ACTION_ACQUIRE {
 		t.recordContact(owner)
-	case apiv1.LeaseAction_LEASE_ACTION_ADD_STANDBY:
-		t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_ADD_STANDBY, owner, request.Standby.KeyFingerprint)
-	case apiv1.LeaseAction_LEASE_ACTION_REMOVE_STANDBY:
-		t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_REMOVE_STANDBY, owner, base.GetStandby().KeyFingerprint)
-		if remaining := base.GetHolder().KeyFingerprint; !bytes.Equal(remaining, owner.Studio.KeyFingerprint) {
-			owner.Studio.KeyFingerprint = remaining
-			t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_JOIN, owner, remaining) // Rosters order a studio's keys by its joins.
-		}
-	default:
 	}
+	t.recordChangeOfHomes(owner, base, request)
 	t.markStudioDirty(owner)
 	t.rekeyedStudios = append(t.rekeyedStudios, owner.Studio.Id)
 	result.Lease, err = t.GetLease(owner.Studio.Id)
 	return err
+}
+
+// recordChangeOfHomes follows an update of base. After a removal, the remaining key is the studio's first.
+func (t *transaction) recordChangeOfHomes(owner *studio, base *apiv1.AgentLease, request *apiv1.UpdateLeaseRequest) {
+	var remaining, removed, added *apiv1.StudioHome
+	switch request.Action {
+	case apiv1.LeaseAction_LEASE_ACTION_ADD_STANDBY:
+		added = request.Standby
+	case apiv1.LeaseAction_LEASE_ACTION_REMOVE_STANDBY:
+		remaining, removed = base.GetHolder(), base.GetStandby()
+	case apiv1.LeaseAction_LEASE_ACTION_REPEAT_HOMES:
+		if added = request.Standby; base.HasStandby() {
+			remaining, removed = request.Caller, base.Homes[1-base.FindHome(request.Caller.KeyFingerprint)]
+		}
+	default:
+	}
+	if removed != nil {
+		t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_REMOVE_STANDBY, owner, removed.KeyFingerprint)
+		if !bytes.Equal(remaining.KeyFingerprint, owner.Studio.KeyFingerprint) {
+			owner.Studio.KeyFingerprint = remaining.KeyFingerprint
+			t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_JOIN, owner, remaining.KeyFingerprint) // Rosters order a studio's keys by its joins.
+		}
+	}
+	if added != nil {
+		t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_ADD_STANDBY, owner, added.KeyFingerprint)
+	}
+}
+
+// checkLeaseValues refuses a counter that could wrap, and a new key that is malformed or in use.
+func (m *Machine) checkLeaseValues(owner *studio, request *apiv1.UpdateLeaseRequest) error {
+	counter := max(request.Caller.Report.GetCounter(), request.Standby.GetReport().GetCounter())
+	if limit := max(maxReportedCounter, owner.Lease.GetCounter()); counter > limit {
+		return apiv1.NewInvalidRequest("report.counter is %d and must be at most %d", counter, limit)
+	}
+	if request.Standby == nil ||
+		request.Action != apiv1.LeaseAction_LEASE_ACTION_ADD_STANDBY && request.Action != apiv1.LeaseAction_LEASE_ACTION_REPEAT_HOMES {
+		return nil
+	}
+	added := request.Standby.KeyFingerprint
+	if len(added) != sha256.Size {
+		return apiv1.NewInvalidRequest("standby.key_fingerprint has %d bytes and must have %d", len(added), sha256.Size)
+	}
+	for _, member := range m.studios {
+		if slices.ContainsFunc(member.listKeys(), func(enrolled []byte) bool { return bytes.Equal(enrolled, added) }) {
+			return apiv1.NewInvalidRequest("standby.key_fingerprint is that of an enrolled key")
+		}
+	}
+	return nil
 }
 
 func (t *transaction) recordKeyEvent(action apiv1.AuditAction, owner *studio, fingerprint []byte) {

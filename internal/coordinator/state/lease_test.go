@@ -1,7 +1,9 @@
 package state_test
 
 import (
+	"bytes"
 	"maps"
+	"math"
 	"testing"
 	"time"
 
@@ -20,6 +22,8 @@ const (
 	reportAction   = apiv1.LeaseAction_LEASE_ACTION_REPORT
 	releaseAction  = apiv1.LeaseAction_LEASE_ACTION_RELEASE
 	removeAction   = apiv1.LeaseAction_LEASE_ACTION_REMOVE_STANDBY
+	repeatAction   = apiv1.LeaseAction_LEASE_ACTION_REPEAT_HOMES
+	leaseInvalid   = apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST
 	leaseForbidden = apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED
 	instanceFenced = apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED
 )
@@ -198,4 +202,43 @@ func TestRecoveryRepeatsALostChangeOfStandby(t *testing.T) {
 	survivor := maps.Clone(f.store)
 	f.requireApplied(f.newUpdate(f.laptop, 1, removeAction))
 	require.Len(t, recoverState(f, survivor), 1)
+}
+
+func TestHomeRepeatsALostChangeOnlyWithoutAHolder(t *testing.T) {
+	f := newLeaseFixture(t)
+	repeatHomes := func(caller, other *apiv1.StudioHome) *statepb.Command {
+		command := f.newUpdate(caller, 0, repeatAction)
+		command.GetUpdateLease().Standby = other
+		return command
+	}
+	f.restoreBackup(f.store)
+	f.requireRefused(repeatHomes(f.desk, nil), leaseInvalid)
+	f.requireApplied(newRaiseLevel(5))
+	f.requireApplied(repeatHomes(f.desk, nil))
+	require.Equal(t, [][]byte{f.desk.KeyFingerprint}, f.machine.ListKeys("a"))
+	require.False(t, f.requireApplied(newInstanceClaim(5, 0)).IsFenced)
+
+	added := &apiv1.StudioHome{KeyFingerprint: bytes.Repeat([]byte{1}, 32)}
+	require.True(t, f.requireApplied(repeatHomes(f.desk, added)).Lease.AwaitsReports)
+	require.Equal(t, [][]byte{f.desk.KeyFingerprint, added.KeyFingerprint}, f.machine.ListKeys("a"))
+	f.requireRefused(newCreateBy(5), instanceFenced)
+	f.requireApplied(f.newUpdate(added, 0, promoteAction))
+	f.requireRefused(repeatHomes(f.desk, nil), leaseForbidden)
+}
+
+func TestLeaseRefusesAMalformedKeyAndAWrappingCounter(t *testing.T) {
+	f := newLeaseFixture(t)
+	f.requireApplied(newRaiseLevel(5))
+	f.laptop.Report = &apiv1.LeaseReport{Counter: math.MaxUint64}
+	f.expireLease()
+	f.requireRefused(f.newUpdate(f.laptop, 0, promoteAction), leaseInvalid)
+
+	f.laptop.Report = nil
+	f.requireApplied(f.newUpdate(f.laptop, 1, removeAction))
+	enrolledKey := bytes.Repeat([]byte{1}, 32)
+	f.requireApplied(newInvite("b", "second invitation"))
+	f.requireApplied(newEnroll("b", "second invitation", string(enrolledKey)))
+	for _, f.desk.KeyFingerprint = range [][]byte{{1}, make([]byte, 3000), enrolledKey} {
+		f.requireRefused(f.newUpdate(f.laptop, 1, apiv1.LeaseAction_LEASE_ACTION_ADD_STANDBY), leaseInvalid)
+	}
 }

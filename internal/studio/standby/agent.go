@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
@@ -24,6 +24,10 @@ const (
 	agentPollInterval = 10 * time.Second
 	// reconnectTimeout is how long a write waits for a synchronized standby, so that a restart of either home, or a busy disk, leaves it in sync.
 	reconnectTimeout = 4 * time.Second
+	// readValidity is how long a confirmation covers reads while the standby is out of sync. It is far below the lease's duration.
+	readValidity = 2 * time.Second
+	// commandValidity is the same for calls of the coordinator, which checks the lease too. Each poll renews it.
+	commandValidity = 3 * agentPollInterval
 	// minReportedDuration is the time out of sync that causes an event.
 	minReportedDuration = time.Minute
 	// stopTimeout bounds each of the two steps of a handover.
@@ -64,6 +68,10 @@ type term struct {
 	isKeyRefused atomic.Bool
 	// isCutOff is set from a failed confirmation until the next contact with the standby or the coordinator.
 	isCutOff atomic.Bool
+	// confirmationTime is the start of the latest successful confirmation or poll. It is nil after a failed one.
+	confirmationTime atomic.Pointer[time.Time]
+	// renewal admits one caller of confirmWithin that needs a round trip.
+	renewal *semaphore.Weighted
 	// synchronizedTime is when the studio last had a synchronized standby or none. Only RunAgentLoop uses it and hasReportedLag.
 	synchronizedTime time.Time
 	hasReportedLag   bool
@@ -93,8 +101,9 @@ func (h *Home) BeginTerm(ctx context.Context, agent Agent) {
 		return
 	}
 	h.mutex.Lock()
-	h.term = &term{Agent: agent, synchronizedTime: time.Now()}
+	h.term = &term{Agent: agent, renewal: semaphore.NewWeighted(1), synchronizedTime: time.Now()}
 	h.mutex.Unlock()
+	h.previousHolderID.Store(0)
 	if h.HasStandby() {
 		ctx, cancel := context.WithTimeout(ctx, stopTimeout)
 		defer cancel()
@@ -105,14 +114,15 @@ func (h *Home) BeginTerm(ctx context.Context, agent Agent) {
 func (h *Home) pollAsAgent(ctx context.Context) {
 	current := h.getTerm()
 	h.setAddresses(current.ListAddresses())
+	startTime := time.Now()
 	lease, err := h.updateLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
 		return decideAgentUpdate(lease, h.describeSelf(), current.Instances)
 	})
-	if rpc.FindDetail[*apiv1.LeaveResponse](err) != nil { // Only the holder gets this answer, and it can have no successor.
-		err = h.runExclusively(ctx, func() error { return h.storeLease(new(apiv1.AgentLease), false) })
-	}
-	if isRefused := connect.CodeOf(err) == connect.CodeUnauthenticated; isRefused || err == nil {
+	if isRefused := isKeyRefusal(err); isRefused || err == nil {
 		current.isKeyRefused.Store(isRefused)
+	}
+	if current.isKeyRefused.Load() || lease != nil && lease.Instance != current.Instances[0] {
+		current.confirmationTime.Store(nil)
 	}
 	if lease == nil {
 		h.config.Logger.Debug("cannot read the lease", "error", err)
@@ -121,6 +131,7 @@ func (h *Home) pollAsAgent(ctx context.Context) {
 	current.hasReadLease.Store(true)
 	if current.isActing.Store(lease.Instance == current.Instances[0]); current.isActing.Load() {
 		current.isCutOff.Store(false)
+		current.confirmationTime.Store(&startTime)
 	}
 }
 
@@ -148,6 +159,8 @@ func (h *Home) RunAgentLoop(ctx context.Context) error {
 		}
 		if h.getFile().CandidateID != 0 {
 			_ = h.Confirm(ctx) // GetStatus shows a failure.
+		} else {
+			_ = h.confirmWithin(ctx, commandValidity)
 		}
 		h.admitFollower(ctx, current)
 		h.reportSynchronization(current)
@@ -204,7 +217,7 @@ func (h *Home) setSynchronized(ctx context.Context, current *term, followerID ui
 
 // checkLease returns readErr, or an error unless lease names the process of current.
 func (h *Home) checkLease(current *term, lease *apiv1.AgentLease, readErr error) error {
-	if readErr == nil && lease.Instance != current.Instances[0] {
+	if readErr == nil && (lease.Instance != current.Instances[0] || h.lacksStoredChange(lease)) {
 		lifecycle.SendTrigger(h.trigger)
 		return errors.New("it does not hold the lease")
 	}
@@ -222,13 +235,18 @@ func (h *Home) Confirm(ctx context.Context) error {
 	if current == nil {
 		return ErrUnconfirmed
 	}
+	startTime := time.Now()
 	err := h.confirmWrites(ctx, current, file.CandidateID)
 	if rpc.FindDetail[*apiv1.LeaveResponse](err) != nil {
 		lifecycle.SendTrigger(h.trigger)
 		err = nil
 	}
-	if err == nil || ctx.Err() == nil {
-		current.isCutOff.Store(err != nil)
+	if err == nil {
+		current.isCutOff.Store(false)
+		current.confirmationTime.Store(&startTime)
+	} else if ctx.Err() == nil {
+		current.isCutOff.Store(true)
+		current.confirmationTime.Store(nil)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %s", ErrUnconfirmed, strings.Join(strings.Fields(err.Error()), " ")) // A client prints one line.
@@ -264,14 +282,43 @@ func (h *Home) confirmWrites(ctx context.Context, current *term, candidateID uin
 	return h.checkLease(current, lease, err)
 }
 
-// Replicate is Confirm without the round trip while no standby can take over by itself. It suffices for a read, and before a call of the
-// coordinator, which checks the lease too. h may be nil.
-func (h *Home) Replicate(ctx context.Context) error {
-	if h.getFile().CandidateID == 0 && !h.isKeyRefused() {
+// isConfirmedWithin reads the wall clock too, because the monotonic one stops while the machine sleeps.
+func (t *term) isConfirmedWithin(validity time.Duration) bool {
+	confirmed := t.confirmationTime.Load()
+	return confirmed != nil && max(time.Since(*confirmed), time.Since(confirmed.Round(0)).Abs()) < validity
+}
+
+// confirmWithin is Confirm, unless a confirmation has begun within validity. It says nothing about later writes.
+func (h *Home) confirmWithin(ctx context.Context, validity time.Duration) error {
+	if !h.HasStandby() {
+		return nil
+	}
+	current := h.getTerm()
+	if current == nil {
+		return ErrUnconfirmed
+	} else if current.isConfirmedWithin(validity) {
+		return h.CheckRole()
+	} else if err := current.renewal.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("%w: %s", ErrUnconfirmed, err.Error())
+	}
+	defer current.renewal.Release(1)
+	if current.isConfirmedWithin(validity) {
 		return h.CheckRole()
 	}
 	return h.Confirm(ctx)
 }
+
+// replicateWithin is Confirm, or confirmWithin while no standby can take over by itself.
+func (h *Home) replicateWithin(ctx context.Context, validity time.Duration) error {
+	if h.getFile().CandidateID == 0 {
+		return h.confirmWithin(ctx, validity)
+	}
+	return h.Confirm(ctx)
+}
+
+// Replicate precedes the answer to a read. It returns nil only if a takeover would keep every earlier write, and the agent has
+// held the lease within readValidity. h may be nil.
+func (h *Home) Replicate(ctx context.Context) error { return h.replicateWithin(ctx, readValidity) }
 
 // isKeyRefused is true in a home that a promoted standby has removed, and after a revocation of the studio.
 func (h *Home) isKeyRefused() bool {
@@ -282,10 +329,26 @@ func (h *Home) isKeyRefused() bool {
 	return current != nil && current.isKeyRefused.Load()
 }
 
-// WaitForReplication repeats Replicate until it succeeds or ctx ends. h may be nil.
+// WaitForReplication returns once a takeover would keep every earlier write, or ctx has ended. It suffices before reporting the
+// home's own events. h may be nil.
 func (h *Home) WaitForReplication(ctx context.Context) error {
+	return h.retryCheck(ctx, func() error {
+		if h.getFile().CandidateID == 0 {
+			return h.CheckRole()
+		}
+		return h.Confirm(ctx)
+	})
+}
+
+// PrepareCommand is WaitForReplication before a call of the coordinator. It also needs a confirmed lease, because a restored coordinator
+// may not know of the standby. h may be nil.
+func (h *Home) PrepareCommand(ctx context.Context) error {
+	return h.retryCheck(ctx, func() error { return h.replicateWithin(ctx, commandValidity) })
+}
+
+func (h *Home) retryCheck(ctx context.Context, check func() error) error {
 	for {
-		err := h.Replicate(ctx)
+		err := check()
 		if err == nil || h.isKeyRefused() { // The call then fails with the coordinator's explanation.
 			return nil
 		} else if sleepErr := clock.Sleep(ctx, checkInterval); sleepErr != nil {
@@ -330,7 +393,9 @@ func (h *Home) PrepareHandover() {
 	defer cancel()
 	if current := h.getTerm(); current != nil {
 		h.admitFollower(ctx, current)
-		_ = h.Replicate(ctx) // The standby has every confirmed write anyway.
+		if h.getFile().CandidateID != 0 {
+			_ = h.Confirm(ctx) // The standby has every confirmed write anyway.
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/nodepool"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
@@ -92,24 +94,43 @@ func (h *Home) synchronizeLease(ctx context.Context, decide func(*apiv1.AgentLea
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for {
-		lease, err := h.coordinator.GetLease(ctx)
-		if err != nil {
-			return nil, err
-		} else if err := h.storeLease(lease, false); err != nil {
-			return nil, err
+		lease, err := h.exchangeLease(ctx, decide)
+		if apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
+			continue
 		}
-		h.recordExpiry(lease)
-		request := decide(lease)
-		if request == nil {
-			return lease, nil
+		if rpc.FindDetail[*apiv1.LeaveResponse](err) != nil { // Only the holder's key gets this answer, and it can have no successor.
+			err = errors.Join(err, h.storeLease(new(apiv1.AgentLease), false))
 		}
-		request.Generation, request.Counter, request.Caller = lease.Generation, lease.Counter, h.describeSelf()
-		if lease, err = h.coordinator.UpdateLease(ctx, request); err == nil {
-			return lease, h.storeLease(lease, true)
-		} else if apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
+		h.leaseErr.Store(&err)
+		return lease, err
+	}
+}
+
+// exchangeLease is one attempt of synchronizeLease.
+func (h *Home) exchangeLease(ctx context.Context, decide func(*apiv1.AgentLease) *apiv1.UpdateLeaseRequest) (*apiv1.AgentLease, error) {
+	lease, err := h.coordinator.GetLease(ctx)
+	if err == nil && h.lacksStoredChange(lease) {
+		lease, err = h.repeatStoredChange(ctx, lease)
+	}
+	if err != nil {
+		return nil, err
+	} else if err := h.storeLease(lease, false); err != nil {
+		return nil, err
+	}
+	h.recordExpiry(lease)
+	request := decide(lease)
+	if request == nil {
+		return lease, nil
+	} else if request.Action == apiv1.LeaseAction_LEASE_ACTION_TAKE_OVER {
+		if err := h.probeDisk(); err != nil {
 			return nil, err
 		}
 	}
+	request.Generation, request.Counter, request.Caller = lease.Generation, lease.Counter, h.describeSelf()
+	if lease, err = h.coordinator.UpdateLease(ctx, request); err != nil {
+		return nil, err
+	}
+	return lease, h.storeLease(lease, true)
 }
 
 // updateLease is synchronizeLease for a caller that does not hold exchange.
@@ -128,6 +149,11 @@ func (h *Home) updateLease(
 func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 	previous, stored := h.getFile(), lease.CloneVT()
 	stored.Instance, stored.IsExpired = 0, false
+	if lease.AwaitsReports || !lease.HasStandby() {
+		h.previousHolderID.Store(0)
+	} else if lease.FindHome(h.keyFingerprint) != int(lease.HolderIndex) {
+		h.previousHolderID.Store(lease.GetHolder().DirectoryId)
+	}
 	candidateID := previous.CandidateID
 	if lease.IsSynchronized {
 		candidateID = lease.GetStandby().GetDirectoryId()
@@ -139,6 +165,11 @@ func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 	}
 	self := h.describeSelf()
 	return h.updateFile(func(file *leaseFile) {
+		// Another generation may only have lost the addition, and the lease of a studio that has left has no counter.
+		if peer := file.getPeer(); peer != nil && lease.FindHome(peer.KeyFingerprint) < 0 &&
+			lease.Generation == file.Lease.Generation && lease.Counter > 0 {
+			file.RemovedKeys = append(slices.Clip(file.RemovedKeys), peer.KeyFingerprint)
+		}
 		file.Lease, file.CandidateID = stored, candidateID
 		if !lease.AwaitsReports {
 			file.Report = &apiv1.LeaseReport{Counter: lease.Counter, IsHolder: lease.FindHome(h.keyFingerprint) == int(lease.HolderIndex)}

@@ -13,9 +13,16 @@ import (
 )
 
 // identifyDirectory returns a number that is never 0, survives a reboot and a rename of home, and differs in every file-level copy. It
-// comes from those attributes of an empty file that no program can set, and is lost with the state directory.
+// comes from those attributes of an empty file that no program can set, and is lost with the state directory or a restored stamp.
 func identifyDirectory(home string) (uint64, error) {
 	path := filepath.Join(pki.GetStateDirectory(home), "directory-id")
+	if isStampRestored(home) {
+		if err := atomicfile.RemoveAll(path); err != nil {
+			return 0, err
+		} else if err := atomicfile.RemoveAll(getStampPath(home)); err != nil {
+			return 0, err
+		}
+	}
 	_, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = cmp.Or(atomicfile.CreateDirectory(filepath.Dir(path), 0o700), atomicfile.WriteFile(path, nil))

@@ -17,3 +17,6 @@ func describeFileCreation(path string) (string, error) {
 	err = syscall.GetFileInformationByHandle(syscall.Handle(file.Fd()), &info)
 	return fmt.Sprint(info.FileIndexHigh, info.FileIndexLow, info.CreationTime.Nanoseconds()), err
 }
+
+// hasForeignModificationTime is false, because NTFS updates a file's times lazily.
+func hasForeignModificationTime(string) bool { return false }

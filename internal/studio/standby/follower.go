@@ -62,7 +62,7 @@ func (h *Home) RunStandbyLoop(ctx context.Context, standby Standby) {
 		lease, err := h.updateLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
 			return decideStandbyUpdate(lease, h.describeSelf())
 		})
-		if h.isOffline.Store(err != nil); h.GetRole() != RoleStandby {
+		if h.GetRole() != RoleStandby || h.IsDetached() {
 			return
 		}
 		if problem := h.explainStandby(lease, err); problem != lastProblem && ctx.Err() == nil {

@@ -7,6 +7,8 @@
 //  2. The agent confirms a write once the standby has it, or once the coordinator has shown that the agent still holds the lease and
 //     that no standby is synchronized.
 //
+// A read may instead rely on a confirmation of the last readValidity.
+//
 // Package mirror copies the data.
 package standby
 
@@ -48,6 +50,8 @@ type leaseFile struct {
 	HolderDirectoryID uint64             `json:"holder_directory_id,omitempty"`
 	// CandidateID is the standby's directory that the coordinator may list as synchronized, or 0. It is stored before that update is sent.
 	CandidateID uint64 `json:"candidate_id,omitempty"`
+	// RemovedKeys are those of the studio's former other homes.
+	RemovedKeys [][]byte `json:"removed_keys,omitempty"`
 	// CompleteTime is when this home was last known to have every confirmed write. It only informs the owner, and is zero until the
 	// home has seen itself listed as synchronized.
 	CompleteTime time.Time `json:"complete_time,omitzero"`
@@ -73,12 +77,18 @@ type Config struct {
 // Home is one home's part in the lease. It outlasts the agents and followers of its process, and is safe for concurrent use. The methods
 // that say so accept a nil Home, as that of a studio without a standby.
 type Home struct {
-	config         Config
-	lock           *flock.Flock // nil after Inspect
-	coordinator    coordinator
-	keyFingerprint []byte
-	directoryID    uint64
-	writeFile      func(leaseFile) error
+	config           Config
+	lock             *flock.Flock // nil after Inspect
+	stopStampUpdates func()       // likewise
+	coordinator      coordinator
+	keyFingerprint   []byte
+	directoryID      uint64
+	writeFile        func(leaseFile) error
+	probeDisk        func() error
+	// previousHolderID is the other home's directory, from a lease that it holds until this home begins a term. Otherwise it is 0.
+	previousHolderID atomic.Uint64
+	// leaseErr is the result of the last exchange with the coordinator.
+	leaseErr atomic.Pointer[error]
 	// trigger makes the loop of the present role read the lease.
 	trigger chan struct{}
 	// exchange admits one call whose result is stored, so that an older lease never replaces a newer one. It is taken before mutex.
@@ -89,8 +99,6 @@ type Home struct {
 	// expiryTime is when this process first read the lease with expiredCounter as expired. It is zero while the lease is valid.
 	expiryTime     time.Time
 	expiredCounter uint64
-	// isOffline is set while the last read of the lease by RunStandbyLoop has failed. It needs no mutex.
-	isOffline atomic.Bool
 	// term is nil unless an agent runs.
 	term *term
 	// workerAddresses and pageAddresses are those of the present role.
@@ -110,7 +118,7 @@ func Open(config Config) (*Home, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	home.lock = lock
+	home.lock, home.stopStampUpdates = lock, home.startStampUpdates()
 	return home, nil
 }
 
@@ -130,6 +138,7 @@ func Inspect(config Config) (*Home, error) {
 	}
 	home := newHome(config.Credentials.GetIdentity().KeyFingerprint, directoryID, file, newCoordinator(config.Credentials, config.Dial))
 	home.config, home.writeFile = config, func(next leaseFile) error { return jsonfile.WriteFile(path, next) }
+	home.probeDisk = func() error { return probeDisk(config.Home) }
 	if readErr != nil && !errors.Is(readErr, fs.ErrNotExist) { // The home must not take itself for a lone agent.
 		if _, err := home.updateLease(context.Background(), decideNothing); err != nil {
 			home.Close()
@@ -150,13 +159,17 @@ func newHome(keyFingerprint []byte, directoryID uint64, file leaseFile, cluster 
 	peerCtx, cancelPeer := context.WithCancel(context.Background())
 	return &Home{
 		coordinator: cluster, keyFingerprint: keyFingerprint, directoryID: directoryID, file: file,
-		trigger: make(chan struct{}, 1), exchange: semaphore.NewWeighted(1), peerCtx: peerCtx, cancelPeer: cancelPeer,
+		probeDisk: func() error { return nil },
+		trigger:   make(chan struct{}, 1), exchange: semaphore.NewWeighted(1), peerCtx: peerCtx, cancelPeer: cancelPeer,
 	}
 }
 
-// Close closes the connections to the coordinator, and releases the lock.
+// Close returns a lease that no agent has used, closes the connections to the coordinator, and releases the lock.
 func (h *Home) Close() {
-	if h.coordinator.Close(); h.lock != nil {
+	defer h.coordinator.Close()
+	if h.lock != nil {
+		h.returnLease()
+		h.stopStampUpdates()
 		_ = h.lock.Close() // The process's end releases it too.
 	}
 }
@@ -175,7 +188,7 @@ func (h *Home) updateFile(change func(*leaseFile)) error {
 	next := h.getFile()
 	change(&next)
 	if err := h.writeFile(next); err != nil {
-		return err
+		return wrapWriteError(err)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -186,6 +199,8 @@ func (h *Home) updateFile(change func(*leaseFile)) error {
 	h.file = next
 	return nil
 }
+
+func (h *Home) getLeaseError() error { return *cmp.Or(h.leaseErr.Load(), new(error)) }
 
 func (h *Home) getPeerContext() context.Context {
 	h.mutex.Lock()

@@ -167,13 +167,19 @@ func (h *Home) Summarize(ctx context.Context) Summary {
 	return summary
 }
 
-// Promote makes this home the holder of lease, which is expired. It writes no file, so it can run beside the home's process.
+// Promote makes this home the holder of lease, which is expired. It does not store the lease, so it can run beside the home's process.
 func (h *Home) Promote(ctx context.Context, lease *apiv1.AgentLease) error {
+	if err := h.probeDisk(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	self := h.describeSelf()
 	listed := lease.Homes[lease.FindHome(h.keyFingerprint)]
 	self.Name, self.WorkerAddresses, self.PageAddresses = cmp.Or(listed.Name, self.Name), listed.WorkerAddresses, listed.PageAddresses
+	if lease.AwaitsReports { // The other home's report from the lost history must not win after a further rollback.
+		self.Report.Counter = max(self.Report.Counter, lease.Counter) + promotionCounterGap
+	}
 	_, err := h.coordinator.UpdateLease(ctx, &apiv1.UpdateLeaseRequest{
 		Generation: lease.Generation, Counter: lease.Counter, Caller: self, Action: apiv1.LeaseAction_LEASE_ACTION_PROMOTE,
 	})

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
@@ -27,9 +30,11 @@ type simulation struct {
 	mutex  sync.Mutex // guards the fields below, and those of each machine
 	random *rand.Rand
 	// hasFaults delays and loses messages, and expires the lease early, as a wrong clock would.
-	hasFaults     bool
-	lease         *apiv1.AgentLease
-	history       []*apiv1.AgentLease
+	hasFaults bool
+	lease     *apiv1.AgentLease
+	history   []*apiv1.AgentLease
+	// loneKey is the studio's key while its lease has no homes.
+	loneKey       []byte
 	lastHeardTime time.Time
 	machines      []*machine
 	lastNumber    uint64
@@ -50,6 +55,10 @@ type machine struct {
 	instances   []uint64
 
 	isPaused, isOffline, isOffLAN bool
+	// isDiskFull fails each write, and failsToStart each start of an agent.
+	isDiskFull, failsToStart bool
+	// home is that of the latest process.
+	home *Home
 	// stop is nil unless a process runs.
 	stop func(isClean bool)
 	// source is nil unless an agent runs.
@@ -120,7 +129,9 @@ func (m *machine) callCoordinator(ctx context.Context, apply func() (*apiv1.Agen
 		m.goroutines.Go(func() {
 			time.Sleep(m.drawDelay())
 			m.runLocked(func() {
-				if lease, err := apply(); !m.isOffline && !m.isFaultDueLocked(30) {
+				if !m.isEnrolledLocked() {
+					replies <- reply{nil, connect.NewError(connect.CodeUnauthenticated, errors.New("the key has ended"))}
+				} else if lease, err := apply(); !m.isOffline && !m.isFaultDueLocked(30) {
 					replies <- reply{lease, err}
 				}
 			})
@@ -135,6 +146,10 @@ func (m *machine) callCoordinator(ctx context.Context, apply func() (*apiv1.Agen
 		}
 		return received.lease, received.err
 	}
+}
+
+func (m *machine) isEnrolledLocked() bool {
+	return m.lease.FindHome(m.key) >= 0 || !m.lease.HasStandby() && bytes.Equal(m.key, m.loneKey)
 }
 
 func (s *simulation) readLeaseLocked() *apiv1.AgentLease {
@@ -156,6 +171,9 @@ func (m *machine) UpdateLease(ctx context.Context, request *apiv1.UpdateLeaseReq
 		if err != nil {
 			return nil, err
 		}
+		if !next.HasStandby() {
+			m.loneKey = m.key
+		}
 		if m.lease, m.history = next, append(m.history, next); request.Action == apiv1.LeaseAction_LEASE_ACTION_ACQUIRE {
 			m.lastHeardTime = time.Now()
 		}
@@ -167,9 +185,16 @@ func (*machine) Close() {}
 
 // rollBackCoordinatorLocked starts a new generation from any earlier lease.
 func (s *simulation) rollBackCoordinatorLocked() {
-	s.lease = s.history[s.random.IntN(len(s.history))].CloneVT()
-	s.lease.Generation, s.lease.Instance, s.lease.AwaitsReports, s.lease.IsSynchronized = s.random.Uint64(), 0, true, false
-	s.lease.Homes[0].Report, s.lease.Homes[1].Report = nil, nil
+	s.restoreLeaseLocked(s.history[s.random.IntN(len(s.history))])
+}
+
+// restoreLeaseLocked starts a new generation from earlier, which is the first machine's if it has no homes.
+func (s *simulation) restoreLeaseLocked(earlier *apiv1.AgentLease) {
+	s.lease, s.loneKey = earlier.CloneVT(), s.machines[0].key
+	s.lease.Generation, s.lease.Instance, s.lease.AwaitsReports, s.lease.IsSynchronized = s.random.Uint64(), 0, earlier.HasStandby(), false
+	for _, home := range s.lease.Homes {
+		home.Report = nil
+	}
 }
 
 func (m *machine) copyDirectoryLocked() *machine {
@@ -187,19 +212,31 @@ func (m *machine) startProcess() {
 	ctx, cancel := context.WithCancel(killCtx)
 	home := newHome(m.key, m.directoryID, getLocked(m.simulation, func() leaseFile { return m.file }), m)
 	home.config.Logger = slog.New(slog.DiscardHandler)
+	checkDiskLocked := func() error {
+		if m.isDiskFull {
+			return errors.New("no space left on device")
+		}
+		return killCtx.Err()
+	}
+	home.probeDisk = func() error { return wrapWriteError(getLocked(m.simulation, checkDiskLocked)) }
 	home.writeFile = func(next leaseFile) (err error) {
 		m.runLocked(func() {
-			if err = killCtx.Err(); err == nil {
+			if err = checkDiskLocked(); err == nil {
 				m.file = next
 			}
 		})
 		return err
 	}
+	m.home = home
 	var process sync.WaitGroup
 	process.Go(func() {
 		for role := home.RefreshRole(ctx); ctx.Err() == nil; role = home.GetRole() {
 			switch role {
 			case RoleAgent:
+				if getLocked(m.simulation, func() bool { return m.failsToStart }) {
+					home.returnLease()
+					return
+				}
 				err := m.runAgent(ctx, home)
 				home.EndTerm(err == nil && killCtx.Err() == nil)
 			case RoleStandby:

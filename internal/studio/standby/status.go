@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,6 +15,15 @@ import (
 const restartTimeout = 12 * time.Second
 
 const promotionAdvice = "if that home is lost, run `sketchmix studio standby promote` in this one"
+
+const lostChangeExplanation = "a restore or a recovery of the coordinator has lost the addition or removal of this studio's standby, which " +
+	"this home repeats once the administrator has upgraded every node"
+
+func isKeyRefusal(err error) bool { return connect.CodeOf(err) == connect.CodeUnauthenticated }
+
+func isLevelRefusal(err error) bool {
+	return apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED
+}
 
 // GetStatus returns nil for a studio without a standby. h may be nil.
 func (h *Home) GetStatus() *apiv1.StandbyStatus {
@@ -29,6 +39,8 @@ func (h *Home) GetStatus() *apiv1.StandbyStatus {
 // DescribeProblem returns what keeps the agent from acting, or "". h may be nil.
 func (h *Home) DescribeProblem() string {
 	switch {
+	case h != nil && isLevelRefusal(h.getLeaseError()):
+		return lostChangeExplanation
 	case h.getFile().Lease.GetAwaitsReports():
 		return explainMissingReport(h.GetPeer())
 	case h.IsCutOff() && h.isKeyRefused():
@@ -64,7 +76,9 @@ func explainMissingReport(peer *apiv1.StudioHome) string {
 func (h *Home) ExplainMissingAgent(ctx context.Context) string {
 	if !h.HasStandby() {
 		return ""
-	} else if h.isOffline.Load() && h.GetRole() == RoleStandby && h.getFile().Report.GetIsHolder() {
+	} else if err := h.getLeaseError(); h.GetRole() == RoleStandby && (isKeyRefusal(err) || errors.Is(err, errUnwritable)) {
+		return h.explainStandby(nil, err)
+	} else if h.getLeaseError() != nil && h.GetRole() == RoleStandby && h.getFile().Report.GetIsHolder() {
 		return "this home is a copy or a backup of a studio with a standby, so it acts only with the coordinator, which does not answer " +
 			"or refuses its key; if both homes are lost, run `sketchmix studio join` with a new invitation"
 	} else if !h.isHolderOff() {
@@ -100,8 +114,14 @@ func (h *Home) recordExpiry(lease *apiv1.AgentLease) {
 // explainStandby returns what needs the owner of a home in RoleStandby, or "". err is that of reading lease.
 func (h *Home) explainStandby(lease *apiv1.AgentLease, err error) string {
 	switch {
-	case connect.CodeOf(err) == connect.CodeUnauthenticated:
-		return "this home is no longer the studio's standby, and holds its keys and data: delete it"
+	case isKeyRefusal(err):
+		return "the coordinator refuses this home's key, as after `studio standby remove`, a revocation or the studio's departure. This " +
+			"home may hold the only copy of the studio's data, so keep it until another home has that: stop it and run `sketchmix studio " +
+			"join` in it with a new invitation, or run `sketchmix studio standby promote` to use its generators on this machine only"
+	case errors.Is(err, errUnwritable):
+		return fmt.Sprintf("the standby does not take over, because %v", err)
+	case isLevelRefusal(err):
+		return lostChangeExplanation
 	case err != nil:
 		return "the standby cannot reach the coordinator, without which it cannot take over"
 	case lease.AwaitsReports && h.getFile().DirectoryID == h.directoryID:

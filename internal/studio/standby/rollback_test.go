@@ -1,0 +1,151 @@
+package standby
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+func (s *simulation) getLease() *apiv1.AgentLease { return getLocked(s, s.readLeaseLocked) }
+
+// countWritesDuring returns the number of writes that are confirmed within duration.
+func (s *simulation) countWritesDuring(duration time.Duration) int {
+	countWrites := func() int { return len(s.confirmed) }
+	initialCount := getLocked(s, countWrites)
+	time.Sleep(duration)
+	return getLocked(s, countWrites) - initialCount
+}
+
+func (m *machine) waitForOwnWrite() {
+	m.t.Helper()
+	m.runLocked(func() { m.confirmedBy = nil })
+	m.waitUntil(time.Minute, fmt.Sprint("a write of directory ", m.directoryID), func() bool { return m.confirmedBy == m })
+}
+
+// promoteHome waits for the lease's expiry.
+func (m *machine) promoteHome() {
+	m.t.Helper()
+	m.waitUntil(time.Minute, "an expired lease", func() bool { return m.readLeaseLocked().IsExpired })
+	time.Sleep(2 * followerPollInterval) // The home's own updates end.
+	m.runLocked(func() { m.confirmed = nil })
+	require.NoError(m.t, m.home.Promote(m.t.Context(), m.getLease()))
+	m.waitForOwnWrite()
+}
+
+func TestRemovedHomeStaysRemovedAfterARollback(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runSimulation(t, seed, func(s *simulation, remaining, removed *machine) {
+				if seed%2 == 1 {
+					remaining.stop(true)
+					remaining, removed = removed, remaining
+					remaining.waitForOwnWrite()
+					s.healMachines()
+				}
+				earlier := getLocked(s, func() []*apiv1.AgentLease { return s.history })
+				if seed%4 >= 2 { // The backup precedes the addition too.
+					earlier = []*apiv1.AgentLease{{}}
+				}
+				require.NoError(s.t, remaining.home.RemoveStandby(s.t.Context(), remaining.home.GetPeer().Name))
+				if seed%3 == 0 {
+					s.runLocked(func() { remaining.file.RemovedKeys = nil }) // as stored by 2f407166
+				}
+				remaining.stop(false)
+				s.runLocked(func() { s.confirmed = nil; s.restoreLeaseLocked(earlier[s.random.IntN(len(earlier))]) })
+				require.Zero(s.t, s.countWritesDuring(time.Minute))
+
+				remaining.startProcess()
+				s.waitUntil(time.Minute, "the removal is repeated", func() bool { return !s.lease.HasStandby() && remaining.isEnrolledLocked() })
+				time.Sleep(time.Minute)
+				require.False(s.t, getLocked(s, removed.isEnrolledLocked))
+				require.Equal(s.t, RoleAgent, remaining.home.GetRole())
+			})
+		})
+	}
+}
+
+func TestHomeRepeatsTheLostAdditionOfItsSuccessor(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		laptop.stop(true)
+		desk.waitForOwnWrite()
+		desk.stop(false)
+		s.runLocked(func() { s.restoreLeaseLocked(new(apiv1.AgentLease)) })
+		laptop.startProcess()
+		require.Zero(s.t, s.countWritesDuring(time.Minute))
+		desk.startProcess()
+		desk.waitForOwnWrite()
+		s.healMachines()
+	})
+}
+
+func TestPromotionOutranksTheLostHistoryInAFurtherRollback(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		desk.stop(false)
+		for range 20 { // Each acquisition raises the counter.
+			laptop.stop(false)
+			laptop.startProcess()
+			laptop.waitForOwnWrite()
+		}
+		laptop.stop(false)
+		s.runLocked(func() { s.restoreLeaseLocked(s.history[0]) })
+		desk.startProcess()
+		desk.promoteHome()
+		s.runLocked(func() { s.restoreLeaseLocked(s.history[0]) })
+		laptop.startProcess()
+		s.waitUntil(time.Minute, "both homes report", func() bool { return !s.lease.AwaitsReports })
+		require.Equal(s.t, desk.directoryID, s.getLease().GetHolder().DirectoryId)
+	})
+}
+
+func TestCutOffAgentAnswersNoReadAfterAPromotion(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint(isRestarted), func(t *testing.T) {
+			runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+				desk.stop(false)
+				time.Sleep(time.Minute)
+				require.NoError(s.t, laptop.home.Replicate(s.t.Context()))
+				s.runLocked(func() { laptop.isOffline, laptop.isOffLAN, laptop.isPaused = true, true, true })
+				desk.startProcess()
+				desk.promoteHome()
+				if s.runLocked(func() { laptop.isPaused = false }); isRestarted {
+					laptop.stop(false)
+					laptop.startProcess()
+					s.waitUntil(time.Minute, "an agent", func() bool { return laptop.home.getTerm() != nil })
+				}
+				require.ErrorIs(s.t, laptop.home.Replicate(s.t.Context()), ErrUnconfirmed)
+			})
+		})
+	}
+}
+
+func TestStandbyThatCannotActLeavesTheAgentComplete(t *testing.T) {
+	for _, isDiskFull := range []bool{false, true} {
+		t.Run(fmt.Sprint(isDiskFull), func(t *testing.T) {
+			runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+				time.Sleep(2 * followerPollInterval) // The standby stores the lease.
+				s.runLocked(func() { desk.isDiskFull, desk.failsToStart = isDiskFull, !isDiskFull })
+				laptop.stop(false)
+				time.Sleep(time.Minute)
+				if isDiskFull {
+					require.Contains(s.t, desk.home.ExplainMissingAgent(s.t.Context()), "no space left")
+				}
+				laptop.startProcess()
+				laptop.waitForOwnWrite()
+			})
+		})
+	}
+}
+
+func TestStandbyWithARefusedKeyAdvisesAJoin(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, _, desk *machine) {
+		s.runLocked(func() { s.lease = new(apiv1.AgentLease) })
+		time.Sleep(time.Minute)
+		advice := desk.home.ExplainMissingAgent(s.t.Context())
+		require.Contains(s.t, advice, "studio join")
+		require.NotContains(s.t, advice, "delete")
+	})
+}
