@@ -2200,6 +2200,8 @@ type StartRecoveryRequest struct {
 	StyleHolders map[string]*StudioHistory `protobuf:"bytes,8,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The home's newest roster of each history, with only its audit_event_count and the keys of the studios that have a standby.
 	StandbyRosters []*Roster `protobuf:"bytes,30,rep,name=standby_rosters,json=standbyRosters,proto3" json:"standby_rosters,omitempty"`
+	// The same rosters, with only their restore_count, restore_unix_ms and last_mix_number, and each studio's sharing and its revision.
+	ConsentRosters []*Roster `protobuf:"bytes,31,rep,name=consent_rosters,json=consentRosters,proto3" json:"consent_rosters,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2286,6 +2288,13 @@ func (x *StartRecoveryRequest) GetStyleHolders() map[string]*StudioHistory {
 func (x *StartRecoveryRequest) GetStandbyRosters() []*Roster {
 	if x != nil {
 		return x.StandbyRosters
+	}
+	return nil
+}
+
+func (x *StartRecoveryRequest) GetConsentRosters() []*Roster {
+	if x != nil {
+		return x.ConsentRosters
 	}
 	return nil
 }
@@ -2915,7 +2924,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"is_dry_run\x18\x02 \x01(\bR\bisDryRun\"<\n" +
 	"\x14SealRecoveryResponse\x12$\n" +
-	"\x0eis_log_changed\x18\x01 \x01(\bR\fisLogChanged\"\xa6\x04\n" +
+	"\x0eis_log_changed\x18\x01 \x01(\bR\fisLogChanged\"\xe5\x04\n" +
 	"\x14StartRecoveryRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12&\n" +
 	"\x0flast_mix_number\x18\x02 \x01(\x04R\rlastMixNumber\x12*\n" +
@@ -2924,7 +2933,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x0eended_accesses\x18\x06 \x03(\v2\x19.sketchmix.v1.EndedAccessR\rendedAccesses\x12?\n" +
 	"\x10version1_rosters\x18\a \x03(\v2\x14.sketchmix.v1.RosterR\x0fversion1Rosters\x12Y\n" +
 	"\rstyle_holders\x18\b \x03(\v24.sketchmix.v1.StartRecoveryRequest.StyleHoldersEntryR\fstyleHolders\x12=\n" +
-	"\x0fstandby_rosters\x18\x1e \x03(\v2\x14.sketchmix.v1.RosterR\x0estandbyRosters\x1a\\\n" +
+	"\x0fstandby_rosters\x18\x1e \x03(\v2\x14.sketchmix.v1.RosterR\x0estandbyRosters\x12=\n" +
+	"\x0fconsent_rosters\x18\x1f \x03(\v2\x14.sketchmix.v1.RosterR\x0econsentRosters\x1a\\\n" +
 	"\x11StyleHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01J\x04\b\x05\x10\x06\"\xb0\x02\n" +
@@ -3102,54 +3112,55 @@ var file_api_v1_admin_proto_depIdxs = []int32{
 	2,  // 31: sketchmix.v1.StartRecoveryRequest.version1_rosters:type_name -> sketchmix.v1.Roster
 	43, // 32: sketchmix.v1.StartRecoveryRequest.style_holders:type_name -> sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry
 	2,  // 33: sketchmix.v1.StartRecoveryRequest.standby_rosters:type_name -> sketchmix.v1.Roster
-	25, // 34: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	4,  // 35: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
-	4,  // 36: sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry.value:type_name -> sketchmix.v1.StudioHistory
-	8,  // 37: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
-	11, // 38: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	13, // 39: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	13, // 40: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	10, // 41: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	54, // 42: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	19, // 43: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	55, // 44: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	56, // 45: sketchmix.v1.AdminService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
-	57, // 46: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	17, // 47: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
-	24, // 48: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	34, // 49: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	35, // 50: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	29, // 51: sketchmix.v1.AdminService.SealRecovery:input_type -> sketchmix.v1.SealRecoveryRequest
-	31, // 52: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
-	37, // 53: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	39, // 54: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 55: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
-	6,  // 56: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
-	9,  // 57: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
-	12, // 58: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	14, // 59: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	58, // 60: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	47, // 61: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	15, // 62: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	20, // 63: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	59, // 64: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	60, // 65: sketchmix.v1.AdminService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
-	23, // 66: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	18, // 67: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	26, // 68: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	36, // 69: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	36, // 70: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	30, // 71: sketchmix.v1.AdminService.SealRecovery:output_type -> sketchmix.v1.SealRecoveryResponse
-	33, // 72: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.StartRecoveryResponse
-	38, // 73: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	40, // 74: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	2,  // 75: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
-	7,  // 76: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
-	57, // [57:77] is the sub-list for method output_type
-	37, // [37:57] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	2,  // 34: sketchmix.v1.StartRecoveryRequest.consent_rosters:type_name -> sketchmix.v1.Roster
+	25, // 35: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	4,  // 36: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
+	4,  // 37: sketchmix.v1.StartRecoveryRequest.StyleHoldersEntry.value:type_name -> sketchmix.v1.StudioHistory
+	8,  // 38: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
+	11, // 39: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	13, // 40: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	13, // 41: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	10, // 42: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
+	54, // 43: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	19, // 44: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	55, // 45: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	56, // 46: sketchmix.v1.AdminService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
+	57, // 47: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	17, // 48: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	24, // 49: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	34, // 50: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	35, // 51: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	29, // 52: sketchmix.v1.AdminService.SealRecovery:input_type -> sketchmix.v1.SealRecoveryRequest
+	31, // 53: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
+	37, // 54: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	39, // 55: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 56: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
+	6,  // 57: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
+	9,  // 58: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	12, // 59: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	14, // 60: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	58, // 61: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	47, // 62: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	15, // 63: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	20, // 64: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	59, // 65: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	60, // 66: sketchmix.v1.AdminService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
+	23, // 67: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	18, // 68: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	26, // 69: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	36, // 70: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	36, // 71: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	30, // 72: sketchmix.v1.AdminService.SealRecovery:output_type -> sketchmix.v1.SealRecoveryResponse
+	33, // 73: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.StartRecoveryResponse
+	38, // 74: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	40, // 75: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	2,  // 76: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
+	7,  // 77: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
+	58, // [58:78] is the sub-list for method output_type
+	38, // [38:58] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }

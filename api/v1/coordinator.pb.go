@@ -2237,8 +2237,10 @@ type Partner struct {
 	Profile *StudioProfile `protobuf:"bytes,5,opt,name=profile,proto3" json:"profile,omitempty"`
 	// Its agent makes no deposits, so it can be in no mix of deposits.
 	HasOlderAgent bool `protobuf:"varint,6,opt,name=has_older_agent,json=hasOlderAgent,proto3" json:"has_older_agent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// It has not reported since its join or the cluster's last restore or recovery, so a listed style may have been withdrawn.
+	IsConsentUnconfirmed bool `protobuf:"varint,30,opt,name=is_consent_unconfirmed,json=isConsentUnconfirmed,proto3" json:"is_consent_unconfirmed,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Partner) Reset() {
@@ -2309,6 +2311,13 @@ func (x *Partner) GetProfile() *StudioProfile {
 func (x *Partner) GetHasOlderAgent() bool {
 	if x != nil {
 		return x.HasOlderAgent
+	}
+	return false
+}
+
+func (x *Partner) GetIsConsentUnconfirmed() bool {
+	if x != nil {
+		return x.IsConsentUnconfirmed
 	}
 	return false
 }
@@ -2679,14 +2688,15 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x13ListPartnersRequest\x12(\n" +
 	"\x10lists_only_named\x18\x01 \x01(\bR\x0elistsOnlyNamed\x12\x18\n" +
 	"\astudios\x18\x02 \x03(\tR\astudios\x12,\n" +
-	"\x04page\x18\x03 \x01(\v2\x18.sketchmix.v1.StudioPageR\x04page\"\xfd\x01\n" +
+	"\x04page\x18\x03 \x01(\v2\x18.sketchmix.v1.StudioPageR\x04page\"\xb3\x02\n" +
 	"\aPartner\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1b\n" +
 	"\tis_online\x18\x02 \x01(\bR\bisOnline\x121\n" +
 	"\x15is_shared_with_caller\x18\x03 \x01(\bR\x12isSharedWithCaller\x12+\n" +
 	"\x11requires_approval\x18\x04 \x01(\bR\x10requiresApproval\x125\n" +
 	"\aprofile\x18\x05 \x01(\v2\x1b.sketchmix.v1.StudioProfileR\aprofile\x12&\n" +
-	"\x0fhas_older_agent\x18\x06 \x01(\bR\rhasOlderAgent\"\x8b\x02\n" +
+	"\x0fhas_older_agent\x18\x06 \x01(\bR\rhasOlderAgent\x124\n" +
+	"\x16is_consent_unconfirmed\x18\x1e \x01(\bR\x14isConsentUnconfirmed\"\x8b\x02\n" +
 	"\x14ListPartnersResponse\x121\n" +
 	"\bpartners\x18\x01 \x03(\v2\x15.sketchmix.v1.PartnerR\bpartners\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x125\n" +

@@ -146,7 +146,7 @@ type PresentPinResponse struct {
 	WaitDescription string `protobuf:"bytes,3,opt,name=wait_description,json=waitDescription,proto3" json:"wait_description,omitempty"`
 	// The client addresses of the nodes that a recent restore has replaced.
 	ReplacedAddresses []string `protobuf:"bytes,4,rep,name=replaced_addresses,json=replacedAddresses,proto3" json:"replaced_addresses,omitempty"`
-	// The caller cannot be a witness: it lacks the studio's key, or the node is below feature level 4.
+	// The caller cannot be a witness: its key is not enrolled, or the node's feature level is below 4, or 5 for a second home.
 	IsIneligible  bool `protobuf:"varint,5,opt,name=is_ineligible,json=isIneligible,proto3" json:"is_ineligible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

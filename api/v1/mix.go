@@ -127,3 +127,6 @@ func (x *MixStatus) ComputeChecksum() uint32 {
 	encoded, _ := x.MarshalVT() // A status has no field whose encoding can fail.
 	return crc32.ChecksumIEEE(encoded)
 }
+
+// A mix of a studio's own styles has no coordinator to number it, and takes its number from this range, which a coordinator skips.
+const FirstLocalMix, LastLocalMix = 1_000_000_001, 1_999_999_999

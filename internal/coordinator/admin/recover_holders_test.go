@@ -36,3 +36,25 @@ func TestRecoveryKeepsHoldersAndLogsThatOnlyTheHomeHasSeen(t *testing.T) {
 	require.Equal(t, []string{"requester"}, response.GetStyleHolders())
 	require.True(t, cluster.Admin.IsRestoredOrRolledBack())
 }
+
+func TestRecoveryKeepsAWithdrawalThatOnlyTheHomeHasSeen(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+	owner := cluster.EnrollStudio("owner").NewClient(t)
+	waitForLevelOnAllNodes(t, cluster, 5)
+	point, err := owner.GetCommitPoint(ctx, nil)
+	require.NoError(t, err)
+	require.True(t, point.GetSharing().GetIsSharedWithAll())
+	cluster.StopNode("node-3")
+	_, err = owner.CommitDecisions(ctx, point, &apiv1.CommitDecisionsRequest{BaseToken: point.GetToken(), Ids: []uint64{7}, Sharing: &apiv1.Sharing{}})
+	require.NoError(t, err)
+	cluster.Admin.GetClusterStatus(ctx)
+	cluster.StopNode("node-1")
+	cluster.StopNode("node-2")
+
+	cluster.StartNode("node-3")
+	require.NoError(t, cluster.Admin.RecoverCluster(ctx, waitForPlan(t, cluster, 1)))
+	point, err = owner.GetCommitPoint(ctx, nil)
+	require.NoError(t, err)
+	require.False(t, point.GetSharing().GetIsSharedWithAll())
+}

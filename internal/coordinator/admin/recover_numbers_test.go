@@ -23,10 +23,17 @@ import (
 
 // stopNodesAtLevel3 stops every node once it has applied the entry of feature level 3.
 func stopNodesAtLevel3(t *testing.T, cluster *coordinatortest.Cluster) {
+	waitForLevelOnAllNodes(t, cluster, 3)
+	for _, node := range cluster.Nodes {
+		cluster.StopNode(node.Name)
+	}
+}
+
+func waitForLevelOnAllNodes(t *testing.T, cluster *coordinatortest.Cluster, level uint32) {
 	ctx := coordinatortest.NewContext(t)
-	coordinatortest.WaitUntil(t, "the cluster has feature level 3", func() bool {
+	coordinatortest.WaitUntil(t, "the cluster has the feature level", func() bool {
 		overview, _ := cluster.Admin.GetOverview(ctx)
-		return overview.GetFeatureLevel() >= 3
+		return overview.GetFeatureLevel() >= level
 	})
 	var levelIndex uint64
 	for range 2 { // The first pass finds an index at or above that entry.
@@ -38,9 +45,6 @@ func stopNodesAtLevel3(t *testing.T, cluster *coordinatortest.Cluster) {
 				return err == nil && status.GetAppliedIndex() >= minIndex
 			})
 		}
-	}
-	for _, node := range cluster.Nodes {
-		cluster.StopNode(node.Name)
 	}
 }
 

@@ -33,7 +33,7 @@ func (c *Client) describeLostHistory(plan *RecoveryPlan) (*apiv1.StartRecoveryRe
 			}
 		}
 	}
-	request.StandbyRosters = listStandbyRosters(ownRosters)
+	request.StandbyRosters, request.ConsentRosters = listStandbyRosters(ownRosters), listConsentRosters(ownRosters)
 	request.Version1Rosters = slices.DeleteFunc(selectHeads(ownRosters), func(head *apiv1.Roster) bool { return head.FormatVersion >= 2 })
 	return request, err
 }
@@ -59,6 +59,18 @@ func listStandbyRosters(rosters []*apiv1.Roster) (reduced []*apiv1.Roster) {
 					Id: studio.GetId(), KeyFingerprint: studio.GetKeyFingerprint(), SecondKeyFingerprint: studio.GetSecondKeyFingerprint(),
 				})
 			}
+		}
+		reduced = append(reduced, roster)
+	}
+	return reduced
+}
+
+// listConsentRosters returns StartRecoveryRequest.consent_rosters.
+func listConsentRosters(rosters []*apiv1.Roster) (reduced []*apiv1.Roster) {
+	for _, head := range selectHeads(rosters) {
+		roster := &apiv1.Roster{RestoreCount: head.GetRestoreCount(), RestoreUnixMs: head.GetRestoreUnixMs(), LastMixNumber: head.GetLastMixNumber()}
+		for _, studio := range head.GetStudios() {
+			roster.Studios = append(roster.Studios, &apiv1.Studio{Id: studio.GetId(), Sharing: studio.GetSharing(), SharingRevision: studio.GetSharingRevision()})
 		}
 		reduced = append(reduced, roster)
 	}

@@ -1,7 +1,6 @@
 package adminserver
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -47,14 +46,13 @@ func (s *Server) fenceIfOutdated(ctx context.Context, pin *apiv1.Pin) error {
 	return nil
 }
 
-// countWitness takes the testimony of a studio, or records its pin. Only the home with the studio's key counts for either, so
-// a standby cannot testify to a generation that the studio has left.
+// countWitness takes the testimony of one of a studio's homes, or records its pin.
 func (s *Server) countWitness(ctx context.Context, request *apiv1.PresentPinRequest, response *apiv1.PresentPinResponse) error {
 	pinned := generation.Generation{Epoch: request.GetPin().GetEpoch(), PromotionCount: request.GetPin().GetPromotionCount()}
 	caller, record, hasPinned := getCaller(ctx), s.encodeGeneration(pinned), false
 	record.Key = state.FormatWitnessKey(caller.KeyFingerprint)
 	err := s.config.StateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
-		response.IsIneligible = !machine.HasLevel4() || !bytes.Equal(machine.GetStudio(caller.Name).GetKeyFingerprint(), caller.KeyFingerprint)
+		response.IsIneligible = !machine.CanWitness(caller.Name, caller.KeyFingerprint)
 		hasPinned = machine.HasPinned(caller.Name, record)
 		return nil
 	})

@@ -55,6 +55,7 @@ func (s *Server) encodeRollbackTick(plan replica.RecoveryPlan, request *apiv1.St
 		if err == nil {
 			tick.LostHistory = state.BuildLostHistory(request, committed)
 			tick.LostHistory.CommittedVersions = machine.ListCommittedVersions()
+			tick.LostHistory.Consents = machine.ListLostConsents(request.GetConsentRosters(), committed)
 		}
 		return err
 	})

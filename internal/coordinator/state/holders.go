@@ -97,10 +97,19 @@ func readHolderIDs(store kv.Reader, studioID string) ([]string, error) {
 
 func (t *transaction) recordEndedKey(holder *studio) {
 	if t.HasLevel4() && holder.isEnrolled() {
-		t.globals.EndedKeyCount++
-		holder.EndedKeyNumber = t.globals.EndedKeyCount
+		t.assignEndedKeyNumber(holder)
 		t.batch.Delete(getAgentReportKey(holder))
 	}
+}
+
+// assignEndedKeyNumber continues above the numbers of a lost history, because each restore and rollback begins a later range of mixes.
+func (t *transaction) assignEndedKeyNumber(holder *studio) {
+	if t.HasLevel5() {
+		t.globals.EndedKeyCount = max(t.globals.EndedKeyCount, t.globals.LastMixNumber/mixRangeSize<<32)
+	}
+	t.globals.EndedKeyCount++
+	holder.EndedKeyNumber = t.globals.EndedKeyCount
+	t.markStudioDirty(holder)
 }
 
 // ListRevokedHolders reads the store only if a key has ended since the request's count.

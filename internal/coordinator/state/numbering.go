@@ -16,12 +16,17 @@ const (
 	skippedMixPeriodMs = 60_000
 	// maxSkippedRangeCount keeps the numbers after a wrong clock far below those that the first release took from its clock.
 	maxSkippedRangeCount = 1000
+	// localRangeSize skips the numbers of the studios' local mixes. It is a multiple of mixRangeStride ranges.
+	localRangeSize = apiv1.LastLocalMix - apiv1.FirstLocalMix + 2
 )
 
 func (t *transaction) assignMixNumber() uint64 {
 	t.globals.LastMixNumber++
 	if t.hasLevel2() && t.globals.LastMixNumber%mixRangeSize == 0 {
 		t.globals.LastMixNumber += (mixRangeStride - 1) * mixRangeSize
+	}
+	if t.HasLevel5() && t.globals.LastMixNumber >= apiv1.FirstLocalMix && t.globals.LastMixNumber <= apiv1.LastLocalMix {
+		t.globals.LastMixNumber += localRangeSize
 	}
 	return t.globals.LastMixNumber
 }

@@ -234,6 +234,9 @@ func (t *transaction) updateRestoredStudio(latest *apiv1.Studio) error {
 	if restored == nil {
 		restored = t.addStudio(&statepb.StudioRecord{Studio: &apiv1.Studio{Id: latest.Id}})
 	}
+	if t.HasLevel5() && !restored.isEnrolled() && len(latest.KeyFingerprint) == 0 && latest.SharingRevision > restored.Studio.SharingRevision {
+		t.assignEndedKeyNumber(restored) // The key has both joined and ended since the backup.
+	}
 	restored.Instance, restored.SharingChangeId = 0, 0
 	restored.Studio.Sharing, restored.Studio.SharingRevision = latest.Sharing, latest.SharingRevision
 	t.markStudioDirty(restored)

@@ -115,6 +115,7 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 			t.writeCommittedLog(member, cmp.Or(latest.Log, new(apiv1.CommittedLog)))
 		}
 	}
+	t.repeatLostConsents(lost.GetConsents())
 	t.recordError(t.repeatLostRemovals(lost.GetRemovals()))
 	for _, ended := range lost.GetEndedKeys() {
 		if member := t.studios[ended.Id]; member.isEnrolled() && bytes.Equal(member.Studio.KeyFingerprint, ended.KeyFingerprint) {

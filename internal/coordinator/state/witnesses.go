@@ -1,7 +1,9 @@
 package state
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,24 +17,53 @@ func FormatWitnessKey(fingerprint []byte) string { return fmt.Sprintf("%.8x", fi
 
 func (t *transaction) recordPin(studioID string, pinned *statepb.PinnedGeneration) error {
 	witness, err := t.findEnrolledStudio(studioID)
-	if err == nil {
-		witness.Pin = pinned
-		t.markStudioDirty(witness)
+	if err != nil {
+		return err
 	}
-	return err
+	pinned = proto.CloneOf(pinned)
+	for _, other := range witness.listPins() {
+		if t.HasLevel5() && other.Key != pinned.GetKey() && witness.hasWitnessKey(other.Key) {
+			pinned.OtherHome = other
+		}
+	}
+	witness.Pin = pinned
+	t.markStudioDirty(witness)
+	return nil
 }
 
-// HasPinned reports whether pinned is the studio's latest recorded pin.
+// listPins returns a copy of the latest pin of each of the studio's homes.
+func (s *studio) listPins() (pins []*statepb.PinnedGeneration) {
+	for pinned := proto.CloneOf(s.Pin); pinned != nil; {
+		pins = append(pins, pinned)
+		pinned, pinned.OtherHome = pinned.OtherHome, nil
+	}
+	return pins
+}
+
+func (s *studio) hasWitnessKey(key string) bool {
+	return slices.ContainsFunc(s.listKeys(), func(fingerprint []byte) bool { return FormatWitnessKey(fingerprint) == key })
+}
+
+// CanWitness reports whether the home with keyFingerprint may pin and testify for the studio.
+func (m *Machine) CanWitness(studioID string, keyFingerprint []byte) bool {
+	index := slices.IndexFunc(m.ListKeys(studioID), func(enrolled []byte) bool { return bytes.Equal(enrolled, keyFingerprint) })
+	return index == 0 && m.HasLevel4() || index > 0 && m.HasLevel5()
+}
+
+// HasPinned reports whether pinned is the latest recorded pin of one of the studio's homes.
 func (m *Machine) HasPinned(studioID string, pinned *statepb.PinnedGeneration) bool {
-	return m.studios[studioID] != nil && proto.Equal(m.studios[studioID].Pin, pinned)
+	return m.studios[studioID] != nil &&
+		slices.ContainsFunc(m.studios[studioID].listPins(), func(recorded *statepb.PinnedGeneration) bool { return proto.Equal(recorded, pinned) })
 }
 
-// findWitnessKey returns the key with which the studio belongs in the next set of witnesses, or "".
-func (s *studio) findWitnessKey() string {
-	if s.Pin.GetKey() != FormatWitnessKey(s.Studio.KeyFingerprint) {
-		return ""
+// findWitnessKey returns the keys with which the studio belongs in the next set of witnesses, or "".
+func (s *studio) findWitnessKey() (keys string) {
+	for pinned := s.Pin; pinned != nil; pinned = pinned.OtherHome {
+		if s.hasWitnessKey(pinned.Key) {
+			keys = generation.AddKey(keys, pinned.Key)
+		}
 	}
-	return s.Pin.GetKey()
+	return keys
 }
 
 // FindWitnessStep returns the step that the witnesses need, or 0 if both sets hold exactly the enrolled studios with a pin.
@@ -77,11 +108,13 @@ func (m *Machine) ReportPins(current *statepb.PinnedGeneration) *apiv1.PinReport
 		return &apiv1.PinReport{IsChanging: isChanging}
 	}
 	for studioID, member := range m.studios {
-		if current.Key = member.Pin.GetKey(); proto.Equal(member.Pin, current) {
-			keys[studioID] = current.Key
+		for _, pinned := range member.listPins() {
+			if current.Key = pinned.Key; proto.Equal(pinned, current) {
+				keys[studioID] = generation.AddKey(keys[studioID], current.Key)
+			}
 		}
 	}
 	_, all := witnesses.CountMissing(nil)
-	missingCount, unpinned := witnesses.CountMissing(keys)
+	missingCount, unpinned := witnesses.CountUnpinned(keys)
 	return &apiv1.PinReport{WitnessCount: uint32(len(all)), UnpinnedStudios: unpinned, IsPinned: missingCount == 0, IsChanging: isChanging}
 }

@@ -102,11 +102,10 @@ func isPreferredForID(database *pebble.DB, idKey []byte, spec *apiv1.MixSpec) (b
 	return cmp.Or(order, cmp.Compare(indexedNumber, spec.GetNumber())) > 0, nil
 }
 
-// A mix of the studio's own styles has no coordinator to number it, and takes its number from this range. A coordinator
-// would reach the range after a billion mixes.
+// The range of the numbers of local mixes.
 const (
-	FirstLocalMix = 1_000_000_001
-	LastLocalMix  = 1_999_999_999
+	FirstLocalMix = apiv1.FirstLocalMix
+	LastLocalMix  = apiv1.LastLocalMix
 	// maxLocalMixGap leaves room for more than 10,000 processes that create a local mix.
 	maxLocalMixGap = 20_000
 )

@@ -5,6 +5,7 @@ package witness
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -48,7 +49,7 @@ type Witness struct {
 	mutex sync.Mutex // guards the fields below
 	// nodes holds every address that this process has known, because a former node may return.
 	nodes map[string]*nodeState
-	// recordedGeneration is the result of GetGeneration before the latest call that the cluster has recorded.
+	// recordedGeneration is that of the trigger of the latest call that the cluster has recorded.
 	recordedGeneration string
 }
 
@@ -79,7 +80,8 @@ func (w *Witness) Run(ctx context.Context) {
 	defer calls.Wait()
 	var previous trigger
 	for clock.Sleep(ctx, checkInterval) == nil {
-		current := trigger{w.config.GetGeneration(), w.config.Credentials.CountPinAlerts()}
+		restoreSequence, _ := w.config.Credentials.GetPinnedEpoch() // A restore starts the generations again.
+		current := trigger{fmt.Sprint(restoreSequence, " ", w.config.GetGeneration()), w.config.Credentials.CountPinAlerts()}
 		w.mutex.Lock()
 		if current != previous {
 			previous = current
@@ -127,7 +129,8 @@ func (w *Witness) callNode(ctx context.Context, address string, node *nodeState)
 	node.callTime = time.Now().Add(min(2*time.Since(startTime), callTimeout))
 	node.retryInterval = min(max(2*node.retryInterval, checkInterval), maxRetryInterval)
 	node.retryTime = time.Now().Add(node.retryInterval)
-	if err == nil && (w.recordedGeneration == node.attempted.generation || response.GetIsIneligible()) {
+	// An ineligible home keeps calling, because an upgrade or a repeated addition of a standby can make it a witness.
+	if err == nil && w.recordedGeneration == node.attempted.generation {
 		node.completed, node.retryInterval = node.attempted, 0
 	}
 }

@@ -245,3 +245,23 @@ func TestStudioStopsAReplacedNodeThatNoNewNodeReaches(t *testing.T) {
 	startAgent(t, studio.Home)
 	require.ErrorIs(t, cluster.WaitForExit("node-1"), pki.ErrRevoked)
 }
+
+func TestRunningStudioPinsARestoredClusterOfTheSameGeneration(t *testing.T) {
+	t.Parallel()
+	cluster, backupPath := coordinatortest.StartCluster(t, 1), filepath.Join(t.TempDir(), "cluster.backup")
+	studio, restored := cluster.EnrollStudio("paris"), cluster.Nodes[0]
+	require.NoError(t, cluster.Admin.WriteBackup(t.Context(), backupPath))
+	waitUntilPinned := func() {
+		coordinatortest.WaitUntil(t, "the studio has pinned", func() bool { return cluster.Admin.GetClusterStatus(t.Context()).Generation.IsPinned })
+	}
+	startAgent(t, studio.Home)
+	waitUntilPinned()
+	cluster.StopNode(restored.Name)
+	restored.Name = "restored"
+	_, err := cluster.Admin.RestoreCluster(t.Context(), admin.RestoreRequest{
+		BackupPath: backupPath, OutputDirectory: cluster.Directory, Nodes: []pki.Node{restored},
+	})
+	require.NoError(t, err)
+	cluster.StartNode(restored.Name)
+	waitUntilPinned()
+}

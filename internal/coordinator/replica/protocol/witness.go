@@ -10,11 +10,11 @@ import (
 // A suspended or retired member that is silent may have recovered the cluster without this node, and no node that answers
 // would know. The studios would: once a quorum of them has pinned the later generation, no quorum testifies to this one.
 
-// HandleTestimony records that the home with the studio's key has pinned no generation above this node's. It must have read its pin
+// HandleTestimony records that the studio's home with key has pinned no generation above this node's. It must have read its pin
 // after it received Status.WitnessNonce, and so after the last report: a recovery can take place while an active voter is missing.
 func (c *Core) HandleTestimony(studio, key string, pinned Generation, nonce uint64) {
 	if nonce != 0 && nonce == c.recovery.witnessNonce && !c.latestMembership.getGeneration().IsBefore(pinned) {
-		c.recovery.testimonies[studio] = key
+		c.recovery.testimonies[studio] = generation.AddKey(c.recovery.testimonies[studio], key)
 	}
 }
 

@@ -887,7 +887,9 @@ type LostHistory struct {
 	CommittedVersions *CommittedVersions  `protobuf:"bytes,140,opt,name=committed_versions,json=committedVersions,proto3" json:"committed_versions,omitempty"`
 	CommittedLogs     []*LostCommittedLog `protobuf:"bytes,11,rep,name=committed_logs,json=committedLogs,proto3" json:"committed_logs,omitempty"`
 	// Only id and the two key fingerprints are set. A studio that still has the first key gets the second, which may be empty.
-	SecondKeys    []*v1.Studio `protobuf:"bytes,30,rep,name=second_keys,json=secondKeys,proto3" json:"second_keys,omitempty"`
+	SecondKeys []*v1.Studio `protobuf:"bytes,30,rep,name=second_keys,json=secondKeys,proto3" json:"second_keys,omitempty"`
+	// Only id and sharing are set. The studio's consent becomes its intersection with that one. Feature level 5.
+	Consents      []*v1.Studio `protobuf:"bytes,31,rep,name=consents,proto3" json:"consents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1011,13 @@ func (x *LostHistory) GetCommittedLogs() []*LostCommittedLog {
 func (x *LostHistory) GetSecondKeys() []*v1.Studio {
 	if x != nil {
 		return x.SecondKeys
+	}
+	return nil
+}
+
+func (x *LostHistory) GetConsents() []*v1.Studio {
+	if x != nil {
+		return x.Consents
 	}
 	return nil
 }
@@ -2179,7 +2188,7 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fmonotonic_ms\x18\x02 \x01(\x04R\vmonotonicMs\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12B\n" +
-	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\xe1\x06\n" +
+	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\x93\a\n" +
 	"\vLostHistory\x12&\n" +
 	"\x0flast_mix_number\x18\x01 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x02 \x01(\x04R\x0fauditEventCount\x12%\n" +
@@ -2197,7 +2206,8 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x12committed_versions\x18\x8c\x01 \x01(\v2%.sketchmix.state.v1.CommittedVersionsR\x11committedVersions\x12K\n" +
 	"\x0ecommitted_logs\x18\v \x03(\v2$.sketchmix.state.v1.LostCommittedLogR\rcommittedLogs\x125\n" +
 	"\vsecond_keys\x18\x1e \x03(\v2\x14.sketchmix.v1.StudioR\n" +
-	"secondKeysB\x17\n" +
+	"secondKeys\x120\n" +
+	"\bconsents\x18\x1f \x03(\v2\x14.sketchmix.v1.StudioR\bconsentsB\x17\n" +
 	"\x15_committed_mix_numberB\x1e\n" +
 	"\x1c_committed_audit_event_countB\x19\n" +
 	"\x17_committed_change_count\"X\n" +
@@ -2388,16 +2398,17 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	5,  // 42: sketchmix.state.v1.LostHistory.committed_versions:type_name -> sketchmix.state.v1.CommittedVersions
 	4,  // 43: sketchmix.state.v1.LostHistory.committed_logs:type_name -> sketchmix.state.v1.LostCommittedLog
 	42, // 44: sketchmix.state.v1.LostHistory.second_keys:type_name -> sketchmix.v1.Studio
-	43, // 45: sketchmix.state.v1.LostCommittedLog.log:type_name -> sketchmix.v1.CommittedLog
-	6,  // 46: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersion
-	44, // 47: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
-	10, // 48: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	45, // 49: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	42, // 45: sketchmix.state.v1.LostHistory.consents:type_name -> sketchmix.v1.Studio
+	43, // 46: sketchmix.state.v1.LostCommittedLog.log:type_name -> sketchmix.v1.CommittedLog
+	6,  // 47: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersion
+	44, // 48: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
+	10, // 49: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	45, // 50: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }

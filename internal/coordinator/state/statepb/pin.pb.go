@@ -21,14 +21,16 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// PinnedGeneration is a generation that the home of a studio's key has stored.
+// PinnedGeneration is a generation that one of a studio's homes has stored.
 type PinnedGeneration struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RestoreSequence uint64                 `protobuf:"varint,1,opt,name=restore_sequence,json=restoreSequence,proto3" json:"restore_sequence,omitempty"`
 	Epoch           uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	PromotionCount  uint64                 `protobuf:"varint,3,opt,name=promotion_count,json=promotionCount,proto3" json:"promotion_count,omitempty"`
 	// See state.FormatWitnessKey.
-	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// Only in a StudioRecord: the latest pin of the studio's other home. Feature level 5.
+	OtherHome     *PinnedGeneration `protobuf:"bytes,5,opt,name=other_home,json=otherHome,proto3" json:"other_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,16 +93,25 @@ func (x *PinnedGeneration) GetKey() string {
 	return ""
 }
 
+func (x *PinnedGeneration) GetOtherHome() *PinnedGeneration {
+	if x != nil {
+		return x.OtherHome
+	}
+	return nil
+}
+
 var File_internal_coordinator_state_statepb_pin_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_state_statepb_pin_proto_rawDesc = "" +
 	"\n" +
-	",internal/coordinator/state/statepb/pin.proto\x12\x12sketchmix.state.v1\"\x8e\x01\n" +
+	",internal/coordinator/state/statepb/pin.proto\x12\x12sketchmix.state.v1\"\xd3\x01\n" +
 	"\x10PinnedGeneration\x12)\n" +
 	"\x10restore_sequence\x18\x01 \x01(\x04R\x0frestoreSequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fpromotion_count\x18\x03 \x01(\x04R\x0epromotionCount\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03keyBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
+	"\x03key\x18\x04 \x01(\tR\x03key\x12C\n" +
+	"\n" +
+	"other_home\x18\x05 \x01(\v2$.sketchmix.state.v1.PinnedGenerationR\totherHomeBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
 
 var (
 	file_internal_coordinator_state_statepb_pin_proto_rawDescOnce sync.Once
@@ -119,11 +130,12 @@ var file_internal_coordinator_state_statepb_pin_proto_goTypes = []any{
 	(*PinnedGeneration)(nil), // 0: sketchmix.state.v1.PinnedGeneration
 }
 var file_internal_coordinator_state_statepb_pin_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: sketchmix.state.v1.PinnedGeneration.other_home:type_name -> sketchmix.state.v1.PinnedGeneration
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_pin_proto_init() }
