@@ -87,3 +87,25 @@ func reportRevocation(call agentCall, response connect.AnyResponse, err error) e
 	}
 	return err
 }
+
+// attachRevocation is attachRestriction for the end of a token or a worker. run prints nothing but, perhaps, a new token.
+func attachRevocation(command *cobra.Command, run func(agentCall) (connect.AnyResponse, error)) *cobra.Command {
+	return attachRestriction(command, func(call agentCall) error {
+		response, err := run(call)
+		return reportRevocation(call, response, err)
+	}, func(call agentCall) error {
+		response, err := run(call)
+		if err == nil && checkConfirmation(call, response, nil) != nil {
+			return fmt.Errorf("%w; the change is saved in this home, but is not in force for the studio until this home has run again", agentclient.ErrNotRunning)
+		}
+		return err
+	})
+}
+
+// printNothing answers a successful call like attachAgentCall.
+func printNothing(call agentCall, err error) error {
+	if err != nil || !call.printsJSON() {
+		return err
+	}
+	return writeJSON(call.output, map[string]string{"message": ""})
+}

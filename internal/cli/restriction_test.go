@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -114,4 +115,32 @@ func TestOptionsThatAnOlderAgentWouldIgnoreFail(t *testing.T) {
 	photoPath := filepath.Join(t.TempDir(), "photo.png")
 	require.NoError(t, os.WriteFile(photoPath, nil, 0o600))
 	requireRefusal("draw", "spring", photoPath, "--crop", "0,0,10,10")
+}
+
+func TestRevocationsNeedNoAgent(t *testing.T) {
+	cluster, _ := startIdleCluster(t)
+	home := testHome{t, cluster.EnrollStudio("a").Home}
+	stopAgent := home.startAgent("--synthetic", "--worker-listen", "127.0.0.1:0")
+	removedToken, resetToken, keptToken := home.addAccount("anna"), home.addAccount("bert"), home.addAccount("carl")
+	for _, name := range []string{"denied-desk", "revoked-desk"} {
+		home.requireSuccess("studio", "worker", "add", name)
+		home.requireSuccess("studio", "worker", "allow-sketches", name)
+	}
+	stopAgent()
+	home.requireFailure("no account is named", "studio", "account", "remove", "dora")
+	home.requireSuccess("studio", "account", "remove", "anna")
+	newToken := "--token=" + strings.TrimSpace(home.requireSuccess("studio", "account", "reset", "bert"))
+	home.requireSuccess("studio", "worker", "deny-sketches", "denied-desk")
+	home.requireSuccess("studio", "worker", "revoke", "revoked-desk")
+	home.requireFailure("no agent is running", "studio", "worker", "allow-sketches", "denied-desk")
+
+	home.startAgent("--synthetic", "--worker-listen", "127.0.0.1:0")
+	home.requireSuccess("studio", "resume") // It waits for the coordinator.
+	for token, isValid := range map[string]bool{removedToken: false, resetToken: false, keptToken: true, newToken: true} {
+		_, err := home.executeCommand(t.Context(), "mix", "list", token)
+		require.Equal(t, isValid, err == nil, err)
+	}
+	workers := home.requireSuccess("studio", "worker", "list")
+	require.Regexp(t, `denied-desk .* denied\n`, workers)
+	require.NotContains(t, workers, "revoked-desk")
 }

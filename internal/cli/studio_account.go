@@ -45,14 +45,14 @@ func printAccountToken(output io.Writer, response *apiv1.AddAccountResponse) err
 }
 
 func newAccountResetCommand() *cobra.Command {
-	return attachAgentQuery(&cobra.Command{
+	return attachRevocation(&cobra.Command{
 		Use:     "reset NAME",
 		Short:   "Replace an account's token and print the new one; the account keeps its mixes and photos",
 		Example: "  sketchmix studio account reset maria",
 		Args:    cobra.ExactArgs(1),
-	}, func(call agentCall) error {
+	}, func(call agentCall) (connect.AnyResponse, error) {
 		response, err := call.agent.ResetToken(call.ctx, connect.NewRequest(&apiv1.Account{Name: call.arguments[0]}))
-		return reportRevocation(call, response, printResponse(call, response, err, printAccountToken))
+		return response, printResponse(call, response, err, printAccountToken)
 	})
 }
 
@@ -95,14 +95,14 @@ func newAccountListCommand() *cobra.Command {
 }
 
 func newAccountRemoveCommand() *cobra.Command {
-	return attachAgentCall(&cobra.Command{
+	return attachRevocation(&cobra.Command{
 		Use:     "remove NAME",
 		Short:   "Delete an account with the photos, sketches and blends that it keeps; its mixes stay",
 		Example: "  sketchmix studio account remove maria",
 		Args:    cobra.ExactArgs(1),
-	}, func(call agentCall) error {
+	}, func(call agentCall) (connect.AnyResponse, error) {
 		response, err := call.agent.RemoveAccount(call.ctx, connect.NewRequest(&apiv1.Account{Name: call.arguments[0]}))
-		return reportRevocation(call, response, err)
+		return response, printNothing(call, err)
 	})
 }
 

@@ -133,25 +133,28 @@ func newWorkerPermissionCommand(allowsSketches bool) *cobra.Command {
 	if allowsSketches {
 		name, summary = "allow-sketches", "Send a worker the real photos and sketches of all styles, so that it takes imports and one-time training"
 	}
-	return attachAgentCall(&cobra.Command{
-		Use: name + " NAME", Short: summary, Example: "  sketchmix studio worker " + name + " desk-3", Args: cobra.ExactArgs(1),
-	}, func(call agentCall) error {
+	command := &cobra.Command{Use: name + " NAME", Short: summary, Example: "  sketchmix studio worker " + name + " desk-3", Args: cobra.ExactArgs(1)}
+	setPermission := func(call agentCall) (connect.AnyResponse, error) {
 		response, err := call.agent.SetWorkerPermission(call.ctx, connect.NewRequest(&apiv1.WorkerPermission{Name: call.arguments[0], AllowsSketches: allowsSketches}))
-		if allowsSketches {
-			return err
-		}
-		return reportRevocation(call, response, err)
+		return response, printNothing(call, err)
+	}
+	if !allowsSketches {
+		return attachRevocation(command, setPermission)
+	}
+	return attachAgentQuery(command, func(call agentCall) error {
+		_, err := setPermission(call)
+		return err
 	})
 }
 
 func newWorkerRevokeCommand() *cobra.Command {
-	return attachAgentCall(&cobra.Command{
+	return attachRevocation(&cobra.Command{
 		Use:     "revoke NAME",
 		Short:   "Invalidate a worker's token and close its connections",
 		Example: "  sketchmix studio worker revoke desk-3",
 		Args:    cobra.ExactArgs(1),
-	}, func(call agentCall) error {
+	}, func(call agentCall) (connect.AnyResponse, error) {
 		response, err := call.agent.RevokeWorker(call.ctx, connect.NewRequest(&apiv1.WorkerSelector{Name: call.arguments[0]}))
-		return reportRevocation(call, response, err)
+		return response, printNothing(call, err)
 	})
 }

@@ -25,13 +25,17 @@ import (
 const replicaLockTimeout = 15 * time.Second
 
 // useDecisionLog opens the log of a home in which no process runs.
-func useDecisionLog(home string, credentials *pki.Credentials, dial client.DialFunc, use func(*decisions.Log, *client.Client) error) (err error) {
+func useDecisionLog(home string, credentials *pki.Credentials, dial client.DialFunc, use func(*decisions.Log, *client.Client) error) error {
+	return useRecords(home, func(tables *records.Store) error { return useOpenDecisionLog(home, tables, credentials, dial, use) })
+}
+
+func useRecords(home string, use func(*records.Store) error) (err error) {
 	tables, err := migrate.OpenHome(home, slog.Default())
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, tables.Close()) }()
-	return useOpenDecisionLog(home, tables, credentials, dial, use)
+	return use(tables)
 }
 
 // useOpenDecisionLog is useDecisionLog for open tables. With a standby it commits no revocation of a token or a worker: the agent would
@@ -52,6 +56,12 @@ func useOpenDecisionLog(
 	return use(log, cluster)
 }
 
+func useHome(path string, tables *records.Store, credentials *pki.Credentials, dial client.DialFunc, use func(localapi.Home) error) error {
+	return useOpenDecisionLog(path, tables, credentials, dial, func(log *decisions.Log, _ *client.Client) error {
+		return use(localapi.Home{Log: log, Path: path, Records: tables, EnrollmentFingerprint: credentials.GetEnrollmentFingerprint()})
+	})
+}
+
 // OpenHomeService returns a client that stores restrictions in a home without an agent: in this process, or through the home's standby.
 // It needs no free disk space, so nothing that keeps the agent from running blocks a withdrawal.
 func OpenHomeService(home string) (apiv1connect.AgentServiceClient, error) {
@@ -64,15 +74,15 @@ func OpenHomeService(home string) (apiv1connect.AgentServiceClient, error) {
 		return agentclient.NewForStandby(url, token), err
 	}
 	dial, err := client.NewDialer(credentials.GetProfile().GetAgentProxyURL())
-	return localapi.NewHomeClient(func(_ context.Context, use func(*decisions.Log) error) error {
-		return useDecisionLog(home, credentials, dial, func(log *decisions.Log, _ *client.Client) error { return use(log) })
+	return localapi.NewHomeClient(func(_ context.Context, use func(localapi.Home) error) error {
+		return useRecords(home, func(tables *records.Store) error { return useHome(home, tables, credentials, dial, use) })
 	}), err
 }
 
 // serveRestrictions stores the owner's restrictions in a standby's replica until ctx ends, and returns once none is in progress. Each
 // holds replicaLock, which a connection to the agent holds too: the agent merges the replica's records only when it connects.
 func (r *roleRunner) serveRestrictions(ctx context.Context, tables *records.Store, replicaLock *semaphore.Weighted) {
-	r.config.gateway.SetHomeLog(func(callCtx context.Context, use func(*decisions.Log) error) error {
+	r.config.gateway.SetHomeOpener(func(callCtx context.Context, use func(localapi.Home) error) error {
 		lockCtx, cancel := context.WithTimeout(callCtx, replicaLockTimeout)
 		defer cancel()
 		if replicaLock.Acquire(lockCtx, 1) != nil {
@@ -82,10 +92,10 @@ func (r *roleRunner) serveRestrictions(ctx context.Context, tables *records.Stor
 		if ctx.Err() != nil {
 			return localapi.ErrAgentPresent
 		}
-		return useOpenDecisionLog(r.config.Home, tables, r.credentials, r.dial, func(log *decisions.Log, _ *client.Client) error { return use(log) })
+		return useHome(r.config.Home, tables, r.credentials, r.dial, use)
 	})
 	<-ctx.Done()
-	r.config.gateway.SetHomeLog(nil)
+	r.config.gateway.SetHomeOpener(nil)
 	if replicaLock.Acquire(context.WithoutCancel(ctx), 1) == nil {
 		replicaLock.Release(1)
 	}

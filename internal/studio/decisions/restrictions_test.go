@@ -164,3 +164,17 @@ func TestJoinOfAStaleHomeSetsOnlyTheDefaultStyleAfterAnUnconfirmedWithdrawal(t *
 	require.Equal(t, []string{"a"}, coordinator.point.GetSharing().GetStudios())
 	require.Empty(t, coordinator.point.GetSharing().GetStyles())
 }
+
+func TestScanOfAStaleHomeEndsNoHoldInAPrivateStyle(t *testing.T) {
+	t.Parallel()
+	coordinator, complete := startSharingHome(t)
+	require.NoError(t, complete.shareWith())
+	stale := coordinator.openLog(complete.copyRecords())
+	complete.holdPair('z')
+	complete.requireConfirmation(t)
+	require.NoError(t, stale.admitPairs('z'))
+	stale.requireConfirmation(t)
+	merged := coordinator.openLog(append(stale.copyRecords(), complete.copyRecords()...))
+	merged.requireConfirmation(t)
+	require.Equal(t, complete.GetPolicy().Membership.ComputeDigest(""), merged.GetPolicy().Membership.ComputeDigest(""))
+}

@@ -20,23 +20,40 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
 // ErrAgentPresent means that the home is the agent or is connected to it, so that the agent must store the restriction.
 var ErrAgentPresent = connect.NewError(connect.CodeUnimplemented, errors.New("this home has an agent"))
 
-// HomeLog calls use with the decision log of a home without an agent.
-type HomeLog func(ctx context.Context, use func(*decisions.Log) error) error
+// Home is an open home without an agent.
+type Home struct {
+	*decisions.Log
+
+	Path    string
+	Records *records.Store
+	// EnrollmentFingerprint is that of the home's credentials.
+	EnrollmentFingerprint []byte
+}
+
+func (h Home) restrictAsOwner(record *policypb.Record) error {
+	record.Author = account.OwnerName
+	return h.Restrict(record)
+}
+
+// HomeOpener calls use with the open home.
+type HomeOpener func(ctx context.Context, use func(Home) error) error
 
 // homeService stores only the restricting part of a request.
 type homeService struct {
 	apiv1connect.UnimplementedAgentServiceHandler
 
-	useLog HomeLog
+	openHome HomeOpener
 }
 
-func newHomeHandler(useLog HomeLog) http.Handler {
-	_, handler := apiv1connect.NewAgentServiceHandler(homeService{useLog: useLog}, connect.WithReadMaxBytes(maxSmallRequestBytes))
+func newHomeHandler(openHome HomeOpener) http.Handler {
+	_, handler := apiv1connect.NewAgentServiceHandler(homeService{openHome: openHome}, connect.WithReadMaxBytes(maxSmallRequestBytes))
 	return handler
 }
 
@@ -49,17 +66,17 @@ func (t handlerTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	return recorder.Result(), nil
 }
 
-// NewHomeClient returns a client that stores restrictions with useLog, in this process.
-func NewHomeClient(useLog HomeLog) apiv1connect.AgentServiceClient {
-	return apiv1connect.NewAgentServiceClient(&http.Client{Transport: handlerTransport{newHomeHandler(useLog)}}, "http://localhost")
+// NewHomeClient returns a client that stores restrictions with openHome, in this process.
+func NewHomeClient(openHome HomeOpener) apiv1connect.AgentServiceClient {
+	return apiv1connect.NewAgentServiceClient(&http.Client{Transport: handlerTransport{newHomeHandler(openHome)}}, "http://localhost")
 }
 
-// SetHomeLog makes g store restrictions with useLog, at agentclient.HomeServicePrefix. nil ends that.
-func (g *Gateway) SetHomeLog(useLog HomeLog) {
-	if useLog == nil {
+// SetHomeOpener makes g store restrictions with openHome, at agentclient.HomeServicePrefix. nil ends that.
+func (g *Gateway) SetHomeOpener(openHome HomeOpener) {
+	if openHome == nil {
 		g.homeHandler.Store(nil)
 	} else {
-		g.homeHandler.Store(new(newHomeHandler(useLog)))
+		g.homeHandler.Store(new(newHomeHandler(openHome)))
 	}
 }
 
@@ -75,13 +92,13 @@ func (g *Gateway) serveHome(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// synchronizeLog makes one attempt to commit the restrictions of log. It fails only if the coordinator refuses the home's key.
-func synchronizeLog(ctx context.Context, log *decisions.Log) (result outcome, _ error) {
+// synchronizeHome makes one attempt to commit the restrictions of home. It fails only if the coordinator refuses the home's key.
+func synchronizeHome(ctx context.Context, home Home) (result outcome, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	log.BeginSession()
-	err := log.Synchronize(ctx)
-	result = outcome{isConfirmed: err == nil && log.GetPolicy().IsConfirmed(), isStudioRemoved: rpc.FindDetail[*apiv1.LeaveResponse](err) != nil}
+	home.BeginSession()
+	err := home.Synchronize(ctx)
+	result = outcome{isConfirmed: err == nil && home.GetPolicy().IsConfirmed(), isStudioRemoved: rpc.FindDetail[*apiv1.LeaveResponse](err) != nil}
 	if !result.isStudioRemoved && (errors.Is(err, client.ErrNotAuthorized) || errors.Is(err, client.ErrWrongAuthority)) {
 		return result, apiv1.NewInvalidRequest("any restriction is saved in this home, but is not in force for the studio if another home "+
 			"acts for it: %v", err)
@@ -91,12 +108,12 @@ func synchronizeLog(ctx context.Context, log *decisions.Log) (result outcome, _ 
 
 // serveInHome calls restrict, commits what that has stored, and answers with the result of describe.
 func serveInHome[T any](
-	ctx context.Context, useLog HomeLog, restrict func(*decisions.Log) error, describe func(*policy.Policy, outcome) *T,
+	ctx context.Context, openHome HomeOpener, restrict func(Home) error, describe func(*policy.Policy, outcome) *T,
 ) (response *connect.Response[T], _ error) {
-	err := useLog(ctx, func(log *decisions.Log) error {
-		restrictErr := restrict(log) // It may have stored a part.
-		result, err := synchronizeLog(ctx, log)
-		response = connect.NewResponse(describe(log.GetPolicy(), result))
+	err := openHome(ctx, func(home Home) error {
+		restrictErr := restrict(home) // It may have stored a part.
+		result, err := synchronizeHome(ctx, home)
+		response = connect.NewResponse(describe(home.GetPolicy(), result))
 		response.Header().Set(agentclient.ConfirmedHeader, result.formatHeader())
 		return cmp.Or(restrictErr, err)
 	})
@@ -107,11 +124,11 @@ func serveInHome[T any](
 }
 
 // resolveHomeStyle asks the coordinator for a name that the home lacks, because another home may have shared that style.
-func resolveHomeStyle(ctx context.Context, log *decisions.Log, typed string) (string, error) {
-	if _, isKnown := log.GetPolicy().MatchStyleName(typed); !isKnown {
-		_, _ = synchronizeLog(ctx, log)
+func resolveHomeStyle(ctx context.Context, home Home, typed string) (string, error) {
+	if _, isKnown := home.GetPolicy().MatchStyleName(typed); !isKnown {
+		_, _ = synchronizeHome(ctx, home)
 	}
-	if name, isKnown := log.GetPolicy().MatchStyleName(typed); isKnown {
+	if name, isKnown := home.GetPolicy().MatchStyleName(typed); isKnown {
 		return name, nil
 	}
 	return "", apiv1.NewInvalidRequest("this home shares no style named %.80q; check its spelling", typed)
@@ -124,11 +141,11 @@ func (h homeService) SetSharing(
 		return nil, encodeError(cmp.Or(err, error(apiv1.NewInvalidRequest("a dry run needs the agent"))))
 	}
 	var style string
-	return serveInHome(ctx, h.useLog, func(log *decisions.Log) (err error) {
-		if style, err = resolveHomeStyle(ctx, log, request.Msg.GetStyle()); err != nil {
+	return serveInHome(ctx, h.openHome, func(home Home) (err error) {
+		if style, err = resolveHomeStyle(ctx, home, request.Msg.GetStyle()); err != nil {
 			return err
 		}
-		return log.SetSharing(ctx, decisions.SharingCommand{Author: account.OwnerName, Style: style, Sharing: request.Msg.GetSharing(), OnlyRestricts: true})
+		return home.SetSharing(ctx, decisions.SharingCommand{Author: account.OwnerName, Style: style, Sharing: request.Msg.GetSharing(), OnlyRestricts: true})
 	}, func(current *policy.Policy, result outcome) *apiv1.SetLocalSharingResponse {
 		return &apiv1.SetLocalSharingResponse{
 			IsConfirmed: result.isConfirmed, IsStudioRemoved: result.isStudioRemoved, Style: style, Sharing: current.GetStudioSharing(),
@@ -138,22 +155,20 @@ func (h homeService) SetSharing(
 
 func (h homeService) UpdatePolicy(ctx context.Context, request *connect.Request[apiv1.StudioPolicy]) (*connect.Response[apiv1.StudioPolicy], error) {
 	change := request.Msg
-	return serveInHome(ctx, h.useLog, func(log *decisions.Log) (err error) {
+	return serveInHome(ctx, h.openHome, func(home Home) (err error) {
 		if change.GetForbidsUnsharedRequests() {
-			err = log.SetForbidsPrivateRequests(ctx, account.OwnerName, true)
+			err = home.SetForbidsPrivateRequests(ctx, account.OwnerName, true)
 		}
 		if change.GetHoldsAdditions() {
-			record := policy.BuildHold(true)
-			record.Author = account.OwnerName
-			err = cmp.Or(err, log.Restrict(record))
+			err = cmp.Or(err, home.restrictAsOwner(policy.BuildHold(true)))
 		}
 		if change.AllowsOfflineUse != nil && !change.GetAllowsOfflineUse() {
-			err = cmp.Or(err, log.SetOfflineUse(ctx, account.OwnerName, nil, false))
+			err = cmp.Or(err, home.SetOfflineUse(ctx, account.OwnerName, nil, false))
 		}
 		for name, isAllowed := range change.GetStyleOfflineUse() {
-			style, styleErr := resolveHomeStyle(ctx, log, name)
+			style, styleErr := resolveHomeStyle(ctx, home, name)
 			if styleErr == nil && !isAllowed {
-				styleErr = log.SetOfflineUse(ctx, account.OwnerName, &style, false)
+				styleErr = home.SetOfflineUse(ctx, account.OwnerName, &style, false)
 			}
 			err = cmp.Or(err, styleErr)
 		}
@@ -165,10 +180,8 @@ func (h homeService) UpdateLimits(ctx context.Context, request *connect.Request[
 	if !request.Msg.GetIsPaused() {
 		return nil, encodeError(apiv1.NewInvalidRequest("only a pause needs no agent"))
 	}
-	return serveInHome(ctx, h.useLog, func(log *decisions.Log) error {
-		record := log.GetPolicy().BuildPause()
-		record.Author = account.OwnerName
-		return log.Restrict(record)
+	return serveInHome(ctx, h.openHome, func(home Home) error {
+		return home.restrictAsOwner(home.GetPolicy().BuildPause())
 	}, func(current *policy.Policy, _ outcome) *apiv1.ComputeLimits {
 		return &apiv1.ComputeLimits{IsPaused: new(current.IsPaused())}
 	})

@@ -24,7 +24,11 @@ func (s *Server) recordGrant(ctx context.Context, format, name string) error {
 // recordRevocation follows the end of a token, a worker or a model. Once the coordinator has committed it, an earlier copy of the
 // home ends all access of that kind.
 func (s *Server) recordRevocation(ctx context.Context, kind policypb.AccessKind, format, name string) error {
-	return s.recordRestriction(ctx, &policypb.Record{Summary: fmt.Sprintf(format, name), Revocations: []*policypb.Revocation{{Kind: kind}}})
+	return s.recordRestriction(ctx, buildRevocation(kind, format, name))
+}
+
+func buildRevocation(kind policypb.AccessKind, format, name string) *policypb.Record {
+	return &policypb.Record{Summary: fmt.Sprintf(format, name), Revocations: []*policypb.Revocation{{Kind: kind}}}
 }
 
 // recordRestriction stores a restriction of the caller.

@@ -201,12 +201,17 @@ func ConvertLines[To, From string | []byte](lines []From) (converted []To) {
 }
 
 // Builder folds changes into a State.
-type Builder struct{ state State }
+type Builder struct {
+	state State
+	// KeepsHolds makes Apply ignore the end of a hold also in a private style. It is for a change that no command of the owner has made,
+	// whose author may have lacked the hold.
+	KeepsHolds bool
+}
 
 // NewBuilder continues previous, which may be nil.
 func NewBuilder(previous *State) *Builder {
 	previous = cmp.Or(previous, &State{})
-	return &Builder{State{
+	return &Builder{state: State{
 		cloneMap(previous.stylesByID), cloneMap(previous.stylesByName), cloneMap(previous.assignments), cloneMap(previous.signatures),
 		previous.holdsAdditions, sync.Map{},
 	}}
@@ -236,8 +241,10 @@ func (b *Builder) Apply(change *pb.Change, isWidening bool, isShared func(styleN
 		b.putSketch(sketch)
 	}
 	for _, next := range change.GetAssignments() {
-		if style := b.state.findLiveStyle(next.GetStyleId()); !isWidening && style != nil && isShared(style.GetName()) {
-			next = limitToRestriction(b.state.findAssignment(sketchKey(next.GetSketch()), next.GetStyleId()), next)
+		previous := b.state.findAssignment(sketchKey(next.GetSketch()), next.GetStyleId())
+		if style := b.state.findLiveStyle(next.GetStyleId()); !isWidening && style != nil &&
+			(isShared(style.GetName()) || (b.KeepsHolds && previous.GetStatus() == statusHeld)) {
+			next = limitToRestriction(previous, next)
 		}
 		b.putAssignment(next)
 	}

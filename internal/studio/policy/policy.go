@@ -231,6 +231,7 @@ func (f *fold) buildMembership(candidates ...fold) {
 	builder := membership.NewBuilder(start.membership)
 	for _, next := range remaining {
 		isShared := func(style string) bool { return !IsPrivate(next.sharing, style) }
+		builder.KeepsHolds = next.record.GetAuthor() == ""
 		builder.Apply(next.record.GetMembership(), next.record.GetKind() != policypb.Kind_KIND_RESTRICTION, isShared)
 	}
 	f.membership = builder.Build()

@@ -111,13 +111,15 @@ func (p *Policy) listPrecautions() (precautions []*policypb.Record) {
 	}
 	addPrecaution(BuildHold(true), p.listMissedReferences(holdReference))
 	addPrecaution(forbidOfflineUse("all styles", &policypb.OfflineUseDecision{}), p.listMissedReferences(allStylesReference))
+	onlineOnlyStyles := p.Point.GetLog().GetDigests().GetOnlineOnlyStyles()
 	addPrecaution(forbidOfflineUse("the styles that are private now", &policypb.OfflineUseDecision{
-		ReplacesUnknownStyles: true, ExemptStyles: ListStyleNames(p.Point.GetSharing()),
+		ReplacesUnknownStyles: true,
+		ExemptStyles:          slices.DeleteFunc(ListStyleNames(p.Point.GetSharing()), func(style string) bool { return slices.Contains(onlineOnlyStyles, style) }),
 	}), p.listMissedReferences(secretStylesReference))
 	addPrecaution(forbidOfflineUse("each style", &policypb.OfflineUseDecision{ReplacesUnknownStyles: true}), p.listMissedReferences(overflowReference))
 	// The list also has the styles that only a decision on all styles restricts, which an allowance for all styles must be able to end.
 	lacksSingle, lacksAll := len(p.listMissedReferences(listedStylesReference)) > 0, len(p.listMissedReferences(allStylesReference)) > 0
-	for _, style := range p.Point.GetLog().GetDigests().GetOnlineOnlyStyles() {
+	for _, style := range onlineOnlyStyles {
 		isForbidden := forbidsOfflineUse(p.offlineUse.byStyle[style]) || (!lacksSingle && (lacksAll || forbidsOfflineUse(p.offlineUse.findRecord(style))))
 		if !p.IsCurrent() && !isForbidden {
 			addPrecaution(p.BuildOfflineUse(&style, false), p.staleness.missingIDs)
