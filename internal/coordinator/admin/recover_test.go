@@ -2,15 +2,22 @@ package admin_test
 
 import (
 	"errors"
+	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -183,6 +190,8 @@ func TestRecoveryReturnsOnlyOnceSuspendedSurvivorsAreActive(t *testing.T) {
 	cluster.StopNode("node-1")
 	cluster.StopNode("node-2")
 	cluster.StartNode("node-1")
+	var hasServed atomic.Bool
+	cluster.ConfigureNode = func(_ string, config *coordinator.Config) { config.WrapHandler = recordServing(&hasServed) }
 	cluster.StartNode("node-3")
 	var err error
 	// A plan is refused if node-3 learns of its suspension after it.
@@ -191,7 +200,25 @@ func TestRecoveryReturnsOnlyOnceSuspendedSurvivorsAreActive(t *testing.T) {
 		return err == nil || !strings.Contains(err.Error(), "learned another membership")
 	})
 	require.NoError(t, err)
-	status, err := cluster.Admin.GetNodeStatus(ctx, "node-3")
-	require.NoError(t, err)
-	require.True(t, status.GetCanServe())
+	require.True(t, hasServed.Load())
+}
+
+// recordServing sets hasServed before the node reports that it serves. A later status could show a busy host instead.
+func recordServing(hasServed *atomic.Bool) func(http.Handler) http.Handler {
+	return func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != apiv1connect.AdminServiceGetNodeStatusProcedure {
+				next.ServeHTTP(writer, request)
+				return
+			}
+			request.Header.Del("Accept-Encoding")
+			response, status := httptest.NewRecorder(), new(apiv1.NodeStatus)
+			if next.ServeHTTP(response, request); proto.Unmarshal(response.Body.Bytes(), status) == nil && status.GetCanServe() {
+				hasServed.Store(true)
+			}
+			maps.Copy(writer.Header(), response.Header())
+			writer.WriteHeader(response.Code)
+			_, _ = response.Body.WriteTo(writer)
+		})
+	}
 }

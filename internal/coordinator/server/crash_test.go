@@ -3,6 +3,7 @@ package server_test
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -74,12 +75,16 @@ func crashLeaderAtStep(t *testing.T, step crashStep) (isAtStep bool) {
 	return isAtStep
 }
 
+// On the real clock, each pause of the process would add a tick.
 func TestTicksDoNotAccumulateWhileNothingCommits(t *testing.T) {
-	t.Parallel()
+	runOnSimulatedClock(t, countTicksOfAStalledNode)
+}
+
+func countTicksOfAStalledNode(t *testing.T) {
 	cluster := startCluster(t, 1)
 	node := cluster.nodes[0]
 	var tickCount atomic.Int64
-	node.applyGate.Lock()
+	node.applyDelay.Store(int64(time.Minute))
 	node.interceptProposal.Store(new(func(encoded []byte) error {
 		if command := new(statepb.Command); proto.Unmarshal(encoded, command) == nil && command.GetTick() != nil {
 			tickCount.Add(1)
@@ -88,7 +93,7 @@ func TestTicksDoNotAccumulateWhileNothingCommits(t *testing.T) {
 	}))
 	cluster.waitUntil(func() bool { return !node.server.CanServe() })
 	stalledCount := tickCount.Load()
-	node.applyGate.Unlock()
+	node.applyDelay.Store(0)
 	require.LessOrEqual(t, stalledCount, int64(1))
 	cluster.waitUntil(func() bool { return tickCount.Load() > stalledCount+1 })
 }
