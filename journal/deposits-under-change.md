@@ -20,7 +20,7 @@ The mark's darkness is now 0.01. The cost is that a generator appears one round 
 now also holds the mixes that have downloaded its deposit. An agent of 2f407166 would repeat the refused request forever and draw meanwhile, so for a request without
 `replacement_count` the coordinator drops the partner, which is the only event that makes such an agent discard a generator.
 
-The training of a lost generator of a finished mix still asks only at its download. That generator had been delivered with consent.
+A finished mix has no second completion, so the agent asks again before it stores a lost generator that it has trained again.
 
 ## A shorter list
 

@@ -67,3 +67,20 @@ func TestChangesOfOthersAccessRepeatNoTraining(t *testing.T) {
 	}
 	require.EqualValues(t, 1, requester.learner.trainedCount.Load())
 }
+
+func TestWithdrawalDuringARecoveryDiscardsTheGenerator(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 2)
+	requester, blocker := studios[0], newBarrier()
+	startAndDeposit(studios...)
+	requester.createMix("m", "b")
+	mix := requester.requirePartners("m", "head 2 average 1.5")
+	requester.stopAgent()
+	requester.removeGeneratorFile(mix)
+	requester.learner.assemblyHook = blocker.waitUntilOpen
+	startAgents(requester.testStudio)
+	blocker.waitUntilReached(t)
+	studios[1].withdrawDeposits()
+	close(blocker.opened)
+	mix = requester.waitForMix("m", "has a result", func(mix *apiv1.LocalMix) bool { return mix.GetIsGeneratorUnrecoverable() || mix.GetGenerator() != nil })
+	require.Contains(t, mix.GetExplanation(), "was withdrawn")
+}

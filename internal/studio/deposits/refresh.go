@@ -4,9 +4,7 @@ package deposits
 // additions cannot prolong the wait.
 
 import (
-	"bytes"
 	"context"
-	"slices"
 	"sync/atomic"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -20,6 +18,8 @@ type refresh struct {
 	// isTrained is set once the base has the pairs. revisions holds those that the style has had since.
 	isTrained atomic.Bool
 	revisions map[uint64]bool
+	// isUnreadable is set while the agent can make no deposit of the style, as if it were stopped. The present one then serves.
+	isUnreadable bool
 	// needsConfirmation is set if the coordinator takes one. confirmedDigest was confirmed in confirmedSession.
 	needsConfirmation bool
 	confirmedDigest   []byte
@@ -44,6 +44,7 @@ func (p *Publisher) followRefreshes(ctx context.Context, studio string, needs []
 				followed.revisions[base.GetRevision()] = true
 			}
 			followed.revisions[library.GetLatestRevision(followed.target.Style)] = true
+			followed.isUnreadable = library.GetRevision(followed.target.Style) == 0
 			ready = append(ready, spec)
 		}
 	}
@@ -71,15 +72,18 @@ func (p *Publisher) startRefresh(ctx context.Context, studio string, spec *apiv1
 
 // findConfirmation returns a listed standing deposit, and the refreshes that have yet to learn that it has their pairs.
 func (p *Publisher) findConfirmation(current *policy.Policy) (_ *apiv1.Deposit, numbers []uint64) {
+	isListed := map[string]bool{}
+	for _, deposit := range p.listing.deposits {
+		isListed[string(deposit.GetDigest())] = true
+	}
 	for _, deposit := range p.listing.deposits {
 		if getSlot(deposit).Mix != 0 {
 			continue
 		}
 		for number, followed := range p.refreshes {
-			isConfirmed := followed.confirmedSession == current.Session && slices.ContainsFunc(p.listing.deposits, func(listed *apiv1.Deposit) bool {
-				return bytes.Equal(listed.GetDigest(), followed.confirmedDigest)
-			})
-			if followed.needsConfirmation && !isConfirmed && followed.target == getSlot(deposit) && followed.revisions[deposit.GetStyleRevision()] {
+			isConfirmed := followed.confirmedSession == current.Session && isListed[string(followed.confirmedDigest)]
+			hasPairs := followed.revisions[deposit.GetStyleRevision()] || followed.isUnreadable
+			if followed.needsConfirmation && !isConfirmed && followed.target == getSlot(deposit) && hasPairs {
 				numbers = append(numbers, number)
 			}
 		}

@@ -169,10 +169,8 @@ func (t *generatorTrainer) learnPartners(ctx context.Context, kind scheduler.Kin
 		task.ReportProgress = func(completedFraction float64) { reportPreview(nil, completedFraction) }
 	}
 	members, err := t.partners.LearnPartners(ctx, task)
-	if unusable, isUnusable := errors.AsType[partners.UnusableError](err); isUnusable {
-		return nil, headError{unusable.Studio, unusable.Cause}
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, convertUnusableError(err)
 	}
 	for i, style := range styles {
 		if member := members[mix.GetSpec().FindMember(style.GetStudio())]; member != nil {
@@ -182,6 +180,13 @@ func (t *generatorTrainer) learnPartners(ctx context.Context, kind scheduler.Kin
 		}
 	}
 	return learned, nil
+}
+
+func convertUnusableError(err error) error {
+	if unusable, isUnusable := errors.AsType[partners.UnusableError](err); isUnusable {
+		return headError{unusable.Studio, unusable.Cause}
+	}
+	return err
 }
 
 // trainGenerator returns a generator without storing it. reportPreview may be nil.
@@ -233,6 +238,9 @@ func (t *generatorTrainer) trainGenerator(ctx context.Context, kind scheduler.Ki
 		}
 	}
 	result, err := t.config.Compute.Train(ctx, request)
+	if err == nil && kind == scheduler.KindRecovery && mix.GetSpec().UsesDeposits() {
+		err = convertUnusableError(t.partners.CheckDeposits(ctx, partners.Task{Mix: mix, Receipt: inputs.receipt}))
+	}
 	if err != nil {
 		return nil, nil, err
 	}

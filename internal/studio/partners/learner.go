@@ -78,6 +78,19 @@ type Task struct {
 	ReportProgress func(completedFraction float64)
 }
 
+// findDigest returns that of the member's deposit in the receipt or of its replacement, or nil.
+func (t Task) findDigest(memberIndex int) []byte {
+	if replacement := t.Mix.GetStatus().GetMembers()[memberIndex].GetReplacementDigest(); len(replacement) > 0 {
+		return replacement
+	}
+	for _, contribution := range t.Receipt.GetContributions() {
+		if int(contribution.GetMemberIndex()) == memberIndex {
+			return contribution.GetDigest()
+		}
+	}
+	return nil
+}
+
 // Style is what a mix has learned of one partner.
 type Style struct {
 	Result *apiv1.PartnerResult
@@ -120,6 +133,24 @@ func (l *Learner) LearnPartners(ctx context.Context, task Task) ([]*Style, error
 	return learned, group.Wait()
 }
 
+// CheckDeposits returns an UnusableError if a deposit of a finished mix has ended, which no completion checks again. A mix that is still a
+// valid origin has all its deposits, so the usual case records no further delivery.
+func (l *Learner) CheckDeposits(ctx context.Context, task Task) error {
+	if ended, err := l.config.Coordinator.ListEndedOrigins(ctx, []uint64{task.Mix.GetSpec().GetNumber()}); len(ended) == 0 {
+		return err
+	}
+	for index, member := range task.Mix.GetStatus().GetMembers() {
+		if index == 0 || !member.IsActive() {
+			continue
+		}
+		run := &partnerRun{Learner: l, task: task, memberIndex: index, digest: task.findDigest(index)}
+		if _, err := run.requestDelivery(ctx, &flight{digest: run.digest}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // partnerRun learns one partner of one mix.
 type partnerRun struct {
 	*Learner
@@ -141,15 +172,7 @@ func (r *partnerRun) newUnusableError(cause error) error {
 
 // learnStyle takes the first generator that the coordinator allows: a kept one, one that another mix is training, or a new one.
 func (r *partnerRun) learnStyle(ctx context.Context) (*Style, error) {
-	for _, contribution := range r.task.Receipt.GetContributions() {
-		if int(contribution.GetMemberIndex()) == r.memberIndex {
-			r.digest = contribution.GetDigest()
-		}
-	}
-	if replacement := r.task.Mix.GetStatus().GetMembers()[r.memberIndex].GetReplacementDigest(); len(replacement) > 0 {
-		r.digest = replacement
-	}
-	if len(r.digest) == 0 {
+	if r.digest = r.task.findDigest(r.memberIndex); len(r.digest) == 0 {
 		return nil, r.newUnusableError(errors.New("the version's receipt lacks it"))
 	}
 	if r.task.Kind == scheduler.KindRecovery {
