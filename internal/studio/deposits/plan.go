@@ -54,6 +54,8 @@ type inputs struct {
 	policy   *policy.Policy
 	isPaused bool
 	styles   styleLibrary
+	// uncheckedStyles have a pair that cannot be checked, and their deposits have not been ended since.
+	uncheckedStyles []string
 	// bases is by standing slot.
 	bases map[slot]baseState
 	// expectedSlots holds the standing slots of the smaller models that mixes with the permitted studios have by default.
@@ -150,15 +152,17 @@ func (in inputs) findSources(deposit *apiv1.Deposit) []*apiv1.PairSource {
 	return nil
 }
 
-// listWithdrawnStyles finds the deposits that no committed restriction has ended, as after an edit of a photo or a crash during a pause.
+// listWithdrawnStyles finds the deposits that no committed restriction has ended, and that this home cannot show to be permitted and
+// unchanged. A style with a missing pair may also have superseded and used deposits, which are not listed.
 func (in inputs) listWithdrawnStyles() (withdrawn []string) {
+	withdrawn = slices.DeleteFunc(slices.Clone(in.uncheckedStyles), func(style string) bool { return policy.IsPrivate(in.policy.Sharing, style) })
 	for _, deposit := range in.listed {
 		style, sources := deposit.GetHeader().GetStyle(), in.findSources(deposit)
-		if sources == nil && in.policy.IsCurrent() { // A stale home does not know the revisions of a later one.
+		if sources == nil {
 			sources = []*apiv1.PairSource{{Style: style, Revision: deposit.GetStyleRevision()}}
 		}
 		_, isInvalid := in.styles.ClassifySources(style, sources)
-		isForbidden := deposit.GetHeader().GetMix() == 0 && in.policy.IsCurrent() && in.policy.CheckStandingDeposit(style, sources) != nil
+		isForbidden := deposit.GetHeader().GetMix() == 0 && in.policy.CheckStandingDeposit(style, sources) != nil
 		if in.isPaused || isInvalid || isForbidden {
 			withdrawn = append(withdrawn, style)
 		}

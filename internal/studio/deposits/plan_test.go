@@ -219,8 +219,12 @@ func TestPlan(t *testing.T) {
 			f.addNeed("a")
 		}, []string{mixUpload}},
 		"stale home":           {func(f *planFixture) { f.missingID, f.listed = 99, nil }, nil},
-		"stale home, mix":      {func(f *planFixture) { f.missingID = 99; f.addNeed("b") }, []string{mixUpload}},
-		"later home's deposit": {func(f *planFixture) { f.missingID, f.records, f.library.invalidRevision = 99, nil, 1 }, nil},
+		"stale home, mix":      {func(f *planFixture) { f.missingID, f.listed = 99, nil; f.addNeed("b") }, []string{mixUpload}},
+		"stale home, standing": {func(f *planFixture) { f.missingID = 99 }, []string{withdrawal}},
+		"unlisted deposits":    {func(f *planFixture) { f.listed, f.uncheckedStyles = nil, []string{"", "private"} }, []string{withdrawal}},
+		"later home's deposit": {func(f *planFixture) {
+			f.missingID, f.records, f.library.invalidRevision, f.listed[0].Header.Mix = 99, nil, 1, 7
+		}, []string{withdrawal}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

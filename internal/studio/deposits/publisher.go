@@ -16,7 +16,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
-	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
@@ -110,6 +109,8 @@ type Publisher struct {
 	unsent *sealedDeposit
 	// baseWaits cancels the call that gives precedence to each missing base.
 	baseWaits map[slot]context.CancelFunc
+	// endedStyles holds the styles whose deposits have been ended since one of their pairs could last be checked.
+	endedStyles []string
 	// wakeTime is when the next step is due without any event, or zero.
 	wakeTime time.Time
 }
@@ -212,7 +213,11 @@ func (p *Publisher) runStep(ctx context.Context, current *policy.Policy, bases [
 	refreshed, refreshedMixes := p.findConfirmation(current)
 	switch {
 	case len(next.withdrawnStyles) > 0:
-		return true, p.config.Decisions.Restrict(&policypb.Record{WithdrawnStyles: next.withdrawnStyles})
+		err := p.config.Decisions.EndDeposits(ctx, current.Point, next.withdrawnStyles)
+		if p.listing = nil; err == nil {
+			p.endedStyles = append(p.endedStyles, next.withdrawnStyles...)
+		}
+		return true, err
 	case refreshed != nil:
 		return true, p.confirmRefreshes(ctx, current, refreshed, refreshedMixes)
 	case len(next.firstKeys) > 0:
@@ -288,6 +293,9 @@ func (p *Publisher) collectInputs(current *policy.Policy, bases []*styles.Base, 
 		listed: p.listing.deposits, headKeys: p.listing.headKeys, records: p.records, isDeferred: map[slot]bool{},
 		keySets: p.listing.keySets, keyValidity: p.listing.keyValidity,
 	}
+	unchecked := library.ListUncheckedStyles()
+	p.endedStyles = slices.DeleteFunc(p.endedStyles, func(style string) bool { return !slices.Contains(unchecked, style) })
+	in.uncheckedStyles = slices.DeleteFunc(unchecked, func(style string) bool { return slices.Contains(p.endedStyles, style) })
 	for _, base := range bases {
 		if !p.config.Compute.UsesDeposits(base.Model) {
 			continue
