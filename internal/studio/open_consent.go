@@ -9,7 +9,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
-	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
@@ -17,7 +16,7 @@ func (a *Agent) openDecisions() (err error) {
 	a.decisions, err = decisions.OpenEnrolled(decisions.Config{
 		Store: a.records, Coordinator: a.config.newCoordinator(a.client), Logger: a.logger,
 		ListLiveMixes: func() []policy.LiveMix { return a.mixes.ListActiveMixes() },
-		EndAccess:     func(kind policypb.AccessKind) error { return a.localAPI.EndAccess(kind) },
+		ReloadAccess:  func() error { return a.localAPI.ReloadAccess() },
 		ConfirmLease:  a.config.Standby.Confirm,
 		OnChange: func() {
 			a.mixes.EnforceOwnerDecisions()

@@ -198,6 +198,10 @@ func TestPromotedStandbyRemovesTheLostHome(t *testing.T) {
 
 // newDirectClient returns a client that, unlike agentclient's, does not wait for a takeover.
 func (h *testHome) newDirectClient(token string) apiv1connect.AgentServiceClient {
+	return newDirectClient(h.agent.GetURL(), token)
+}
+
+func newDirectClient(url, token string) apiv1connect.AgentServiceClient {
 	addToken := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			request.Header().Set("Authorization", "Bearer "+token)
@@ -205,7 +209,7 @@ func (h *testHome) newDirectClient(token string) apiv1connect.AgentServiceClient
 		}
 	})
 	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	return apiv1connect.NewAgentServiceClient(httpClient, h.agent.GetURL(), connect.WithInterceptors(addToken))
+	return apiv1connect.NewAgentServiceClient(httpClient, url, connect.WithInterceptors(addToken))
 }
 
 // blockedCoordinator delays the comparison of decisions.

@@ -5,15 +5,16 @@ package account
 import (
 	"cmp"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 	"unicode"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/access"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
@@ -72,6 +73,9 @@ func (a Account) GetMessage() *apiv1.Account {
 // GetID returns the account's permanent ID.
 func (a Account) GetID() string { return a.ID }
 
+// GetTokenKeyID identifies the account's present token. See agentclient.GetKeyID.
+func (a Account) GetTokenKeyID() string { return agentclient.GetKeyID(a.tokenHash) }
+
 // HasRequested reports whether this account made a request of its studio.
 func (a Account) HasRequested(request *apiv1.MixRequest) bool {
 	if id := cmp.Or(request.GetDesignerId(), a.requesterIDs[request.GetId()]); id != "" {
@@ -99,14 +103,14 @@ type Registry struct {
 
 // Open reads the accounts in store, which belongs to the home of process, and creates the owner token if there is none.
 func Open(store *records.Store, process *ProcessTokens) (*Registry, error) {
-	if err := createOwnerToken(process.home); err != nil {
+	if err := TrackOwnerToken(process.home, store); err != nil {
 		return nil, err
 	}
 	registry, err := OpenReplica(store, process)
 	if err != nil {
 		return nil, err
 	}
-	return registry, registry.updateLocked(registry.renameDuplicates)
+	return registry, errors.Join(registry.renewOwnerTokenLocked(), registry.updateLocked(registry.renameDuplicates))
 }
 
 // OpenReplica is Open for a standby. It writes nothing, and does not see later changes of store.
@@ -115,31 +119,29 @@ func OpenReplica(store *records.Store, process *ProcessTokens) (*Registry, error
 	if err != nil {
 		return nil, err
 	}
-	token, err := agentclient.ReadOwnerToken(process.home)
-	if errors.Is(err, fs.ErrNotExist) { // The first copy has not begun.
-		token, err = rand.Text(), nil
-	}
-	registry := &Registry{
-		ProcessTokens: process, records: store, keyFingerprint: credentials.GetEnrollmentFingerprint(), ownerTokenHash: agentclient.HashToken(token),
-	}
+	ownerTokenHash, err := readOwnerTokenHash(process.home) // A standby has none before its first copy.
+	registry := &Registry{ProcessTokens: process, records: store, keyFingerprint: credentials.GetEnrollmentFingerprint(), ownerTokenHash: ownerTokenHash}
 	return registry, cmp.Or(err, registry.loadLocked())
 }
 
 func (r *Registry) loadLocked() error {
+	isGrantSuspended, suspensionErr := access.NewSuspensionCheck(r.records, access.Tokens)
+	isSuspended := func(hash []byte) bool { return isGrantSuspended(hex.EncodeToString(hash)) }
 	identities, identitiesErr := IdentityTable.ListInWriteOrder(r.records)
 	roles, rolesErr := OwnerRoleTable.List(r.records)
 	styles, stylesErr := DefaultStyleTable.List(r.records)
-	tokenHashes, tokensErr := r.listTokenHashes()
+	tokenHashes, tokensErr := r.listTokenHashes(isSuspended)
 	sessions, sessionsErr := SessionTable.ListInWriteOrder(r.records)
 	requesterIDs, requestersErr := RequesterTable.List(r.records)
-	if err := errors.Join(requestersErr, identitiesErr, rolesErr, stylesErr, tokensErr, sessionsErr); err != nil {
+	if err := errors.Join(suspensionErr, requestersErr, identitiesErr, rolesErr, stylesErr, tokensErr, sessionsErr); err != nil {
 		return err
 	}
-	r.accounts = []Account{{Identity{ID: OwnerName, Name: OwnerName, OwnsMixesByName: true}, true, styles[OwnerName], r.ownerTokenHash, requesterIDs}}
+	owner := Identity{ID: OwnerName, Name: OwnerName, OwnsMixesByName: true}
+	r.accounts = []Account{{owner, true, styles[OwnerName], r.findOwnerTokenHashLocked(isSuspended), requesterIDs}}
 	for _, identity := range identities {
 		r.accounts = append(r.accounts, Account{identity, roles[identity.ID], styles[identity.ID], tokenHashes[identity.ID], requesterIDs})
 	}
-	r.durableSessions = sessions
+	r.durableSessions = slices.DeleteFunc(sessions, func(session Session) bool { return isSuspended(session.Hash) })
 	return nil
 }
 

@@ -183,3 +183,17 @@ func TestStoredNamesThatDifferInUnicodeFormStayDistinct(t *testing.T) {
 		require.Equal(t, name != decomposedName, isValid(registry, decomposedToken))
 	}
 }
+
+func TestTransientSessionEndsWithItsParentInAnotherProcess(t *testing.T) {
+	home, store := createHome(t), records.NewInMemory()
+	agent, standbyProcess := openRegistry(t, home, store), NewProcessTokens(home)
+	parent := openSession(t, agent, addAccount(t, agent, "maria"), true)
+	replica, err := OpenReplica(store, standbyProcess)
+	require.NoError(t, err)
+	derived := openSession(t, replica, parent, false)
+	require.True(t, isValid(replica, derived))
+	require.NoError(t, agent.CloseSession(parent))
+	successor, err := Open(store, standbyProcess)
+	require.NoError(t, err)
+	require.False(t, isValid(successor, derived))
+}

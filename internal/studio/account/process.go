@@ -16,6 +16,8 @@ type ProcessTokens struct {
 	mutex sync.Mutex
 	// transientSessions is in order of creation.
 	transientSessions []Session
+	// createdTokenHash is that of the last owner token that the process has written.
+	createdTokenHash []byte
 }
 
 // NewProcessTokens returns the tokens of a process that has just started in home.

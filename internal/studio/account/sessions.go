@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/access"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
@@ -18,7 +19,7 @@ const maxSessionCount = 32
 // SessionTable holds the durable sessions by Session.GetKey.
 var SessionTable = records.NewTable[Session]("account_sessions").WithFinalDeletion()
 
-// Session is valid while an account has the token with TokenHash.
+// Session is valid while an account has the token with TokenHash. A transient one also ends with the session that has opened it.
 type Session struct {
 	Hash      []byte `json:"hash"`
 	TokenHash []byte `json:"token_hash"`
@@ -43,6 +44,11 @@ func (r *Registry) findHashLocked(isMatch func(hash []byte) bool) (hash []byte, 
 	for _, sessions := range [][]Session{r.durableSessions, r.transientSessions} {
 		if index := findSession(sessions, isMatch); index >= 0 {
 			session = sessions[index]
+		}
+	}
+	if session.parentHash != nil {
+		if parentHash, _ := r.findHashLocked(func(hash []byte) bool { return bytes.Equal(hash, session.parentHash) }); parentHash == nil {
+			return nil, 0
 		}
 	}
 	for i, candidate := range r.accounts {
@@ -120,7 +126,15 @@ func (r *Registry) OpenSession(token string, isDurable bool) (string, error) {
 			SessionTable.Delete(batch, Session{Hash: evictedHash}.GetKey())
 		}
 		SessionTable.Put(batch, added.GetKey(), added)
+		access.RecordGrant(batch, access.Tokens, added.GetKey())
 	})
+}
+
+// IsDurableSession reports whether token is that of a session which other copies of the home may have too.
+func (r *Registry) IsDurableSession(token string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return findSession(r.durableSessions, newTokenMatcher(token)) >= 0
 }
 
 // CloseSession ends the session that has token, and those that it has opened. It refuses any other token.

@@ -2,11 +2,10 @@ package account
 
 import (
 	"bytes"
-	"crypto/rand"
+	"encoding/hex"
 	"errors"
-	"io/fs"
 
-	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/studio/access"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
@@ -21,11 +20,11 @@ type Token struct {
 }
 
 // listTokenHashes returns the valid tokens by account ID.
-func (r *Registry) listTokenHashes() (map[string][]byte, error) {
+func (r *Registry) listTokenHashes(isSuspended func(hash []byte) bool) (map[string][]byte, error) {
 	tokens, err := TokenTable.List(r.records)
 	hashes := map[string][]byte{}
 	for id, token := range tokens {
-		if bytes.Equal(token.KeyFingerprint, r.keyFingerprint) {
+		if bytes.Equal(token.KeyFingerprint, r.keyFingerprint) && !isSuspended(token.Hash) {
 			hashes[id] = token.Hash
 		}
 	}
@@ -35,13 +34,7 @@ func (r *Registry) listTokenHashes() (map[string][]byte, error) {
 // grantToken replaces the token of an account.
 func (r *Registry) grantToken(batch *records.Batch, accountID, token string) {
 	TokenTable.Put(batch, accountID, Token{agentclient.HashToken(token), r.keyFingerprint})
-}
-
-func createOwnerToken(home string) error {
-	if token, err := agentclient.ReadOwnerToken(home); token != "" || (err != nil && !errors.Is(err, fs.ErrNotExist)) {
-		return err
-	}
-	return atomicfile.WriteFile(agentclient.GetOwnerTokenPath(home), []byte(rand.Text()+"\n"))
+	access.RecordGrant(batch, access.Tokens, hex.EncodeToString(agentclient.HashToken(token)))
 }
 
 // EndTokens ends every token and session of home, and keeps the accounts. No Registry may be open.
@@ -56,19 +49,9 @@ func EndTokens(home string, store *records.Store) error {
 	return errors.Join(err, DiscardOwnerToken(home))
 }
 
-// DiscardOwnerToken deletes the owner token of a home whose key is replaced.
-func DiscardOwnerToken(home string) error {
-	return atomicfile.RemoveAll(agentclient.GetOwnerTokenPath(home))
-}
-
-// EndAllTokens ends the token and the sessions of every account but the built-in owner.
-func (r *Registry) EndAllTokens() error {
+// ReloadTokens applies the suspensions of package access.
+func (r *Registry) ReloadTokens() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.updateLocked(func(batch *records.Batch) {
-		for _, listed := range r.accounts[1:] {
-			TokenTable.Delete(batch, listed.ID)
-		}
-		batch.UseReserve()
-	})
+	return r.renewOwnerTokenLocked()
 }

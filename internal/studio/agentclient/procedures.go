@@ -16,7 +16,7 @@ const (
 	// KindRestriction can restrict what the studio shares or who has access. Any agent stores such a request of a caller on its own
 	// machine, and its answer says whether that is in force for the studio. See IsRestriction.
 	KindRestriction
-	// KindSignOut is stored like a restriction, but the coordinator does not confirm it.
+	// KindSignOut is stored like a restriction, but succeeds without the coordinator's confirmation.
 	KindSignOut
 )
 

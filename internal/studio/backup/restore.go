@@ -119,7 +119,8 @@ func (r *RestoreResult) mergeRecords(staging, home string, source, destination *
 	if err := omitDisabledModels(staging, home, tables); err != nil {
 		return err
 	}
-	return errors.Join(destination.Merge(source), workspace.RestoreFiles(staging, home, tables))
+	return errors.Join(destination.Merge(source), workspace.RestoreFiles(staging, home, tables),
+		workspace.DeleteRemovedFiles(home, tables, archived.ListRecords()))
 }
 
 // omitDisabledModels removes the models of an earlier release's backup that home, if it continues that backup, has not recorded.

@@ -16,6 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -196,4 +197,25 @@ func TestPhotoThatIsRemovedDuringABackupIsNoOmission(t *testing.T) {
 		require.ErrorContains(t, WriteArchive(io.Discard, home, snapshot, database), "Été.png")
 		require.NoError(t, WriteSnapshot(io.Discard, home, snapshot, tables, database))
 	})
+}
+
+// A standby does not open its workspaces, which would delete the file too.
+func TestRestoreDeletesTheFileOfALaterRemoval(t *testing.T) {
+	t.Parallel()
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	photo, err := drawing.EncodePhoto(make([]uint8, 16), 4)
+	require.NoError(t, err)
+	file := &apiv1.WorkspaceFile{Name: "coat", SizeBytes: uint64(len(photo))}
+	useWorkspaces(t, home, func(_ *account.Registry, workspaces *workspace.Store) {
+		require.NoError(t, workspaces.AddFile(t.Context(), account.OwnerName, file, bytes.NewReader(photo)))
+	})
+	earlier := copyHome(t, home)
+	useWorkspaces(t, home, func(_ *account.Registry, workspaces *workspace.Store) {
+		_, err := workspaces.RemoveFiles(account.OwnerName, []string{file.GetId()})
+		require.NoError(t, err)
+	})
+	path := filepath.Join(workspace.GetDirectory(earlier), account.OwnerName, file.GetId())
+	require.FileExists(t, path)
+	restoreHome(t, archiveHome(t, home), earlier)
+	require.NoFileExists(t, path)
 }

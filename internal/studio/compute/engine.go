@@ -16,7 +16,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
-	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
@@ -148,19 +147,6 @@ func (e *Engine) openStyles() (err error) {
 		GetFeatureLevel: e.config.GetFeatureLevel, OnStyleEnded: e.config.OnStyleEnded, ReportEvent: e.config.ReportEvent,
 		RunInSlot: e.runBackgroundWork, OnChange: e.notifyChange, Group: e.config.Group, Logger: e.logger,
 	})
-	return err
-}
-
-func (e *Engine) openExternalModels() error {
-	definitions, err := external.ReadModels(e.config.Home)
-	for _, definition := range definitions {
-		if external.EnabledTable.IsDeleted(e.config.Records, definition.GetManifest().GetName()) {
-			continue
-		}
-		if _, err := e.addExternalModel(definition, e.broker); err != nil {
-			return err
-		}
-	}
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/model/training"
+	"github.com/sketchmix/sketchmix/internal/studio/access"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
@@ -104,6 +105,7 @@ func (e *Engine) EnableModel(name string, downloadModel func() (*apiv1.Model, er
 	}
 	err = e.config.Records.Update(func(batch *records.Batch) error {
 		external.EnabledTable.Put(batch, name, true)
+		access.RecordGrant(batch, access.Models, name)
 		return nil
 	})
 	if err != nil {
@@ -124,7 +126,8 @@ func (e *Engine) DisableModel(name string) error {
 	if err := e.refuseBuiltInModel(name); err != nil {
 		return err
 	}
-	if _, err := e.findExternalTrainer(name); err != nil {
+	isEnabled, _, _ := external.EnabledTable.Get(e.config.Records, name) // A suspended model has no trainer.
+	if _, err := e.findExternalTrainer(name); err != nil && !isEnabled {
 		return err
 	}
 	err := e.config.Records.Update(func(batch *records.Batch) error {
@@ -139,10 +142,31 @@ func (e *Engine) DisableModel(name string) error {
 	return e.config.OnModelDisabled(name)
 }
 
-// DisableAllModels is DisableModel for every external model.
-func (e *Engine) DisableAllModels() (err error) {
+// ReloadModels applies the suspensions of package access. The mixes of a suspended model wait.
+func (e *Engine) ReloadModels() error {
+	e.modelMutex.Lock()
+	defer e.modelMutex.Unlock()
+	defer e.notifyChange()
+	return e.openExternalModels()
+}
+
+func (e *Engine) openExternalModels() error {
+	isSuspended, suspensionErr := access.NewSuspensionCheck(e.config.Records, access.Models)
 	for _, trainer := range e.listExternalTrainers() {
-		err = errors.Join(err, e.DisableModel(trainer.DescribeModel().GetManifest().GetName()))
+		if name := trainer.DescribeModel().GetManifest().GetName(); isSuspended(name) {
+			e.removeExternalModel(name)
+		}
+	}
+	definitions, err := external.ReadModels(e.config.Home)
+	err = errors.Join(err, suspensionErr)
+	for _, definition := range definitions {
+		name := definition.GetManifest().GetName()
+		if external.EnabledTable.IsDeleted(e.config.Records, name) || isSuspended(name) || e.findEntry(name).external != nil {
+			continue
+		}
+		if _, err := e.addExternalModel(definition, e.broker); err != nil {
+			return err
+		}
 	}
 	return err
 }

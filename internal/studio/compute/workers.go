@@ -128,17 +128,8 @@ func prefersWorker(workerSlotCount, localSlotCount int, isFirst bool) bool {
 // RevokeWorker invalidates a worker's token.
 func (e *Engine) RevokeWorker(name string) error { return e.workers.RevokeWorker(name) }
 
-// RevokeAllWorkers invalidates the token of every worker.
-func (e *Engine) RevokeAllWorkers() (err error) {
-	names := map[string]bool{}
-	for _, worker := range e.workers.ListWorkers() {
-		names[worker.Name] = true
-	}
-	for name := range names {
-		err = errors.Join(err, e.RevokeWorker(name))
-	}
-	return err
-}
+// ReloadWorkers applies the suspensions of package access.
+func (e *Engine) ReloadWorkers() error { return e.workers.ReloadWorkers() }
 
 func (e *Engine) listStandbyAddresses() []string {
 	if e.config.ListStandbyAddresses == nil {

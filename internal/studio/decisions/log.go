@@ -38,8 +38,8 @@ type Config struct {
 	OnChange func()
 	// ListLiveMixes returns the mixes that a restriction of the consent can affect.
 	ListLiveMixes func() []policy.LiveMix
-	// EndAccess ends all tokens, workers or models, in a home that has missed a revocation of that kind.
-	EndAccess func(policypb.AccessKind) error
+	// ReloadAccess applies the suspensions of package access, after they have changed.
+	ReloadAccess func() error
 	// ConfirmLease fails unless the studio's standby had not taken over before the call.
 	ConfirmLease func(context.Context) error
 	// DefersRevocations is that of policy.Input.
@@ -76,7 +76,11 @@ type Log struct {
 func Open(config Config) (*Log, error) {
 	log := &Log{config: config, trigger: make(chan struct{}, 1), exchange: semaphore.NewWeighted(1), changed: make(chan struct{})}
 	log.policy.Store(policy.Derive(policy.Input{Studio: config.Studio, DefersRevocations: config.DefersRevocations}, nil))
-	return log, log.loadRecords()
+	if err := log.loadRecords(); err != nil {
+		return nil, err
+	}
+	_, _, err := log.endResolvedSuspensions()
+	return log, err
 }
 
 func (l *Log) loadRecords() error {

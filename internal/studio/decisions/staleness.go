@@ -7,34 +7,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
 
-var accessNames = map[policypb.AccessKind]string{
-	policypb.AccessKind_ACCESS_KIND_TOKENS:  "accounts' tokens",
-	policypb.AccessKind_ACCESS_KIND_WORKERS: "workers",
-	policypb.AccessKind_ACCESS_KIND_MODELS:  "external models",
-}
-
-// endMissedAccess ends all access of each kind of which another home has revoked some, because this one cannot know which.
-func (l *Log) endMissedAccess() error {
-	if l.config.EndAccess == nil {
-		return nil
-	}
-	for _, kind := range l.GetPolicy().ListMissedRevocations() {
-		record := &policypb.Record{
-			Summary:     "ended all " + accessNames[kind] + ", because this home has missed the revocation of one",
-			Revocations: []*policypb.Revocation{{Kind: kind, IsTotal: true}},
-		}
-		err := l.config.EndAccess(kind)
-		if err == nil {
-			err = l.appendRecord(policypb.Kind_KIND_RESTRICTION, record, nil)
-		}
-		if err != nil {
-			return err
-		}
-		l.config.Logger.Warn(record.GetSummary())
-	}
-	return nil
-}
-
 // compareCatalogEntry records a gap if another home may have decided while the coordinator kept no log. The catalogue entry is
 // the only evidence of that, so it is read after each start, before this home publishes its own.
 func (l *Log) compareCatalogEntry(ctx context.Context) error {

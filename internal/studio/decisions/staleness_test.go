@@ -126,19 +126,15 @@ func TestMissedRevocationEndsOnlyItsKindOfAccess(t *testing.T) {
 	const workers = policypb.AccessKind_ACCESS_KIND_WORKERS
 	coordinator, original := startSharingHome(t)
 	stale := coordinator.openLog(original.copyRecords())
-	var ended []policypb.AccessKind
-	stale.config.EndAccess = func(kind policypb.AccessKind) error {
-		ended = append(ended, kind)
-		return nil
-	}
+	stale.config.ReloadAccess = func() error { return nil }
 	require.NoError(t, original.admitPairs('z'))
 	require.NoError(t, stale.connectSession())
-	require.Empty(t, ended)
+	require.Empty(t, listSuspendedKinds(t, stale.config.Store, "earlier"))
 	require.NoError(t, original.Restrict(&policypb.Record{Revocations: []*policypb.Revocation{{Kind: workers}}}))
 	require.NoError(t, original.connectSession())
 	for range 2 {
 		require.NoError(t, stale.connectSession())
-		require.Equal(t, []policypb.AccessKind{workers}, ended)
+		require.Equal(t, []policypb.AccessKind{workers}, listSuspendedKinds(t, stale.config.Store, "earlier"))
 	}
 }
 
@@ -146,7 +142,7 @@ func TestReplacedAgentReactsToNoDecisionOfItsSuccessor(t *testing.T) {
 	t.Parallel()
 	coordinator, successor := startSharingHome(t)
 	replaced := coordinator.openLog(successor.copyRecords())
-	replaced.config.EndAccess = func(policypb.AccessKind) error { return nil }
+	replaced.config.ReloadAccess = func() error { return nil }
 	replaced.config.ConfirmLease = func(context.Context) error { return policy.ErrOffline }
 	require.NoError(t, successor.Restrict(&policypb.Record{Revocations: []*policypb.Revocation{{Kind: policypb.AccessKind_ACCESS_KIND_TOKENS}}}))
 	require.NoError(t, successor.connectSession())

@@ -150,7 +150,7 @@ func (l *Log) readPoint(ctx context.Context) error {
 	if err := l.adoptPoint(point); err != nil {
 		return err
 	}
-	return errors.Join(l.compareCatalogEntry(ctx), l.endMissedAccess())
+	return errors.Join(l.compareCatalogEntry(ctx), l.updateSuspensions())
 }
 
 func (l *Log) commitRequest(ctx context.Context, base *apiv1.CommitPoint, request *apiv1.CommitDecisionsRequest) error {

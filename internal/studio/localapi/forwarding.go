@@ -75,11 +75,13 @@ func (s *Server) ServeForwarded(writer http.ResponseWriter, request *http.Reques
 type Forwarder struct {
 	gateway *Gateway
 	tables  *records.Store
+	// calls has the forwarded calls of this process's sessions, whose end the agent cannot see.
+	calls callRegistry
 }
 
 // BeginForwarding makes g answer as the standby whose replica is tables. The caller holds the home's lock.
 func (g *Gateway) BeginForwarding(lanAddress string, tables *records.Store) (*Forwarder, error) {
-	forwarder := &Forwarder{g, tables}
+	forwarder := &Forwarder{gateway: g, tables: tables}
 	err := g.beginRole(lanAddress, func(keyID string) []byte {
 		accounts, err := account.OpenReplica(tables, g.tokens)
 		if err != nil {
@@ -121,6 +123,11 @@ func (f *Forwarder) ForwardRequests(ctx context.Context, config *tls.Config, bas
 			sessions.ServeHTTP(writer, request)
 			return
 		}
+		if token := getBearerToken(request.Header); f.gateway.tokens.ResolveToken(token) != token {
+			ctx, unregister := f.calls.registerCall(request.Context(), token)
+			defer unregister()
+			request = request.WithContext(ctx)
+		}
 		hasConnection := new(atomic.Bool)
 		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }}
 		proxy.ServeHTTP(writer, request.WithContext(httptrace.WithClientTrace(context.WithValue(request.Context(), connectionKey{}, hasConnection), trace)))
@@ -148,10 +155,11 @@ func (f *Forwarder) newSessionHandler() *http.ServeMux {
 			return buildResponse(response, encodeError(err))
 		}, limit))
 	mux.Handle(apiv1connect.AgentServiceSignOutProcedure, connect.NewUnaryHandler(apiv1connect.AgentServiceSignOutProcedure,
-		func(_ context.Context, request *connect.Request[apiv1.SignOutRequest]) (*emptyResponse, error) {
+		func(ctx context.Context, request *connect.Request[apiv1.SignOutRequest]) (*emptyResponse, error) {
 			accounts, err := account.OpenReplica(f.tables, f.gateway.tokens)
 			if err == nil {
 				err = accounts.CloseSession(getBearerToken(request.Header()))
+				f.calls.endInvalidCalls(ctx, accounts)
 			}
 			return buildResponse(&apiv1.EmptyResponse{}, encodeError(err))
 		}, limit))

@@ -127,6 +127,9 @@ func Listen(config Config) (_ *Server, err error) {
 	if server.accounts, err = openAccounts(config.Home, config.Records, config.Gateway.tokens); err != nil {
 		return nil, err
 	}
+	if err := server.recordOwnerTokenRevocations(); err != nil {
+		return nil, err
+	}
 	if server.hook, err = config.Events.OpenHook(config.HookCommand, config.KeyFingerprint, config.Standby.GetPeer().GetKeyFingerprint()); err != nil {
 		return nil, err
 	}
@@ -150,3 +153,6 @@ func openAccounts(home string, tables *records.Store, process *account.ProcessTo
 }
 
 func (s *Server) isRequester(spec *apiv1.MixSpec) bool { return spec.GetRequester() == s.studio }
+
+// HasToken reports whether the token with keyID is valid. See agentclient.GetKeyID.
+func (s *Server) HasToken(keyID string) bool { return s.accounts.FindProofKey(keyID) != nil }

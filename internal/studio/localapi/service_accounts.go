@@ -102,6 +102,13 @@ func (s *agentService) GetSessionToken(
 }
 
 func (s *agentService) SignOut(ctx context.Context, request *connect.Request[apiv1.SignOutRequest]) (*emptyResponse, error) {
-	defer s.calls.endInvalidCalls(ctx, s.accounts)
-	return buildResponse(&apiv1.EmptyResponse{}, s.accounts.CloseSession(getBearerToken(request.Header())))
+	token := getBearerToken(request.Header())
+	isDurable, err := s.accounts.IsDurableSession(token), s.accounts.CloseSession(token)
+	if s.calls.endInvalidCalls(ctx, s.accounts); isDurable && err == nil {
+		err = s.recordRevocation(ctx, policypb.AccessKind_ACCESS_KIND_TOKENS, "signed out a session of %s", getCaller(ctx).Name)
+		if s.decisions.GetPolicy().IsSynchronized {
+			s.decisions.WaitForConfirmation(ctx)
+		}
+	}
+	return buildResponse(&apiv1.EmptyResponse{}, err)
 }

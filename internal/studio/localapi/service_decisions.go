@@ -36,16 +36,3 @@ func (s *Server) recordRestriction(ctx context.Context, record *policypb.Record)
 	record.Author = getCaller(ctx).Name
 	return s.decisions.Restrict(record)
 }
-
-// EndAccess implements decisions.Config.EndAccess.
-func (s *Server) EndAccess(kind policypb.AccessKind) error {
-	switch kind {
-	case policypb.AccessKind_ACCESS_KIND_WORKERS:
-		return s.compute.RevokeAllWorkers()
-	case policypb.AccessKind_ACCESS_KIND_MODELS:
-		return s.compute.DisableAllModels()
-	default:
-		defer s.calls.endInvalidCalls(context.Background(), s.accounts)
-		return s.accounts.EndAllTokens()
-	}
-}

@@ -13,7 +13,7 @@ func (s *agentService) AddStandby(
 	ctx context.Context, request *connect.Request[apiv1.StandbySelector],
 ) (*connect.Response[apiv1.AddStandbyResponse], error) {
 	token, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable, func(ctx context.Context) (string, error) {
-		return s.config.Standby.AddStandby(ctx, request.Msg.GetName())
+		return s.config.Standby.AddStandby(ctx, request.Msg.GetName(), getCaller(ctx).GetTokenKeyID())
 	})
 	return buildResponse(&apiv1.AddStandbyResponse{Token: token}, err)
 }

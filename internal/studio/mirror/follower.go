@@ -18,6 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror/mirrorpb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
@@ -62,7 +63,8 @@ func OpenFollower(config FollowerConfig) (*Follower, error) {
 	follower := &Follower{newReplica(config.Home, tables, database), config.Credentials}
 	// A crash as the agent may have left a reservation, which only this home knows of.
 	traffic := ledger.New(database, func() uint64 { return 0 })
-	if err := errors.Join(database.AttachTables(tables), traffic.Reserve(time.Now()), traffic.Close(time.Now())); err != nil {
+	if err := errors.Join(account.TrackOwnerToken(config.Home, tables), deleteRemovedFiles(config.Home, tables, tables.ListRecords()),
+		database.AttachTables(tables), traffic.Reserve(time.Now()), traffic.Close(time.Now())); err != nil {
 		return nil, errors.Join(err, follower.Close())
 	}
 	return follower, nil
@@ -136,6 +138,8 @@ func (f *Follower) serveRequests(connection *stream, id string) (err error) {
 func (f *Follower) handleRequest(request *mirrorpb.Request) (*mirrorpb.Response, error) {
 	if err := cmp.Or(f.replica.guard.checkHome(), checkItems(slices.Concat(request.GetReads(), request.GetWrites()))); err != nil {
 		return nil, err
+	} else if err := account.TrackOwnerToken(f.replica.home, f.replica.tables); err != nil {
+		return nil, err
 	} else if len(request.GetBucketDigests()) > 0 {
 		return f.listDifferences(request.GetBucketDigests())
 	}
@@ -180,6 +184,11 @@ func (f *Follower) writeItems(items []*mirrorpb.Item) error {
 			continue
 		}
 		if err := f.replica.collections[collection].writeValues(written); err != nil {
+			return err
+		}
+	}
+	if len(itemsByCollection[identityCollection]) > 0 {
+		if err := account.TrackOwnerToken(f.replica.home, f.replica.tables); err != nil {
 			return err
 		}
 	}

@@ -8,9 +8,11 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror/mirrorpb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
@@ -140,10 +142,17 @@ func (s *session) reconcileHomes() error {
 }
 
 // compareFiles marks every difference as changed. The next sendChanges repairs the follower's files, and finds the agent's lost ones.
+// The only record that a follower writes by itself is the revocation of a deleted owner token.
 func (s *session) compareFiles() error {
 	differences, err := s.findDifferences()
 	s.replica.markChanged(slices.Collect(maps.Keys(differences))...)
-	return err
+	maps.DeleteFunc(differences, func(item itemKey, isInFollower bool) bool {
+		return !isInFollower || !strings.HasPrefix(item.key, account.RevokedOwnerTokenTable.GetName()+"\x00")
+	})
+	if err != nil || len(differences) == 0 {
+		return err
+	}
+	return s.mergeFollower(differences)
 }
 
 func (s *session) repairLostFiles() error {

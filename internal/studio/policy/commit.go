@@ -103,13 +103,7 @@ func (p *Policy) omitSecretStyles(sharing *apiv1.Sharing) *apiv1.Sharing {
 // buildDigests keeps the commit point's digest of a style whose pairs the home cannot verify. It omits that digest if the home has
 // changed the style since base, so that no other home continues with a pair that this one has withdrawn.
 func (p *Policy) buildDigests(base fold, withdrawnStyles []string) *apiv1.DecisionDigests {
-	stored, missed := p.Point.GetLog().GetDigests(), p.ListMissedRevocations()
-	revocations := listRevocationDigests(stored)
-	for kind := range policypb.AccessKind(accessKindCount) {
-		if !slices.Contains(missed, kind) {
-			revocations[kind] = p.final.getRevocationDigest(kind)
-		}
-	}
+	stored, revocations := p.Point.GetLog().GetDigests(), p.buildRevocationDigests()
 	digests := &apiv1.DecisionDigests{Tokens: revocations[0], Workers: revocations[1], Models: revocations[2]}
 	digests.OnlineOnlyStyles = slices.DeleteFunc(p.ListOnlineOnlyStyles(), func(style string) bool {
 		isListed := slices.Contains(stored.GetOnlineOnlyStyles(), style) || p.Point.GetSharing().FindStyle(style) == nil

@@ -17,8 +17,9 @@ var ErrStale = errors.New("this home lacks decisions of another copy of the stud
 
 const (
 	// unknownID stands for missing records that the commit point does not name. No record has it.
-	unknownID       = 0
-	accessKindCount = 3
+	unknownID             = 0
+	accessKindCount       = 3
+	revocationDigestBytes = 8
 )
 
 // staleness describes the decisions that a home lacks, and what its owner has done since the last of them.
@@ -157,30 +158,46 @@ func (f *fold) applyRevocation(recordID uint64, revocation *policypb.Revocation)
 	f.revocations[revocation.GetKind()] += recordID
 }
 
-func (f *fold) getRevocationDigest(kind policypb.AccessKind) []byte {
-	if f.revocations[kind] == 0 {
-		return nil
-	}
-	return binary.BigEndian.AppendUint64(nil, f.revocations[kind])
-}
-
 func listRevocationDigests(digests *apiv1.DecisionDigests) [accessKindCount][]byte {
 	return [accessKindCount][]byte{digests.GetTokens(), digests.GetWorkers(), digests.GetModels()}
 }
 
-// ListMissedRevocations returns the kinds of access of which the home lacks a revocation. It must end all access of these kinds,
-// and then record a total revocation. A missed grant ends nothing.
-func (p *Policy) ListMissedRevocations() (missed []policypb.AccessKind) {
-	for index, digest := range listRevocationDigests(p.Point.GetLog().GetDigests()) {
-		kind := policypb.AccessKind(index)
-		endsAll := func(record *policypb.Record) bool {
-			return slices.ContainsFunc(record.GetRevocations(), func(revocation *policypb.Revocation) bool {
-				return revocation.GetKind() == kind && revocation.GetIsTotal()
-			})
-		}
-		if len(digest) > 0 && !bytes.Equal(digest, p.committed.getRevocationDigest(kind)) && !slices.ContainsFunc(p.uncommitted, endsAll) {
-			missed = append(missed, kind)
+// getCommittedRevocations returns the sums of the commit point, which include the revocations that the home lacks.
+func (p *Policy) getCommittedRevocations() fold {
+	sums := fold{revocations: p.committed.revocations}
+	for kind, digest := range listRevocationDigests(p.Point.GetLog().GetDigests()) {
+		if len(digest) == revocationDigestBytes {
+			sums.revocations[kind] = binary.BigEndian.Uint64(digest)
 		}
 	}
-	return missed
+	return sums
+}
+
+// buildRevocationDigests adds the revocations of the next report to the commit point's digests, so it drops none that the home lacks.
+func (p *Policy) buildRevocationDigests() (digests [accessKindCount][]byte) {
+	sums := p.getCommittedRevocations()
+	for _, record := range p.uncommitted[:min(len(p.uncommitted), apiv1.MaxCommitIDCount)] {
+		for _, revocation := range record.GetRevocations() {
+			sums.applyRevocation(record.GetId(), revocation)
+		}
+	}
+	for kind, sum := range sums.revocations {
+		if sum != 0 {
+			digests[kind] = binary.BigEndian.AppendUint64(nil, sum)
+		}
+	}
+	return digests
+}
+
+// SumMissedRevocations returns 0 unless the home lacks a revocation of kind. The home's own later revocations do not change the result.
+func (p *Policy) SumMissedRevocations(kind policypb.AccessKind) uint64 {
+	endsAll := func(record *policypb.Record) bool {
+		return slices.ContainsFunc(record.GetRevocations(), func(revocation *policypb.Revocation) bool {
+			return revocation.GetKind() == kind && revocation.GetIsTotal()
+		})
+	}
+	if slices.ContainsFunc(p.uncommitted, endsAll) {
+		return 0
+	}
+	return p.getCommittedRevocations().revocations[kind] - p.committed.revocations[kind]
 }

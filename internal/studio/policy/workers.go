@@ -22,9 +22,19 @@ func (p *Policy) AllowsSketches(keyFingerprint []byte) bool {
 	return false
 }
 
-// MaySendSketches is AllowsSketches in a home that knows that it lacks no denial. A denial counts as a revocation of a worker.
+// MaySendSketches is AllowsSketches in a home that knows that it lacks no later denial. A denial counts as a revocation of a worker.
 func (p *Policy) MaySendSketches(keyFingerprint []byte) bool {
-	return p.WasSynchronized && p.AllowsSketches(keyFingerprint) && !slices.Contains(p.ListMissedRevocations(), policypb.AccessKind_ACCESS_KIND_WORKERS)
+	if !p.WasSynchronized || !p.AllowsSketches(keyFingerprint) {
+		return false
+	} else if p.SumMissedRevocations(policypb.AccessKind_ACCESS_KIND_WORKERS) == 0 {
+		return true
+	}
+	for _, id := range slices.Backward(p.Point.GetLog().GetIds()) {
+		if record := p.Records[id]; record == nil || bytes.Equal(record.GetWorker().GetKeyFingerprint(), keyFingerprint) {
+			return record != nil
+		}
+	}
+	return false
 }
 
 // BuildWorkerDecision returns the record that allows or denies real sketches to a worker.

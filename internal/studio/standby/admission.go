@@ -34,12 +34,14 @@ type invitation struct {
 	Fingerprint []byte    `json:"fingerprint"`
 	ExpiryTime  time.Time `json:"expiry_time"`
 	DirectoryID uint64    `json:"directory_id"`
+	// IssuerKeyID identifies the token of the owner who has made the invitation, with which it ends.
+	IssuerKeyID string `json:"issuer_key_id,omitempty"`
 	// RequestDigest is set by the first use. Only that request can be repeated.
 	RequestDigest []byte `json:"request_digest,omitempty"`
 }
 
 // AddStandby returns a token for one standby, and ends any earlier token. It requires a running agent. h may be nil.
-func (h *Home) AddStandby(ctx context.Context, name string) (string, error) {
+func (h *Home) AddStandby(ctx context.Context, name, issuerKeyID string) (string, error) {
 	if err := pki.ValidateName("standby name", name); err != nil {
 		return "", apiv1.NewInvalidRequest("%v", err)
 	}
@@ -67,7 +69,7 @@ func (h *Home) AddStandby(ctx context.Context, name string) (string, error) {
 		}
 		return h.updateFile(func(file *leaseFile) {
 			file.Invitation = &invitation{
-				Name: name, Fingerprint: token.GetFingerprint(), DirectoryID: h.directoryID,
+				Name: name, Fingerprint: token.GetFingerprint(), DirectoryID: h.directoryID, IssuerKeyID: issuerKeyID,
 				ExpiryTime: time.Now().Round(0).Add(invitationLifetime), // The monotonic clock stops while the machine sleeps.
 			}
 		})
@@ -176,6 +178,9 @@ func (h *Home) registerStandby(ctx context.Context, request *apiv1.JoinStandbyRe
 		return nil, usedErr
 	}
 	used, current := *invited, h.getTerm()
+	if invited.IssuerKeyID != "" && !current.HasToken(invited.IssuerKeyID) {
+		return nil, usedErr
+	}
 	used.RequestDigest = requestDigest[:]
 	if err := h.updateFile(func(file *leaseFile) { file.Invitation = &used }); err != nil {
 		return nil, err

@@ -51,6 +51,8 @@ type Agent struct {
 	MayBeFenced func() bool
 	// HasComparedDecisions reports whether the agent has ended the tokens and workers whose revocation its home has missed.
 	HasComparedDecisions func() bool
+	// HasToken reports whether an account has the token with keyID.
+	HasToken func(keyID string) bool
 	// ReportEvent tells the owner of a change.
 	ReportEvent func(kind, message string)
 	// ListAddresses returns the present addresses of the worker port and of the page on the LAN.

@@ -4,12 +4,14 @@ package workerport
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"net"
 	"slices"
 	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/access"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
@@ -35,8 +37,9 @@ type Registry struct {
 	store                *records.Store
 	studioKeyFingerprint []byte
 
-	mutex   sync.Mutex // guards the fields below
-	workers []Worker
+	mutex sync.Mutex // guards the fields below
+	// suspendedWorkers can only be denied sketches and revoked.
+	workers, suspendedWorkers []Worker
 	// connections holds each open TCP connection.
 	connections map[net.Conn]*connectionState
 }
@@ -63,7 +66,9 @@ func (r *Registry) ListWorkers() []Worker {
 
 // FindWorkers returns the workers of a name, of which a merge can leave several, or a refusal.
 func (r *Registry) FindWorkers(name string) ([]Worker, error) {
-	found := slices.DeleteFunc(r.ListWorkers(), func(worker Worker) bool { return worker.Name != name })
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	found := slices.DeleteFunc(slices.Concat(r.workers, r.suspendedWorkers), func(worker Worker) bool { return worker.Name != name })
 	if len(found) == 0 {
 		return nil, apiv1.NewInvalidRequest("no worker is named %q; see `sketchmix studio worker list`", name)
 	}
@@ -85,6 +90,7 @@ func (r *Registry) AddWorker(name string, token pki.WorkerToken) error {
 	}
 	return r.updateLocked(func(batch *records.Batch) {
 		PutWorker(batch, Worker{name, token.GetFingerprint(), r.studioKeyFingerprint})
+		access.RecordGrant(batch, access.Workers, hex.EncodeToString(token.GetFingerprint()))
 	})
 }
 
@@ -103,6 +109,18 @@ func (r *Registry) RevokeWorker(name string) error {
 		}
 		batch.UseReserve()
 	})
+}
+
+// ReloadWorkers applies the suspensions of package access, and closes the connections of the suspended workers.
+func (r *Registry) ReloadWorkers() error {
+	r.mutex.Lock()
+	err := r.updateLocked(func(*records.Batch) {})
+	suspendedWorkers := r.suspendedWorkers
+	r.mutex.Unlock()
+	for _, worker := range suspendedWorkers {
+		r.CloseConnections(worker.Name)
+	}
+	return err
 }
 
 // CloseConnections ends a worker's calls and leases.
@@ -149,9 +167,18 @@ func (r *Registry) updateLocked(fill func(*records.Batch)) error {
 	return r.store.Update(func(batch *records.Batch) error {
 		fill(batch)
 		workers, err := workerTable.ListInWriteOrder(batch)
-		batch.OnCommit(func() {
-			r.workers = slices.DeleteFunc(workers, func(worker Worker) bool { return !bytes.Equal(worker.StudioKeyFingerprint, r.studioKeyFingerprint) })
-		})
-		return err
+		isSuspended, suspensionErr := access.NewSuspensionCheck(batch, access.Workers)
+		var admitted, suspended []Worker
+		for _, worker := range workers {
+			switch {
+			case !bytes.Equal(worker.StudioKeyFingerprint, r.studioKeyFingerprint):
+			case isSuspended(hex.EncodeToString(worker.KeyFingerprint)):
+				suspended = append(suspended, worker)
+			default:
+				admitted = append(admitted, worker)
+			}
+		}
+		batch.OnCommit(func() { r.workers, r.suspendedWorkers = admitted, suspended })
+		return errors.Join(err, suspensionErr)
 	})
 }
