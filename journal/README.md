@@ -83,6 +83,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [The owner declares the sides, and the swap detector judges single pairs](declared-sides.md)
 - [Reading studios' image files](image-import.md)
 - [Importing only what training reads](lazy-import.md)
+- [What cannot be checked is not shared](checked-pairs.md)
 - [Image files: digests, rare JPEG files, scanner lids and output names](reading-and-writing-files.md)
 - [A move and a rename between two scans break no promise](move-and-rename-between-scans.md)
 - [Scheduling across mixes](scheduling.md)

@@ -66,7 +66,8 @@ func newStyleAdoptCommand() *cobra.Command {
 		Use:   "adopt",
 		Short: "After a takeover, use this agent's data directory although it differs from the other home's",
 		Long: "A home that has taken over keeps the styles as they were until its data directory equals the other home's last scan.\n" +
-			"After this command, a pair that the directory lacks counts as deleted, and one that only it has as added.",
+			"After this command, a pair that the directory lacks counts as deleted, and one that only it has as added,\n" +
+			"even if the other home has withdrawn it.",
 		Example: "  sketchmix studio style adopt",
 		Args:    cobra.NoArgs,
 	}, func(call agentCall) error {
