@@ -346,8 +346,10 @@ type StyleProfile struct {
 	Terms *Terms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
 	// The agent answers DEPOSIT_NEED_REVISION with AddDepositKeysRequest.refreshed_mixes. The coordinator keeps it from feature level 5.
 	ConfirmsRefreshes bool `protobuf:"varint,30,opt,name=confirms_refreshes,json=confirmsRefreshes,proto3" json:"confirms_refreshes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// 1 for the studio's first style of this name, and higher for each later one. 0 is unknown. The coordinator keeps it from feature level 5.
+	Generation    uint32 `protobuf:"varint,31,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StyleProfile) Reset() {
@@ -448,6 +450,13 @@ func (x *StyleProfile) GetConfirmsRefreshes() bool {
 		return x.ConfirmsRefreshes
 	}
 	return false
+}
+
+func (x *StyleProfile) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // HeldStyle says that a requester has received a head of one of a studio's styles.
@@ -915,7 +924,7 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\bhead_key\x18\x03 \x01(\fR\aheadKey\x122\n" +
 	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\x12)\n" +
 	"\x10predates_restore\x18\x05 \x01(\bR\x0fpredatesRestore\x12.\n" +
-	"\x13private_image_sizes\x18\x1e \x03(\rR\x11privateImageSizes\"\x8a\x03\n" +
+	"\x13private_image_sizes\x18\x1e \x03(\rR\x11privateImageSizes\"\xaa\x03\n" +
 	"\fStyleProfile\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1a\n" +
@@ -928,7 +937,10 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\vhas_deposit\x18\b \x01(\bR\n" +
 	"hasDeposit\x12)\n" +
 	"\x05terms\x18\x14 \x01(\v2\x13.sketchmix.v1.TermsR\x05terms\x12-\n" +
-	"\x12confirms_refreshes\x18\x1e \x01(\bR\x11confirmsRefreshes\"K\n" +
+	"\x12confirms_refreshes\x18\x1e \x01(\bR\x11confirmsRefreshes\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x1f \x01(\rR\n" +
+	"generation\"K\n" +
 	"\tHeldStyle\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x10\n" +

@@ -14,7 +14,7 @@ const (
 	maxListedIDCount = 1024
 	// maxRosterIDCount is the same bound in a roster, which holds the logs of all studios.
 	maxRosterIDCount = 32
-	maxDigestsBytes  = 64 << 10
+	maxDigestsBytes  = apiv1.MaxDigestsBytes
 )
 
 func getCommittedLogKey(studioID string) key { return newKey(committedLogPrefix).addName(studioID) }

@@ -36,6 +36,13 @@ func sanitizeText(text string) string {
 }
 
 func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) error {
+	if !t.HasLevel5() { // A node of an earlier release does not count these fields toward the limit.
+		received = received.CloneVT()
+		received.PrivateImageSizes = nil
+		for _, style := range received.GetStyles() {
+			style.ConfirmsRefreshes, style.Generation = false, 0
+		}
+	}
 	profile := &apiv1.StudioProfile{Description: sanitizeText(received.GetDescription()), HeadKey: received.GetHeadKey()}
 	err := cmp.Or(checkLength("the profile", received.SizeVT(), maxProfileBytes),
 		checkLength("description", len(profile.Description), maxDescriptionBytes),
@@ -59,7 +66,9 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 		if t.HasLevel4() {
 			stored.State = style.State
 		}
-		stored.ConfirmsRefreshes = style.ConfirmsRefreshes && t.HasLevel5()
+		if t.HasLevel5() {
+			stored.ConfirmsRefreshes, stored.Generation = style.ConfirmsRefreshes, style.Generation
+		}
 		profile.Styles = append(profile.Styles, stored)
 	}
 	if err != nil {

@@ -203,7 +203,7 @@ func (p *Publisher) publishProfile(ctx context.Context, current *policy.Policy) 
 		return isPrivate
 	})
 	for _, style := range profile.GetStyles() {
-		style.Description = texts.Styles[style.GetStyle()]
+		style.Description, style.Generation = texts.Styles[style.GetStyle()], current.Membership.CountStyles(style.GetStyle())
 	}
 	if proto.Equal(profile, p.published) {
 		return nil

@@ -22,7 +22,8 @@ func (l styleLimit) getMaxShare() float64 {
 func (l styleLimit) checkShare(label string, share float64) error {
 	if l.isWithdrawn && share > 0 {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_TERMS,
-			"%s is no longer shared with this studio, and its terms end its use with that; leave it out of the blend", label)
+			"%s is no longer shared with this studio, or the agent has been offline for 7 days, and its terms end its use with that; "+
+				"leave it out of the blend", label)
 	}
 	return l.terms.CheckShare(label, share)
 }

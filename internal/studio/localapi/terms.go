@@ -82,7 +82,7 @@ func explainTerms(view *apiv1.LocalMix) string {
 		switch label := apiv1.FormatLabel(style); {
 		case style.GetTerms().IsEmpty() || !view.GetMix().GetStatus().GetMembers()[index].IsActive():
 		case style.GetIsWithdrawn():
-			sentences = append(sentences, fmt.Sprintf("It does not draw %s, which is no longer shared with this studio.", label))
+			sentences = append(sentences, fmt.Sprintf("It does not draw %s, which is no longer shared with this studio, or was last checked 7 days ago.", label))
 		default:
 			sentences = append(sentences, fmt.Sprintf("Terms of %s: %s.", label, style.GetTerms().Describe()))
 		}

@@ -63,6 +63,14 @@ func (s *State) GetStyleName(styleID string) (name string, isLive bool) {
 	return s.stylesByID[styleID].GetName(), s.findLiveStyle(styleID) != nil
 }
 
+// CountStyles returns the number of styles that have had the name, including a present one.
+func (s *State) CountStyles(name string) uint32 {
+	if style := s.stylesByName[name]; style != nil {
+		return style.GetGeneration() + 1
+	}
+	return 0
+}
+
 // findLiveStyle returns nil if the style has ended, or a later one has its name.
 func (s *State) findLiveStyle(styleID string) *pb.Style {
 	if style := s.stylesByID[styleID]; !style.GetIsEnded() && s.stylesByName[style.GetName()] == style {

@@ -461,3 +461,19 @@ func TestHandoverKeepsTheLatestCredits(t *testing.T) {
 	takeOver()
 	lagos.waitForCredit(0.25)
 }
+
+func TestCatalogTellsStylesOfOneNameApart(t *testing.T) {
+	lagos := startStudios(t, "lagos")[0]
+	paris := lagos.cluster.EnrollStudio("paris").NewClient(t)
+	for index, path := range lagos.listFiles("photos")[:2] {
+		studiotest.CallMethod(t, lagos.DefineStyle, &apiv1.DefineStyleRequest{Name: "capsule", Subdirectories: []string{path}})
+		studiotest.CallMethod(t, lagos.SetSharing, &apiv1.SetLocalSharingRequest{Style: "capsule", Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+		coordinatortest.WaitUntil(t, fmt.Sprint("the catalogue has the generation ", index+1), func() bool {
+			catalog, err := paris.ListNamedPartners(t.Context(), "lagos")
+			require.NoError(t, err)
+			styles := catalog.GetPartners()[0].GetProfile().GetStyles()
+			return len(styles) == 2 && int(styles[1].GetGeneration()) == index+1
+		})
+		studiotest.CallMethod(t, lagos.RemoveStyle, &apiv1.RemoveStyleRequest{Name: "capsule", AllowsWiderSharing: true})
+	}
+}
