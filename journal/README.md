@@ -72,6 +72,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Where a studio keeps its records](studio-records.md)
 - [Confining damage in the agent's store](agent-store.md)
 - [Replication between a studio's two homes](replication-between-homes.md)
+- [Merging two homes](merging-homes.md)
 - [Which scheduled backups a home may delete](backup-series.md)
 - [The decision log](decision-log.md)
 - [The standby's lease](standby-lease.md)

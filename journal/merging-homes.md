@@ -44,3 +44,6 @@ and beat the next backup's. A term in each record needs a new format, and a prom
 
 `TestRandomRecoveriesLoseAndReviveNothing` runs accounts, sessions, workers, photos and generators through promotions, restores into either home, damage and
 deleted owner tokens. Its oracle is the list of confirmed commands. It has one clock, a simulated coordinator, and no pairs or lease.
+Of its 12 seeds, 8 fail without the verification, 3 if a merge deletes a duplicate name, 5 without the owner token's revocation, and 10 if a stale home
+deletes its grants. It does not detect an absence that is sent as a deletion, because it damages only stopped homes. A run of 150 seeds found that a
+restore into a standby left a removed photo on its disk. After that fix, 250 seeds pass.

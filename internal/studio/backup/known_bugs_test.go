@@ -6,13 +6,17 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
 func TestKnownBugRestoreReturnsALedgerEntryThatAReleaseDeleted(t *testing.T) {
@@ -44,4 +48,29 @@ func TestKnownBugRestoreReturnsAnAccountThatAReleaseRemoved(t *testing.T) {
 		violation = errors.New("the removed account is listed again")
 	}
 	knownbug.ExpectFailure(t, "release-account-removal", violation)
+}
+
+func TestKnownBugRestorePrefersTheChangeOfAFastClock(t *testing.T) {
+	t.Parallel()
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	lostHome := copyHome(t, home)
+	setStyle := func(home, style string, now time.Time) {
+		require.NoError(t, useRecords(home, func(tables *records.Store) error {
+			return tables.Update(func(batch *records.Batch) error {
+				batch.SetBaseVersion(uint64(now.UnixMicro()))
+				account.DefaultStyleTable.Put(batch, account.OwnerName, style)
+				return nil
+			})
+		}))
+	}
+	setStyle(lostHome, "earlier", time.Now().Add(time.Hour))
+	setStyle(home, "later", time.Now())
+	restoreHome(t, archiveHome(t, lostHome), home)
+	var violation error
+	useWorkspaces(t, home, func(accounts *account.Registry, _ *workspace.Store) {
+		if style := accounts.ListAccounts()[0].DefaultStyle; style != "later" {
+			violation = fmt.Errorf("the default style is %q, expected \"later\"", style)
+		}
+	})
+	knownbug.ExpectFailure(t, "restore-clock", violation)
 }

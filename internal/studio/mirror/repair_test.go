@@ -192,7 +192,9 @@ func TestUploadDuringTheReplicationOfItsRemovalStays(t *testing.T) {
 	require.NoError(t, os.Remove(agent.getFilePath(largeContent)))
 	hasRemoved.Store(true)
 	agent.updateTables(func(batch *records.Batch) { workspace.GetFileTable("owner").Delete(batch, formatFileID(largeContent)) })
-	require.True(t, link.confirmWrites() && link.confirmWrites())
+	for range 2 { // The upload is confirmed only by the round trip after that of the removal.
+		require.True(t, link.confirmWrites())
+	}
 	require.FileExists(t, agent.getFilePath(largeContent))
 	require.FileExists(t, standby.getFilePath(largeContent))
 }
