@@ -130,8 +130,10 @@ func (r *roleRunner) runStandby(ctx context.Context) error {
 		witness.New(witness.Config{Credentials: r.credentials, Dial: r.dial, GetGeneration: r.formatPin, Logger: r.logger}).Run(ctx)
 	})
 	background.Go(func() {
+		config := r.config
+		_ = config.applyDefaults(r.credentials.GetProfile().DataDirectory) // It fails without a data directory, which a takeover reports.
 		styles.FollowDirectory(ctx, styles.FollowerConfig{
-			Home: r.config.Home, Studio: r.credentials.GetIdentity().Name, Records: follower.GetRecords(), Data: r.config.Data, Logger: r.logger,
+			Home: r.config.Home, Studio: r.credentials.GetIdentity().Name, Records: follower.GetRecords(), Data: config.Data, Logger: r.logger,
 			Identity: styles.HomeIdentity{Enrollment: r.credentials.GetEnrollmentFingerprint()}, MaxScanInterval: dataScanInterval,
 		})
 	})

@@ -2,14 +2,17 @@ package studio
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+	"github.com/sketchmix/sketchmix/internal/studio/standby"
 )
 
 func (s *depositScenario) waitUntilDepositsEnd() {
@@ -56,4 +59,19 @@ func TestStaleHomeEndsDepositsUntilTheCompleteHomeReturns(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, current.IsCurrent())
 	s.waitForDeposit("", 1)
+}
+
+func TestStandbyTracksTheDirectoryOfItsJoin(t *testing.T) {
+	s := newDepositScenario(t)
+	laptop := startLaptop(s.owner)
+	desk := &testHome{testStudio: newTestStudio(t, t.TempDir(), laptop.trainer.rowValue, laptop.config.Models[0].Definition)}
+	desk.config.Data = nil
+	_, err := standby.Join(laptop.ctx, standby.JoinRequest{Token: laptop.addStandby(), Home: desk.config.Home, DataDirectory: s.directory})
+	require.NoError(t, err)
+	desk.startRoles()
+	coordinatortest.WaitUntil(t, "the standby has scanned its directory", func() bool {
+		_, err := os.Stat(filepath.Join(pki.GetStateDirectory(desk.config.Home), "data-directory-v1"))
+		return err == nil
+	})
+	require.Nil(t, desk.current.Load())
 }
