@@ -12,10 +12,14 @@ func (a *Agent) openMirror() error {
 		Home: a.config.Home, Records: a.records, Store: a.store, Pin: a.credentials,
 		MergeMix: a.mixes.MergeMix, StopAgent: a.group.StopOnError, Logger: a.logger,
 	})
-	if a.hasTakenOver {
-		a.detector.ReportEvent("takeover", fmt.Sprintf("The home %q has taken over as the studio's agent.", a.config.Standby.GetStatus().GetAgentName()))
+	if !a.hasTakenOver {
+		return nil
 	}
-	return nil
+	message := fmt.Sprintf("The home %q has taken over as the studio's agent.", a.config.Standby.GetStatus().GetAgentName())
+	if err := a.detector.StoreEvent("takeover", message); err != nil {
+		return err
+	}
+	return mirror.EndTakeover(a.config.Home)
 }
 
 // servePeer handles the requests of the authenticated standby.

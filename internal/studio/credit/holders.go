@@ -21,7 +21,7 @@ var endedKeyCountTable = records.NewTable[uint64]("ended-key-count")
 // WatchHolders reports each revoked key of a studio that holds one of this studio's styles, until ctx ends or the store fails.
 func WatchHolders(
 	ctx context.Context, store *records.Store, listHolders func(context.Context, uint64) (*apiv1.ListRevokedHoldersResponse, error),
-	reportEvent func(kind, message string),
+	storeEvent func(kind, message string) error,
 ) error {
 	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, holderCheckInterval) == nil {
 		knownCount, _, _ := endedKeyCountTable.Get(store, "") // Without it, earlier events are repeated.
@@ -30,8 +30,11 @@ func WatchHolders(
 			continue
 		}
 		for _, holder := range response.GetHolders() {
-			reportEvent(eventHolderRevoked, fmt.Sprintf("The key of %s, which holds a style of this studio, was revoked, replaced or removed. "+
+			err := storeEvent(eventHolderRevoked, fmt.Sprintf("The key of %s, which holds a style of this studio, was revoked, replaced or removed. "+
 				"Its machine may have been lost, and generators on it still draw. `sketchmix studio uses` lists what it holds.", holder))
+			if err != nil {
+				return err
+			}
 		}
 		err = store.Update(func(batch *records.Batch) error {
 			endedKeyCountTable.Put(batch, "", response.GetEndedKeyCount())

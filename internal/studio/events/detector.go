@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -67,8 +68,8 @@ type Detector struct {
 
 	mutex   sync.Mutex
 	waiting map[uint64]waitingMix
-	// queued holds the events of ReportEvent that RecordCondition has not stored yet.
-	queued []*storepb.Event
+	// reportErr is the first error of ReportEvent.
+	reportErr error
 	// reported is the stored value.
 	reported *storepb.ReportedCondition
 	// inheritedProblems holds the entries of reported.Problems that only an earlier process has found.
@@ -188,11 +189,18 @@ func (d *Detector) RecordMixChange(previous, current *storepb.MixRecord, isHisto
 	return events
 }
 
-// ReportEvent adds an event that concerns no mix to the next RecordCondition.
+// StoreEvent makes an event that concerns no mix durable. A caller stores its cause afterwards, so a crash repeats the event.
+func (d *Detector) StoreEvent(kind, message string) error {
+	event := &storepb.Event{Event: &apiv1.StudioEvent{Kind: kind, Message: strings.ToValidUTF8(message, "?")}}
+	return errors.Join(d.store.AppendEvent(event), d.store.Sync())
+}
+
+// ReportEvent is StoreEvent, whose error the next RecordCondition returns.
 func (d *Detector) ReportEvent(kind, message string) {
+	err := d.StoreEvent(kind, message)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.queued = append(d.queued, &storepb.Event{Event: &apiv1.StudioEvent{Kind: kind, Message: message}})
+	d.reportErr = cmp.Or(d.reportErr, err)
 }
 
 // RecordCondition stores the events by which condition and the long waits differ from what has been reported. Calls must not
@@ -201,12 +209,11 @@ func (d *Detector) RecordCondition(now time.Time, condition Condition) error {
 	d.mutex.Lock()
 	previous := d.reported
 	d.reported = proto.CloneOf(previous)
-	events := slices.Concat(d.queued, d.compareCondition(now, condition), d.findLongWaits(now))
-	d.queued = nil
-	current := d.reported
+	events := slices.Concat(d.compareCondition(now, condition), d.findLongWaits(now))
+	current, err := d.reported, d.reportErr
 	d.mutex.Unlock()
-	if len(events) == 0 && proto.Equal(previous, current) {
-		return nil
+	if err != nil || len(events) == 0 && proto.Equal(previous, current) {
+		return err
 	}
 	return d.store.PutReportedCondition(current, events...)
 }

@@ -2,13 +2,17 @@ package events
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -40,8 +44,8 @@ func EncodeJSON(event *apiv1.StudioEvent) []byte {
 	return append(line, '\n')
 }
 
-// Hook runs a shell command for each event, in order. An event for which the command fails is retried later, and delays no other.
-// The hook stores its position and those events, so a restart skips no event and repeats at most one.
+// Hook runs a shell command for each event, in order. An event for which the command fails is retried beside the new ones, and so delays
+// none. The hook stores its position and those events, so a restart skips no event and repeats only the attempts in progress.
 type Hook struct {
 	// WaitForReplication, if set before Run, returns once the standby has the store's writes. A successor then neither reports a
 	// delivered event again, nor repeats more than the last delivery.
@@ -51,6 +55,10 @@ type Hook struct {
 	command      string
 	home         []byte
 	deliverEvent func(context.Context, *apiv1.StudioEvent) error
+	// failed wakes waitForRetry.
+	failed chan struct{}
+
+	mutex        sync.Mutex // guards the fields below
 	lastSequence uint64
 	// retries are in the order of their events, and at most MaxEventCount.
 	retries []*delivery
@@ -78,7 +86,7 @@ func (l *Log) OpenHook(command string, home, otherHome []byte) (*Hook, error) {
 	if state.GetIsDisabled() {
 		position, _ = l.getLastSequence()
 	}
-	hook := &Hook{log: l, command: command, home: home}
+	hook := &Hook{log: l, command: command, home: home, failed: make(chan struct{}, 1)}
 	hook.deliverEvent = hook.runCommand
 	if command != "" {
 		for _, event := range state.GetFailedEvents() {
@@ -90,47 +98,77 @@ func (l *Log) OpenHook(command string, home, otherHome []byte) (*Hook, error) {
 
 // Run delivers events until ctx ends or the store fails. With an empty command, it returns at once.
 func (h *Hook) Run(ctx context.Context) error {
-	for h.command != "" && ctx.Err() == nil {
-		deliveries, err := h.waitForDeliveries(ctx)
-		if err != nil {
-			return fmt.Errorf("read the events for --hook: %w", err)
+	if h.command == "" {
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, waitForDeliveries := range []func(context.Context) ([]*delivery, error){h.waitForNewEvents, h.waitForRetry} {
+		group.Go(func() error {
+			for ctx.Err() == nil {
+				deliveries, err := waitForDeliveries(ctx)
+				if err := cmp.Or(err, h.attemptDeliveries(ctx, deliveries)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (h *Hook) attemptDeliveries(ctx context.Context, deliveries []*delivery) error {
+	for _, next := range deliveries {
+		if h.WaitForReplication != nil && h.WaitForReplication(ctx) != nil {
+			break
 		}
-		for _, next := range deliveries {
-			if h.WaitForReplication != nil && h.WaitForReplication(ctx) != nil {
-				break
-			}
-			err := h.deliverEvent(ctx, next.event)
-			if ctx.Err() != nil {
-				break
-			}
-			h.recordAttempt(next, err)
-			if err := h.storePosition(h.lastSequence); err != nil {
-				return err
-			}
+		err := h.deliverEvent(ctx, next.event)
+		if ctx.Err() != nil {
+			break
+		}
+		h.mutex.Lock()
+		h.recordAttempt(next, err)
+		err = h.storePosition(h.lastSequence)
+		if h.mutex.Unlock(); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// waitForDeliveries returns at most one due retry, followed by the new events.
-func (h *Hook) waitForDeliveries(ctx context.Context) (deliveries []*delivery, err error) {
-	var retry *delivery
-	if len(h.retries) > 0 {
-		retry = slices.MinFunc(h.retries, func(first, second *delivery) int { return first.dueTime.Compare(second.dueTime) })
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, retry.dueTime)
-		defer cancel()
-	}
-	response, err := h.log.ListEvents(ctx, h.lastSequence)
-	if retry != nil && !time.Now().Before(retry.dueTime) {
-		deliveries = append(deliveries, retry)
+func (h *Hook) waitForNewEvents(ctx context.Context) (deliveries []*delivery, _ error) {
+	h.mutex.Lock()
+	lastSequence := h.lastSequence
+	h.mutex.Unlock()
+	response, err := h.log.ListEvents(ctx, lastSequence)
+	if err != nil {
+		return nil, fmt.Errorf("read the events for --hook: %w", err)
 	}
 	for _, event := range response.GetEvents() {
 		deliveries = append(deliveries, &delivery{event: event})
 	}
-	return deliveries, err
+	return deliveries, nil
 }
 
+// waitForRetry returns the retry that is due first, or none if an attempt fails before that time.
+func (h *Hook) waitForRetry(ctx context.Context) ([]*delivery, error) {
+	var retry *delivery
+	var due <-chan time.Time
+	h.mutex.Lock()
+	if len(h.retries) > 0 {
+		retry = slices.MinFunc(h.retries, func(first, second *delivery) int { return first.dueTime.Compare(second.dueTime) })
+		due = time.After(time.Until(retry.dueTime))
+	}
+	h.mutex.Unlock()
+	select {
+	case <-due:
+		return []*delivery{retry}, nil
+	case <-h.failed:
+	case <-ctx.Done():
+	}
+	return nil, nil
+}
+
+// recordAttempt and storePosition require the mutex during Run.
 func (h *Hook) recordAttempt(attempted *delivery, err error) {
 	sequence := attempted.event.GetSequence()
 	if attempted.attemptCount++; attempted.attemptCount == 1 {
@@ -142,6 +180,10 @@ func (h *Hook) recordAttempt(attempted *delivery, err error) {
 	if err != nil {
 		attempted.delay = min(max(2*attempted.delay, minRetryDelay), maxRetryDelay)
 		attempted.dueTime = time.Now().Add(attempted.delay)
+		select {
+		case h.failed <- struct{}{}:
+		default:
+		}
 		h.log.logger.Error("--hook failed", "sequence", sequence, "remaining_attempts", maxAttemptCount-attempted.attemptCount, "error", err)
 	}
 	if len(h.retries) > MaxEventCount {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
@@ -18,6 +19,9 @@ import (
 // MaxEventCount is the number of events that are kept besides those that the hook has not received. It covers ten peaks of the
 // busiest studio.
 const MaxEventCount = 1000
+
+// followerTimeout is how long the events are kept that a waiting reader has not received. It exceeds the longest wait of a call.
+const followerTimeout = 2 * time.Minute
 
 // ListConditionKinds returns the kinds of the events that describe the condition of one process.
 func ListConditionKinds() []string {
@@ -33,11 +37,13 @@ type Log struct {
 	// lastSequence is that of the newest visible event. appended is closed when it rises.
 	lastSequence uint64
 	appended     chan struct{}
+	// followerTimes holds when a reader last waited for the events after a sequence number.
+	followerTimes map[uint64]time.Time
 }
 
 // Open returns the log of records, after it has moved the files of format version 1 in stateDirectory there.
 func Open(records *store.Store, stateDirectory string, logger *slog.Logger) (*Log, error) {
-	log := &Log{store: records, logger: logger, appended: make(chan struct{})}
+	log := &Log{store: records, logger: logger, appended: make(chan struct{}), followerTimes: map[uint64]time.Time{}}
 	err := log.importVersion1(stateDirectory)
 	if err == nil {
 		log.lastSequence, err = records.GetEventSequence()
@@ -104,7 +110,29 @@ func (l *Log) pruneEvents() error {
 	if !hook.GetIsDisabled() {
 		lastSequence = min(lastSequence, hook.GetPosition())
 	}
+	l.mutex.Lock()
+	for position, waitTime := range l.followerTimes {
+		if time.Since(waitTime) > followerTimeout {
+			delete(l.followerTimes, position)
+		} else {
+			lastSequence = min(lastSequence, position)
+		}
+	}
+	l.mutex.Unlock()
 	return l.store.PruneEvents(lastSequence)
+}
+
+// KeepNextEvents keeps the events that follow, for a reader that is about to wait in ListEvents and then asks again.
+func (l *Log) KeepNextEvents() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.followerTimes[l.lastSequence] = time.Now()
+}
+
+// HasPublished is false for a sequence number of another home, or from before the loss of the state directory.
+func (l *Log) HasPublished(sequence uint64) bool {
+	lastSequence, _ := l.getLastSequence()
+	return sequence <= lastSequence
 }
 
 // ListEvents returns the events after a sequence number. If there is none, it waits for one until ctx ends. A sequence number

@@ -32,5 +32,5 @@ func (s *Server) reportMixCredits(ctx context.Context) error {
 func (s *Server) getGeneration() uint64 { return s.decisions.GetPolicy().Point.GetGeneration() }
 
 func (s *Server) watchHolders(ctx context.Context) error {
-	return credit.WatchHolders(ctx, s.config.Records, s.client.ListRevokedHolders, s.config.Detector.ReportEvent)
+	return credit.WatchHolders(ctx, s.config.Records, s.client.ListRevokedHolders, s.config.Detector.StoreEvent)
 }

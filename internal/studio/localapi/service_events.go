@@ -25,6 +25,15 @@ const (
 func (s *agentService) ListEvents(
 	ctx context.Context, request *connect.Request[apiv1.ListEventsRequest],
 ) (*connect.Response[apiv1.ListEventsResponse], error) {
+	// The caller may have the successor's events, and would get this home's again.
+	if !s.events.HasPublished(request.Msg.GetAfterSequence()) {
+		if err := s.config.Standby.Confirm(ctx); err != nil {
+			return nil, newNotActingError(err)
+		}
+	}
+	if request.Msg.GetWaitMs() > 0 {
+		s.events.KeepNextEvents()
+	}
 	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(request.Msg.GetWaitMs())*time.Millisecond, maxEventWait))
 	defer cancel()
 	response, err := s.events.ListEvents(ctx, request.Msg.GetAfterSequence())

@@ -73,6 +73,7 @@ func (h *testHome) openHome(isAgent bool) {
 		return
 	}
 	_, err = RecordTakeover(h.path, h.tables, h.store)
+	require.NoError(h.t, EndTakeover(h.path))
 	require.NoError(h.t, err)
 	h.source = NewSource(SourceConfig{
 		Home: h.path, Records: h.tables, Store: h.store, Pin: &h.pin, Logger: discardLogger,

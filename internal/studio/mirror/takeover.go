@@ -3,7 +3,6 @@ package mirror
 import (
 	"cmp"
 	"crypto/rand"
-	"errors"
 	"os"
 	"time"
 
@@ -19,8 +18,14 @@ const eventSequenceGap = 1 << 20
 // takeoverTable has the Unix time of each takeover, in milliseconds, under a random key.
 var takeoverTable = records.NewTable[int64]("takeovers")
 
-// RecordTakeover precedes an agent's first write. If its home has followed another, it separates the agent's writes from those that
-// the other may still make, marks the ledger, and returns true.
+// MarkPromotion makes the next agent in home a successor, although home may never have followed the other.
+func MarkPromotion(home string) error { return atomicfile.WriteFile(getFollowerMarkerPath(home), nil) }
+
+// EndTakeover follows the takeover's event. Until then, RecordTakeover returns true at each start.
+func EndTakeover(home string) error { return atomicfile.RemoveAll(getFollowerMarkerPath(home)) }
+
+// RecordTakeover precedes an agent's first write. If its home has followed another or was promoted, it separates the agent's writes from
+// those that the other has made or may still make, marks the ledger, and returns true.
 func RecordTakeover(home string, tables *records.Store, database *store.Store) (isTakeover bool, err error) {
 	_, markerErr := os.Stat(getFollowerMarkerPath(home))
 	earlier, err := takeoverTable.List(tables)
@@ -38,8 +43,7 @@ func RecordTakeover(home string, tables *records.Store, database *store.Store) (
 	}
 	sequence, err := database.GetEventSequence()
 	gapErr := database.PutLedgerEntry(&apiv1.LedgerEntry{UnixMs: time.Now().UnixMilli(), IsTakeover: true}, 0)
-	if err := cmp.Or(err, gapErr, errors.Join(database.RaiseEventSequence(sequence+eventSequenceGap), database.Sync())); err != nil {
-		return false, err
-	}
-	return true, atomicfile.RemoveAll(getFollowerMarkerPath(home))
+	// A promoted home does not know the other's latest event.
+	err = cmp.Or(err, gapErr, database.RaiseEventSequence(sequence+eventSequenceGap), database.SkipLostEventSequences(), database.Sync())
+	return err == nil, err
 }

@@ -54,9 +54,9 @@ func (e *Events) RaiseEventSequence(sequence uint64) error {
 }
 
 // SkipLostEventSequences makes the next event's sequence number exceed those of a store that this one replaces. It uses the time
-// in milliseconds, because a studio has far fewer than 1,000 events per second.
+// in microseconds, which soon passes the numbers that each takeover skips.
 func (e *Events) SkipLostEventSequences() error {
-	return e.RaiseEventSequence(uint64(max(0, time.Now().UnixMilli())))
+	return e.RaiseEventSequence(uint64(max(0, time.Now().UnixMicro())))
 }
 
 // IsNew reports whether Open has created the database.
@@ -101,6 +101,11 @@ func (d *database) setMessage(writer pebble.Writer, key []byte, message proto.Me
 // PutReportedCondition atomically stores condition and appends the events that report it.
 func (e *Events) PutReportedCondition(condition *storepb.ReportedCondition, events ...*storepb.Event) error {
 	return e.commitWithEvents(events, func(batch *pebble.Batch) error { return e.setMessage(batch, reportedConditionKey, condition) })
+}
+
+// AppendEvent stores event under the next sequence number.
+func (e *Events) AppendEvent(event *storepb.Event) error {
+	return e.commitWithEvents([]*storepb.Event{event}, func(*pebble.Batch) error { return nil })
 }
 
 // GetReportedCondition returns the value of the latest PutReportedCondition.
