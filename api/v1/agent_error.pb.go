@@ -54,6 +54,7 @@ const (
 	// The standby may have taken over. The call has changed nothing, and can be repeated at either home.
 	AgentErrorCode_AGENT_ERROR_CODE_NOT_ACTING AgentErrorCode = 30
 	// The agent is off, and the standby does not take over by itself. Only a client that waits for the agent's return repeats the call.
+	// ExecutorService gives it the status `unavailable`.
 	AgentErrorCode_AGENT_ERROR_CODE_AGENT_OFF AgentErrorCode = 31
 )
 

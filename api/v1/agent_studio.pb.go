@@ -921,9 +921,11 @@ type ListEventsResponse struct {
 	// Oldest first.
 	Events []*StudioEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// after_sequence of the next request.
-	LastSequence  uint64 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastSequence uint64 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// The highest sequence of an event that is no longer kept. A reader whose after_sequence is lower has missed events.
+	PrunedSequence uint64 `protobuf:"varint,3,opt,name=pruned_sequence,json=prunedSequence,proto3" json:"pruned_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListEventsResponse) Reset() {
@@ -966,6 +968,13 @@ func (x *ListEventsResponse) GetEvents() []*StudioEvent {
 func (x *ListEventsResponse) GetLastSequence() uint64 {
 	if x != nil {
 		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *ListEventsResponse) GetPrunedSequence() uint64 {
+	if x != nil {
+		return x.PrunedSequence
 	}
 	return 0
 }
@@ -1065,10 +1074,11 @@ const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\bdesigner\x18\a \x01(\tR\bdesigner\"S\n" +
 	"\x11ListEventsRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"l\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\x95\x01\n" +
 	"\x12ListEventsResponse\x121\n" +
 	"\x06events\x18\x01 \x03(\v2\x19.sketchmix.v1.StudioEventR\x06events\x12#\n" +
-	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequenceB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12'\n" +
+	"\x0fpruned_sequence\x18\x03 \x01(\x04R\x0eprunedSequenceB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_agent_studio_proto_rawDescOnce sync.Once

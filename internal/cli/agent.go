@@ -111,6 +111,9 @@ func openAgent(command *cobra.Command) (*agentclient.Client, error) {
 		URL: command.Flag("agent").Value.String(), Token: command.Flag("token").Value.String(),
 		Fingerprint: command.Flag("agent-fingerprint").Value.String(), ConnectTimeout: getAgentTimeout(command),
 	}
+	if command.Annotations[homeFallbackAnnotation] == "" {
+		target.AgentOffTimeout = target.ConnectTimeout
+	}
 	if directory, err := os.UserCacheDir(); err == nil {
 		target.CacheDirectory = filepath.Join(directory, "sketchmix", "homes")
 	}

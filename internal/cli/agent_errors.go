@@ -72,8 +72,9 @@ func describeAgentError(err error) error {
 
 // isAgentOutage reports whether err can be the result of an agent that stops, sleeps or restarts.
 func isAgentOutage(err error) bool {
-	if getAgentErrorCode(err) == apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID {
-		return false // Over http, the client creates this error, so it is no wire error.
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	if isUntrusted || connect.CodeOf(err) == connect.CodeUnauthenticated {
+		return false // The client creates the error of a failed proof or a wrong certificate, so it is no wire error.
 	} else if getAgentErrorCode(err) == apiv1.AgentErrorCode_AGENT_ERROR_CODE_AGENT_OFF {
 		return true
 	}

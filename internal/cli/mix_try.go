@@ -50,7 +50,7 @@ func newMixTryCommand() *cobra.Command {
 			call.printNotice("The terms of %s allow only a blend with your style: %s.", apiv1.FormatLabel(partner), partner.GetTerms().Describe())
 		}
 		call.arguments[0] = formatNumberSelector(mix)
-		return options.drawWithAgent(call)
+		return runAgentCall(call.command, call.arguments, options.drawWithAgent) // The agent may have restarted during the wait.
 	})
 	command.Flags().StringVar(&ownStyle, "style", "", "`name` of your studio's style to start from (default: your account's default style)")
 	command.Flags().StringVar(&options.outputDirectory, "output", "", "`directory` of the sketches (default: MIX_ID-sketches)")

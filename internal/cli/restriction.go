@@ -24,12 +24,19 @@ var (
 		agentclient.ErrNotRunning)
 )
 
+// homeFallbackAnnotation marks a command that stores its restriction in --home instead of waiting for an agent that is off.
+const homeFallbackAnnotation = "home_fallback"
+
 // attachRestriction is attachAgentQuery for a command that can restrict. If neither home has an agent that answers, runInHome stores
 // the restriction in --home.
 func attachRestriction(command *cobra.Command, run, runInHome func(agentCall) error) *cobra.Command {
 	attachAgentQuery(command, run).RunE = func(command *cobra.Command, arguments []string) error {
+		usesHome := command.Flag("agent").Value.String()+command.Flag("token").Value.String() == ""
+		if usesHome {
+			command.Annotations = map[string]string{homeFallbackAnnotation: "true"}
+		}
 		agentErr := runAgentCall(command, arguments, run)
-		if !isAgentAbsent(agentErr) || command.Context().Err() != nil || command.Flag("agent").Value.String()+command.Flag("token").Value.String() != "" {
+		if !isAgentAbsent(agentErr) || command.Context().Err() != nil || !usesHome {
 			return describeAgentError(agentErr)
 		}
 		service, err := studio.OpenHomeService(getHome(command))
@@ -40,7 +47,9 @@ func attachRestriction(command *cobra.Command, run, runInHome func(agentCall) er
 		if errors.Is(err, errUnconfirmed) {
 			return fmt.Errorf("%w: %w; repeat the command, or start the agent with `sketchmix studio run`", agentclient.ErrNotRunning, errUnconfirmed)
 		} else if errors.Is(err, errNeedsAgent) || connect.CodeOf(err) == connect.CodeUnimplemented || isTransportError(err) {
-			err = agentErr
+			if err, command.Annotations = agentErr, nil; getAgentErrorCode(err) == apiv1.AgentErrorCode_AGENT_ERROR_CODE_AGENT_OFF {
+				err = runAgentCall(command, arguments, run)
+			}
 		}
 		return describeAgentError(err)
 	}

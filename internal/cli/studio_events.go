@@ -49,6 +49,10 @@ func printEvents(call agentCall, request *apiv1.ListEventsRequest) error {
 	if err != nil {
 		return err
 	}
+	isContinued := request.GetAfterSequence() > 0 || request.GetWaitMs() > 0
+	if prunedSequence := response.Msg.GetPrunedSequence(); isContinued && request.GetAfterSequence() < prunedSequence {
+		call.printNotice("The agent no longer has the events from %d to %d. Its log does.", request.GetAfterSequence()+1, prunedSequence)
+	}
 	request.AfterSequence = response.Msg.GetLastSequence()
 	for _, event := range response.Msg.GetEvents() {
 		line := events.EncodeJSON(event)

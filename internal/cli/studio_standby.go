@@ -14,6 +14,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/mirror"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"
 )
 
@@ -189,6 +190,9 @@ func newStandbyPromoteCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			return useStandbyHome(command, func(home *standby.Home, summary standby.Summary) error {
 				if err := checkPromotion(summary, acceptsLoss); err != nil {
+					return err
+				}
+				if err := mirror.MarkPromotion(getHome(command)); err != nil {
 					return err
 				}
 				if err := home.Promote(command.Context(), summary.Lease); err != nil {

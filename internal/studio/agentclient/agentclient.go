@@ -107,6 +107,8 @@ type Target struct {
 	Fingerprint string
 	// ConnectTimeout bounds each connection's setup, which includes authenticating the agent. 0 selects a default.
 	ConnectTimeout time.Duration
+	// AgentOffTimeout is how long the client waits for an agent that is off while its standby does not take over.
+	AgentOffTimeout time.Duration
 	// CacheDirectory, if set, keeps the addresses of the studio's homes for later clients of the target.
 	CacheDirectory string
 	// Home is set if URL is the one that this home has published, or is empty because it has published none.

@@ -37,7 +37,7 @@ const (
 // repeatableKey marks the context of a write that has one effect however often it is executed.
 type repeatableKey struct{}
 
-var errTakenOver = errors.New("the studio's standby has taken over")
+var errTakenOver = errors.New("the studio's agent now answers at another address")
 
 // endpoint is one URL of a home.
 type endpoint struct {
@@ -76,6 +76,8 @@ type failoverTransport struct {
 	configured []endpoint
 	// requestCount gives each request and probe its ordinal.
 	requestCount atomic.Uint64
+	// agentOffTime is that of the first of the consecutive responses with AgentOffHeader, or nil.
+	agentOffTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex // guards the fields below
 	known knownHomes
@@ -158,7 +160,9 @@ func (f *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 		outcome := map[bool]string{false: NotExecuted, true: MaybeExecuted}[wasSent]
 		if err == nil {
 			f.recordAnswer(current, response.Header, ordinal)
-			outcome = response.Header.Get(NotActingHeader)
+			if outcome = response.Header.Get(NotActingHeader); f.waitsForAgentReturn(response.Header) {
+				outcome, deadline = NotExecuted, time.Time{}
+			}
 		} else if !f.hasFurtherEndpoint() || ctx.Err() != nil {
 			return nil, err
 		}
@@ -186,22 +190,41 @@ func (f *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 	}
 }
 
+// waitsForAgentReturn gives all requests of one outage one AgentOffTimeout together.
+func (f *failoverTransport) waitsForAgentReturn(header http.Header) bool {
+	if header.Get(AgentOffHeader) == "" {
+		f.agentOffTime.Store(nil)
+		return false
+	}
+	now := new(time.Now())
+	f.agentOffTime.CompareAndSwap(nil, now)
+	return time.Since(*cmp.Or(f.agentOffTime.Load(), now)) < f.target.AgentOffTimeout
+}
+
+// checkHome probes current, and records its answer: a standby may join or move during a long call.
+func (f *failoverTransport) checkHome(ctx context.Context, current endpoint) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	ordinal := f.requestCount.Add(1)
+	header, err := current.probeHome(ctx)
+	if err == nil {
+		f.recordAnswer(current, header, ordinal)
+	}
+	return err
+}
+
 // attemptRequest ends the request, also during its response, if another home takes over. A sleeping machine closes no connection.
 func (f *failoverTransport) attemptRequest(current endpoint, request *http.Request) (_ *http.Response, wasSent bool, _ error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	var hasConnection atomic.Bool
 	go func() {
 		for clock.Sleep(ctx, probeInterval) == nil {
-			probeCtx, cancelProbe := context.WithTimeout(ctx, probeTimeout)
-			ordinal := f.requestCount.Add(1)
-			header, err := current.probeHome(probeCtx)
-			if cancelProbe(); err == nil {
-				f.recordAnswer(current, header, ordinal) // A standby may join or move during a long call.
-			}
-			if err == nil || !f.hasFurtherEndpoint() {
+			if f.checkHome(ctx, current) == nil || !f.hasFurtherEndpoint() {
 				continue
 			}
-			if found, err := f.findAgent(ctx); err == nil && found.url != current.url && (!found.isForwarded || !hasConnection.Load()) {
+			// A home has several URLs, and any of them may be the first to answer after a stall.
+			if found, err := f.findAgent(ctx); err == nil && found.url != current.url && (!found.isForwarded || !hasConnection.Load()) &&
+				f.checkHome(ctx, current) != nil {
 				cancel(errTakenOver)
 			}
 		}

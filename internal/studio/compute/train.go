@@ -14,6 +14,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/common/span"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
+	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
@@ -59,6 +60,10 @@ type Request struct {
 	CheckResult func(*Result) error
 	// ReportProgress may be nil.
 	ReportProgress func(*apiv1.GeneratorResult)
+	// HeadProgress belongs to the local state that the task reuses.
+	HeadProgress external.HeadProgress
+	// SaveHeadProgress, if set, stores an external trainer's unfinished head. BuildTask then returns a task with localState.
+	SaveHeadProgress func(progress external.HeadProgress, localState []byte, sources []*apiv1.PairSource) error
 }
 
 // Result is the outcome of a Request.
@@ -105,6 +110,10 @@ func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
 				"is_reused", current.result.Output.GetPartner().GetIsReused(), "is_local", request.Job.GetSlotClass() == scheduler.SlotLocal)
 			return kind, cpuTime, err
 		})
+		if request = current.request; current.hasProgressed {
+			wasRejected = false
+			counter.errorCount.Store(0)
+		}
 		switch {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
@@ -191,6 +200,8 @@ type attempt struct {
 	bases      map[string]*styles.Base
 	buildErr   error
 	isRejected bool
+	// hasProgressed is set once request has the result of a further round of a head.
+	hasProgressed bool
 }
 
 func (a *attempt) runTask(ctx context.Context) (cpuTime time.Duration, err error) {
@@ -201,14 +212,7 @@ func (a *attempt) runTask(ctx context.Context) (cpuTime time.Duration, err error
 	}
 	switch {
 	case entry.external != nil:
-		a.result.Output, cpuTime, err = entry.external.Execute(ctx, a.result.Task, a.request.ReportProgress,
-			func() error { return a.engine.yieldExternalJob(ctx, a.request.Job) })
-		a.isRejected = errors.Is(err, lease.ErrRejected)
-		// The trainer reads the pairs during the task, so it may have used any revision that was current in that time.
-		if err == nil && a.engine.Styles.GetRevision(a.request.Style) == 0 {
-			err = errDataChanged
-		}
-		a.result.Sources, a.result.IsExternal = styles.MergeSources(a.result.Sources, listCurrentSources()), true
+		cpuTime, err = a.runExternalTask(ctx, entry.external, listCurrentSources)
 	case entry.layout == nil:
 		_, err = a.engine.FindLayout(a.request.Job.Model)
 	default:
@@ -219,6 +223,36 @@ func (a *attempt) runTask(ctx context.Context) (cpuTime time.Duration, err error
 		a.isRejected = err != nil
 	}
 	return cpuTime, err
+}
+
+func (a *attempt) runExternalTask(
+	ctx context.Context, trainer *external.Trainer, listCurrentSources func() []*apiv1.PairSource,
+) (cpuTime time.Duration, err error) {
+	// The trainer reads the pairs during the task, so it may have used any revision that was current in that time.
+	updateSources := func() error {
+		if a.engine.Styles.GetRevision(a.request.Style) == 0 {
+			return errDataChanged
+		}
+		a.result.Sources = styles.MergeSources(a.result.Sources, listCurrentSources())
+		return nil
+	}
+	saveProgress := func(progress external.HeadProgress, localState []byte) error {
+		if err := updateSources(); err != nil || a.request.SaveHeadProgress == nil {
+			return err
+		}
+		a.request.HeadProgress, a.request.StateSources, a.hasProgressed = progress, a.result.Sources, true
+		return a.request.SaveHeadProgress(progress, localState, a.result.Sources)
+	}
+	checkWait := func() error { return a.engine.yieldExternalJob(ctx, a.request.Job) }
+	if a.result.Task.GetHead() != nil {
+		a.result.Output, cpuTime, err = trainer.TrainHead(ctx, a.result.Task, a.request.HeadProgress, saveProgress, checkWait)
+	} else {
+		a.result.Output, cpuTime, err = trainer.Execute(ctx, a.result.Task, a.request.ReportProgress, checkWait)
+	}
+	if a.isRejected, a.result.IsExternal = errors.Is(err, lease.ErrRejected), true; err != nil {
+		return cpuTime, err
+	}
+	return cpuTime, updateSources()
 }
 
 // yieldExternalJob returns a job that is about to be leased to the scheduler while training is suspended or its trainers are
@@ -252,7 +286,9 @@ func (a *attempt) prepareTask(entry catalogEntry) error {
 	} else if entry.external != nil {
 		result.Sources = []*apiv1.PairSource{{Style: request.Style, Revision: result.Revisions[request.Style]}}
 	}
-	if !result.IsClean {
+	if result.IsClean {
+		a.request.HeadProgress = external.HeadProgress{}
+	} else {
 		result.Sources = styles.MergeSources(result.Sources, request.StateSources)
 	}
 	if result.Task, a.buildErr = request.BuildTask(result.IsClean); a.buildErr != nil {

@@ -62,5 +62,8 @@ func TestFollowerGetsEveryEventOfABurst(t *testing.T) {
 		agent.appendProblems(1, "")
 		agent.lastSequence = 0
 		require.Len(t, agent.listNewEvents(), MaxEventCount)
+		response, err := agent.log.ListEvents(t.Context(), 5)
+		require.NoError(t, err)
+		require.Equal(t, response.GetEvents()[0].GetSequence()-1, response.GetPrunedSequence())
 	})
 }

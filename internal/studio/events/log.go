@@ -153,6 +153,9 @@ func (l *Log) ListEvents(ctx context.Context, afterSequence uint64) (*apiv1.List
 			response.Events = append(response.Events, stored.GetEvent())
 			return nil
 		})
+		if err == nil {
+			response.PrunedSequence, err = l.store.GetPrunedSequence()
+		}
 		if err != nil || len(response.GetEvents()) > 0 || lifecycle.WaitForTrigger(ctx, appended) != nil {
 			return response, err
 		}

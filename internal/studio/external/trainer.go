@@ -8,7 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,6 +24,8 @@ const (
 	drawingSlotCount = 2
 	// maxDrawLossCount bounds the leases of one drawing, which may itself be what ends its trainers.
 	maxDrawLossCount = 3
+	// silenceMemoryDuration is how long a lease that was lost to silence counts, beyond the silence that it allows.
+	silenceMemoryDuration = time.Hour
 )
 
 // errHolderChanged ends a drawing's wait in a queue that findDrawHolder no longer selects.
@@ -34,9 +36,12 @@ type Trainer struct {
 	layout       *model.Layout
 	broker       *lease.Broker
 	drawingSlots *semaphore.Weighted
-	// lossCount is the number of lost leases. Each doubles the allowed silence, so that trainers that block their heartbeats
-	// do not take one task from each other forever.
-	lossCount atomic.Int64
+
+	mutex sync.Mutex // guards the fields below
+	// extendedSilence replaces lease.HeartbeatTimeout until extensionEndTime. It doubles when a lease is lost to silence, so that trainers
+	// that block their heartbeats do not take one task from each other forever.
+	extendedSilence  time.Duration
+	extensionEndTime time.Time
 }
 
 // NewTrainer returns the trainer of a model. Its tasks wait until a process attaches.
@@ -75,20 +80,11 @@ func (t *Trainer) DescribeModel() *apiv1.LocalModel {
 	}
 }
 
-// Execute runs a round, head or generator task, and returns its CPU time also when it fails. reportProgress may be nil.
-// checkWait is the lease.Task.CheckWait of each lease, of which a head has one per round.
+// Execute runs a round or generator task, and returns its CPU time also when it fails. reportProgress may be nil.
+// checkWait is the lease.Task.CheckWait of each lease.
 func (t *Trainer) Execute(
 	ctx context.Context, task *apiv1.TrainingTask, reportProgress func(*apiv1.GeneratorResult), checkWait func() error,
-) (_ *apiv1.TrainingResult, cpuTime time.Duration, _ error) {
-	if task.GetHead() != nil {
-		head, err := trainHeadInRounds(t.layout, task.GetHead(), func(round *apiv1.RoundTask) (*apiv1.RoundResult, error) {
-			result, roundCPUTime, err := t.Execute(ctx,
-				&apiv1.TrainingTask{Model: task.GetModel(), Style: task.GetStyle(), Round: round}, nil, checkWait)
-			cpuTime += roundCPUTime
-			return result.GetRound(), err
-		})
-		return &apiv1.TrainingResult{Head: head}, cpuTime, err
-	}
+) (*apiv1.TrainingResult, time.Duration, error) {
 	encoded, err := encodeTask(t.layout.GetManifest(), task)
 	if err != nil {
 		return nil, 0, err
@@ -126,12 +122,19 @@ func (t *Trainer) getRoundTimeout() time.Duration {
 }
 
 func (t *Trainer) runTask(ctx context.Context, task lease.Task) (*apiv1.CompleteTaskRequest, error) {
-	const maxDoublingCount = 10
-	task.ProgressTimeout = t.getRoundTimeout()
-	task.MaxSilence = lease.HeartbeatTimeout << min(t.lossCount.Load(), maxDoublingCount)
+	const maxSilence = lease.HeartbeatTimeout << 10
+	task.ProgressTimeout, task.MaxSilence = t.getRoundTimeout(), lease.HeartbeatTimeout
+	t.mutex.Lock()
+	if time.Now().Before(t.extensionEndTime) {
+		task.MaxSilence = t.extendedSilence
+	}
+	t.mutex.Unlock()
 	report, err := t.broker.RunTask(ctx, task)
-	if errors.Is(err, lease.ErrLost) {
-		t.lossCount.Add(1)
+	if errors.Is(err, lease.ErrSilent) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.extendedSilence = min(2*task.MaxSilence, maxSilence)
+		t.extensionEndTime = time.Now().Add(silenceMemoryDuration + t.extendedSilence)
 	}
 	return report, err
 }

@@ -16,6 +16,9 @@ import (
 // ErrNotLeased is the result of RunTask after Task.OfferTimeout.
 var ErrNotLeased = errors.New("the task was not leased")
 
+// ErrSilent accompanies ErrLost if the executor's heartbeats have stopped.
+var ErrSilent = errors.New("sent no heartbeat")
+
 // ErrRejected marks a report that Task.CheckReport refused.
 var ErrRejected = errors.New("invalid result")
 
@@ -144,7 +147,7 @@ func (l *lease) waitForOutcome(broker *Broker) outcome {
 				heartbeatTimer.Reset(HeartbeatInterval)
 				continue
 			}
-			return outcome{err: newLossError(l.holder, fmt.Sprintf("sent no heartbeat for %s", maxSilence))}
+			return outcome{err: fmt.Errorf("%w: %s %w for %s", ErrLost, l.holder.Name, ErrSilent, maxSilence)}
 		case <-progressTimer.C:
 			return outcome{err: newLossError(l.holder, fmt.Sprintf("reported no progress for %s", l.task.ProgressTimeout))}
 		case <-broker.shutdown:

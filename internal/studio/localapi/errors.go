@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
@@ -85,6 +87,13 @@ func writeError(writer http.ResponseWriter, request *http.Request, err error) {
 	if coded, isCoded := errors.AsType[*connect.Error](encoded); isCoded && hasErrorCode(err, codeNotActing) {
 		coded.Meta().Del(agentclient.NotActingHeader)
 		writer.Header().Set(agentclient.NotActingHeader, agentclient.NotExecuted)
+	}
+	if hasErrorCode(err, codeAgentOff) {
+		writer.Header().Set(agentclient.AgentOffHeader, "true")
+		if strings.HasPrefix(request.URL.Path, "/"+apiv1connect.ExecutorServiceName) { // A trainer waits only for an unavailable agent.
+			coded, _ := errors.AsType[*apiv1.AgentError](err)
+			encoded = rpc.AddDetail(connect.NewError(connect.CodeUnavailable, coded), coded)
+		}
 	}
 	_ = connect.NewErrorWriter().Write(writer, request, encoded) // It fails only if the client has disconnected.
 }

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/model/gan"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
@@ -133,6 +134,21 @@ func (s *Server) visitGenerator(ctx context.Context, found foundGenerator, visit
 func (s *agentService) Draw(
 	ctx context.Context, request *connect.Request[apiv1.DrawRequest],
 ) (*connect.Response[apiv1.DrawResponse], error) {
+	if request.Msg.GetCorrection() == nil {
+		return s.drawSketches(ctx, request)
+	}
+	// A correction makes the request a write, which a client may repeat.
+	if err := s.config.Standby.Confirm(ctx); err != nil {
+		return nil, newNotActingError(err)
+	}
+	response, err := s.drawSketches(ctx, request)
+	if confirmErr := s.confirmResponse(ctx, apiv1connect.AgentServiceSetCorrectionProcedure); confirmErr != nil {
+		return nil, confirmErr
+	}
+	return response, err
+}
+
+func (s *agentService) drawSketches(ctx context.Context, request *connect.Request[apiv1.DrawRequest]) (*connect.Response[apiv1.DrawResponse], error) {
 	found, err := s.findGenerator(ctx, request.Msg.GetMix(), request.Msg.GetAllowsPreview())
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -76,7 +77,7 @@ func (m *liveMix) computePayload(ctx context.Context, key workKey, job *schedule
 	var residual []float32
 	var encoded model.Delta
 	m.runner.mutex.Lock()
-	request := compute.Request{Job: job, Style: m.getStyle(), StateSources: m.training.sources}
+	request := compute.Request{Job: job, Style: m.getStyle(), StateSources: m.training.sources, HeadProgress: m.training.headProgress}
 	// A preview runs beside the rounds, so it takes the local state together with its sources.
 	localState := m.training.localState
 	m.runner.mutex.Unlock()
@@ -98,6 +99,10 @@ func (m *liveMix) computePayload(ctx context.Context, key workKey, job *schedule
 			return nil
 		})
 		return task, err
+	}
+	request.SaveHeadProgress = func(progress external.HeadProgress, state []byte, sources []*apiv1.PairSource) error {
+		localState = state
+		return m.saveHeadProgress(ctx, progress, state, sources)
 	}
 	request.CheckResult = func(result *compute.Result) (err error) {
 		encoded, err = m.encodePayload(result, residual)

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -25,6 +26,7 @@ type trainingState struct {
 	residual          []float32
 	contributionCount uint32
 	sources           []*apiv1.PairSource
+	headProgress      external.HeadProgress
 	// pendingResidual replaces residual when a receipt names the delta with pendingDigest.
 	pendingDigest   []byte
 	pendingResidual []float32
@@ -50,7 +52,7 @@ func (s *trainingState) alignResidual(contributionCount uint32) {
 }
 
 func (s *trainingState) setLocalState(localState []byte, sources []*apiv1.PairSource) {
-	s.localState, s.sources, s.isDirty = localState, sources, true
+	s.localState, s.sources, s.headProgress, s.isDirty = localState, sources, external.HeadProgress{}, true
 }
 
 func (m *liveMix) loadTrainingState() error {
@@ -58,6 +60,7 @@ func (m *liveMix) loadTrainingState() error {
 	m.training = trainingState{
 		localState: stored.GetLocalState(), residual: stored.GetResidual(),
 		contributionCount: stored.GetContributionCount(), sources: stored.GetSources(),
+		headProgress: external.HeadProgress{Version: stored.GetHeadVersion(), RoundCount: stored.GetHeadRoundCount(), Row: stored.GetHeadRow()},
 	}
 	return err
 }
@@ -69,7 +72,21 @@ func (m *liveMix) writeTrainingStateLocked() error {
 	return m.runner.store.PutTrainingState(m.spec.GetNumber(), &storepb.TrainingState{
 		LocalState: state.localState, Residual: state.residual,
 		ContributionCount: state.contributionCount, Sources: state.sources,
+		HeadVersion: state.headProgress.Version, HeadRoundCount: state.headProgress.RoundCount, HeadRow: state.headProgress.Row,
 	})
+}
+
+// saveHeadProgress syncs the store, because no upload follows the round.
+func (m *liveMix) saveHeadProgress(ctx context.Context, progress external.HeadProgress, localState []byte, sources []*apiv1.PairSource) error {
+	err := m.runner.runLocked(ctx, func() error {
+		m.training.setLocalState(localState, sources)
+		m.training.headProgress = progress
+		return m.writeTrainingStateLocked()
+	})
+	if err != nil {
+		return err
+	}
+	return m.runner.group.CheckStoreError(m.runner.store.Sync())
 }
 
 // runStateLoop writes the changed training states, and once more when the agent stops.

@@ -15,6 +15,7 @@ import (
 var (
 	eventSequenceKey     = makeTextKey(prefixEventState, "sequence")
 	reportedConditionKey = makeTextKey(prefixEventState, "condition")
+	prunedSequenceKey    = makeTextKey(prefixEventState, "pruned")
 	hookStateKey         = makeTextKey(prefixEventState, "hook")
 	historyCopiedKey     = makeTextKey(prefixEventState, "history")
 )
@@ -142,8 +143,15 @@ func (e *Events) FindSequenceBeforeNewest(count int) (sequence uint64, err error
 
 // PruneEvents deletes the events with a sequence number up to lastSequence.
 func (e *Events) PruneEvents(lastSequence uint64) error {
-	return e.VisitEvents(0, lastSequence, func(event *storepb.Event) error { return e.deleteValue(makeEventKey(event)) })
+	prunedSequence, err := e.GetPrunedSequence()
+	if err == nil && lastSequence > prunedSequence {
+		err = e.putNumber(prunedSequenceKey, lastSequence)
+	}
+	return errors.Join(err, e.VisitEvents(0, lastSequence, func(event *storepb.Event) error { return e.deleteValue(makeEventKey(event)) }))
 }
+
+// GetPrunedSequence returns the highest argument of PruneEvents.
+func (e *Events) GetPrunedSequence() (uint64, error) { return e.getNumber(prunedSequenceKey) }
 
 // GetHookState returns the value of the latest PutHookState.
 func (e *Events) GetHookState() (*storepb.HookState, error) {

@@ -292,9 +292,13 @@ type TrainingState struct {
 	// The studio's contribution_count to which residual belongs.
 	ContributionCount uint32 `protobuf:"varint,3,opt,name=contribution_count,json=contributionCount,proto3" json:"contribution_count,omitempty"`
 	// The pairs that shaped local_state and residual.
-	Sources       []*v1.PairSource `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sources []*v1.PairSource `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`
+	// An external trainer's unfinished head: the number of its rounds that local_state has had, their row, and the version of their trunk.
+	HeadRoundCount uint32    `protobuf:"varint,5,opt,name=head_round_count,json=headRoundCount,proto3" json:"head_round_count,omitempty"`
+	HeadRow        []float32 `protobuf:"fixed32,6,rep,packed,name=head_row,json=headRow,proto3" json:"head_row,omitempty"`
+	HeadVersion    uint32    `protobuf:"varint,7,opt,name=head_version,json=headVersion,proto3" json:"head_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TrainingState) Reset() {
@@ -353,6 +357,27 @@ func (x *TrainingState) GetSources() []*v1.PairSource {
 		return x.Sources
 	}
 	return nil
+}
+
+func (x *TrainingState) GetHeadRoundCount() uint32 {
+	if x != nil {
+		return x.HeadRoundCount
+	}
+	return 0
+}
+
+func (x *TrainingState) GetHeadRow() []float32 {
+	if x != nil {
+		return x.HeadRow
+	}
+	return nil
+}
+
+func (x *TrainingState) GetHeadVersion() uint32 {
+	if x != nil {
+		return x.HeadVersion
+	}
+	return 0
 }
 
 // WarmStarts is what the requester learned of its partners' styles in one mix. The styles of that mix's generator shaped it.
@@ -769,13 +794,16 @@ const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\rStyleRevision\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"\xaf\x01\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\x97\x02\n" +
 	"\rTrainingState\x12\x1f\n" +
 	"\vlocal_state\x18\x01 \x01(\fR\n" +
 	"localState\x12\x1a\n" +
 	"\bresidual\x18\x02 \x03(\x02R\bresidual\x12-\n" +
 	"\x12contribution_count\x18\x03 \x01(\rR\x11contributionCount\x122\n" +
-	"\asources\x18\x04 \x03(\v2\x18.sketchmix.v1.PairSourceR\asources\"-\n" +
+	"\asources\x18\x04 \x03(\v2\x18.sketchmix.v1.PairSourceR\asources\x12(\n" +
+	"\x10head_round_count\x18\x05 \x01(\rR\x0eheadRoundCount\x12\x19\n" +
+	"\bhead_row\x18\x06 \x03(\x02R\aheadRow\x12!\n" +
+	"\fhead_version\x18\a \x01(\rR\vheadVersion\"-\n" +
 	"\n" +
 	"WarmStarts\x12\x1f\n" +
 	"\vwarm_starts\x18\x01 \x03(\fR\n" +
