@@ -42,9 +42,11 @@ func (p *testPin) GetPinnedEpoch() (restoreSequence, epoch uint64) { return 0, p
 
 // testHome is one process in a home, which can have either role. Its store is on a disk that drops unsynced writes.
 type testHome struct {
-	t      testing.TB
-	path   string
+	t    testing.TB
+	path string
+	// disk is nil for the operating system's, which a restore needs.
 	disk   *vfs.MemFS
+	owner  string
 	pin    testPin
 	tables *records.Store
 	store  *store.Store
@@ -55,7 +57,7 @@ type testHome struct {
 }
 
 func newTestHome(t testing.TB, isAgent bool) *testHome {
-	home := &testHome{t: t, path: t.TempDir(), disk: vfs.NewCrashableMem()}
+	home := &testHome{t: t, path: t.TempDir(), disk: vfs.NewCrashableMem(), owner: store.JoinOwner("paris", "test")}
 	require.NoError(t, atomicfile.CreateDirectory(pki.GetIdentityDirectory(home.path), 0o700))
 	home.openHome(isAgent)
 	t.Cleanup(home.closeHome)
@@ -64,11 +66,16 @@ func newTestHome(t testing.TB, isAgent bool) *testHome {
 
 func (h *testHome) openHome(isAgent bool) {
 	var err error
-	h.store, err = store.Open(h.disk, store.GetDirectory(h.path), store.JoinOwner("paris", "test"), discardLogger)
+	fileSystem := vfs.Default
+	if h.disk != nil {
+		fileSystem = h.disk
+	}
+	h.store, err = store.Open(fileSystem, store.GetDirectory(h.path), h.owner, discardLogger)
 	require.NoError(h.t, err)
 	h.tables, err = records.Open(h.path, discardLogger)
 	require.NoError(h.t, errors.Join(err, h.store.AttachTables(h.tables)))
 	if h.source, h.follower = nil, nil; !isAgent {
+		require.NoError(h.t, account.TrackOwnerToken(h.path, h.tables))
 		h.follower = &Follower{newReplica(h.path, h.tables, h.store), &h.pin}
 		return
 	}
@@ -97,7 +104,10 @@ func (h *testHome) closeHome() {
 
 // restartHome loses the store's unsynced writes.
 func (h *testHome) restartHome(isAgent bool) {
-	crashed := h.disk.CrashClone(vfs.CrashCloneCfg{})
+	crashed := h.disk
+	if crashed != nil {
+		crashed = h.disk.CrashClone(vfs.CrashCloneCfg{})
+	}
 	h.closeHome()
 	h.disk = crashed
 	h.openHome(isAgent)

@@ -22,12 +22,17 @@ func HasCommonKey(firstHome, secondHome string) bool {
 	})
 }
 
-// AddKeys adds the private keys in the content of the studio's other keyring to the one in home, whose current key stays.
+// AddKeys adds the private keys in the content of the studio's other keyring to the one in home, whose current key stays, unless
+// it is an unused replacement of a lost keyring.
 func AddKeys(content []byte, home string) (hasChanged bool, err error) {
 	var other keyringFile
 	merged, err := readKeyringFile(home)
 	if err := cmp.Or(err, json.Unmarshal(content, &other)); err != nil {
 		return false, err
+	}
+	if merged.IsUnused && len(merged.Secrets) == 1 && len(other.Secrets) > 0 &&
+		!slices.ContainsFunc(other.Secrets, func(secret []byte) bool { return bytes.Equal(secret, merged.Secrets[0]) }) {
+		merged, other, hasChanged = other, merged, true
 	}
 	for _, secret := range other.Secrets {
 		if !slices.ContainsFunc(merged.Secrets, func(own []byte) bool { return bytes.Equal(secret, own) }) {
