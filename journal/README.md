@@ -75,6 +75,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Merging two homes](merging-homes.md)
 - [Which scheduled backups a home may delete](backup-series.md)
 - [The decision log](decision-log.md)
+- [One path for restrictions](restrictions.md)
 - [The standby's lease](standby-lease.md)
 - [The standby on other systems](standby-on-other-systems.md)
 - [Terms of a style, and credit for it](terms.md)

@@ -7,6 +7,6 @@ review5-home/04, found by an independent tester (a model). A regression of 7eb58
 - **Cause.** `checkInForce` exempted a removal only in the coordinator's live answer. The session's last answer counted as any other refusal.
 - **Fix.** A removal stays a problem in the status, but is no refusal in memory or in the store. Once another home has joined, the coordinator's
   answer is a refusal again.
-- **Limit.** An agent that has had no answer since that join cannot know of it, like any agent that was never refused (the known issue unrefused-agent).
+- **Limit.** An agent that has had no answer since that join cannot know of it, like any agent that was never refused.
 - **Test.** `TestRemovedStudioDecidesOfflineUnlessAnotherHomeJoined`. `TestDecisionsOfARemovedStudioSucceedUntilAnotherHomeJoins`
   now waits for the removal in the status, with the same assertions.

@@ -128,6 +128,7 @@ func (s *simulation) listActions() map[string]func(*rapid.T) {
 		"share named style":   s.shareNamedStyle,
 		"replace named style": s.replaceNamedStyle,
 		"named offline use":   s.setNamedOfflineUse,
+		"long lists":          s.narrowToLongLists,
 		"hold additions":      s.setHoldsAdditions,
 		"pause":               s.pauseAndResume,
 		"share":               s.shareStyle,

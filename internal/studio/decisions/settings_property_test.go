@@ -87,9 +87,24 @@ func (o *settingsOracle) recordOfflineUse(home *Log, before map[uint64]*policypb
 }
 
 func (s *simulation) shareNamedStyle(t *rapid.T) {
-	home, style, oracle := *s.drawHome(t), rapid.SampledFrom(namedStyles).Draw(t, "style"), &s.settings
+	home, style := *s.drawHome(t), rapid.SampledFrom(namedStyles).Draw(t, "style")
 	stated := []*apiv1.Sharing{{}, {Studios: partners[:1]}, {IsSharedWithAll: true}, {IsSharedWithAll: true}, {Studios: longList}}[rapid.IntRange(0, 4).Draw(t, "list")]
-	before := home.GetPolicy().Records
+	s.setNamedSharing(home, style, stated)
+}
+
+// narrowToLongLists exceeds the coordinator's limit, if the widenings succeed.
+func (s *simulation) narrowToLongLists(t *rapid.T) {
+	home := *s.drawHome(t)
+	for _, stated := range []*apiv1.Sharing{{IsSharedWithAll: true}, {Studios: longList}} {
+		for _, style := range namedStyles {
+			s.setNamedSharing(home, style, stated)
+			s.checkSettings(t)
+		}
+	}
+}
+
+func (s *simulation) setNamedSharing(home *Log, style string, stated *apiv1.Sharing) {
+	oracle, before := &s.settings, home.GetPolicy().Records
 	err := home.SetSharing(context.Background(), SharingCommand{Author: "owner", Style: style, Sharing: stated})
 	wideningID := findAddedID(home, before, policypb.Kind_KIND_WIDENING)
 	isLong := len(stated.GetStudios()) == len(longList)

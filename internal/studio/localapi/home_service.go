@@ -138,7 +138,7 @@ func (h homeService) SetSharing(
 	ctx context.Context, request *connect.Request[apiv1.SetLocalSharingRequest],
 ) (*connect.Response[apiv1.SetLocalSharingResponse], error) {
 	if err := validateSharing(request.Msg.GetSharing()); err != nil || request.Msg.GetIsDryRun() {
-		return nil, encodeError(cmp.Or(err, error(apiv1.NewInvalidRequest("a dry run needs the agent"))))
+		return nil, encodeError(cmp.Or(err, apiv1.NewInvalidRequest("a dry run needs the agent")))
 	}
 	var style string
 	return serveInHome(ctx, h.openHome, func(home Home) (err error) {
