@@ -215,3 +215,24 @@ func TestUnmountedFileSystemHidesNoOtherDeletionAndExpires(t *testing.T) {
 		require.True(t, f.isDepositEnded(sources))
 	})
 }
+
+func TestVanishedStyleReturnsWithoutTrainingWithinTheRetention(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writePairs("styles/anna", pairCount)
+		f.restartLibrary()
+		sources := f.FindBase(smallModel, "anna").Sources
+		f.renameFile("styles/anna", "../anna")
+		require.True(t, f.isDepositEnded(sources))
+		f.renameFile("../anna", "styles/anna")
+		require.False(t, f.isDepositEnded(sources))
+		require.NotNil(t, f.FindBase(smallModel, "anna"))
+		require.Len(t, f.listTasks(), 2)
+
+		f.removeFiles("styles/anna")
+		f.advanceToNextScan()
+		emptyTimes := map[string]time.Time{"anna": time.Now().Add(-emptyDataRetention - time.Second)}
+		require.True(t, f.state.getView().updateEmptyTimes(emptyTimes))
+		require.NoError(t, f.removeDeletedData(emptyTimes))
+		require.NoFileExists(t, f.state.config.getBasePath("anna", smallModel, baseExtension))
+	})
+}

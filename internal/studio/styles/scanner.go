@@ -18,8 +18,8 @@ const (
 	minScanInterval = time.Second
 	// scanIntervalFactor keeps the scans of a large data set below 0.5% of the time.
 	scanIntervalFactor = 200
-	// emptyDataRetention is how long images and bases outlive a data set with no pairs at all, which is usually an unmounted
-	// share. Nothing is trained from them in that time.
+	// emptyDataRetention is how long images and bases outlive a data set with no pairs at all, and bases such a style, whose
+	// files often return. Nothing is trained from them in that time.
 	emptyDataRetention = time.Hour
 )
 
@@ -75,7 +75,7 @@ func (s *scanner) followPolicy(ctx context.Context) {
 func (s *scanner) runScanLoop(ctx context.Context) {
 	var purgedFingerprints map[string]string
 	var previousDuration time.Duration
-	lastNonEmptyTime := time.Now()
+	lastNonEmptyTime, emptyTimes := time.Now(), map[string]time.Time{}
 	for {
 		start, scanNumber := time.Now(), s.startedScanCount.Add(1)
 		snapshot, err := s.scanStyles(ctx)
@@ -104,8 +104,8 @@ func (s *scanner) runScanLoop(ctx context.Context) {
 			next.applyScan(snapshot, fingerprints, err)
 			next.finishedScanCount = scanNumber
 		})
-		if mustPurge {
-			if err := s.removeDeletedData(); err != nil {
+		if hasExpired := s.getView().updateEmptyTimes(emptyTimes); mustPurge || (isTrusted && hasExpired) {
+			if err := s.removeDeletedData(emptyTimes); err != nil {
 				s.config.Logger.Warn("cannot remove the cached images of deleted pairs", "error", err)
 			}
 			purgedFingerprints = fingerprints
@@ -158,12 +158,29 @@ func (v *view) applyScan(snapshot *Snapshot, fingerprints map[string]string, err
 	}
 }
 
-// removeDeletedData removes the cached images that the latest scan lacks, and the bases of the styles that it lacks or that
-// are too small for a training to replace them.
-func (s *scanner) removeDeletedData() (err error) {
+// updateEmptyTimes stores since when each style has had no pair, or the zero time once emptyDataRetention has passed. It reports whether
+// that has just happened.
+func (v *view) updateEmptyTimes(emptyTimes map[string]time.Time) (hasExpired bool) {
+	for name, target := range v.styles {
+		switch emptyTime, wasEmpty := emptyTimes[name]; {
+		case v.snapshot == nil:
+		case target.countProposedPairs() > 0:
+			delete(emptyTimes, name)
+		case !wasEmpty:
+			emptyTimes[name] = time.Now()
+		case !emptyTime.IsZero() && time.Since(emptyTime) > emptyDataRetention:
+			emptyTimes[name], hasExpired = time.Time{}, true
+		}
+	}
+	return hasExpired
+}
+
+// removeDeletedData removes the cached images that the latest scan lacks, and the bases of the styles that are too small for a training
+// to replace them, unless they have only recently lost all their pairs.
+func (s *scanner) removeDeletedData(emptyTimes map[string]time.Time) (err error) {
 	current := s.getView()
 	for _, target := range current.styles {
-		if target.countProposedPairs() < dataset.MinPairCount && len(current.snapshot.unreadablePaths) == 0 {
+		if target.countProposedPairs() < dataset.MinPairCount && len(current.snapshot.unreadablePaths) == 0 && emptyTimes[target.name].IsZero() {
 			err = errors.Join(err, s.config.removeBases(target.name, ""))
 		}
 	}
