@@ -8,6 +8,6 @@ Found by an independent tester (a model).
 
 **Fix.** A deposit serves only while a reading of the directory shows all its pairs, or their file system is unmounted; see [the design](../checked-pairs.md).
 
-**Cost.** A scan that fails for 5 s ends all deposits, and with them the partners' kept generators. They are uploaded again without training.
+**Cost.** A scan that fails for 5 s ends all deposits, and with them the partners' kept generators. They are uploaded again without training. A style that has lost all its pairs keeps its stored training for an hour.
 
 **Tests.** `TestDepositServesOnlyWhileItsPairsCanBeChecked`, `TestUnmountedFileSystemIsNoDeletion`, `TestMixWaitsForADirectoryThatReturns`.

@@ -64,7 +64,7 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 	if !s.isEvidence.Load() {
 		return nil, errUnverifiedCopy
 	}
-	found, err := s.scanDirectory(ctx, definitions, s.watcher, s.publishPresence)
+	found, err := s.scanWithStallReport(ctx, definitions)
 	if err != nil {
 		return nil, err
 	}

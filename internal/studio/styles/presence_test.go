@@ -236,3 +236,26 @@ func TestVanishedStyleReturnsWithoutTrainingWithinTheRetention(t *testing.T) {
 		require.NoFileExists(t, f.state.config.getBasePath("anna", smallModel, baseExtension))
 	})
 }
+
+func TestBlockedFileSystemIsReported(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var isBlocked atomic.Bool
+		resumed := make(chan struct{})
+		f.readDevice = func(string) (string, error) {
+			if isBlocked.Load() {
+				<-resumed
+			}
+			return "", nil
+		}
+		f.restartLibrary()
+		sources := f.FindBase(smallModel, "").Sources
+		isBlocked.Store(true)
+		time.Sleep(scanStallTimeout)
+		isEnded, problem := f.isDepositEnded(sources), f.ListStyles()[0].Problem
+		close(resumed)
+		require.False(t, isEnded)
+		require.Contains(t, problem, "does not answer")
+		synctest.Wait()
+		require.Empty(t, f.ListStyles()[0].Problem)
+	})
+}

@@ -137,7 +137,9 @@ func (v *view) describeStyle(target *style) Status {
 	if (status.Progress.Stage == "" || target.awaitsOtherStyle) && v.isBlocked(target.name) {
 		status.Progress = v.blockerProgress
 	}
-	if errors.Is(target.admissionErr, policy.ErrStale) {
+	if v.isScanStalled {
+		status.Problem = "the data directory does not answer, so the agent counts as stopped: the deposits stay in use, and no deletion is noticed"
+	} else if errors.Is(target.admissionErr, policy.ErrStale) {
 		status.Problem = target.admissionErr.Error()
 	} else if err := v.config.Decisions.GetPolicy().CheckPairs(target.name); err != nil && target.isUsable() {
 		status.Problem = cmp.Or(status.Problem, err.Error())

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/dataset/importing"
@@ -24,6 +25,8 @@ const (
 	maxScanFailureDuration = 5 * time.Second
 	// maxHashDuration is the time after which a scan that hashes new files lists the directory again, so that they hide no deletion.
 	maxHashDuration = 10 * time.Second
+	// scanStallTimeout exceeds the listing of a large data set on a slow share.
+	scanStallTimeout = 2 * time.Minute
 	// maxUnmountedDuration equals the time after which the deposits of a stopped agent expire.
 	maxUnmountedDuration = 30 * 24 * time.Hour
 )
@@ -190,6 +193,21 @@ func (s *scanner) listDirectoryLocked(
 
 func (s *scanner) publishPresence(found *presence) {
 	s.updateView(func(next *view) { next.presence = found })
+}
+
+// scanWithStallReport is the agent's scanDirectory. It sets view.isScanStalled while that has published nothing for scanStallTimeout.
+func (s *scanner) scanWithStallReport(ctx context.Context, definitions pairfiles.Definitions) (*directoryScan, error) {
+	var hasEnded atomic.Bool
+	timer := time.AfterFunc(scanStallTimeout, func() { s.updateView(func(next *view) { next.isScanStalled = !hasEnded.Load() }) })
+	defer func() {
+		if hasEnded.Store(true); !timer.Stop() {
+			s.updateView(func(next *view) { next.isScanStalled = false })
+		}
+	}()
+	return s.scanDirectory(ctx, definitions, s.watcher, func(found *presence) {
+		timer.Reset(scanStallTimeout)
+		s.updateView(func(next *view) { next.presence, next.isScanStalled = found, false })
+	})
 }
 
 // trackPairs updates directoryHistory.SeenPairs, and returns by style the set of the outdated pairs: those that another home has withdrawn,

@@ -50,6 +50,8 @@ type view struct {
 	scanProblem string
 	// presence is nil before the first reading of a directory. It can be later than snapshot.
 	presence *presence
+	// isScanStalled is set while a scan is blocked, as by a network share that does not answer.
+	isScanStalled bool
 	// changedStyles is the set of styles in which a check after the scan has found a changed file.
 	changedStyles map[string]bool
 	// Uploads wait while finishedScanCount is below requiredScanCount.
