@@ -18,11 +18,31 @@ const (
 // so that a difference of 1 is plain to see.
 type descriptor [depthBinCount + 4]float64
 
-func describeSketch(sketch plane.Plane) (features descriptor) {
+// describeSketch averages over the shifts by one pixel if it reduces sketch. A reduced line of 2 pixels is black or gray, depending on its
+// position, which would split a hatch of an even period into two groups.
+func describeSketch(sketch plane.Plane) descriptor {
 	size := min(maxDescriptorSize, sketch.Width)
-	sketch = sketch.Resize(size, size)
-	hull := registration.ComputeHull(sketch)
+	reduced := sketch.Resize(size, size)
+	hull := registration.ComputeHull(reduced)
 	depths := hull.Invert().ComputeDistances()
+	features := describeReduced(reduced, hull, depths)
+	if size == sketch.Width {
+		return features
+	}
+	shifts := cluster{features}
+	for _, offset := range []int{1, sketch.Width, sketch.Width + 1} {
+		shifted := plane.New(sketch.Width, sketch.Height)
+		copy(shifted.Values, sketch.Values[offset:])
+		shifts = append(shifts, describeReduced(shifted.Resize(size, size), hull, depths))
+	}
+	mean := shifts.computeMean()
+	copy(mean[:depthBinCount], features[:]) // The outline's bands need the position for which depths was computed.
+	return mean
+}
+
+// describeReduced takes each pixel's depth in the hull of sketch.
+func describeReduced(sketch, hull, depths plane.Plane) (features descriptor) {
+	size := sketch.Width
 	// The last bin is the interior.
 	var sums, counts [depthBinCount + 1]float64
 	var inkSum, squareSum, coveredCount float64

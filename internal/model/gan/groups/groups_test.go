@@ -1,6 +1,8 @@
 package groups
 
 import (
+	"image"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -8,6 +10,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/model/gan/phototest"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 func drawTwoHands(thinCount, thickCount int) *dataset.Pairs {
@@ -78,4 +81,20 @@ func TestSimilarGroupsAreNotOtherHands(t *testing.T) {
 	}
 	require.Len(t, FindGroups(pairs), 2)
 	require.Zero(t, MeasureOtherHandShare(pairs, func([]uint8, uint64) []uint8 { return pairs.GetSketch(0) }))
+}
+
+func TestPhaseOfAHatchDoesNotSplitAHand(t *testing.T) {
+	t.Parallel()
+	const size, pairCount, period = 2 * maxDescriptorSize, 40, 8
+	for _, direction := range []image.Point{{1, 0}, {0, 1}, {1, 1}} {
+		pairs, random := dataset.NewPairs(pairCount, size), rand.New(rand.NewPCG(1, 0))
+		for index := range pairCount {
+			mask := phototest.SampleShirt(random).DrawMask(size)
+			interior := mask.Erode(2)
+			copy(pairs.GetSketch(index), plane.EncodeBytes(plane.Generate(size, size, func(x, y int) float32 {
+				return mask.GetPixel(x, y) - interior.GetPixel(x, y)*plane.ConvertBool((direction.X*x+direction.Y*y+index)%period >= 2)
+			})))
+		}
+		require.Nil(t, FindGroups(pairs), direction)
+	}
 }
