@@ -37,7 +37,8 @@ func (c *Config) newTestSet(ctx context.Context, trained *teacher.Result) (*test
 	tests := &testSet{make([]fidelity.Profile, count), make([][]uint8, count), c.ImageSize}
 	return tests, training.RunParallel(ctx, count, func(ctx context.Context, index int) error {
 		prepared, drawing := trained.Prepare(pairs.GetPhoto(index)), plane.DecodeBytes(pairs.GetSketch(index), c.ImageSize)[0]
-		tests.profiles[index], tests.warpedPhotos[index] = fidelity.ComputeProfile(drawing), c.warpOntoDrawing(prepared, drawing, trained)
+		tests.warpedPhotos[index] = c.warpOntoDrawing(prepared, drawing, trained)
+		tests.profiles[index] = tests.computeProfile(index, pairs.GetSketch(index))
 		return training.Yield(ctx)
 	})
 }
@@ -51,13 +52,18 @@ func (c *Config) warpOntoDrawing(prepared []uint8, drawing plane.Plane, style dr
 	return c.appendLayout(plane.EncodeBytes(warp.Apply(channels...)...))
 }
 
+// computeProfile describes a sketch of the photo with the given index.
+func (s *testSet) computeProfile(index int, sketch []uint8) fidelity.Profile {
+	return fidelity.ComputeProfile(plane.DecodeBytes(sketch, s.size)[0], plane.DecodeBytes(s.warpedPhotos[index], s.size)[0])
+}
+
 // profileStyle returns the profiles of the sketches that style draws of the photos.
 func (s *testSet) profileStyle(ctx context.Context, style drawer) ([]fidelity.Profile, error) {
 	profiles := make([]fidelity.Profile, len(s.profiles))
 	return profiles, training.RunParallel(ctx, len(profiles), func(ctx context.Context, index int) error {
 		sketch := style.Draw(s.warpedPhotos[index], uint64(index))
 		finder.EraseBackdrop(s.warpedPhotos[index], s.size, sketch)
-		profiles[index] = fidelity.ComputeProfile(plane.DecodeBytes(sketch, s.size)[0])
+		profiles[index] = s.computeProfile(index, sketch)
 		return training.Yield(ctx)
 	})
 }

@@ -35,7 +35,7 @@ func createTestSet(samples *sampleSet, style drawer) *testSet {
 	for index := range samples.getCount() {
 		copy(samples.getSketch(index), style.Draw(samples.getPhoto(index), uint64(index+1)))
 		tests.warpedPhotos = append(tests.warpedPhotos, samples.getPhoto(index))
-		tests.profiles = append(tests.profiles, fidelity.ComputeProfile(plane.DecodeBytes(samples.getSketch(index), samples.size)[0]))
+		tests.profiles = append(tests.profiles, tests.computeProfile(index, samples.getSketch(index)))
 	}
 	return tests
 }

@@ -2,6 +2,7 @@ package fidelity
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -22,7 +23,7 @@ func profileShirts(seed uint64, drawSketch style) (profiles []Profile) {
 	shirts, random := rand.New(rand.NewPCG(0, 0)), rand.New(rand.NewPCG(seed, 0))
 	for range 24 {
 		shirt := phototest.SampleShirt(shirts)
-		profiles = append(profiles, ComputeProfile(drawSketch(shirt, shirt.DrawOutline(testSize, 1), random)))
+		profiles = append(profiles, ComputeProfile(drawSketch(shirt, shirt.DrawOutline(testSize, 1), random), shirt.DrawMask(testSize)))
 	}
 	return profiles
 }
@@ -162,4 +163,27 @@ func TestOnlyASystematicDifferenceExceedsTheLimit(t *testing.T) {
 			require.Contains(t, difference.Description, test.expected)
 		})
 	}
+}
+
+// profileSlitShirts draws filled shirts with a slit at the hem. A positive roundingSigma rounds its tip, as a generator does.
+func profileSlitShirts(roundingSigma float64) (profiles []Profile) {
+	const size = 2 * testSize
+	random := rand.New(rand.NewPCG(0, 0))
+	for range 24 {
+		shirt := phototest.SampleShirt(random)
+		whole := shirt.DrawMask(size)
+		mask := plane.Generate(size, size, func(x, y int) float32 {
+			depth := float64(y) - size*(shirt.CenterY+0.3*shirt.Height)
+			return whole.GetPixel(x, y) * plane.ConvertBool(math.Abs(float64(x)-size*shirt.CenterX) > depth/2)
+		})
+		filled := mask.Blur(0.5 + roundingSigma).SelectAbove(0.5)
+		profiles = append(profiles, ComputeProfile(filled.Blur(0.5), mask))
+	}
+	return profiles
+}
+
+func TestRoundedTipOfASlitIsNoLostMark(t *testing.T) {
+	t.Parallel()
+	difference := CompareProfiles(profileSlitShirts(1.5), profileSlitShirts(0))
+	require.False(t, difference.IsVisible(), difference)
 }

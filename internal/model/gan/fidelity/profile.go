@@ -81,14 +81,16 @@ func (p *Profile) addShares(z zone, whole plane.Plane, limits tolerance, feature
 	}
 }
 
-// ComputeProfile describes a square sketch of at least 128 pixels.
-func ComputeProfile(sketch plane.Plane) (profile Profile) {
+// ComputeProfile describes a square sketch of at least 128 pixels. mask covers the garment of its photo, in the shape of the drawing.
+func ComputeProfile(sketch, mask plane.Plane) (profile Profile) {
 	const hullSize, outlineDepth = 2 * gridSize, 5 // The outline zone covers the widest pens.
 	half := sketch.Resize(hullSize, hullSize)
 	hull := registration.ComputeHull(half)
-	halfInterior, garment, ink := hull.Erode(outlineDepth), shrinkToGrid(hull.Dilate(1)), feature{"ink", shrinkToGrid(half)}
+	// The hull bridges an armpit and the slit between two legs. The outline there is no mark of the interior.
+	halfInterior := hull.MultiplyValues(mask.Resize(hullSize, hullSize).SelectAbove(0.5)).Erode(outlineDepth)
+	garment, ink := shrinkToGrid(hull.Dilate(1)), feature{"ink", shrinkToGrid(half)}
 	interior := zone{"inside the garment", shrinkToGrid(halfInterior), garment}
-	outline := zone{"on the outline", garment.MultiplyValues(interior.weights.Invert()), garment}
+	outline := zone{"on the outline", garment.MultiplyValues(shrinkToGrid(hull.Erode(outlineDepth)).Invert()), garment}
 	fine, strokes := computeSlopes(sketch.Blur(1)), computeSlopes(half.Blur(1))
 	medium, wide := computeSlopes(blurInside(half, halfInterior, 1.2)), computeSlopes(blurInside(ink.values, interior.weights, 1.4))
 	breaks, fineContrasts := fine.measureBreaks("dotting or grain", 0), fine.listContrasts("fine")
