@@ -123,6 +123,27 @@ their gray lines back and look less clean.
 Prints, knits and quilting still give hundreds of short strokes, and nothing tells a seam from a wrinkle, so those sketches are no technical flats.
 A second model judged A4 pages of 16 random photos: none was fit for a tech pack as it was, and 7 were an underlay for editing.
 
+## Checking the tones
+
+The check against the raster saw only misplaced ink, so a lost wash passed it. Now a wash must be within 0.03 of every visible area, and a rendering is searched for even areas
+with a wrong tone and for lost textures. If it has over 60 such core pixels, or its ink is distorted, the sketch is traced again with no fills and with every tone. Above 480, it becomes tones alone.
+
+Two sets have 20 styles and their blends on real photos, and 16 blends of flat styles on drawn ones. The second has other photos and pairs of styles, and was first scored after most of the tuning.
+A tone is lost if over 200 pixels, in areas of 7×7, differ by 0.045 after a blur. That also counts dense lines that became cleaner.
+
+| | Pass the check: of 215, of 214 | Lose a tone | With `shading` |
+|---|---|---|---|
+| Before | 193, 188 | 103, 114 | 43, 41 |
+| The second attempt and the stricter washes | 195 | 79 | 63 |
+| No halo between stripes, no levels that only edges have, narrower tones, coarser grain | 198 | 69 | 74 |
+| **A coarser fit only above 1,900 segments, and the second attempt only for a clear gain** | 206, 199 | 80, 91 | 58, 67 |
+| Also count a wrong mean of uneven areas (dropped) | 200, 197 | 49, 62 | 99, 105 |
+
+The last row has the best tones by this measure, and turns marker and brush strokes into an airbrush. A second attempt after grain turned pencil into worms, so grain gets none.
+
+The second set has 93.0% and misses the target of 95%. Of its 15 failures, 13 are in the F-score, and those inspected in the first set have gray lines or a wash at its threshold. Marker texture still becomes black,
+a mottled gray among dense lines becomes strokes, and diagonal dashes can still merge. Tracing the second set took 46 to 63 ms instead of 40 to 41, in three alternating runs on a loaded machine.
+
 ## Speed
 
 The first Go version took 24 to 38 ms, with the filters on the vector kernels of `nn/kernel`, and radii measured only at the skeleton.

@@ -156,3 +156,13 @@ blots (0.77) and faint topstitching (0.83). A ribbed hem with lighter ribs (1.24
 The goal is missed again, and the bold ink decided none of these results. The good styles of the real-photo peak reach 0.84, so a lower limit would find
 one more at most. The reverse search was tried after this test, and nothing else was changed for it. The wider margin for exact thin lines, which came
 later, changes no result here. The two styles that lost their folds were then [fixed](seams-as-lines.md#folds), and are rightly unmarked.
+
+## Armpits
+
+Well-drawn even fills on drawn shirts scored up to 1.06, for "too little contrast inside the garment" at a side. The hull closes gaps of 6% of the image, so the tip of an armpit lay in its interior,
+where a generator's rounder tip counted as a lost mark. The interior is now also limited by the photo's mask, in the drawing's shape. No limit changed.
+
+On 68 trainings, the six fills that had 0.84 to 1.06 for that reason now have 0.65 to 0.84, and no style became poor. Of the 10 other results above 1, nine stay so. The tenth, a hem band
+with a soft edge from a shortened training, fell from 1.54 to 0.94, because its narrow ends left the interior. Dilating the mask by a pixel closed narrow slits and made a new false mark.
+
+This was no blind test. Plain outlines, which a tester also saw marked, had at most 0.58 in 9 full trainings before the change. A wavy line that is drawn as a zigzag has 0.98, and is still missed.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
@@ -95,4 +96,16 @@ func TestBlendOfFlatTonesHasNoBlotchOrHalo(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestBlendWithAFillHasNoHaloAt128Pixels(t *testing.T) {
+	const size, share = 128, 0.2
+	styles, random := listTestStyles(), rand.New(rand.NewPCG(3, 4))
+	layers := []Layer{{Ink: styles[0].drawSketch(size, random), Weight: 1 - share}, {Ink: styles[1].drawSketch(size, random), Weight: share}}
+	x, y := testGarment.Min.X/2+4, size/2
+	var violation error
+	if actual, expected := TransportInk(layers, 2, 0.5).GetPixel(x, y), CrossFade(layers).GetPixel(x, y); actual < expected/2 {
+		violation = fmt.Errorf("the ink inside the outline is %.2f, expected %.2f", actual, expected)
+	}
+	knownbug.ExpectFailure(t, "fill-halo", violation)
 }
