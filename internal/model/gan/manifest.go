@@ -23,9 +23,6 @@ const (
 // ListModels returns the built-in models with live rounds and then those with deposits, each from the smallest image size to the largest.
 func ListModels() []training.Model { return listModels(func(*Config) {}) }
 
-// ListTestModels returns the built-in models after Config.ShortenTraining. Their definitions are those of ListModels.
-func ListTestModels() []training.Model { return listModels((*Config).ShortenTraining) }
-
 func listModels(modifyConfig func(*Config)) (models []training.Model) {
 	definitions := ListDefinitions()
 	for index, config := range slices.Concat(listConfigs(), listDepositConfigs()) {
