@@ -123,4 +123,5 @@ present one. [bugs/](bugs) has one file per bug.
 - [Independent check of the promises at feature level 4](promise-check-level-4.md)
 - [Independent check of all promises](promise-check-final.md)
 - [Independent check before the release](promise-check-release.md)
+- [Tests that depended on the host](host-dependent-tests.md)
 - [Are four changed tests as strict as before?](review-of-changed-tests.md)
