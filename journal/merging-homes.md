@@ -44,6 +44,8 @@ and beat the next backup's. A term in each record needs a new format, and a prom
 
 `TestRandomRecoveriesLoseAndReviveNothing` runs accounts, sessions, workers, photos and generators through promotions, restores into either home, damage and
 deleted owner tokens. Its oracle is the list of confirmed commands. It has one clock, a simulated coordinator, and no pairs or lease.
-Of its 12 seeds, 8 fail without the verification, 3 if a merge deletes a duplicate name, 5 without the owner token's revocation, and 10 if a stale home
-deletes its grants. It does not detect an absence that is sent as a deletion, because it damages only stopped homes. A run of 150 seeds found that a
-restore into a standby left a removed photo on its disk. After that fix, 250 seeds pass.
+Of its 12 seeds, 10 fail if an absence is sent as a deletion, 7 without the verification, 2 if a merge deletes a duplicate name, 6 without the owner token's
+revocation, and 10 if a stale home deletes its grants. It found two further bugs: a restore into a standby left a removed photo on its disk, and an agent
+that had lost its keyring while stopped kept its new key as the current one.
+
+It promotes a home only after that has followed. A home that is promoted a second time without a connection in between still prefers its own earlier writes.

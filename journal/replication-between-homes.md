@@ -6,6 +6,8 @@ A standby must take over with the accounts, mixes, generators and training, and 
 while cut off. A home has records in two stores and five kinds of file. Either home can be killed, lose unsynced writes, or come back from
 a disk image.
 
+[Merging two homes](merging-homes.md) has later changed the rules for damaged and absent files, and for repeated accounts and workers.
+
 ## Finding what differs
 
 | Option | Why not, or result |
