@@ -4,7 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,6 +25,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model/gan"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
 // The agent cannot know during the outage that a join has replaced it.
@@ -143,4 +147,33 @@ func TestRevocationsNeedNoAgent(t *testing.T) {
 	workers := home.requireSuccess("studio", "worker", "list")
 	require.Regexp(t, `denied-desk .* denied\n`, workers)
 	require.NotContains(t, workers, "revoked-desk")
+}
+
+func TestLateWideningUndoesNoRestriction(t *testing.T) {
+	cluster, _ := startIdleCluster(t)
+	home := testHome{t, cluster.EnrollStudio("a").Home}
+	home.startAgent("--synthetic", "--worker-listen", "127.0.0.1:0")
+	home.requireSuccess("studio", "worker", "add", "desk")
+	agentURL, token, err := agentclient.ReadAddress(home.path)
+	require.NoError(t, err)
+	target, err := url.Parse(agentURL)
+	require.NoError(t, err)
+	proxy := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(target) }}
+	for _, commands := range [][2]string{
+		{"share all", "share none"}, {"worker allow-sketches desk", "worker deny-sketches desk"}, {"resume", "pause"},
+		{"policy --offline-use", "policy --offline-use=false"},
+	} {
+		restriction := strings.Fields("studio " + commands[1])
+		home.requireSuccess(restriction...)
+		relay := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != agentclient.ProbePath && !agentclient.IsReadProcedure(request.URL.Path) {
+				_, err := home.executeCommand(t.Context(), restriction...)
+				assert.NoError(t, err)
+			}
+			proxy.ServeHTTP(writer, request)
+		}))
+		defer relay.Close()
+		home.requireFailure("nothing was saved", append(strings.Fields("studio "+commands[0]), "--agent", relay.URL, "--token", token,
+			"--agent-fingerprint", fmt.Sprintf("%x", sha256.Sum256(relay.Certificate().Raw)))...)
+	}
 }

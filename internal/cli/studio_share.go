@@ -57,7 +57,7 @@ func (o *shareOptions) buildSharing(call agentCall, present *apiv1.Sharing) (*ap
 // setOfflineUse does nothing unless --offline-use is isAllowed.
 func (o *shareOptions) setOfflineUse(call agentCall, style string, isAllowed bool) (err error) {
 	if call.command.Flag("offline-use").Changed && o.allowsOfflineUse == isAllowed && !o.isDryRun {
-		_, err = call.agent.UpdatePolicy(call.ctx, connect.NewRequest(&apiv1.StudioPolicy{StyleOfflineUse: map[string]bool{style: isAllowed}}))
+		_, err = callGuarded(call, call.agent.UpdatePolicy, &apiv1.StudioPolicy{StyleOfflineUse: map[string]bool{style: isAllowed}})
 	}
 	return err
 }
@@ -81,8 +81,13 @@ func (o *shareOptions) shareWithAgent(call agentCall) error {
 		return err
 	}
 	request := &apiv1.SetLocalSharingRequest{Sharing: sharing, Style: style, IsDryRun: o.isDryRun}
-	if !call.command.Flag("require-approval").Changed || sharing.Terms != nil {
+	if !call.command.Flag("require-approval").Changed || sharing.Terms != nil || sharing.IsShared() {
 		request.BaseTag = policy.ComputeTag(status.GetSharing(), style)
+	}
+	for _, listed := range status.GetStyles() {
+		if listed.GetName() == style && sharing.IsWiderThan(present) { // Only this tag changes with a repeated withdrawal.
+			request.BaseTag = cmp.Or(listed.GetSharingTag(), request.GetBaseTag())
+		}
 	}
 	if sharing.Terms == nil && present.GetTerms().IsEmpty() && sharing.IsWiderThan(present) && !o.isDryRun && !call.printsJSON() && isInteractive(call.command) {
 		if sharing.Terms, err = askForTerms(call.command); err != nil {

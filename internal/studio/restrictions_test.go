@@ -81,6 +81,7 @@ func TestCutOffAgentStoresEveryRestriction(t *testing.T) {
 	}
 	requireNotActing(t, getCallError(studio, owner.UpdateLimits, &apiv1.ComputeLimits{IsPaused: new(false)}))
 	requireNotActing(t, getCallError(studio, owner.UpdatePolicy, &apiv1.StudioPolicy{Description: new("Flats")}))
+	requireNotActing(t, getCallError(studio, owner.Draw, &apiv1.DrawRequest{Correction: &apiv1.CorrectionFiles{}}))
 
 	status, workers := laptop.getStatus(), laptop.agent.compute.ListWorkers()
 	require.True(t, status.GetLimits().GetIsPaused() && status.GetPolicy().GetForbidsUnsharedRequests() && status.GetPolicy().GetHoldsAdditions())

@@ -24,6 +24,10 @@ const (
 // consortium, and otherwise "false".
 const ConfirmedHeader = "Sketchmix-Confirmed"
 
+// RestrictionTagHeader is in an owner's response of GetStatus, and changes with each restriction. A request of KindRestriction without a
+// restriction is refused if it has another value, so that a late one undoes nothing.
+const RestrictionTagHeader = "Sketchmix-Restriction-Tag"
+
 // Procedure describes a procedure of the local API.
 type Procedure struct {
 	Kind Kind

@@ -178,3 +178,18 @@ func TestScanOfAStaleHomeEndsNoHoldInAPrivateStyle(t *testing.T) {
 	merged.requireConfirmation(t)
 	require.Equal(t, complete.GetPolicy().Membership.ComputeDigest(""), merged.GetPolicy().Membership.ComputeDigest(""))
 }
+
+func TestOfflineUseOfAllStylesMeansTheSameToTheEarlierRelease(t *testing.T) {
+	t.Parallel()
+	_, home := startSharingHome(t)
+	require.NoError(t, home.SetOfflineUse(t.Context(), "owner", new("flats"), false))
+	require.NoError(t, home.SetOfflineUse(t.Context(), "owner", nil, true))
+	require.Equal(t, apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN, home.GetPolicy().GetOfflineUse("flats"))
+	for _, record := range home.GetPolicy().Records {
+		require.False(t, record.GetOfflineUse().GetIsAllowed(), "release 2f407166 would allow flats")
+	}
+	require.NoError(t, home.Widen(t.Context(), func(*policy.Policy) (*policypb.Record, error) { // As that release writes it.
+		return &policypb.Record{OfflineUse: &policypb.OfflineUseDecision{IsAllowed: true}}, nil
+	}))
+	require.Equal(t, apiv1.OfflineUse_OFFLINE_USE_ALLOWED, home.GetPolicy().GetOfflineUse("flats"))
+}

@@ -42,6 +42,8 @@ func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		err = runUnaryHandler(ctx, func() (err error) {
 			if agentclient.FindProcedure(request.Spec().Procedure).Kind == agentclient.KindRestriction {
 				response, err = i.server.serveRestriction(ctx, request, next)
+			} else if draw, _ := request.Any().(*apiv1.DrawRequest); draw.GetCorrection() != nil {
+				response, err = i.server.serveRepeatableWrite(ctx, request, next)
 			} else {
 				response, err = next(ctx, request)
 			}
@@ -56,6 +58,15 @@ func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		return response, encodeError(cmp.Or(findTokenError(ctx), i.server.confirmResponse(ctx, request.Spec().Procedure), err))
 	}
+}
+
+// serveRepeatableWrite confirms a request that writes, although its procedure is of agentclient.KindRead.
+func (s *Server) serveRepeatableWrite(ctx context.Context, request connect.AnyRequest, handle connect.UnaryFunc) (connect.AnyResponse, error) {
+	if err := s.config.Standby.Confirm(ctx); err != nil {
+		return nil, unexecutedError{newNotActingError(err)}
+	}
+	response, err := handle(ctx, request)
+	return response, cmp.Or(newNotActingError(s.config.Standby.Confirm(ctx)), err)
 }
 
 func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {

@@ -42,6 +42,9 @@ func (s *Server) serveRestriction(ctx context.Context, request connect.AnyReques
 				return nil, unexecutedError{newNotActingError(err)}
 			}
 		}
+		if tag := request.Header().Get(agentclient.RestrictionTagHeader); tag != "" && tag != s.decisions.GetPolicy().ComputeRestrictionTag() {
+			return nil, apiv1.NewAgentError(codeSharingChanged, "an owner has restricted something meanwhile, so nothing was saved; repeat the change")
+		}
 		return handle(ctx, request)
 	}
 	waitOnce := sync.OnceValues(func() (outcome, error) { return s.waitForOutcome(ctx) })

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
@@ -43,7 +44,11 @@ func (s *agentService) GetStatus(
 		}
 	}
 	status.Problem = strings.ToValidUTF8(strings.Join(messages, "; "), "?") // It can hold a file name.
-	return connect.NewResponse(status), nil
+	response := connect.NewResponse(status)
+	if getCaller(ctx).IsOwner {
+		response.Header().Set(agentclient.RestrictionTagHeader, s.decisions.GetPolicy().ComputeRestrictionTag())
+	}
+	return response, nil
 }
 
 // listProblems returns all problems of the agent, those of the session first.

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -45,7 +46,7 @@ func (o *offlineUse) applyRecord(record *policypb.Record) {
 			delete(o.byStyle, style)
 		}
 	}
-	decision := record.GetOfflineUse()
+	decision := cmp.Or(record.GetOfflineUse(), record.GetOfflineUseWithExceptions())
 	switch {
 	case decision == nil || (decision.GetIsAllowed() && record.GetKind() != policypb.Kind_KIND_WIDENING):
 		return
@@ -57,8 +58,10 @@ func (o *offlineUse) applyRecord(record *policypb.Record) {
 		return
 	case decision.GetReplacesUnknownStyles():
 		o.forUnknownStyles = append(o.forUnknownStyles, record)
-	default:
+	case decision.GetKeepsRestrictions():
 		o.forAllStyles = record
+	default:
+		o.forAllStyles, o.byStyle, o.forUnknownStyles = record, nil, nil
 	}
 	maps.DeleteFunc(o.byStyle, func(style string, single *policypb.Record) bool {
 		isOverridden := !decision.GetIsAllowed() || len(o.forUnknownStyles) == 0
@@ -143,9 +146,12 @@ func (p *Policy) BuildOfflineUse(style *string, isAllowed bool) *policypb.Record
 	if style != nil {
 		subject, styles = DescribeStyle(*style), []string{*style}
 	}
-	record := &policypb.Record{OfflineUse: &policypb.OfflineUseDecision{Style: style, IsAllowed: isAllowed}}
+	record := &policypb.Record{OfflineUse: &policypb.OfflineUseDecision{Style: style, IsAllowed: isAllowed, KeepsRestrictions: style == nil}}
 	if record.Summary = "allowed the use of " + subject + " while the agent is off"; !isAllowed {
 		record.Summary, record.WithdrawnStyles = "forbade the use of "+subject+" while the agent is off", styles
+	} else if style == nil && slices.ContainsFunc(slices.AppendSeq(slices.Clone(p.offlineUse.forUnknownStyles), maps.Values(p.offlineUse.byStyle)), forbidsOfflineUse) {
+		record.OfflineUse, record.OfflineUseWithExceptions = nil, record.GetOfflineUse()
+		record.Summary += ", except for those with a restriction of their own"
 	}
 	return record
 }

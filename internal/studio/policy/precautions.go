@@ -110,7 +110,7 @@ func (p *Policy) listPrecautions() (precautions []*policypb.Record) {
 		return &policypb.Record{OfflineUse: decision, Summary: "forbade the use of " + subject + " while the agent is off"}
 	}
 	addPrecaution(BuildHold(true), p.listMissedReferences(holdReference))
-	addPrecaution(forbidOfflineUse("all styles", &policypb.OfflineUseDecision{}), p.listMissedReferences(allStylesReference))
+	addPrecaution(forbidOfflineUse("all styles", &policypb.OfflineUseDecision{KeepsRestrictions: true}), p.listMissedReferences(allStylesReference))
 	onlineOnlyStyles := p.Point.GetLog().GetDigests().GetOnlineOnlyStyles()
 	addPrecaution(forbidOfflineUse("the styles that are private now", &policypb.OfflineUseDecision{
 		ReplacesUnknownStyles: true,

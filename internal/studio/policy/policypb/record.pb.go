@@ -169,9 +169,12 @@ type Record struct {
 	IsPause       bool     `protobuf:"varint,41,opt,name=is_pause,json=isPause,proto3" json:"is_pause,omitempty"`
 	EndedPauseIds []uint64 `protobuf:"fixed64,42,rep,packed,name=ended_pause_ids,json=endedPauseIds,proto3" json:"ended_pause_ids,omitempty"`
 	// If it is not empty, the record is a precaution of a stale home. It has no effect in a home that has all of these records.
-	AwaitedIds    []uint64 `protobuf:"fixed64,43,rep,packed,name=awaited_ids,json=awaitedIds,proto3" json:"awaited_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitedIds []uint64 `protobuf:"fixed64,43,rep,packed,name=awaited_ids,json=awaitedIds,proto3" json:"awaited_ids,omitempty"`
+	// Replaces offline_use in an allowance for all styles while single ones are restricted. Release 2f407166 would end those restrictions,
+	// and ignores this field.
+	OfflineUseWithExceptions *OfflineUseDecision `protobuf:"bytes,50,opt,name=offline_use_with_exceptions,json=offlineUseWithExceptions,proto3" json:"offline_use_with_exceptions,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -365,6 +368,13 @@ func (x *Record) GetAwaitedIds() []uint64 {
 	return nil
 }
 
+func (x *Record) GetOfflineUseWithExceptions() *OfflineUseDecision {
+	if x != nil {
+		return x.OfflineUseWithExceptions
+	}
+	return nil
+}
+
 // WorkerDecision allows or denies real sketches to one worker. Only a widening allows them.
 type WorkerDecision struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -427,8 +437,10 @@ type OfflineUseDecision struct {
 	// A restriction without style replaces the unknown ones of single styles. It concerns every style that exempt_styles does not list.
 	ReplacesUnknownStyles bool     `protobuf:"varint,3,opt,name=replaces_unknown_styles,json=replacesUnknownStyles,proto3" json:"replaces_unknown_styles,omitempty"`
 	ExemptStyles          []string `protobuf:"bytes,4,rep,name=exempt_styles,json=exemptStyles,proto3" json:"exempt_styles,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// A decision on all styles ends no restriction of a single one. Release 2f407166 does not set it.
+	KeepsRestrictions bool `protobuf:"varint,5,opt,name=keeps_restrictions,json=keepsRestrictions,proto3" json:"keeps_restrictions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OfflineUseDecision) Reset() {
@@ -487,6 +499,13 @@ func (x *OfflineUseDecision) GetExemptStyles() []string {
 		return x.ExemptStyles
 	}
 	return nil
+}
+
+func (x *OfflineUseDecision) GetKeepsRestrictions() bool {
+	if x != nil {
+		return x.KeepsRestrictions
+	}
+	return false
 }
 
 // MixDecision concerns one mix. Decisions accumulate, and a departure overrides an approval.
@@ -789,7 +808,7 @@ var File_internal_studio_policy_policypb_record_proto protoreflect.FileDescripto
 
 const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xd2\b\n" +
+	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xbe\t\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.sketchmix.studio.policy.KindR\x04kind\x12\x14\n" +
@@ -818,17 +837,19 @@ const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\bis_pause\x18) \x01(\bR\aisPause\x12&\n" +
 	"\x0fended_pause_ids\x18* \x03(\x06R\rendedPauseIds\x12\x1f\n" +
 	"\vawaited_ids\x18+ \x03(\x06R\n" +
-	"awaitedIdsB\x1b\n" +
+	"awaitedIds\x12j\n" +
+	"\x1boffline_use_with_exceptions\x182 \x01(\v2+.sketchmix.studio.policy.OfflineUseDecisionR\x18offlineUseWithExceptionsB\x1b\n" +
 	"\x19_forbids_private_requests\"b\n" +
 	"\x0eWorkerDecision\x12'\n" +
 	"\x0fkey_fingerprint\x18\x01 \x01(\fR\x0ekeyFingerprint\x12'\n" +
-	"\x0fallows_sketches\x18\x02 \x01(\bR\x0eallowsSketches\"\xb5\x01\n" +
+	"\x0fallows_sketches\x18\x02 \x01(\bR\x0eallowsSketches\"\xe4\x01\n" +
 	"\x12OfflineUseDecision\x12\x19\n" +
 	"\x05style\x18\x01 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"is_allowed\x18\x02 \x01(\bR\tisAllowed\x126\n" +
 	"\x17replaces_unknown_styles\x18\x03 \x01(\bR\x15replacesUnknownStyles\x12#\n" +
-	"\rexempt_styles\x18\x04 \x03(\tR\fexemptStylesB\b\n" +
+	"\rexempt_styles\x18\x04 \x03(\tR\fexemptStyles\x12-\n" +
+	"\x12keeps_restrictions\x18\x05 \x01(\bR\x11keepsRestrictionsB\b\n" +
 	"\x06_style\"\x92\x01\n" +
 	"\vMixDecision\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\fR\vgenesisHash\x12\x1c\n" +
@@ -905,13 +926,14 @@ var file_internal_studio_policy_policypb_record_proto_depIdxs = []int32{
 	9,  // 7: sketchmix.studio.policy.Record.confirmation:type_name -> sketchmix.studio.policy.Confirmation
 	4,  // 8: sketchmix.studio.policy.Record.offline_use:type_name -> sketchmix.studio.policy.OfflineUseDecision
 	3,  // 9: sketchmix.studio.policy.Record.worker:type_name -> sketchmix.studio.policy.WorkerDecision
-	1,  // 10: sketchmix.studio.policy.Revocation.kind:type_name -> sketchmix.studio.policy.AccessKind
-	12, // 11: sketchmix.studio.policy.Gap.styles:type_name -> sketchmix.v1.StyleDigest
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 10: sketchmix.studio.policy.Record.offline_use_with_exceptions:type_name -> sketchmix.studio.policy.OfflineUseDecision
+	1,  // 11: sketchmix.studio.policy.Revocation.kind:type_name -> sketchmix.studio.policy.AccessKind
+	12, // 12: sketchmix.studio.policy.Gap.styles:type_name -> sketchmix.v1.StyleDigest
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_studio_policy_policypb_record_proto_init() }
