@@ -4,8 +4,8 @@ Seen by an independent tester (a model). A smaller group of outlines then won, a
 
 **Cause.** A sketch is described at half its size, where a line of 2 pixels is black or gray by its position.
 
-**Fix.** The features of the texture are averaged over the four shifts by one pixel. None of 34 single styles is split, as before, and 37 of 40 pairs of styles are separated instead of 36.
+**Fix.** The features of the texture are averaged over the four shifts by one pixel. None of 38 single styles is split, as before, and 37 of 40 pairs of styles are separated instead of 36.
 
-**Cost.** Finding the groups takes 0.38 CPU-seconds per style instead of 0.2.
+**Cost.** Finding the groups takes 0.34 CPU-seconds per style instead of 0.18.
 
 **Test.** `TestPhaseOfAHatchDoesNotSplitAHand`.

@@ -54,7 +54,7 @@ def test_proportions_give_the_shape_that_draw_gives(samples: Path, executable: P
     subprocess.run([executable, "draw", "mix.safetensors", "photo.png", "--output", "out"], cwd=tmp_path, check=True)
     expected = fill_rows(255 - np.array(Image.open(tmp_path / "out/photo.png")))
     generator = load_generator(tmp_path / "mix.safetensors")
-    actual, aligned = (fill_rows(generator.draw_sketch(photo, is_aligned=is_aligned)) for is_aligned in (False, True))
+    actual, aligned = fill_rows(generator.draw_sketch(photo, is_aligned=False)), fill_rows(generator.draw_sketch(photo))
     # The pen is 10 pixels wide, and only Go keeps that width.
     assert (actual != expected).sum() < 0.08 * expected.sum() < (aligned != expected).sum() / 2
 

@@ -161,7 +161,7 @@ func (s *Sketches) blendInks(weights []float32) []uint8 {
 // TransportInk is blend.TransportInk with the settings of the model.
 func (c *Config) TransportInk(layers []blend.Layer) plane.Plane {
 	var detailWeight float32
-	if c.HasDeposits && c.isColor() {
+	if c.HasDeposits && c.ImageSize >= 256 { // The stored generators of the smaller models keep their pixels.
 		detailWeight = 0.5 // More makes thick lines jagged. See journal/blend-score.md.
 	}
 	return blend.TransportInk(layers, max(1, c.ImageSize/64), detailWeight) // A pen line is about one 64th of a drawing's width.

@@ -4,11 +4,13 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sketchmix/sketchmix/internal/model/gan/blend"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
@@ -51,4 +53,16 @@ func TestSeedsMoveAPhotoSlightly(t *testing.T) {
 	first, second := displacePhoto(plane.EncodeBytes(square), size, 1), displacePhoto(plane.EncodeBytes(square), size, 2)
 	require.NotEqual(t, first, second)
 	require.InDelta(t, 0.97, plane.ComputeOverlap(square, plane.DecodeBytes(first, size)[0].SelectAbove(0.5)), 0.025)
+}
+
+func TestStoredGeneratorsBelow256PixelsKeepTheirBlends(t *testing.T) {
+	for _, modelName := range []string{"sketch32-v2", "sketch32-v3", "sketch128-v2", "sketch128-v3"} {
+		config, _ := GetConfig(modelName)
+		var layers []blend.Layer
+		for _, width := range []int{1, 3} {
+			ink := plane.Generate(config.ImageSize, config.ImageSize, func(x, _ int) float32 { return plane.ConvertBool(x%7 < width) })
+			layers = append(layers, blend.Layer{Ink: ink, Weight: 0.5})
+		}
+		require.True(t, slices.Equal(blend.TransportInk(layers, max(1, config.ImageSize/64), 0).Values, config.TransportInk(layers).Values), modelName)
+	}
 }

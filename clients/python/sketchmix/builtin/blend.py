@@ -78,7 +78,7 @@ def transport_ink(inks: Tensor, weights: Tensor, model_version: int = 2) -> Tens
 
     # Go rounds this sigma up to a float32, which adds a pixel to the filter's radius at 128 and 256 pixels.
     darkness = blur_with_zero_border(mean, float(torch.tensor(0.6, dtype=torch.float32) * stroke_scale))
-    if model_version >= 3 and stroke_scale > 1:
+    if model_version >= 3 and stroke_scale >= 4:
         darkness += 0.5 * blur_with_zero_border(mean, 0.19 * stroke_scale)
     priorities = 20 * stroke_scale * (darkness - average_neighbors(darkness)) + coverages.logit(1e-4)
     thresholds = torch.zeros_like(mean)

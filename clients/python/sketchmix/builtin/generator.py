@@ -39,11 +39,11 @@ class Generator:
     """The terms of those of the exporting studio's styles that change a garment's shape."""
 
     def draw_sketch(
-        self, photo: Images, weights: dict[str, float] | None = None, seed: int | None = None, *, is_aligned: bool = False
+        self, photo: Images, weights: dict[str, float] | None = None, seed: int | None = None, *, is_aligned: bool = True
     ) -> Images:
         """Returns the sketch of one photo, in which 0 is paper and 255 is full ink. A style that weights omits counts as 0.
 
-        With is_aligned, the sketch keeps the photo's shape instead of the styles' proportions, as with `draw --size model`.
+        The sketch keeps the photo's shape, as with `draw --size model`. If is_aligned is false, it has the styles' proportions.
         """
         if photo.dtype != np.uint8 or photo.shape != self.photo_shape:
             raise ValueError(f"photo is {photo.dtype} of shape {photo.shape}, expected uint8 of shape {self.photo_shape}")

@@ -104,7 +104,7 @@ func TestBlendWithAFillHasNoHaloAt128Pixels(t *testing.T) {
 	layers := []Layer{{Ink: styles[0].drawSketch(size, random), Weight: 1 - share}, {Ink: styles[1].drawSketch(size, random), Weight: share}}
 	x, y := testGarment.Min.X/2+4, size/2
 	var violation error
-	if actual, expected := TransportInk(layers, 2, 0.5).GetPixel(x, y), CrossFade(layers).GetPixel(x, y); actual < expected/2 {
+	if actual, expected := TransportInk(layers, 2, 0).GetPixel(x, y), CrossFade(layers).GetPixel(x, y); actual < expected/2 {
 		violation = fmt.Errorf("the ink inside the outline is %.2f, expected %.2f", actual, expected)
 	}
 	knownbug.ExpectFailure(t, "fill-halo", violation)
