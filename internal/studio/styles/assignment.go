@@ -100,6 +100,7 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 			return nil, err
 		}
 	}
+	s.reportRestrictionEvents(scan, decision, base.Membership)
 	if decision.Restriction != nil {
 		if err := s.config.Decisions.Restrict(restriction); err != nil {
 			return nil, err
@@ -119,7 +120,7 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 			})
 		}
 		report := styleReport{&scan.Styles[index], decision.Verdicts[style.Name], s.config.Decisions.GetPolicy().Membership, admissionErr}
-		report.reportEvents(s.config.ReportEvent)
+		report.reportEvents(true, s.config.ReportEvent)
 		snapshot.Styles[style.Name], snapshot.assignments[style.Name] = style.Style,
 			s.applyVerdicts(style, report, decision, listDecodedContent)
 		snapshot.reports = append(snapshot.reports, report)

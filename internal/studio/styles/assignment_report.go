@@ -82,10 +82,25 @@ func (r styleReport) describeHolds() (problems []pairfiles.Problem) {
 	return problems
 }
 
-// reportEvents reports the first group of each kind of new verdict, with the number of the other pairs.
-func (r styleReport) reportEvents(reportEvent func(kind, message string)) {
+// reportRestrictionEvents precedes the storage of decision, after which no scan finds its verdicts new.
+func (s *scanner) reportRestrictionEvents(scan *membership.Scan, decision *membership.Decision, state *membership.State) {
+	if changedStyles := decision.Restriction.GetStyles(); len(changedStyles) > 0 { // The messages need only the styles' names.
+		builder := membership.NewBuilder(state)
+		builder.Apply(&pb.Change{Styles: changedStyles}, false, nil)
+		state = builder.Build()
+	}
+	for index, style := range scan.Styles {
+		styleReport{&scan.Styles[index], decision.Verdicts[style.Name], state, nil}.reportEvents(false, s.config.ReportEvent)
+	}
+}
+
+// reportEvents reports the first group of each kind of new verdict, with the number of the other pairs. It selects the admissions or the others.
+func (r styleReport) reportEvents(isAdmitted bool, reportEvent func(kind, message string)) {
 	groupsByKind := map[string][]*verdictGroup{}
-	for _, group := range r.groupVerdicts(func(verdict membership.Verdict) bool { return verdict.IsNew }, func(string) bool { return false }) {
+	isSelected := func(verdict membership.Verdict) bool {
+		return verdict.IsNew && (verdict.Outcome == membership.Admitted) == isAdmitted
+	}
+	for _, group := range r.groupVerdicts(isSelected, func(string) bool { return false }) {
 		var kind string
 		switch {
 		case group.Outcome == membership.Held:

@@ -75,7 +75,9 @@ type fixture struct {
 
 	stateMutex sync.Mutex // guards the fields below
 	events     []string
-	tasks      []*apiv1.PretrainTask
+	// onEvent, if set, runs for each event.
+	onEvent func(kind string)
+	tasks   []*apiv1.PretrainTask
 	// resumed, if not nil, is closed when the slots are no longer paused.
 	resumed chan struct{}
 	// pretrainHook, if set, runs before a one-time training returns.
@@ -222,6 +224,9 @@ func (f *fixture) restartLibrary() {
 			f.stateMutex.Lock()
 			defer f.stateMutex.Unlock()
 			f.events = append(f.events, kind+" "+message)
+			if f.onEvent != nil {
+				f.onEvent(kind)
+			}
 		},
 		OnStyleEnded: func(string) error { return nil },
 		OnChange:     func() {}, Group: f.group, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(f.t.Output(), &f.logOutput), nil)),
