@@ -61,4 +61,7 @@ func TestCutOffAgentRepeatsNoEventAndStoresNoCorrection(t *testing.T) {
 	calls.Wait()
 	requireNotActing(t, eventsErr)
 	requireNotActing(t, drawErr)
+	response, err := owner.ListMixes(laptop.ctx, connect.NewRequest(&apiv1.ListLocalMixesRequest{}))
+	require.NoError(t, err)
+	require.NotEmpty(t, response.Header().Get(agentclient.CutOffHeader))
 }

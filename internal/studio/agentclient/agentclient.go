@@ -158,7 +158,7 @@ func (t Target) NewClient() (*Client, error) {
 }
 
 func (t Target) newClient(configured []endpoint) *Client {
-	transport := &failoverTransport{target: t, configured: configured}
+	transport := &failoverTransport{target: t, configured: configured, successorTimeout: probeTimeout}
 	transport.setKnownLocked(t.readKnownHomes())
 	markRepeatable := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {

@@ -32,6 +32,8 @@ const (
 	retryInterval               = 250 * time.Millisecond
 	// absenceTimeout is how long a request waits while no home listens. It covers the start of a process.
 	absenceTimeout = 4 * time.Second
+	// successorSearchInterval follows a read that has found no successor of a cut-off agent.
+	successorSearchInterval = time.Minute
 )
 
 // repeatableKey marks the context of a write that has one effect however often it is executed.
@@ -78,6 +80,10 @@ type failoverTransport struct {
 	requestCount atomic.Uint64
 	// agentOffTime is that of the first of the consecutive responses with AgentOffHeader, or nil.
 	agentOffTime atomic.Pointer[time.Time]
+	// failedSearchTime is when a read last found no successor of a cut-off agent, or nil.
+	failedSearchTime atomic.Pointer[time.Time]
+	// successorTimeout bounds that search.
+	successorTimeout time.Duration
 
 	mutex sync.Mutex // guards the fields below
 	known knownHomes
@@ -162,6 +168,8 @@ func (f *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 			f.recordAnswer(current, response.Header, ordinal)
 			if outcome = response.Header.Get(NotActingHeader); f.waitsForAgentReturn(response.Header) {
 				outcome, deadline = NotExecuted, time.Time{}
+			} else if outcome == "" && response.Header.Get(CutOffHeader) != "" && f.hasSuccessor(ctx) {
+				outcome = NotExecuted
 			}
 		} else if !f.hasFurtherEndpoint() || ctx.Err() != nil {
 			return nil, err
@@ -199,6 +207,20 @@ func (f *failoverTransport) waitsForAgentReturn(header http.Header) bool {
 	now := new(time.Now())
 	f.agentOffTime.CompareAndSwap(nil, now)
 	return time.Since(*cmp.Or(f.agentOffTime.Load(), now)) < f.target.AgentOffTimeout
+}
+
+// hasSuccessor reports whether any home has an agent that can confirm its lease.
+func (f *failoverTransport) hasSuccessor(ctx context.Context) bool {
+	if failedTime := f.failedSearchTime.Load(); !f.hasFurtherEndpoint() || failedTime != nil && time.Since(*failedTime) < successorSearchInterval {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.successorTimeout)
+	defer cancel()
+	_, err := f.findAgent(ctx)
+	if err != nil {
+		f.failedSearchTime.Store(new(time.Now()))
+	}
+	return err == nil
 }
 
 // checkHome probes current, and records its answer: a standby may join or move during a long call.

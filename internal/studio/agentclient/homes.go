@@ -27,6 +27,8 @@ const (
 	MaybeExecuted   = "maybe-executed"
 	// AgentOffHeader marks the error AGENT_OFF, whose request has not been executed.
 	AgentOffHeader = "Sketchmix-Agent-Off"
+	// CutOffHeader marks the answer to a read from an agent that may have a successor.
+	CutOffHeader = "Sketchmix-Cut-Off"
 	// ProbePath answers an account's POST request with the status 200 while the home acts as the agent, or reaches it.
 	ProbePath = "/agent-probe"
 	// HomeServicePrefix precedes the path of a restriction that a standby stores in its own home, because it reaches no agent.

@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 func startServer(t *testing.T, handler http.HandlerFunc) Target {
@@ -55,4 +58,30 @@ func TestAnswerAtAnotherURLOfAStalledAgentIsNoTakeover(t *testing.T) {
 	second := startServer(t, func(http.ResponseWriter, *http.Request) { isResumed.Store(true) })
 	first.URL += "," + second.URL
 	require.NoError(t, addAccount(t.Context(), newTestClient(t, first)))
+}
+
+func TestCutOffAgentAnswersAReadOnlyWithoutASuccessor(t *testing.T) {
+	t.Parallel()
+	for _, hasSuccessor := range []bool{false, true} {
+		var successorReadCount atomic.Int64
+		startHome := func(isCutOff, isActing bool) Target {
+			return startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+				switch writer.Header().Set("Content-Type", request.Header.Get("Content-Type")); {
+				case request.URL.Path == ProbePath && !isActing:
+					writer.Header().Set(NotActingHeader, NotExecuted)
+				case isCutOff:
+					writer.Header().Set(CutOffHeader, "true")
+				case request.URL.Path != ProbePath:
+					successorReadCount.Add(1)
+				}
+			})
+		}
+		target := startHome(true, false)
+		target.URL += "," + startHome(false, hasSuccessor).URL
+		client := newTestClient(t, target)
+		client.transport.successorTimeout = map[bool]time.Duration{false: time.Millisecond, true: time.Hour}[hasSuccessor]
+		_, err := client.ListMixes(t.Context(), connect.NewRequest(&apiv1.ListLocalMixesRequest{}))
+		require.NoError(t, err)
+		require.Equal(t, hasSuccessor, successorReadCount.Load() == 1)
+	}
 }

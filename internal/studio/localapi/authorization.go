@@ -47,6 +47,9 @@ func (s *Server) requireAccount(next http.Handler) http.Handler {
 			writeError(writer, request, err)
 			return
 		}
+		if agentclient.IsReadProcedure(path) && s.config.Standby.IsCutOff() {
+			writer.Header().Set(agentclient.CutOffHeader, "true")
+		}
 		request.Body = authenticatedBody{request.Body, ctx}
 		next.ServeHTTP(writer, request)
 	})
