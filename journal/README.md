@@ -124,4 +124,5 @@ present one. [bugs/](bugs) has one file per bug.
 - [Independent check of all promises](promise-check-final.md)
 - [Independent check before the release](promise-check-release.md)
 - [Tests that depended on the host](host-dependent-tests.md)
+- [Bugs that left the list without a successor test](delisted-bugs.md)
 - [Are four changed tests as strict as before?](review-of-changed-tests.md)

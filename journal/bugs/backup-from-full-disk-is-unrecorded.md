@@ -9,3 +9,4 @@ load10/01, found by an independent tester (a model). A remainder is open.
   before the backup, which must share less, so no fix exists. A retry by a timer would narrow the first, and was not built.
 - **Tests.** `TestNextBackupRecordsAnUnrecordedArchive` fails without the fix. `TestPendingArchiveIsRecordedWithoutAnotherBackup` covers the function
   that a stopping agent calls, and only the tester's script that call. `TestKnownBugArchiveStaysUnrecordedAfterAKill` is the expected failure.
+- **Later.** A redesign replaced these tests. [The present state](../delisted-bugs.md) has their successors.

@@ -12,3 +12,4 @@ operator10/03, found by an independent tester (a model).
   The testers' review10-join/04 and 05 are of this kind: see restart-hides-lost-files.md.
 - **Cost.** None.
 - **Test.** `TestBackupNamesTheIdentityFilesThatARunningAgentHasLost`.
+- **Later.** A redesign replaced these tests. [The present state](../delisted-bugs.md) has their successors.

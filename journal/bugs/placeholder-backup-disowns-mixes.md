@@ -9,3 +9,4 @@ review10-join/03, found by an independent tester (a model). A regression of 6cdc
   account. The restore grants less, and an owner can still change the mix: `TestKnownBugBackupWithRecreatedAccountsDisownsAMix`.
 - **Cost.** That of damaged-accounts-disown-mixes.md, now also for a backup with a placeholder.
 - **Test.** `TestBackupWithPlaceholdersKeepsTheMixesOfALostAccount`.
+- **Later.** A redesign replaced these tests. [The present state](../delisted-bugs.md) has their successors.

@@ -8,3 +8,4 @@ review10-join/05 and the remainder of review10-join/04, found by an independent 
 - **Rejected, untried.** Failing each backup that has a placeholder. A restore of an older backup and a copied `workspaces/` create one too, without
   that loss, and a studio without workspaces gets none. A fix needs a stored list of the expected files, which was not attempted.
 - **Test.** `TestKnownBugBackupOmitsAFileThatWasLostBeforeTheAgentStarted`, an expected failure.
+- **Later.** A redesign replaced these tests. [The present state](../delisted-bugs.md) has their successors.

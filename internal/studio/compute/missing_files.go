@@ -1,22 +1,20 @@
 package compute
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 )
 
-// ListMissingFiles returns the paths of the lost identity files whose workers or models e still has in memory.
+// ListMissingFiles returns the paths of the lost files of enabled models.
 func (e *Engine) ListMissingFiles() (paths []string) {
-	for _, trainer := range e.listExternalTrainers() {
-		name := trainer.DescribeModel().GetManifest().GetName()
-		if len(external.ListMissingModelFiles(e.config.Home, name)) == 0 {
-			continue
+	enabled, _ := external.EnabledTable.List(e.config.Records) // An undecodable record names no model.
+	for _, name := range slices.Sorted(maps.Keys(enabled)) {
+		missingPaths := external.ListMissingModelFiles(e.config.Home, name)
+		if !external.EnabledTable.IsDeleted(e.config.Records, name) { // DisableModel deletes the record before the file.
+			paths = append(paths, missingPaths...)
 		}
-		// DisableModel removes the file before the entry. The first check needs no modelMutex, which a download may hold.
-		e.modelMutex.Lock()
-		if e.findEntry(name).external != nil {
-			paths = append(paths, external.ListMissingModelFiles(e.config.Home, name)...)
-		}
-		e.modelMutex.Unlock()
 	}
 	return paths
 }

@@ -1,0 +1,10 @@
+# Bugs that left the list without a successor test
+
+Release 88e3997 had an expected failure for each of these, and a redesign deleted it. Their steps were repeated on the present code.
+
+| Bug | Outcome | Test |
+|---|---|---|
+| load10/01: a restore of a backup that its home had not recorded ended later tokens, workers, models and sharing | Gone. A restore merges records, and needs no history of backups. | `TestRestoreOfAnUnrecordedBackupEndsNoLaterAccess` |
+| review10-join/03: a backup with a recreated `accounts.json` took a designer's earlier mixes | Gone, in either order and in a new home. A missing account is no removal. | `TestOldBackupWithRecreatedAccountsDisownsNoMix` |
+| operator10/03: a backup did not name what was lost before the agent's start | The records have a second copy, and a lost workspace is named. A lost model was not, and now is. | `TestBackupHoldsOrNamesWhatWasLostBeforeTheAgentStarted` |
+| operator10/03, for `identity/lan.pem` | Open, and listed again. The start creates another key, and no record says that one existed. No fix was attempted. | `TestKnownBugBackupOmitsALANKeyThatWasLostBeforeTheAgentStarted` |
