@@ -171,6 +171,12 @@ func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 			file.RemovedKeys = append(slices.Clip(file.RemovedKeys), peer.KeyFingerprint)
 		}
 		file.Lease, file.CandidateID = stored, candidateID
+		if peer := file.getPeer(); peer == nil {
+			file.PeerDirectoryID, file.HasPeerCopies = 0, false
+		} else if peer.DirectoryId != 0 && !lease.AwaitsReports {
+			file.HasPeerCopies = file.HasPeerCopies || file.PeerDirectoryID != 0 && file.PeerDirectoryID != peer.DirectoryId
+			file.PeerDirectoryID = peer.DirectoryId
+		}
 		if !lease.AwaitsReports {
 			file.Report = &apiv1.LeaseReport{Counter: lease.Counter, IsHolder: lease.FindHome(h.keyFingerprint) == int(lease.HolderIndex)}
 			file.HolderDirectoryID = lease.GetHolder().GetDirectoryId()

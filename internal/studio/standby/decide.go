@@ -24,13 +24,28 @@ func decideRole(file leaseFile, directoryID uint64) Role {
 	switch {
 	case index < 0:
 		return RoleAgent
-	case file.Lease.AwaitsReports && file.Lease.Homes[index].Report == nil && file.DirectoryID == directoryID:
+	case file.Lease.AwaitsReports && file.DirectoryID == directoryID && file.isReportDue(index):
 		return RoleReporter
 	case file.Report.GetIsHolder() && file.HolderDirectoryID == directoryID:
 		return RoleAgent
 	default:
 		return RoleStandby
 	}
+}
+
+// isReportDue reports whether the directory of f must report as the home at index. A copy that has been synchronized replaces the report of
+// its outdated original, and the holder waits for that copy, which may have taken over.
+func (f leaseFile) isReportDue(index int) bool {
+	own, peer := f.Lease.Homes[index], f.Lease.Homes[1-index]
+	if own.Report != nil {
+		return own.DirectoryId != f.DirectoryID &&
+			(own.Report.Counter < f.Report.GetCounter() || own.Report.Counter == f.Report.GetCounter() && f.CandidateID == f.DirectoryID)
+	} else if !f.Report.GetIsHolder() || f.CandidateID == 0 {
+		return true
+	} else if peer.Report == nil {
+		return !f.HasPeerCopies
+	}
+	return peer.DirectoryId == f.CandidateID || peer.Report.Counter > f.Report.Counter
 }
 
 // isComplete reports whether the directory of self has every confirmed write.

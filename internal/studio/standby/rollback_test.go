@@ -1,13 +1,16 @@
 package standby
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 func (s *simulation) getLease() *apiv1.AgentLease { return getLocked(s, s.readLeaseLocked) }
@@ -147,5 +150,51 @@ func TestStandbyWithARefusedKeyAdvisesAJoin(t *testing.T) {
 		advice := desk.home.ExplainMissingAgent(s.t.Context())
 		require.Contains(s.t, advice, "studio join")
 		require.NotContains(s.t, advice, "delete")
+	})
+}
+
+func TestOutdatedOriginalDoesNotHideTheTakeoverOfItsCopy(t *testing.T) {
+	for _, isHolderFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint(isHolderFirst), func(t *testing.T) {
+			runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+				desk.stop(false)
+				copied := getLocked(s, desk.copyDirectoryLocked)
+				copied.startProcess()
+				s.waitUntil(time.Minute, "the copy is in sync", func() bool { return s.lease.GetStandby().DirectoryId == copied.directoryID })
+				time.Sleep(time.Second)
+				laptop.stop(false)
+				copied.waitForOwnWrite()
+				copied.stop(false)
+				s.runLocked(s.rollBackCoordinatorLocked)
+
+				order := []*machine{desk, laptop}
+				if isHolderFirst {
+					slices.Reverse(order)
+				}
+				for _, started := range order {
+					started.startProcess()
+					require.Zero(s.t, s.countWritesDuring(time.Minute))
+				}
+				copied.startProcess()
+				copied.waitForOwnWrite()
+			})
+		})
+	}
+}
+
+func TestDiskImageOfAStandbyDoesNotTakeOver(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		image := getLocked(s, desk.copyDirectoryLocked)
+		image.directoryID = desk.directoryID
+		require.NotZero(s.t, s.countWritesDuring(time.Minute))
+		desk.stop(false)
+		laptop.stop(false)
+		s.runLocked(func() { s.confirmed = nil }) // The simulation would report the loss itself.
+		image.startProcess()
+		var violation error
+		if s.countWritesDuring(time.Minute) > 0 {
+			violation = errors.New("the image has taken over without the later writes")
+		}
+		knownbug.ExpectFailure(s.t, "standby-image", violation)
 	})
 }
