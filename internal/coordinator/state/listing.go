@@ -168,5 +168,6 @@ func (s *studio) describePartner(store kv.Reader, viewer string) (*apiv1.Partner
 	return &apiv1.Partner{
 		Studio: s.Studio.Id, IsOnline: s.Studio.IsOnline, Profile: profile, HasOlderAgent: s.hasOlderAgent(),
 		IsSharedWithCaller: s.Studio.Sharing.IsSharedWith(viewer), RequiresApproval: s.Studio.Sharing.GetRequiresApproval(),
+		IsConsentUnconfirmed: s.mayLackRestrictions(),
 	}, err
 }

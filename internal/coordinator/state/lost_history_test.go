@@ -30,6 +30,12 @@ func TestRecoveryRepeatsOnlyTheLaterRestrictionsOfARoster(t *testing.T) {
 	require.False(t, f.machine.GetStudio("b").Sharing.IsSharedWith("a"))
 	require.True(t, f.machine.GetStudio("b").Sharing.IsSharedWith("c"))
 	require.True(t, f.machine.GetStudio("c").Sharing.IsSharedWith("a"))
+
+	f.commitDecisions("c", &commitRequest{})
+	listed, err := f.machine.ListPartners(f.store, "a", &apiv1.ListPartnersRequest{})
+	require.NoError(t, err)
+	require.True(t, listed.Partners[0].IsConsentUnconfirmed)
+	require.False(t, listed.Partners[1].IsConsentUnconfirmed)
 }
 
 func TestRevokedHolderIsListedAfterARollback(t *testing.T) {
@@ -64,7 +70,9 @@ func TestRestoreListsAHolderThatJoinedAndWasRevokedAfterTheBackup(t *testing.T) 
 func TestCoordinatorSkipsTheNumbersOfLocalMixes(t *testing.T) {
 	for _, usedNumber := range []uint64{apiv1.FirstLocalMix, 1_500_000_000, apiv1.LastLocalMix - 10_000_000} {
 		f := newDepositFixture(t)
-		f.requireApplied(newRollbackTick(&statepb.LostHistory{LastMixNumber: usedNumber}))
+		tick := newRollbackTick(&statepb.LostHistory{LastMixNumber: usedNumber})
+		tick.GetTick().UnixMs = f.readRoster().UnixMs // An older roster would skip further numbers.
+		f.requireApplied(tick)
 		require.Greater(t, f.createMix("a", "b"), uint64(apiv1.LastLocalMix))
 	}
 }
