@@ -23,7 +23,7 @@ Three further choices were reasoned, and their alternatives were not built:
   generation, so a pin yields once its signer is revoked. A restore revokes all signers, so the generation needs no restore sequence.
 - **The generation travels in the TLS handshake,** like the revocation lists. Every client is covered, without another round trip.
 - **The pin has its own file, outside backups,** so a restored home abstains. Only the studio's own key pins and testifies, so a standby
-  needs no rule.
+  needs no rule. That left a successor without a voice, and [both homes now count](bugs/successor-is-no-witness.md).
 
 ## What failed
 

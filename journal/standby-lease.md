@@ -83,6 +83,8 @@ These runs and a review found:
 
 ## Limits
 
+These were the limits of the first design. [The lease after a rollback](lease-after-rollback.md) removes the second, the third and the last.
+
 - A block-level image or snapshot of a home has its original's directory ID. Commit points still protect the decisions, and the
   rest returns with the other home. Detecting it would need a log entry per confirmed write.
 - If a copy has once been synchronized in its original's place, both may report after a rollback, and the outdated one can name the wrong holder.

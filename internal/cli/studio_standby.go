@@ -189,7 +189,9 @@ func newStandbyPromoteCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return useStandbyHome(command, func(home *standby.Home, summary standby.Summary) error {
-				if err := checkPromotion(summary, acceptsLoss); err != nil {
+				if summary.CanDetach() {
+					return detachHome(command, home)
+				} else if err := checkPromotion(summary, acceptsLoss); err != nil {
 					return err
 				}
 				if err := mirror.MarkPromotion(getHome(command)); err != nil {
@@ -206,6 +208,14 @@ func newStandbyPromoteCommand() *cobra.Command {
 	command.Flags().Bool("json", false, "print JSON")
 	command.Flags().BoolVar(&acceptsLoss, "accept-loss", false, "accept the loss that the command describes without this flag")
 	return command
+}
+
+func detachHome(command *cobra.Command, home *standby.Home) error {
+	if err := home.Detach(); err != nil {
+		return err
+	}
+	return printConfirmation(command, "The coordinator refuses this home's key, so `sketchmix studio run` now serves its data on this machine "+
+		"only. To mix again, stop it and run `sketchmix studio join` with a new invitation.")
 }
 
 func checkPromotion(summary standby.Summary, acceptsLoss bool) error {

@@ -133,9 +133,10 @@ func (h *Home) NewPeerRouter(mirror http.Handler) func(*tls.ConnectionState) htt
 
 // selectWorkerRefusal returns nil, or the handler that makes a worker try the other home.
 func (h *Home) selectWorkerRefusal() http.Handler {
+	isConfirmed := !h.IsCutOff() && h.confirmWithin(context.Background(), readValidity) == nil // It has its own timeouts.
 	ctx, cancel := context.WithTimeout(context.Background(), reconnectInterval)
 	defer cancel()
-	if !h.IsCutOff() && h.CheckTokens(ctx) == nil {
+	if isConfirmed && h.CheckTokens(ctx) == nil {
 		return nil
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -1,8 +1,10 @@
 package standby
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -196,5 +198,20 @@ func TestDiskImageOfAStandbyDoesNotTakeOver(t *testing.T) {
 			violation = errors.New("the image has taken over without the later writes")
 		}
 		knownbug.ExpectFailure(s.t, "standby-image", violation)
+	})
+}
+
+func TestUnconfirmedAgentSendsWorkersToTheOtherHome(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		laptop.stop(false)
+		desk.waitForOwnWrite()
+		s.runLocked(func() { laptop.isOffline, laptop.isOffLAN = true, true })
+		home := newHome(laptop.key, laptop.directoryID, laptop.file, laptop)
+		home.config.Logger = slog.New(slog.DiscardHandler)
+		home.BeginTerm(s.t.Context(), Agent{
+			Instances: []uint64{1}, ListAddresses: listNoAddresses, HasComparedDecisions: func() bool { return false },
+			WaitForReplica: func(context.Context) (string, error) { return "", errUnreachable },
+		})
+		require.NotNil(s.t, home.selectWorkerRefusal())
 	})
 }

@@ -142,15 +142,19 @@ func (w *Withdrawals) checkStyles(ctx context.Context) (responseBytes int, _ err
 	if err != nil && !errors.Is(err, client.ErrNotAuthorized) {
 		return 0, nil //nolint:nilerr // The next check repeats the call.
 	}
-	shared := map[string]*apiv1.StyleProfile{}
+	shared, isUnconfirmed := map[string]*apiv1.StyleProfile{}, map[string]bool{}
 	for _, partner := range response.GetPartners() {
+		isUnconfirmed[partner.GetStudio()] = partner.GetIsConsentUnconfirmed()
 		for _, style := range partner.GetProfile().GetStyles() {
 			shared[apiv1.FormatLabel(&apiv1.Share{Studio: partner.GetStudio(), Style: style.GetStyle()})] = style
 		}
 	}
 	return proto.Size(response), w.store.Update(func(batch *records.Batch) error {
 		for label, style := range watched {
-			w.recordCheck(batch, label, style.mixNumbers, shared[label])
+			// A rollback of the cluster may have lost the withdrawal, which the owner's report then repeats.
+			if isWithdrawn, _, _ := withdrawalTable.Get(batch, label); !isWithdrawn || !isUnconfirmed[style.studio] {
+				w.recordCheck(batch, label, style.mixNumbers, shared[label])
+			}
 		}
 		return nil
 	})

@@ -15,12 +15,13 @@ import (
 
 // fakeCatalog has one style, of studio b.
 type fakeCatalog struct {
-	entry *apiv1.StyleProfile
-	err   error
+	entry         *apiv1.StyleProfile
+	err           error
+	isUnconfirmed bool
 }
 
 func (c *fakeCatalog) listPartners(context.Context, ...string) (*apiv1.ListPartnersResponse, error) {
-	partner := &apiv1.Partner{Studio: "b", Profile: &apiv1.StudioProfile{}}
+	partner := &apiv1.Partner{Studio: "b", Profile: &apiv1.StudioProfile{}, IsConsentUnconfirmed: c.isUnconfirmed}
 	if c.entry != nil {
 		partner.Profile.Styles = []*apiv1.StyleProfile{c.entry}
 	}
@@ -83,4 +84,12 @@ func TestLastCheckExpires(t *testing.T) {
 			require.Equal(t, []bool{true}, checkMixes(t, store, offline, 1))
 		}
 	})
+}
+
+func TestWithdrawalOutlastsAnUnconfirmedCatalogue(t *testing.T) {
+	store := records.NewInMemory()
+	require.Equal(t, []bool{false}, checkMixes(t, store, &fakeCatalog{entry: newEntry(1), isUnconfirmed: true}, 1))
+	require.Equal(t, []bool{true}, checkMixes(t, store, &fakeCatalog{isUnconfirmed: true}, 1))
+	require.Equal(t, []bool{true}, checkMixes(t, store, &fakeCatalog{entry: newEntry(1), isUnconfirmed: true}, 1))
+	require.Equal(t, []bool{false}, checkMixes(t, store, &fakeCatalog{entry: newEntry(1)}, 1))
 }
