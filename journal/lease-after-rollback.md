@@ -24,7 +24,7 @@ The seeded test gives each seed either copies or rollbacks. With both in each of
 |---|---|---|
 | Any original reports for its key | 4 | 0 |
 | The holder reports only beside its candidate | 0 | 20 |
-ROW
+| The same, or once the candidate follows it again | 0 | 0 |
 
 In the traced waits, the candidate was a copy that had not yet stored that it was synchronized, and so never reported. The holder withholds its report only
 once it has seen two directories of the other home. Otherwise `standby list` would show a running home as unreported.

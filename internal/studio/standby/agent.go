@@ -165,6 +165,7 @@ func (h *Home) RunAgentLoop(ctx context.Context) error {
 			_ = h.confirmWithin(ctx, commandValidity)
 		}
 		h.admitFollower(ctx, current)
+		h.endFollowingCandidacy(ctx, current)
 		h.reportSynchronization(current)
 	}
 	return nil

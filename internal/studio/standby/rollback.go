@@ -44,3 +44,20 @@ func (h *Home) repeatStoredChange(ctx context.Context, lease *apiv1.AgentLease) 
 		Action: apiv1.LeaseAction_LEASE_ACTION_REPEAT_HOMES, Standby: h.GetPeer(),
 	})
 }
+
+// endFollowingCandidacy lets a holder report that waits for its candidate, once that follows it and so has not taken over.
+func (h *Home) endFollowingCandidacy(ctx context.Context, current *term) {
+	isWaitingFor := func(file leaseFile, directoryID uint64) bool {
+		return file.Lease.GetAwaitsReports() && directoryID != 0 && file.CandidateID == directoryID &&
+			file.Lease.Homes[file.Lease.FindHome(h.keyFingerprint)].Report == nil
+	}
+	if file := h.getFile(); !isWaitingFor(file, file.CandidateID) {
+		return
+	}
+	_ = h.runExclusively(ctx, func() error { // RunAgentLoop repeats it.
+		if !isWaitingFor(h.getFile(), current.findFollower(ctx)) {
+			return nil
+		}
+		return h.updateFile(func(file *leaseFile) { file.CandidateID = 0 })
+	})
+}

@@ -215,3 +215,18 @@ func TestUnconfirmedAgentSendsWorkersToTheOtherHome(t *testing.T) {
 		require.NotNil(s.t, home.selectWorkerRefusal())
 	})
 }
+
+func TestHolderReportsOnceItsCandidateFollowsAgain(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		desk.stop(false)
+		copied := getLocked(s, desk.copyDirectoryLocked)
+		s.runLocked(func() { copied.isOffline = true }) // It never learns that it is in sync, and so never reports.
+		copied.startProcess()
+		s.waitUntil(time.Minute, "the copy is in sync", func() bool { return s.lease.GetStandby().DirectoryId == copied.directoryID })
+		time.Sleep(time.Second)
+		s.runLocked(s.rollBackCoordinatorLocked)
+		desk.startProcess()
+		s.waitUntil(time.Minute, "both homes report", func() bool { return !s.lease.AwaitsReports })
+		laptop.waitForOwnWrite()
+	})
+}

@@ -27,7 +27,7 @@ func runSimulation(t *testing.T, seed uint64, run func(s *simulation, laptop, de
 	})
 }
 
-// A copy that has caught up and then reports in its original's place is a documented limit, so a seed has either copies or rollbacks.
+// Several copies that run through a rollback can need a promotion, so a seed has either copies or rollbacks.
 func TestRandomFaultsLoseNoConfirmedWrite(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
