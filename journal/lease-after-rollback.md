@@ -26,7 +26,8 @@ The seeded test gives each seed either copies or rollbacks. With both in each of
 | The holder reports only beside its candidate | 0 | 20 |
 | The same, or once the candidate follows it again | 0 | 0 |
 
-In the traced waits, the candidate was a copy that had not yet stored that it was synchronized, and so never reported. The holder withholds its report only
+With 1,200 seeds, the last rule lost no write, and 5 seeds waited; those were not traced. The committed test therefore keeps the two kinds apart.
+In the traced waits of the second rule, the candidate was a copy that had not yet stored that it was synchronized, and so never reported. The holder withholds its report only
 once it has seen two directories of the other home. Otherwise `standby list` would show a running home as unreported.
 
 ## A directory that is restored in place
