@@ -129,4 +129,7 @@ func (x *MixStatus) ComputeChecksum() uint32 {
 }
 
 // A mix of a studio's own styles has no coordinator to number it, and takes its number from this range, which a coordinator skips.
-const FirstLocalMix, LastLocalMix = 1_000_000_001, 1_999_999_999
+const (
+	FirstLocalMix = 1_000_000_001
+	LastLocalMix  = 1_999_999_999
+)
