@@ -105,6 +105,9 @@ func (l *Log) SetSharing(ctx context.Context, command SharingCommand) error {
 	} else if slices.Contains(l.GetPolicy().ListMissedWidenings(), style) {
 		restriction.Summary = describeSharing(style, apiv1.IntersectSharing(policy.ExtractStyle(l.GetPolicy().Point.GetSharing(), style), stated))
 	}
+	if restriction.GetSummary() != "" && policy.AllowsMore(previous, stated) {
+		restriction.Summary += ", as the first step of a change to " + enrollment.DescribeSharing(stated)
+	}
 	overflowErr := l.GetPolicy().FitRestriction(restriction)
 	if err := l.RestrictWith(restriction, func(*records.Batch) error { return command.CheckBase(l.GetPolicy()) }); err != nil ||
 		overflowErr != nil || command.OnlyRestricts {
