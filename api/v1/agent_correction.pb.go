@@ -217,6 +217,9 @@ type OutlineRequest struct {
 	Correction *Correction `protobuf:"bytes,2,opt,name=correction,proto3" json:"correction,omitempty"`
 	// Fill Outline.picture.
 	ReturnsPicture bool `protobuf:"varint,3,opt,name=returns_picture,json=returnsPicture,proto3" json:"returns_picture,omitempty"`
+	// For SetCorrection: the stored correction that the caller has seen, or an empty one if there was none. If it is present, a request
+	// that would replace another is refused with REFUSAL_CODE_CONFLICT.
+	BaseCorrection *Correction `protobuf:"bytes,4,opt,name=base_correction,json=baseCorrection,proto3" json:"base_correction,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -270,6 +273,13 @@ func (x *OutlineRequest) GetReturnsPicture() bool {
 		return x.ReturnsPicture
 	}
 	return false
+}
+
+func (x *OutlineRequest) GetBaseCorrection() *Correction {
+	if x != nil {
+		return x.BaseCorrection
+	}
+	return nil
 }
 
 // Outline is the garment that the color models draw under a correction.
@@ -474,13 +484,14 @@ const file_api_v1_agent_correction_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\rR\x06height\"M\n" +
 	"\x0fCorrectionFiles\x12&\n" +
 	"\x04crop\x18\x01 \x01(\v2\x12.sketchmix.v1.CropR\x04crop\x12\x12\n" +
-	"\x04mask\x18\x02 \x01(\fR\x04mask\"\x8e\x01\n" +
+	"\x04mask\x18\x02 \x01(\fR\x04mask\"\xd1\x01\n" +
 	"\x0eOutlineRequest\x12\x19\n" +
 	"\bphoto_id\x18\x01 \x01(\tR\aphotoId\x128\n" +
 	"\n" +
 	"correction\x18\x02 \x01(\v2\x18.sketchmix.v1.CorrectionR\n" +
 	"correction\x12'\n" +
-	"\x0freturns_picture\x18\x03 \x01(\bR\x0ereturnsPicture\"\xcf\x01\n" +
+	"\x0freturns_picture\x18\x03 \x01(\bR\x0ereturnsPicture\x12A\n" +
+	"\x0fbase_correction\x18\x04 \x01(\v2\x18.sketchmix.v1.CorrectionR\x0ebaseCorrection\"\xcf\x01\n" +
 	"\aOutline\x12\x1f\n" +
 	"\vphoto_width\x18\x01 \x01(\rR\n" +
 	"photoWidth\x12!\n" +
@@ -525,12 +536,13 @@ var file_api_v1_agent_correction_proto_depIdxs = []int32{
 	1, // 0: sketchmix.v1.Correction.crop:type_name -> sketchmix.v1.Crop
 	1, // 1: sketchmix.v1.CorrectionFiles.crop:type_name -> sketchmix.v1.Crop
 	0, // 2: sketchmix.v1.OutlineRequest.correction:type_name -> sketchmix.v1.Correction
-	0, // 3: sketchmix.v1.Outline.correction:type_name -> sketchmix.v1.Correction
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0, // 3: sketchmix.v1.OutlineRequest.base_correction:type_name -> sketchmix.v1.Correction
+	0, // 4: sketchmix.v1.Outline.correction:type_name -> sketchmix.v1.Correction
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_agent_correction_proto_init() }

@@ -304,8 +304,10 @@ type MixPlan struct {
 	Weights []*StudioWeight `protobuf:"bytes,2,rep,name=weights,proto3" json:"weights,omitempty"`
 	// The partners with which that style is not shared. If there is one, the mix uploads nothing of that style.
 	UnsharedStudios []string `protobuf:"bytes,3,rep,name=unshared_studios,json=unsharedStudios,proto3" json:"unshared_studios,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The weights before the partners' terms lowered one of them. It is empty if they lowered none.
+	RequestedWeights []*StudioWeight `protobuf:"bytes,5,rep,name=requested_weights,json=requestedWeights,proto3" json:"requested_weights,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MixPlan) Reset() {
@@ -355,6 +357,13 @@ func (x *MixPlan) GetWeights() []*StudioWeight {
 func (x *MixPlan) GetUnsharedStudios() []string {
 	if x != nil {
 		return x.UnsharedStudios
+	}
+	return nil
+}
+
+func (x *MixPlan) GetRequestedWeights() []*StudioWeight {
+	if x != nil {
+		return x.RequestedWeights
 	}
 	return nil
 }
@@ -733,10 +742,12 @@ type MixStyle struct {
 	IsOutdated bool `protobuf:"varint,5,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
 	// The partner's terms, which bind this mix.
 	Terms *Terms `protobuf:"bytes,6,opt,name=terms,proto3" json:"terms,omitempty"`
-	// Its use has ended with a withdrawal, so the generator does not draw it.
-	IsWithdrawn   bool `protobuf:"varint,7,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Its use has ended with a withdrawal, so the generator does not draw it. In another studio's mix, it is set only for this studio's style.
+	IsWithdrawn bool `protobuf:"varint,7,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
+	// If the terms have lowered a weight of the mix: this style's weight before that, from which a refresh starts. Otherwise 0.
+	RequestedWeight float64 `protobuf:"fixed64,8,opt,name=requested_weight,json=requestedWeight,proto3" json:"requested_weight,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MixStyle) Reset() {
@@ -816,6 +827,13 @@ func (x *MixStyle) GetIsWithdrawn() bool {
 		return x.IsWithdrawn
 	}
 	return false
+}
+
+func (x *MixStyle) GetRequestedWeight() float64 {
+	if x != nil {
+		return x.RequestedWeight
+	}
+	return 0
 }
 
 // GeneratorInfo describes a stored generator.
@@ -1002,7 +1020,8 @@ type ListLocalMixesRequest struct {
 	// Also list the mixes that other studios requested, which use this studio's style, and without a scope the deleted ones for
 	// which something was sent. Requires the role OWNER.
 	IncludesForeign bool `protobuf:"varint,1,opt,name=includes_foreign,json=includesForeign,proto3" json:"includes_foreign,omitempty"`
-	// Words that each occur in the ID, the title, the designer, the model or a style, ignoring case and accents.
+	// Words that each occur in the ID, the title, the designer, the model or a style, ignoring case and accents. A word of digits
+	// must be a whole number of the title, or of a designer or style that also has the preceding word.
 	// '#' and a number selects that mix.
 	Filter string `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
 	// 0 selects no limit.
@@ -1899,11 +1918,12 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x05style\x18\x06 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x1f\n" +
 	"\vround_count\x18\a \x01(\rR\n" +
 	"roundCountB\b\n" +
-	"\x06_style\"\x86\x01\n" +
+	"\x06_style\"\xcf\x01\n" +
 	"\aMixPlan\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x124\n" +
 	"\aweights\x18\x02 \x03(\v2\x1a.sketchmix.v1.StudioWeightR\aweights\x12)\n" +
-	"\x10unshared_studios\x18\x03 \x03(\tR\x0funsharedStudiosJ\x04\b\x04\x10\x05\"4\n" +
+	"\x10unshared_studios\x18\x03 \x03(\tR\x0funsharedStudios\x12G\n" +
+	"\x11requested_weights\x18\x05 \x03(\v2\x1a.sketchmix.v1.StudioWeightR\x10requestedWeightsJ\x04\b\x04\x10\x05\"4\n" +
 	"\x10RepeatMixRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\tR\x03mix\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"T\n" +
@@ -1941,7 +1961,7 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x13is_blend_unverified\x18\x15 \x01(\bR\x11isBlendUnverified\x12&\n" +
 	"\x0fhas_key_changed\x18\x16 \x01(\bR\rhasKeyChanged\x12<\n" +
 	"\x1ais_generator_unrecoverable\x18\x17 \x01(\bR\x18isGeneratorUnrecoverableB\t\n" +
-	"\a_eta_ms\"\xdb\x01\n" +
+	"\a_eta_ms\"\x86\x02\n" +
 	"\bMixStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x16\n" +
@@ -1950,7 +1970,8 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\vis_outdated\x18\x05 \x01(\bR\n" +
 	"isOutdated\x12)\n" +
 	"\x05terms\x18\x06 \x01(\v2\x13.sketchmix.v1.TermsR\x05terms\x12!\n" +
-	"\fis_withdrawn\x18\a \x01(\bR\visWithdrawn\"\xd7\x01\n" +
+	"\fis_withdrawn\x18\a \x01(\bR\visWithdrawn\x12)\n" +
+	"\x10requested_weight\x18\b \x01(\x01R\x0frequestedWeight\"\xd7\x01\n" +
 	"\rGeneratorInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\x06styles\x18\x02 \x03(\v2\x1c.sketchmix.v1.GeneratorStyleR\x06styles\x12!\n" +
@@ -2093,25 +2114,26 @@ var file_api_v1_agent_mix_proto_goTypes = []any{
 var file_api_v1_agent_mix_proto_depIdxs = []int32{
 	6,  // 0: sketchmix.v1.CreateLocalMixRequest.weights:type_name -> sketchmix.v1.StudioWeight
 	6,  // 1: sketchmix.v1.MixPlan.weights:type_name -> sketchmix.v1.StudioWeight
-	24, // 2: sketchmix.v1.LocalMix.mix:type_name -> sketchmix.v1.Mix
-	9,  // 3: sketchmix.v1.LocalMix.generator:type_name -> sketchmix.v1.GeneratorInfo
-	8,  // 4: sketchmix.v1.LocalMix.styles:type_name -> sketchmix.v1.MixStyle
-	0,  // 5: sketchmix.v1.LocalMix.disclosure:type_name -> sketchmix.v1.Disclosure
-	25, // 6: sketchmix.v1.MixStyle.terms:type_name -> sketchmix.v1.Terms
-	10, // 7: sketchmix.v1.GeneratorInfo.styles:type_name -> sketchmix.v1.GeneratorStyle
-	1,  // 8: sketchmix.v1.ListLocalMixesRequest.scope:type_name -> sketchmix.v1.MixScope
-	26, // 9: sketchmix.v1.ListLocalMixesRequest.states:type_name -> sketchmix.v1.MixState
-	7,  // 10: sketchmix.v1.ListLocalMixesResponse.mixes:type_name -> sketchmix.v1.LocalMix
-	6,  // 11: sketchmix.v1.ExportGeneratorRequest.weights:type_name -> sketchmix.v1.StudioWeight
-	6,  // 12: sketchmix.v1.DrawRequest.weights:type_name -> sketchmix.v1.StudioWeight
-	19, // 13: sketchmix.v1.DrawRequest.format:type_name -> sketchmix.v1.SketchFormat
-	27, // 14: sketchmix.v1.DrawRequest.correction:type_name -> sketchmix.v1.CorrectionFiles
-	21, // 15: sketchmix.v1.DrawResponse.sketches:type_name -> sketchmix.v1.Sketch
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 2: sketchmix.v1.MixPlan.requested_weights:type_name -> sketchmix.v1.StudioWeight
+	24, // 3: sketchmix.v1.LocalMix.mix:type_name -> sketchmix.v1.Mix
+	9,  // 4: sketchmix.v1.LocalMix.generator:type_name -> sketchmix.v1.GeneratorInfo
+	8,  // 5: sketchmix.v1.LocalMix.styles:type_name -> sketchmix.v1.MixStyle
+	0,  // 6: sketchmix.v1.LocalMix.disclosure:type_name -> sketchmix.v1.Disclosure
+	25, // 7: sketchmix.v1.MixStyle.terms:type_name -> sketchmix.v1.Terms
+	10, // 8: sketchmix.v1.GeneratorInfo.styles:type_name -> sketchmix.v1.GeneratorStyle
+	1,  // 9: sketchmix.v1.ListLocalMixesRequest.scope:type_name -> sketchmix.v1.MixScope
+	26, // 10: sketchmix.v1.ListLocalMixesRequest.states:type_name -> sketchmix.v1.MixState
+	7,  // 11: sketchmix.v1.ListLocalMixesResponse.mixes:type_name -> sketchmix.v1.LocalMix
+	6,  // 12: sketchmix.v1.ExportGeneratorRequest.weights:type_name -> sketchmix.v1.StudioWeight
+	6,  // 13: sketchmix.v1.DrawRequest.weights:type_name -> sketchmix.v1.StudioWeight
+	19, // 14: sketchmix.v1.DrawRequest.format:type_name -> sketchmix.v1.SketchFormat
+	27, // 15: sketchmix.v1.DrawRequest.correction:type_name -> sketchmix.v1.CorrectionFiles
+	21, // 16: sketchmix.v1.DrawResponse.sketches:type_name -> sketchmix.v1.Sketch
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_agent_mix_proto_init() }

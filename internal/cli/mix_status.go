@@ -105,7 +105,7 @@ func listStyleRows(mix *apiv1.LocalMix) [][]any {
 			}
 		}
 		rows = append(rows, []any{
-			label, fmt.Sprintf("%.1f%%", 100*style.GetWeight()), actualWeight, member.GetContributionCount(), heldOutError,
+			label, fmt.Sprintf("%.1f%%", 100*cmp.Or(style.GetRequestedWeight(), style.GetWeight())), actualWeight, member.GetContributionCount(), heldOutError,
 			formatRevision(style.GetRevision()),
 		})
 	}

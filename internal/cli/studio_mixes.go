@@ -143,7 +143,7 @@ func newStudioUsesCommand() *cobra.Command {
 			var rows [][]any
 			for _, holder := range response.GetHolders() {
 				rows = append(rows, []any{
-					holder.GetStudio(), formatStyleName(holder.GetStyle()), disclosureTexts[holder.GetDisclosure()],
+					holder.GetStudio(), formatStyleName(holder.GetStyle()), describeHolding(holder),
 					holder.GetMixCount(), formatLocalTime(holder.GetLatestUnixMs()),
 				})
 			}
@@ -152,4 +152,15 @@ func newStudioUsesCommand() *cobra.Command {
 	})
 	command.Flags().StringVar(&style, "style", "", "cover only the style of this `name`, or \"\" for the default style (default: all styles)")
 	return command
+}
+
+func describeHolding(holder *apiv1.StyleHolder) string {
+	switch text := disclosureTexts[holder.GetDisclosure()]; {
+	case holder.GetHasUseEnded():
+		return text + " (its use has ended)"
+	case !holder.GetTerms().IsEmpty():
+		return text + " (" + holder.GetTerms().Describe() + ")"
+	default:
+		return text
+	}
 }

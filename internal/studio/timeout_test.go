@@ -35,7 +35,8 @@ func TestOnlyAChangeHasAnUnknownOutcomeWithoutTheCoordinator(t *testing.T) {
 	service := studios[1].api
 	require.NotContains(t, callWithShortTimeout(t, service.ListPartners, &apiv1.ListPartnersRequest{}), "taken effect")
 	require.NotContains(t, callWithShortTimeout(t, service.EnableModel, &apiv1.ModelSelector{Name: "external"}), "taken effect")
-	require.Contains(t, callWithShortTimeout(t, service.CreateMix, newCreateRequest("own", "a")), "may or may not have taken effect")
+	planned := &apiv1.CreateLocalMixRequest{Id: "own", Model: testModelName, Weights: []*apiv1.StudioWeight{{Studio: "a", Weight: 1}}}
+	require.Contains(t, callWithShortTimeout(t, service.CreateMix, planned), "may or may not have taken effect")
 	vetoed, err := service.VetoMix(t.Context(), connect.NewRequest(getNumberSelector(mix)))
 	require.NoError(t, err)
 	require.True(t, vetoed.Msg.GetIsVetoed())

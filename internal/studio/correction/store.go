@@ -1,6 +1,7 @@
 package correction
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"sync/atomic"
@@ -51,11 +52,24 @@ func (s *Store) GetCorrection(digest decoding.PixelDigest) (*apiv1.Correction, e
 
 // SetCorrection durably replaces the correction of a photo with a result of Normalize. An empty one deletes it.
 func (s *Store) SetCorrection(digest decoding.PixelDigest, correction *apiv1.Correction) error {
+	return s.ReplaceCorrection(digest, nil, correction)
+}
+
+func hasSameContent(first, second *apiv1.Correction) bool {
+	return proto.Equal(first.GetCrop(), second.GetCrop()) && bytes.Equal(first.GetMarks(), second.GetMarks())
+}
+
+// ReplaceCorrection is SetCorrection that, unless base is nil, requires the stored correction to be base. A repeated call succeeds.
+func (s *Store) ReplaceCorrection(digest decoding.PixelDigest, base, correction *apiv1.Correction) error {
 	if s == nil {
 		return nil
 	}
 	key := hex.EncodeToString(digest[:])
 	return s.updateCorrections(func(batch *records.Batch, stored map[string]*apiv1.Correction) error {
+		if base != nil && !hasSameContent(stored[key], base) && !hasSameContent(stored[key], correction) {
+			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+				"the photo's correction is no longer base_correction, so nothing was saved")
+		}
 		if IsEmpty(correction) {
 			if stored[key] != nil {
 				table.Delete(batch, key)

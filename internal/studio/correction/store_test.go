@@ -36,3 +36,16 @@ func TestFullStoreRefusesAndKeepsItsCorrections(t *testing.T) {
 		}
 	})
 }
+
+func TestReplacementRequiresItsBaseAndCanBeRepeated(t *testing.T) {
+	store, digest := NewStore(records.NewInMemory()), decoding.PixelDigest{1}
+	cropped, marked := &apiv1.Correction{Crop: &apiv1.Crop{Width: 16, Height: 16}}, &apiv1.Correction{Marks: []byte{1}}
+	for range 2 {
+		require.NoError(t, store.ReplaceCorrection(digest, &apiv1.Correction{}, cropped))
+	}
+	for _, stale := range []*apiv1.Correction{marked, {}} {
+		refusal := apiv1.FindRefusal(store.ReplaceCorrection(digest, &apiv1.Correction{}, stale))
+		require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_CONFLICT, refusal.GetCode())
+	}
+	require.NoError(t, store.ReplaceCorrection(digest, cropped, marked))
+}

@@ -50,7 +50,7 @@ func (s PhotoSource) FindOutline(ctx context.Context, request *apiv1.OutlineRequ
 		}
 	}
 	if err == nil && isSaved {
-		err = s.Corrections.SetCorrection(whole.Digest, outline.GetCorrection())
+		err = s.Corrections.ReplaceCorrection(whole.Digest, request.GetBaseCorrection(), outline.GetCorrection())
 	}
 	return outline, err
 }

@@ -44,7 +44,7 @@ func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, pro
 		sentences = append(sentences, "It ended before the veto reached the coordinator, so this studio is still one of its members.")
 	}
 	addSentence("The result is poor: %s.", view.GetQualityProblem())
-	sentences = append(sentences, explainTerms(view))
+	sentences = append(sentences, s.explainTerms(view))
 	var outdated []string
 	for _, style := range view.GetStyles() {
 		if style.GetIsOutdated() {

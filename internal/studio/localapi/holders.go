@@ -22,6 +22,33 @@ func (s *Server) addRecordedHolders(studios []string) ([]string, error) {
 	return appendHeadHolders(studios, holders), err
 }
 
+// addHolderTerms adds the terms of a mix that holder.MixCount does not count yet.
+func addHolderTerms(holder *apiv1.StyleHolder, terms *apiv1.Terms, hasUseEnded bool) {
+	switch present := holder.GetTerms(); {
+	case holder.GetMixCount() == 0 || holder.GetHasUseEnded() && !hasUseEnded:
+		holder.Terms, holder.HasUseEnded = terms, hasUseEnded
+	case hasUseEnded:
+	case present.IsEmpty() || terms.IsEmpty():
+		holder.Terms = nil
+	default:
+		holder.Terms = &apiv1.Terms{ForbidsExport: true, EndsWithWithdrawal: present.GetEndsWithWithdrawal() && terms.GetEndsWithWithdrawal()}
+		if present.GetMaxSharePercent() > 0 && terms.GetMaxSharePercent() > 0 {
+			holder.Terms.MaxSharePercent = max(present.GetMaxSharePercent(), terms.GetMaxSharePercent())
+		}
+	}
+}
+
+// hasOwnStyleUseEnded reports whether a withdrawal that the coordinator has confirmed ends the use of this studio's style in another
+// studio's mix.
+func (s *Server) hasOwnStyleUseEnded(spec *apiv1.MixSpec) bool {
+	index, current := spec.FindMember(s.studio), s.decisions.GetPolicy()
+	if !spec.GetTerms(index).GetEndsWithWithdrawal() || current.Point == nil {
+		return false
+	}
+	style := spec.GetRequest().GetCohort()[index].GetStyle()
+	return !current.Point.GetSharing().FindStyle(style).IsSharedWith(spec.GetRequester())
+}
+
 // appendHeadHolders returns the sorted union of studios and those of holders that have received a head.
 func appendHeadHolders(studios []string, holders map[[2]string]*apiv1.StyleHolder) []string {
 	for _, holder := range holders {

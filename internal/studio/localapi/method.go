@@ -3,7 +3,6 @@ package localapi
 // This file chooses between the two built-in models of an image size: the one with deposits, and the one with live rounds.
 
 import (
-	"context"
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -15,16 +14,11 @@ func needsLiveRounds(request *apiv1.CreateLocalMixRequest) bool {
 }
 
 // selectMethod returns the model of the size of plan's with which every member can take part. It prefers the studio's default.
-func (s *Server) selectMethod(ctx context.Context, request *apiv1.CreateLocalMixRequest, plan *apiv1.MixPlan) string {
-	hasOlderAgent := func() bool {
-		return slices.ContainsFunc(plan.GetWeights(), func(entry *apiv1.StudioWeight) bool {
-			return s.catalog.getEntry(entry.GetStudio()).hasOlderAgent
-		})
-	}
-	if hasOlderAgent() {
-		s.refreshPartners(ctx, listStudios(plan.GetWeights()))
-	}
-	return s.compute.Styles.SelectMethod(plan.GetModel(), !needsLiveRounds(request) && !hasOlderAgent())
+func (s *Server) selectMethod(request *apiv1.CreateLocalMixRequest, plan *apiv1.MixPlan) string {
+	hasOlderAgent := slices.ContainsFunc(plan.GetWeights(), func(entry *apiv1.StudioWeight) bool {
+		return s.catalog.getEntry(entry.GetStudio()).hasOlderAgent
+	})
+	return s.compute.Styles.SelectMethod(plan.GetModel(), !needsLiveRounds(request) && !hasOlderAgent)
 }
 
 // isMethodRefused reports whether the cluster or a partner may be too old for deposits, which the agent had not learned.

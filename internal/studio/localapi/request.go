@@ -38,7 +38,11 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 		return nil, err
 	}
 	var recordedStyles []string
-	if existing != nil {
+	if existing == nil {
+		if err := s.fetchPlanningEntries(ctx, request, isRepetition); err != nil {
+			return nil, err
+		}
+	} else {
 		for _, style := range mixes.ListStyles(existing) {
 			if style.GetStudio() == s.studio {
 				recordedStyles = append(recordedStyles, style.GetStyle())
@@ -57,7 +61,7 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	if plan.Weights, err = normalizeWeights(own, requested); err != nil {
 		return nil, err
 	} else if isRepetition || !hasWeights(request.GetWeights()) { // The designer has stated no share.
-		s.limitWeights(ctx, plan.GetWeights(), existing.GetMix().GetSpec())
+		s.limitWeights(plan, existing.GetMix().GetSpec())
 	}
 	if existing != nil { // Runner.CreateMix returns that mix or refuses the ID, so the current data and policy do not apply.
 		plan.Model = cmp.Or(request.GetModel(), existing.GetMix().GetSpec().GetRequest().GetModel())
@@ -76,10 +80,10 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 			mixes.ReasonOwnStylesUnsupported)
 	}
 	if request.GetModel() == "" {
-		plan.Model = s.limitModel(ctx, plan)
+		plan.Model = s.limitModel(plan)
 	}
 	if (request.GetModel() == "" || isRepetition) && s.compute.GetImageSize(plan.GetModel()) > 0 {
-		plan.Model = s.selectMethod(ctx, request, plan)
+		plan.Model = s.selectMethod(request, plan)
 	}
 	if s.compute.UsesDeposits(plan.GetModel()) && needsLiveRounds(request) {
 		return nil, apiv1.NewInvalidRequest("model %s uses deposits, which take no round count and no budget; omit those or the model",
@@ -88,13 +92,21 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	return plan, s.checkUnsharedStudios(plan)
 }
 
+// fetchPlanningEntries makes the partners' entries current if the plan of request depends on them: for the model, the weights or the
+// spelling of a style. Unlike a view, a plan never uses an absent or expired entry.
+func (s *Server) fetchPlanningEntries(ctx context.Context, request *apiv1.CreateLocalMixRequest, isRepetition bool) error {
+	weights := request.GetWeights()
+	isNamed := func(entry *apiv1.StudioWeight) bool { return entry.GetStudio() != s.studio && entry.GetStyle() != "" }
+	needsEntries := isRepetition || request.GetModel() == "" || !hasWeights(weights) || slices.ContainsFunc(weights, isNamed)
+	if studios := s.listStalePartners(listStudios(weights)); needsEntries && len(studios) > 0 {
+		return s.fetchPartners(ctx, studios)
+	}
+	return nil
+}
+
 // limitModel returns the largest model, up to that of plan, for which every partner's files have enough pixels.
 // A larger one would learn a blurred style, after a further one-time training.
-func (s *Server) limitModel(ctx context.Context, plan *apiv1.MixPlan) string {
-	isUnknown := func(studio string) bool { return studio != s.studio && s.catalog.getEntry(studio).ordinal == 0 }
-	if studios := listStudios(plan.GetWeights()); slices.ContainsFunc(studios, isUnknown) {
-		s.refreshPartners(ctx, studios)
-	}
+func (s *Server) limitModel(plan *apiv1.MixPlan) string {
 	name := plan.GetModel()
 	for _, entry := range plan.GetWeights() {
 		name = s.compute.Styles.LimitModel(name, int(s.findPublishedStyle(entry).GetImageSize()))
@@ -249,7 +261,7 @@ func buildMixRequest(request *apiv1.CreateLocalMixRequest, plan *apiv1.MixPlan, 
 	if len(ownStyles) == 1 {
 		ownStyles = nil
 	}
-	return mixes.Request{Name: request.GetName(), OwnStyles: ownStyles, Mix: &apiv1.MixRequest{
+	return mixes.Request{Name: request.GetName(), OwnStyles: ownStyles, RequestedWeights: plan.GetRequestedWeights(), Mix: &apiv1.MixRequest{
 		Id: cmp.Or(request.GetId(), agentclient.GenerateMixID()), Model: plan.GetModel(), Designer: designer,
 		Cohort:      slices.Insert(partners, 0, newShare(first, ownWeight)),
 		BudgetBytes: request.GetBudgetBytes(), RoundCount: request.GetRoundCount(),

@@ -32,7 +32,7 @@ func (s *Server) findOutline(ctx context.Context, request *apiv1.OutlineRequest,
 		return nil, apiv1.NewInvalidRequest("the request has no photo_id")
 	}
 	outline, err := s.getPhotoSource(ctx).FindOutline(ctx, request, isSaved)
-	if err != nil && ctx.Err() == nil && connect.CodeOf(err) == connect.CodeUnknown {
+	if err != nil && ctx.Err() == nil && apiv1.FindRefusal(err) == nil && connect.CodeOf(err) == connect.CodeUnknown {
 		err = apiv1.NewInvalidRequest("%s", strings.ToValidUTF8(err.Error(), "?")) // As Sketch.error, it is about one photo.
 	}
 	return buildResponse(outline, err)

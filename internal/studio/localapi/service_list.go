@@ -1,19 +1,13 @@
 package localapi
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-	"unicode"
 
 	"connectrpc.com/connect"
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
@@ -85,16 +79,9 @@ func (s *Server) refreshAllPartners(ctx context.Context) error {
 	return err
 }
 
-// visitLiveRecords is store.VisitMixes for the mixes that have not ended. Its cost does not grow with the others.
+// visitLiveRecords is store.VisitMixes for the mixes that have not ended.
 func (s *Server) visitLiveRecords(visit func(*storepb.MixRecord) error) error {
-	records, err := s.store.ListLiveMixes()
-	for i := len(records) - 1; i >= 0 && err == nil; i-- {
-		err = visit(records[i])
-	}
-	if errors.Is(err, store.ErrStop) {
-		return nil
-	}
-	return err
+	return s.store.VisitLiveMixes(visit)
 }
 
 func (s *Server) matchesQuery(caller account.Account, record *storepb.MixRecord, query *apiv1.ListLocalMixesRequest) bool {
@@ -115,33 +102,6 @@ func (s *Server) matchesQuery(caller account.Account, record *storepb.MixRecord,
 	default:
 		return true
 	}
-}
-
-// baseLetters replaces the letters whose stroke or missing dot is not a separate accent in Unicode, and drops commas.
-var baseLetters = strings.NewReplacer("ø", "o", "ł", "l", "đ", "d", "ı", "i", "æ", "ae", "œ", "oe", "’", "'", ",", " ")
-
-// foldText removes the differences of case, accents and character width.
-func foldText(text string) string {
-	return baseLetters.Replace(strings.Map(func(character rune) rune {
-		if unicode.Is(unicode.Mn, character) {
-			return -1
-		}
-		return character
-	}, norm.NFKD.String(cases.Fold().String(text))))
-}
-
-func matchesWords(record *storepb.MixRecord, foldedWords []string) bool {
-	if len(foldedWords) == 0 {
-		return true
-	}
-	request := record.GetMix().GetSpec().GetRequest()
-	// The page titles an unnamed mix "With A and B".
-	texts := []string{request.GetId(), cmp.Or(record.GetName(), "with and"), request.GetDesigner(), request.GetModel()}
-	for _, style := range mixes.ListStyles(record) {
-		texts = append(texts, apiv1.FormatLabel(style))
-	}
-	text, number := foldText(strings.Join(texts, " ")), fmt.Sprint("#", getMixNumber(record))
-	return !slices.ContainsFunc(foldedWords, func(word string) bool { return word != number && !strings.Contains(text, word) })
 }
 
 func (s *agentService) WatchMixes(

@@ -130,7 +130,7 @@ func (s *Server) buildRepetition(
 		repetition.Model, repetition.BudgetBytes = "", 0 // The model is retired.
 	}
 	for _, style := range mixes.ListStyles(record) {
-		weight := &apiv1.StudioWeight{Studio: style.GetStudio(), Style: style.GetStyle(), Weight: style.GetWeight()}
+		weight := &apiv1.StudioWeight{Studio: style.GetStudio(), Style: style.GetStyle(), Weight: cmp.Or(style.GetRequestedWeight(), style.GetWeight())}
 		repetition.Weights = append(repetition.Weights, weight)
 	}
 	return repetition, repeatedMix, nil

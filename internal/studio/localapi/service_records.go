@@ -190,6 +190,9 @@ func (s *Server) addStyleHolders(holders map[[2]string]*apiv1.StyleHolder, recor
 			holders[key] = &apiv1.StyleHolder{Studio: key[0], Style: key[1], Disclosure: disclosure}
 		}
 		if holder := holders[key]; holder.GetDisclosure() == disclosure {
+			if disclosure == apiv1.Disclosure_DISCLOSURE_STYLE {
+				addHolderTerms(holder, spec.GetTerms(spec.FindMember(s.studio)), s.hasOwnStyleUseEnded(spec))
+			}
 			holder.MixCount, holder.LatestUnixMs = holder.GetMixCount()+1, max(holder.GetLatestUnixMs(), sentUnixMs)
 		}
 		if spec.UsesDeposits() {

@@ -232,10 +232,29 @@ func (s *agentService) SplitStyle(
 		return nil, err
 	}
 	pathsByName, err := assignGroups(complete, shown, names)
+	if err := cmp.Or(err, checkSplitSizes(complete, pathsByName)); err != nil {
+		return nil, err
+	}
 	for name, paths := range pathsByName {
 		err = cmp.Or(err, s.compute.Styles.DefineStyle(ctx, getCaller(ctx).Name, name, paths))
 	}
 	return s.buildStylesResponse(ctx, err)
+}
+
+// checkSplitSizes refuses a split after which no part of the style could train.
+func checkSplitSizes(complete []styleGroup, pathsByName map[string][]string) error {
+	remainingCount, largestCount := 0, 0
+	for _, group := range complete {
+		remainingCount += len(group.entries)
+	}
+	for _, paths := range pathsByName {
+		remainingCount, largestCount = remainingCount-len(paths), max(largestCount, len(paths))
+	}
+	if largestCount = max(largestCount, remainingCount); largestCount < dataset.MinPairCount {
+		return apiv1.NewInvalidRequest("a style needs %d pairs to train, and the largest would have %d after this split; add pairs first",
+			dataset.MinPairCount, largestCount)
+	}
+	return nil
 }
 
 // assignGroups returns the photos of the complete groups by the names of the shown ones, except for the name "". It fails

@@ -60,10 +60,8 @@ func limitDefaultBlend(info *apiv1.GeneratorInfo, spec *apiv1.MixSpec, withdrawn
 
 // limitWeights gives the first style, which is the studio's own, what exceeds the partners' terms. Those of existing, if it is not
 // nil, replace the present ones, so that a repeated request has the same weights.
-func (s *Server) limitWeights(ctx context.Context, weights []*apiv1.StudioWeight, existing *apiv1.MixSpec) {
-	if existing == nil {
-		s.refreshPartners(ctx, listStudios(weights))
-	}
+func (s *Server) limitWeights(plan *apiv1.MixPlan, existing *apiv1.MixSpec) {
+	weights, requested := plan.GetWeights(), proto.CloneOf(plan).GetWeights()
 	for _, entry := range weights {
 		terms := s.findPublishedStyle(entry).GetTerms()
 		if existing != nil {
@@ -71,20 +69,28 @@ func (s *Server) limitWeights(ctx context.Context, weights []*apiv1.StudioWeight
 		}
 		if excess := entry.GetWeight() - terms.GetMaxShare(); excess > 0 && entry.GetStudio() != s.studio {
 			entry.Weight, weights[0].Weight = terms.GetMaxShare(), weights[0].GetWeight()+excess
+			if excess > apiv1.ShareTolerance {
+				plan.RequestedWeights = requested
+			}
 		}
 	}
 }
 
 // explainTerms returns "" for a mix without terms.
-func explainTerms(view *apiv1.LocalMix) string {
+func (s *Server) explainTerms(view *apiv1.LocalMix) string {
 	var sentences []string
 	for index, style := range view.GetStyles() {
 		switch label := apiv1.FormatLabel(style); {
 		case style.GetTerms().IsEmpty() || !view.GetMix().GetStatus().GetMembers()[index].IsActive():
+		case style.GetIsWithdrawn() && style.GetStudio() == s.studio:
+			sentences = append(sentences, fmt.Sprintf("Its use of %s has ended with the withdrawal.", label))
 		case style.GetIsWithdrawn():
 			sentences = append(sentences, fmt.Sprintf("It does not draw %s, which is no longer shared with this studio, or was last checked 7 days ago.", label))
 		default:
 			sentences = append(sentences, fmt.Sprintf("Terms of %s: %s.", label, style.GetTerms().Describe()))
+			if style.GetRequestedWeight() > style.GetWeight()+apiv1.ShareTolerance {
+				sentences = append(sentences, fmt.Sprintf("They have lowered its share from %.3g%%.", 100*style.GetRequestedWeight()))
+			}
 		}
 	}
 	return strings.Join(sentences, " ")

@@ -62,7 +62,7 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 	}
 	withdrawnLabels := s.listWithdrawnStyles(spec)
 	for _, style := range view.GetStyles() {
-		style.IsWithdrawn = slices.Contains(withdrawnLabels, apiv1.FormatLabel(style))
+		style.IsWithdrawn = slices.Contains(withdrawnLabels, apiv1.FormatLabel(style)) || style.GetStudio() == s.studio && s.hasOwnStyleUseEnded(spec)
 	}
 	view.Generator = limitDefaultBlend(view.GetGenerator(), spec, withdrawnLabels)
 	view.QualityProblem = describeQuality(view.GetGenerator())

@@ -25,9 +25,10 @@ type Request struct {
 	// Mix has no head_key. With a cohort of only this studio, the mix needs no coordinator.
 	Mix *apiv1.MixRequest
 	// The other fields stay in the studio. storepb.MixRecord documents them. The weights of OwnStyles are relative.
-	Name        string
-	OwnStyles   []*apiv1.StudioWeight
-	RepeatedMix uint64
+	Name             string
+	OwnStyles        []*apiv1.StudioWeight
+	RepeatedMix      uint64
+	RequestedWeights []*apiv1.StudioWeight
 }
 
 // CreateMix creates and records a mix. A repeated request returns the same mix.
@@ -92,7 +93,7 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 // storePendingRequest makes the fields that stay in the studio durable, because the mix can be created without an answer.
 func (k *recordKeeper) storePendingRequest(request Request) error {
 	key := formatRequestKey(request.Mix)
-	if request.Name == "" && request.RepeatedMix == 0 {
+	if request.Name == "" && request.RepeatedMix == 0 && len(request.RequestedWeights) == 0 {
 		return k.config.Store.DeletePendingRequest(key) // An abandoned request may have had a name.
 	}
 	repeated, err := k.config.Store.GetMix(request.RepeatedMix)
@@ -101,6 +102,7 @@ func (k *recordKeeper) storePendingRequest(request Request) error {
 	}
 	return errors.Join(k.config.Store.PutPendingRequest(key, &storepb.MixRecord{
 		Name: request.Name, RepeatedMix: request.RepeatedMix, OwnStyles: request.OwnStyles, IsBlendUnverified: repeated.GetIsBlendUnverified(),
+		RequestedWeights: request.RequestedWeights,
 	}), k.config.Store.Sync())
 }
 
@@ -115,7 +117,7 @@ func (k *recordKeeper) applyPendingRequest(record *storepb.MixRecord, spec *apiv
 	record.RepeatedMix = cmp.Or(request.GetRefreshedMix(), record.GetRepeatedMix())
 	isSameRefresh := request.GetIsRefresh() == (repeatedMix != 0) && cmp.Or(request.GetRefreshedMix(), repeatedMix) == repeatedMix
 	if pending != nil && isSameRefresh && areOwnStylesEqual(pending.GetOwnStyles(), record.GetOwnStyles()) {
-		record.Name, record.RepeatedMix = pending.GetName(), pending.GetRepeatedMix()
+		record.Name, record.RepeatedMix, record.RequestedWeights = pending.GetName(), pending.GetRepeatedMix(), pending.GetRequestedWeights()
 		record.IsBlendUnverified = record.GetIsBlendUnverified() || pending.GetIsBlendUnverified()
 	}
 	return err

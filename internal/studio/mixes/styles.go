@@ -23,7 +23,22 @@ func ListStyles(record *storepb.MixRecord) []*apiv1.MixStyle {
 	for _, used := range record.GetGenerator().GetStyles() {
 		setRevision(styles, used)
 	}
+	setRequestedWeights(styles, record.GetRequestedWeights())
 	return styles
+}
+
+// setRequestedWeights ignores weights for other styles, which are from a refused request that has reused the mix's ID.
+func setRequestedWeights(styles []*apiv1.MixStyle, weights []*apiv1.StudioWeight) {
+	weightByLabel := map[string]float64{}
+	for _, entry := range weights {
+		weightByLabel[apiv1.FormatLabel(entry)] = entry.GetWeight()
+	}
+	isMissing := func(style *apiv1.MixStyle) bool { return weightByLabel[apiv1.FormatLabel(style)] == 0 }
+	if len(weights) == len(styles) && !slices.ContainsFunc(styles, isMissing) {
+		for _, style := range styles {
+			style.RequestedWeight = weightByLabel[apiv1.FormatLabel(style)]
+		}
+	}
 }
 
 // listRequestedStyles is ListStyles with the revisions that a new generator would learn.

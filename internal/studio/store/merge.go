@@ -126,6 +126,9 @@ func (s *Store) MergeRecords(existing, archived *storepb.MixRecord) *storepb.Mix
 		merged.OwnStyles, merged.IsBlendUnverified = archived.GetOwnStyles(), archived.GetIsBlendUnverified()
 	}
 	merged.RepeatedMix = cmp.Or(existing.GetRepeatedMix(), archived.GetRepeatedMix())
+	if len(existing.GetRequestedWeights()) == 0 {
+		merged.RequestedWeights = archived.GetRequestedWeights()
+	}
 	merged.IsVetoed = existing.GetIsVetoed() || archived.GetIsVetoed()
 	mergeDisclosure(merged, archived)
 	if existing.GetIsDeleted() || archived.GetIsDeleted() {

@@ -61,8 +61,10 @@ type MixRecord struct {
 	RenamedUnixMs int64 `protobuf:"varint,17,opt,name=renamed_unix_ms,json=renamedUnixMs,proto3" json:"renamed_unix_ms,omitempty"`
 	// The record is from a generator's file, and neither the coordinator nor another record has shown whether a member was dropped later.
 	IsStatusUnconfirmed bool `protobuf:"varint,18,opt,name=is_status_unconfirmed,json=isStatusUnconfirmed,proto3" json:"is_status_unconfirmed,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in MixPlan.
+	RequestedWeights []*v1.StudioWeight `protobuf:"bytes,19,rep,name=requested_weights,json=requestedWeights,proto3" json:"requested_weights,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MixRecord) Reset() {
@@ -219,6 +221,13 @@ func (x *MixRecord) GetIsStatusUnconfirmed() bool {
 		return x.IsStatusUnconfirmed
 	}
 	return false
+}
+
+func (x *MixRecord) GetRequestedWeights() []*v1.StudioWeight {
+	if x != nil {
+		return x.RequestedWeights
+	}
+	return nil
 }
 
 // StyleRevision identifies one state of a style's pairs.
@@ -766,7 +775,7 @@ var File_internal_studio_store_storepb_records_proto protoreflect.FileDescriptor
 
 const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\n" +
-	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xca\x06\n" +
+	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\x93\a\n" +
 	"\tMixRecord\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -790,7 +799,8 @@ const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\x11is_generator_lost\x18\x0f \x01(\bR\x0fisGeneratorLost\x12,\n" +
 	"\x12is_success_rebuilt\x18\x10 \x01(\bR\x10isSuccessRebuilt\x12&\n" +
 	"\x0frenamed_unix_ms\x18\x11 \x01(\x03R\rrenamedUnixMs\x122\n" +
-	"\x15is_status_unconfirmed\x18\x12 \x01(\bR\x13isStatusUnconfirmed\"Y\n" +
+	"\x15is_status_unconfirmed\x18\x12 \x01(\bR\x13isStatusUnconfirmed\x12G\n" +
+	"\x11requested_weights\x18\x13 \x03(\v2\x1a.sketchmix.v1.StudioWeightR\x10requestedWeights\"Y\n" +
 	"\rStyleRevision\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x1a\n" +
@@ -869,17 +879,18 @@ var file_internal_studio_store_storepb_records_proto_depIdxs = []int32{
 	11, // 2: sketchmix.studio.store.MixRecord.own_styles:type_name -> sketchmix.v1.StudioWeight
 	1,  // 3: sketchmix.studio.store.MixRecord.used_revisions:type_name -> sketchmix.studio.store.StyleRevision
 	12, // 4: sketchmix.studio.store.MixRecord.disclosure:type_name -> sketchmix.v1.Disclosure
-	13, // 5: sketchmix.studio.store.TrainingState.sources:type_name -> sketchmix.v1.PairSource
-	0,  // 6: sketchmix.studio.store.GeneratorHeader.record:type_name -> sketchmix.studio.store.MixRecord
-	13, // 7: sketchmix.studio.store.Delta.sources:type_name -> sketchmix.v1.PairSource
-	10, // 8: sketchmix.studio.store.Generator.info:type_name -> sketchmix.v1.GeneratorInfo
-	14, // 9: sketchmix.studio.store.ModelFile.model:type_name -> sketchmix.v1.Model
-	0,  // 10: sketchmix.studio.store.BackupRecord.generator_record:type_name -> sketchmix.studio.store.MixRecord
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 5: sketchmix.studio.store.MixRecord.requested_weights:type_name -> sketchmix.v1.StudioWeight
+	13, // 6: sketchmix.studio.store.TrainingState.sources:type_name -> sketchmix.v1.PairSource
+	0,  // 7: sketchmix.studio.store.GeneratorHeader.record:type_name -> sketchmix.studio.store.MixRecord
+	13, // 8: sketchmix.studio.store.Delta.sources:type_name -> sketchmix.v1.PairSource
+	10, // 9: sketchmix.studio.store.Generator.info:type_name -> sketchmix.v1.GeneratorInfo
+	14, // 10: sketchmix.studio.store.ModelFile.model:type_name -> sketchmix.v1.Model
+	0,  // 11: sketchmix.studio.store.BackupRecord.generator_record:type_name -> sketchmix.studio.store.MixRecord
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_studio_store_storepb_records_proto_init() }
