@@ -228,7 +228,7 @@ func TestPageFindsOneOf10000MixesAndStoresNoLastingToken(t *testing.T) {
 	page.WaitForText("aside", "You have not started a mix yet")
 	page.Click("button", "All")
 	page.TypeInto("aside input", "LÓOK 999")
-	page.WaitForCount(".mix-row", "", 19)
+	page.WaitUntil(`document.querySelector("aside li:only-child strong").textContent === "Look 999"`)
 	page.TypeInto("aside input", "#123")
 	page.WaitForText("aside li:only-child", "Look 123") // "#1" and "#12" also find one mix.
 	page.Click("aside li:last-child a", "")

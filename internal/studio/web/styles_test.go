@@ -73,6 +73,8 @@ func TestOwnerSeesDataProblemsSplitsAStyleAndBlendsItsParts(t *testing.T) {
 	page.TypeInto(".field:last-child [name=group]", "filled")
 	page.CheckLayout("split")
 	page.Click("button", "Split into styles")
+	page.WaitForText("dialog", "sketchmix studio style remove")
+	page.Click("dialog button", "Split")
 	page.Click(".scopes button", "filled")
 	page.WaitForText("label:has(:checked)", "No other studio")
 	page.WaitForText("p", "revision")

@@ -19,7 +19,11 @@ import (
 )
 
 func startTwoDepositors(t *testing.T) (cluster *coordinatortest.Cluster, paris, lagos *testStudio) {
-	models := gan.ListTestModels()
+	return startDepositorsWith(t, gan.ListTestModels())
+}
+
+// startDepositorsWith uses the first of models that has deposits.
+func startDepositorsWith(t *testing.T, models []studio.Model) (cluster *coordinatortest.Cluster, paris, lagos *testStudio) {
 	model := models[slices.IndexFunc(models, studio.Model.UsesDeposits)]
 	cluster = coordinatortest.StartCluster(t, 1, model.Definition)
 	return cluster, enrollTrainingStudio(t, cluster, "paris", 0, model).startAgent(), enrollTrainingStudio(t, cluster, "lagos", 1, model).startAgent()
@@ -27,7 +31,8 @@ func startTwoDepositors(t *testing.T) (cluster *coordinatortest.Cluster, paris, 
 
 func (s *testStudio) shareUnder(isShared bool, terms *apiv1.Terms) {
 	request := &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{IsSharedWithAll: isShared, Terms: terms}}
-	require.True(s.t, studiotest.CallMethod(s.t, s.SetSharing, request).GetIsConfirmed())
+	studiotest.CallMethod(s.t, s.SetSharing, request)
+	s.waitForConfirmation()
 }
 
 func listShares(lagosShare float64) []*apiv1.StudioWeight {
@@ -86,7 +91,7 @@ func TestTermsBindLaterMixesAlsoOffline(t *testing.T) {
 func TestPagesSetAndFollowTerms(t *testing.T) {
 	t.Parallel()
 	page := browsertest.OpenPage(t)
-	_, paris, lagos := startTwoDepositors(t)
+	_, paris, lagos := startDepositorsWith(t, gan.ListModels()) // The verdict of a shortened training varies.
 	lagos.shareUnder(false, nil)
 	page.Navigate(lagos.getOwnerLink())
 	page.Click("a", "Our styles")
@@ -105,11 +110,11 @@ func TestPagesSetAndFollowTerms(t *testing.T) {
 	page.Click(".partner", terms)
 	page.WaitUntil(formatShareCheck("70 30"))
 	page.Click("button", "Start mixing")
-	page.WaitForText("h2", "Sketches")
+	page.WaitForText(".mix-view .state", "Ready")
 	page.WaitForText(".terms", terms)
 	page.WaitForCount("button", "Export generator", 0)
 	page.TypeInto("[aria-label='Percentage of lagos']", "31"+kb.Enter)
-	page.WaitForText("#toast", "from 0 to 30")
+	page.WaitForText(".share-error", "from 0 to 30")
 	page.CheckLayout("limited-blend")
 	lagos.shareUnder(false, nil)
 	page.WaitForText(".terms", "no longer shared")

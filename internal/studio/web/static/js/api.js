@@ -41,8 +41,9 @@ function decodeError({ code, message = code, details = [] }, token = getToken())
   if (code === "unauthenticated" && token === getToken()) sessionEvents.dispatchEvent(new Event("unauthenticated"));
   const agentCode =
     details.find((detail) => detail.type === "sketchmix.v1.AgentError")?.debug.code.replace("AGENT_ERROR_CODE_", "");
+  const refusalCode = details.find((detail) => detail.type === "sketchmix.v1.Refusal")?.debug.code;
   const sentence = message.charAt(0).toUpperCase() + message.slice(1) + (message.endsWith(".") ? "" : ".");
-  return createError(agentCode ?? code, MESSAGES_BY_CODE[agentCode ?? code] ?? sentence);
+  return Object.assign(createError(agentCode ?? code, MESSAGES_BY_CODE[agentCode ?? code] ?? sentence), { refusalCode });
 }
 
 const throwUnreachable = () => Promise.reject(createUnreachableError());

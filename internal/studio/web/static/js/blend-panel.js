@@ -3,8 +3,8 @@
 import { cloneTemplate, createRowUpdater, setMessage } from "../modules/dom.js";
 import { formatList } from "../modules/format.js";
 import { callAgent } from "./api.js";
-import { listWeights, renderBlendControl } from "./blend.js";
-import { openDialog } from "./feedback.js";
+import { listWeights, renderBlendControl, validateShares } from "./blend.js";
+import { offerUndo, openDialog, runAction } from "./feedback.js";
 import { formatLabel, validateName } from "./mix.js";
 import { bindIconButton } from "./tiles.js";
 import { getWorkspace, updateWorkspace, workspaceEvents } from "./workspace.js";
@@ -47,17 +47,29 @@ function describeDroppedStyles(mix, blend) {
   return labels.length ? `This blend was saved with ${formatList(labels)}, which the mix no longer has, so its shares have changed.` : "";
 }
 
+async function removeBlend(blend) {
+  await updateWorkspace("SaveBlend", { mix: blend.mix, name: blend.name });
+  offerUndo(`Removed the blend ${blend.name}.`, async () => {
+    await updateWorkspace("GetWorkspace");
+    if (getWorkspace().blends.some((other) => other.mix === blend.mix && other.name === blend.name)) {
+      throw new Error(`Another blend is now named ${blend.name}. Remove that one first.`);
+    }
+    await updateWorkspace("SaveBlend", blend);
+  });
+}
+
 /** Drives the parts of the template "board" that set the blend. Call showMix first, and again when the mix's styles change. */
 export function createBlendPanel(board, signal, onChange) {
   let mix, styles, seed;
   // The stored blend that this page has last seen. A different one is from another browser.
   let storedKey;
   const listBlends = () => getWorkspace().blends.filter((blend) => blend.mix === mix?.number);
-  const getStoredBlend = () => listBlends().find((blend) => !blend.name);
-  const buildBlend = (name) => ({ mix: mix.number, name, weights: listWeights(styles), seed });
+  const findBlend = (name) => listBlends().find((blend) => blend.name === name);
+  const getStoredBlend = () => findBlend(undefined);
+  const buildBlend = () => ({ mix: mix.number, weights: listWeights(styles), seed });
 
   function recordChange() {
-    unsavedBlends.set(mix.number, buildBlend(""));
+    unsavedBlends.set(mix.number, buildBlend());
     scheduleSave();
     onChange();
   }
@@ -65,7 +77,7 @@ export function createBlendPanel(board, signal, onChange) {
   function showBlend(blend) {
     styles = applyWeights(mix, blend);
     seed = Number(blend?.seed ?? 0);
-    renderBlendControl(board.blend, styles, { onChange: recordChange });
+    renderBlendControl(board.blend, styles, { onChange: recordChange, onRound: onChange });
     setMessage(board.blendNote, describeDroppedStyles(mix, blend));
   }
 
@@ -85,8 +97,8 @@ export function createBlendPanel(board, signal, onChange) {
   const updateNamedBlends = createRowUpdater(board.namedBlends, (blend) => blend.name, ({ name }) => {
     const row = cloneTemplate("named-blend");
     row.select.textContent = name;
-    row.select.addEventListener("click", () => selectBlend(listBlends().find((blend) => blend.name === name)));
-    bindIconButton(row.remove, `Remove the blend ${name}`, () => updateWorkspace("SaveBlend", { mix: mix.number, name }));
+    row.select.addEventListener("click", () => selectBlend(findBlend(name)));
+    bindIconButton(row.remove, `Remove the blend ${name}`, () => removeBlend(findBlend(name)));
     return { element: row.element, update: () => {} };
   });
   const renderNamedBlends = () => updateNamedBlends(listBlends().filter((blend) => blend.name));
@@ -99,14 +111,16 @@ export function createBlendPanel(board, signal, onChange) {
     seed++;
     recordChange();
   });
-  board.saveBlend.addEventListener("click", () => {
+  board.saveBlend.addEventListener("click", () => runAction(board.saveBlend, () => {
+    validateShares(board.blend);
+    const blend = buildBlend(); // Another browser can change the shown blend while the dialog is open.
     const text = "It keeps these shares and this variation of the pen. A name that you have used before is replaced.";
     openDialog({ title: "Name this blend", text, confirmLabel: "Save", initialValue: "" }, async (name) => {
       validateName(name);
       if (!name) throw new Error("Type a name.");
-      await updateWorkspace("SaveBlend", buildBlend(name));
+      await updateWorkspace("SaveBlend", { ...blend, name });
     });
-  });
+  }));
 
   return {
     getSettings: () => ({ mix: mix.selector, weights: listWeights(styles), seed }),

@@ -1,7 +1,6 @@
 // The blend: a bar of shares, and one slider per style.
 
-import { cloneTemplate, createElement } from "../modules/dom.js";
-import { showToast } from "./feedback.js";
+import { cloneTemplate, createElement, setMessage } from "../modules/dom.js";
 import { computeShares } from "./mix.js";
 import { describeTerms, limitShares } from "./terms.js";
 
@@ -64,12 +63,32 @@ export function validateShares(container) {
   if (field) throw new Error(field.validationMessage);
 }
 
-/** Fills container with a slider for each of styles, each { index, label, weight, isLocked }, which it changes in place. */
-export function renderBlendControl(container, styles, { minShare = 0, onChange = () => {} }) {
+/** Returns a function that gives the control's new sliders the focus of the present ones, and a text that is being typed. */
+function captureFocus(container) {
+  const focused = document.activeElement;
+  if (!container.contains(focused)) return () => {};
+  const { ariaLabel, value, selectionStart, selectionEnd, isEdited } = focused;
+  focused.isEdited = false; // Its removal can raise a blur event, which must not apply the unfinished text.
+  return () => {
+    const successor = [...container.querySelectorAll("input, button")].find((control) => control.ariaLabel === ariaLabel);
+    successor?.focus({ preventScroll: true });
+    if (!successor?.matches(".share input")) return;
+    if (isEdited) Object.assign(successor, { value, isEdited });
+    if (successor.value === value) successor.setSelectionRange(selectionStart, selectionEnd);
+    else successor.select();
+  };
+}
+
+/**
+ * Fills container with a slider for each of styles, each { index, label, weight, isLocked }, which it changes in place. It calls
+ * onChange after a change of the blend, and onRound after a lock, which only rounds the weights to the shown shares.
+ */
+export function renderBlendControl(container, styles, { minShare = 0, onChange = () => {}, onRound = () => {} }) {
   // The weights before the current slider was first moved, so that moving it to its maximum and back loses nothing.
   let reference = {};
 
   // A typed share changes no other typed one, and a refused text stays in its field. A slider or a lock ends both.
+  // Of two styles, either share determines the other, so the latest counts.
   const typedStyles = new Set();
   const refusedTexts = new Map();
 
@@ -93,6 +112,7 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
       sliders[position].share.setCustomValidity(`The share of ${style.label} must be ${expected}, not “${text}”.`);
     };
     typedStyles.delete(style);
+    if (styles.length === 2) clearTypedShares();
     if (Number.isNaN(percentage) || percentage > 100) return refuseText("a number from 0 to 100");
     const [minPercentage, maxPercentage] = [0, 1]
       .map((share) => Math.round(1000 * computeWeights(styles, typedStyles, style, share, minShare)[position]) / 10);
@@ -116,10 +136,26 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
       slider.input.value = shares[position];
       slider.share.value = refusedTexts.get(style) ?? shares[position];
       if (!refusedTexts.has(style)) slider.share.setCustomValidity("");
+      setMessage(slider.error, slider.share.validationMessage);
       slider.input.ariaValueText = `${shares[position]}%`;
       slider.lock.ariaPressed = String(Boolean(style.isLocked));
     });
     renderBlendBar(bar, styles);
+  }
+
+  function commitShare(style, field) {
+    if (!field.isEdited) return;
+    field.isEdited = false;
+    if (!field.value) {
+      typedStyles.delete(style);
+      refusedTexts.delete(style);
+      return renderShares();
+    }
+    applyTypedShare(style, field.value);
+    if (refusedTexts.has(style)) return renderShares();
+    refusedTexts.forEach((text, other) => applyTypedShare(other, text));
+    renderShares();
+    onChange();
   }
 
   function createSlider(style) {
@@ -136,18 +172,10 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
       renderShares();
       onChange();
     });
-    slider.share.addEventListener("change", () => {
-      if (!slider.share.value) {
-        typedStyles.delete(style);
-        refusedTexts.delete(style);
-        return renderShares();
-      }
-      applyTypedShare(style, slider.share.value);
-      if (refusedTexts.has(style)) return showToast(slider.share.validationMessage);
-      refusedTexts.forEach((text, other) => applyTypedShare(other, text));
-      renderShares();
-      onChange();
-    });
+    // No change event follows a text that equals the field's previous one, and yet that share was typed.
+    slider.share.addEventListener("input", () => (slider.share.isEdited = true));
+    slider.share.addEventListener("blur", () => commitShare(style, slider.share));
+    slider.share.addEventListener("keydown", (event) => event.key === "Enter" && !event.isComposing && commitShare(style, slider.share));
     slider.lock.addEventListener("click", () => {
       style.isLocked = !style.isLocked;
       clearTypedShares();
@@ -155,7 +183,7 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
       // A share stays as it is shown only if that is its exact value.
       computeShares(styles).forEach((percentage, position) => (styles[position].weight = percentage / 100));
       renderShares();
-      onChange();
+      onRound();
     });
     return slider;
   }
@@ -163,6 +191,8 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
   const bar = createElement("div", "blend-bar large");
   const sliders = styles.map(createSlider);
   const notes = styles.filter(describeTerms).map((style) => createElement("p", "muted small terms", `${style.label}: ${describeTerms(style)}`));
+  const restoreFocus = captureFocus(container);
   container.replaceChildren(bar, ...sliders.map((slider) => slider.element), ...notes);
   renderShares();
+  restoreFocus();
 }

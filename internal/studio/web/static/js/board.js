@@ -4,11 +4,12 @@ import { cloneTemplate, setMessage, setText } from "../modules/dom.js";
 import { formatList } from "../modules/format.js";
 import { callAgent } from "./api.js";
 import { createBlendPanel } from "./blend-panel.js";
+import { validateShares } from "./blend.js";
 import { downloadArchive, downloadSketch, keepSketch } from "./downloads.js";
 import { openDialog, runAction, showToast } from "./feedback.js";
 import { createPngImage, formatBytes, formatPngUrl } from "./files.js";
 import { formatLabel } from "./mix.js";
-import { addPhotos, countUnfinishedUploads, fetchSamplePhotos, listOwnPhotos, removePhotos, selectPhotos } from "./photos.js";
+import { addPhotos, countUnfinishedUploads, fetchSamplePhotos, handleDrops, listOwnPhotos, removePhotos, selectPhotos } from "./photos.js";
 import { createCoalescedTask, startPolling } from "./tasks.js";
 import { createTileUpdater } from "./tiles.js";
 import { getWorkspace, updateWorkspace, workspaceEvents } from "./workspace.js";
@@ -29,17 +30,6 @@ const getStyleKey = (mix) => mix.activeStyles.map((style) => `${style.label} ${s
 function isInViewport(element) {
   const box = element?.getBoundingClientRect();
   return box?.bottom > 0 && box.top < innerHeight;
-}
-
-function handleDrops(element, signal, addFiles) {
-  const setHighlight = (isHighlighted) => element.classList.toggle("dropping", isHighlighted);
-  addEventListener("dragover", (event) => setHighlight(event.dataTransfer.types.includes("Files")), { signal });
-  addEventListener("dragleave", () => setHighlight(false), { signal });
-  addEventListener("drop", (event) => {
-    setHighlight(false);
-    addFiles(event.dataTransfer.files);
-  }, { signal });
-  addEventListener("paste", (event) => addFiles(event.clipboardData.files), { signal });
 }
 
 /** Keeps the first preview and the latest ones. */
@@ -94,9 +84,14 @@ export function createBoard(container, signal) {
     ...getTileFormat(), size: Number(board.format.value) || 1024, page: board.page.value, isTransparent: board.isTransparent.checked,
     isSvg: board.format.value === "svg", isPdf: board.format.value === "pdf",
   });
+  /** A file has the blend that the share fields show, so this throws while one of them holds a refused text. */
+  function getFileSettings() {
+    validateShares(board.blend);
+    return getSettings();
+  }
   const updateTiles = createTileUpdater(board.tiles, {
-    downloadSketch: (photo) => downloadSketch(getSettings(), getFormat(), photo),
-    keepSketch: (photo) => keepSketch(getSettings(), getFormat(), photo, mix.number),
+    downloadSketch: (photo) => downloadSketch(getFileSettings(), getFormat(), photo),
+    keepSketch: (photo) => keepSketch(getFileSettings(), getFormat(), photo, mix.number),
   });
 
   function listTiles() {
@@ -171,7 +166,7 @@ export function createBoard(container, signal) {
   }
 
   async function downloadAll() {
-    const [settings, format] = [getSettings(), getFormat()];
+    const [settings, format] = [getFileSettings(), getFormat()];
     await waitForUploads();
     await updateWorkspace("GetWorkspace");
     const photos = listPhotos().filter((photo) => !photo.file && !sketches.get(photo.key)?.error);
@@ -204,5 +199,5 @@ export function createBoard(container, signal) {
     container.hidden = !mix.isLive && !mix.hasGenerator;
     refreshBoard();
   }
-  return { showMix, getSettings: panel.getSettings };
+  return { showMix, getFileSettings };
 }

@@ -36,17 +36,21 @@ export function listPartnerEntries({ studio, isOnline, isSharedWithCaller, requi
   }));
 }
 
-/** Calls showSamples(label, pngs) for each available entry that one of the studio's generators draws. */
+/** Returns the size in a built-in model's name, or 0. */
+const getImageSize = (mix) => Number(/^sketch(\d+)-/.exec(mix.model)?.[1] ?? 0);
+
+/** Calls showSamples(label, pngs) for each available entry that one of the studio's generators draws, with the largest good model. */
 export async function drawSamples(entries, signal, showSamples) {
   const { mixes = [] } =
     await callAgent("ListMixes", { states: ["MIX_STATE_COMPLETE", "MIX_STATE_PARTIAL"], limit: SEARCHED_MIX_COUNT });
   const candidates = mixes.map(parseMix).filter((mix) => mix.hasGenerator)
-    .sort((left, right) => Boolean(left.qualityProblem) - Boolean(right.qualityProblem));
-  let photos = [];
+    .sort((left, right) => Boolean(left.qualityProblem) - Boolean(right.qualityProblem) || getImageSize(right) - getImageSize(left));
+  const photosByModel = new Map();
   for (const { studio, style, label, isAvailable } of entries) {
     const mix = candidates.find((candidate) => candidate.activeStyles.some((held) => held.label === label && allowsUnmixedUse(held)));
     if (!mix || !isAvailable || signal.aborted) continue;
-    if (photos.length === 0) photos = (await fetchSamplePhotos(mix.model, mix.styles[0].style)).slice(0, SAMPLE_COUNT);
+    if (!photosByModel.get(mix.model)?.length) photosByModel.set(mix.model, await fetchSamplePhotos(mix.model, mix.styles[0].style));
+    const photos = photosByModel.get(mix.model).slice(0, SAMPLE_COUNT);
     if (photos.length === 0) continue;
     const request =
       { mix: mix.selector, ...selectPhotos(photos), weights: [{ studio, style, weight: 1 }], format: SAMPLE_FORMAT };

@@ -7,19 +7,30 @@ const TOAST_DURATION_MS = 7000;
 const UNDO_DURATION_MS = 30000;
 let toastTimer;
 
-/** With undo, the toast offers to run it, and stays longer. */
-export function showToast(text, undo) {
-  const toast = document.getElementById("toast");
-  toast.textContent = text;
-  if (undo) {
-    const button = toast.appendChild(createElement("button", "", "Undo"));
-    button.addEventListener("click", () => {
-      showToast("");
-      runAction(button, undo);
-    });
-  }
+/** Replaces the previous text. The offers of offerUndo stay. */
+export function showToast(text) {
+  const message = document.getElementById("toast-message");
+  message.textContent = text;
   clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => toast.replaceChildren(), undo ? UNDO_DURATION_MS : TOAST_DURATION_MS);
+  toastTimer = setTimeout(() => message.replaceChildren(), TOAST_DURATION_MS);
+}
+
+/** Offers to run undo, until that succeeds or UNDO_DURATION_MS have passed. The offer takes the focus if a removed control had it. */
+export function offerUndo(text, undo) {
+  const button = createElement("button", "", "Undo");
+  const offer = createElement("p", "undo", createElement("span", "", text), button);
+  function removeOffer() {
+    if (offer.contains(document.activeElement)) document.querySelector("main").focus({ preventScroll: true });
+    offer.remove();
+  }
+  // After the first click of a double click, another offer can be under the pointer.
+  button.addEventListener("click", (event) => event.detail > 1 || runAction(button, async () => {
+    await undo();
+    removeOffer();
+  }));
+  document.getElementById("undo-offers").prepend(offer);
+  if (document.activeElement === document.body) button.focus();
+  setTimeout(removeOffer, UNDO_DURATION_MS);
 }
 
 /** Runs action unless button is busy. An error goes to errorElement, or to a toast without one. The button keeps the focus. */

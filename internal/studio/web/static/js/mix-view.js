@@ -94,7 +94,7 @@ export function createMixView(session, signal, number) {
   view.remove.addEventListener("click", () => askToDelete(mix));
   view.repeat.addEventListener("click", () => runAction(view.repeat, () => askToRepeat(mix)));
   view.exportGenerator.addEventListener("click",
-    () => runAction(view.exportGenerator, () => exportGenerator(board.getSettings(), mix.name || mix.id)));
+    () => runAction(view.exportGenerator, () => exportGenerator(board.getFileSettings(), mix.name || mix.id)));
   startPolling(signal, () => (mix?.state === "running" ? RUNNING_INTERVAL_MS : IDLE_INTERVAL_MS), loadMix, reportError);
   return view.element;
 }

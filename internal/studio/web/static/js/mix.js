@@ -14,6 +14,7 @@ const SHARE_TOLERANCE = 0.002;
 /** A style is named STUDIO, or STUDIO/NAME if it is not its studio's default style. */
 export const formatLabel = ({ studio, style }) => (style ? `${studio}/${style}` : studio);
 export const formatStyleName = (name) => name || "Default style";
+const hasVisibleText = (text = "") => /[^\s\p{Default_Ignorable_Code_Point}]/u.test(text);
 export const generateMixId = () => `mix-${crypto.randomUUID().replaceAll("-", "").slice(0, 12)}`;
 
 /** Flattens a LocalMix and fills in the defaults that JSON omits. `members` are studios, and `styles` are what is blended. */
@@ -32,7 +33,7 @@ export function parseMix({ mix: { spec, status }, ...local }) {
     usesDeposits: spec.request.usesDeposits ?? false,
     designer: spec.request.designer ?? "",
     createdUnixMs: spec.createdUnixMs ?? 0,
-    title: local.name || `With ${formatList(styles.slice(1).map((style) => style.label))}`,
+    title: hasVisibleText(local.name) ? local.name : `With ${formatList(styles.slice(1).map((style) => style.label))}`,
     state,
     isLive: ["queued", "running", "waiting"].includes(state),
     members,

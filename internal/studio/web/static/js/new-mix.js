@@ -7,11 +7,10 @@ import { drawSamples, listOwnEntries, listPartnerEntries } from "./catalog.js";
 import { handleSubmit, runAction } from "./feedback.js";
 import { createPngImage } from "./files.js";
 import { formatLabel, formatStyleName, generateMixId, validateName } from "./mix.js";
-import { addPhotos } from "./photos.js";
 import { startPartnerPages } from "./partner-pages.js";
 import { createCoalescedTask } from "./tasks.js";
+import { bindTrialPhoto } from "./trial-photo.js";
 import { createTrials } from "./trials.js";
-import { updateWorkspace } from "./workspace.js";
 
 const MAX_PARTNER_COUNT = 5;
 /** A request needs a positive weight for each style. */
@@ -47,7 +46,8 @@ export function createNewMixView(session, signal) {
   let hasOtherPages = false;
   const sampledLabels = new Set();
   const samplesByLabel = new Map();
-  const trials = createTrials(signal, renderEntries);
+  const getTrialSettings = () => ({ own: { studio: ownStudio, style: styles[0].style }, model: view.model.value });
+  const trials = createTrials(signal, getTrialSettings, renderEntries);
   // Repeating a request whose response was lost reuses its ID, and so creates one mix.
   let attempt = {};
   // From a submission until the next change, view.error belongs to that submission, and no earlier plan may replace it.
@@ -85,10 +85,10 @@ export function createNewMixView(session, signal) {
     row.checkbox.addEventListener("change", () => toggleEntry(created));
     let [latest, shownPngs] = [created];
     row.tryStyle.ariaLabel = `Try ${created.label}`;
-    row.tryStyle.addEventListener("click",
-      () => runAction(row.tryStyle, () => trials.startTrial({ studio: ownStudio, style: styles[0].style }, latest, view.model.value)));
+    row.tryStyle.addEventListener("click", () => runAction(row.tryStyle, () => trials.startTrial(latest)));
     function update(entry) {
       const trial = trials.getTrial((latest = entry).label);
+      if (trial?.selector && document.activeElement === row.tryStyle) row.checkbox.focus();
       row.tryStyle.hidden = !entry.isAvailable || entry.studio === ownStudio || Boolean(trial?.selector);
       setMessage(row.trialNote, trial?.note ?? "");
       const studios = new Set([...styles, entry].map((style) => style.studio));
@@ -183,14 +183,9 @@ export function createNewMixView(session, signal) {
   view.styleField.hidden = styleNames.size < 2 && ownStyles.length < 2;
   view.style.addEventListener("change", selectOwnStyle);
   view.model.append(new Option("Automatic", ""), ...models.map((model) => new Option(model)));
-  view.model.addEventListener("change", refreshPlan);
+  for (const listener of [renderEntries, refreshPlan]) view.model.addEventListener("change", listener);
   view.filter.addEventListener("input", renderEntries);
-  view.choosePhoto.addEventListener("click", () => view.photo.click());
-  view.photo.addEventListener("change", () => runAction(view.choosePhoto, async () => {
-    await updateWorkspace("GetWorkspace");
-    addPhotos(view.photo.files);
-    view.photo.value = "";
-  }));
+  bindTrialPhoto(view, signal);
   // A browser submits a form on Enter in any of its inputs.
   view.element.addEventListener("keypress", (event) => {
     const { key, target } = event;

@@ -7,6 +7,7 @@ import { decodeBase64 } from "./files.js";
 import { paintEditor, renderMarks, renderOverlay } from "./outline-canvas.js";
 import { handlePen } from "./outline-pen.js";
 import { createCoalescedTask } from "./tasks.js";
+import { confirmDiscard, watchUnsavedChange } from "./unsaved.js";
 import { updateWorkspace } from "./workspace.js";
 
 /** The agent's limit. A smaller frame is a stray click. */
@@ -35,17 +36,27 @@ function encodeCorrection({ crop, storedMarks, strokes }, whole) {
   return { crop, marks: hasMarks ? renderMarks(whole, storedMarks, strokes).toDataURL().split(",")[1] : undefined };
 }
 
+/** Returns the draft of a stored Correction. */
+async function decodeCorrection({ crop, marks }) {
+  return { crop: crop && { x: 0, y: 0, ...crop }, storedMarks: marks && (await decodeImage(marks)), strokes: [] };
+}
+
+/** Returns draft, which was made from `previous`, as if it was made from `latest`. */
+function rebaseDraft(draft, previous, latest) {
+  const selectField = (name) => (draft[name] === previous[name] ? latest : draft)[name];
+  return { crop: selectField("crop"), storedMarks: selectField("storedMarks"), strokes: draft.strokes };
+}
+
 /** Opens the editor of a stored photo. Nothing changes until the designer saves. */
 export async function openOutlineEditor(photo) {
   const fetchOutline = (request) => callAgent("GetOutline", { photoId: photo.id, ...request });
   const [automatic, stored] = await Promise.all([fetchOutline({ correction: {}, returnsPicture: true }), fetchOutline()]);
   const whole = { x: 0, y: 0, width: automatic.photoWidth, height: automatic.photoHeight };
   const wholePicture = { image: await decodeImage(automatic.picture), area: whole };
-  const { crop: storedCrop, marks: encodedMarks } = stored.correction ?? {};
+  // The stored Correction that the first draft shows. The agent refuses to replace any other.
+  let baseCorrection = stored.correction ?? {};
   // The undo history. A draft is { crop, storedMarks, strokes }, and is never modified.
-  const drafts = [{
-    crop: storedCrop && { x: 0, y: 0, ...storedCrop }, storedMarks: encodedMarks && (await decodeImage(encodedMarks)), strokes: [],
-  }];
+  let drafts = [await decodeCorrection(baseCorrection)];
   const editor = cloneTemplate("outline-editor");
   let [cropPicture, overlay, marks, pen] = [wholePicture, undefined, undefined, {}];
   const getDraft = () => drafts.at(-1);
@@ -116,6 +127,29 @@ export async function openOutlineEditor(photo) {
     if (Math.min(crop.width, crop.height) >= MIN_CROP_SIZE) addDraft({ ...getDraft(), crop });
   }
 
+  /** Applies the drafts to the correction that someone else has saved, and leaves saving the result to the designer. */
+  async function mergeStoredCorrection() {
+    const { correction = {} } = await fetchOutline();
+    const latest = await decodeCorrection(correction);
+    [baseCorrection, drafts] = [correction, drafts.map((draft) => rebaseDraft(draft, drafts[0], latest))];
+    editor.conflict.hidden = false;
+    showDraft();
+  }
+
+  async function saveDraft() {
+    const request = { photoId: photo.id, correction: encodeCorrection(getDraft(), whole), baseCorrection };
+    const { correction } = await callAgent("SetCorrection", request);
+    await updateWorkspace("GetWorkspace").catch(() => {}); // The banner reports outages.
+    const isCorrected = correction?.crop || correction?.marks;
+    showToast(isCorrected ? "Saved. Every mix of your studio uses this outline." : "This photo has its automatic outline again.");
+    editor.element.close();
+  }
+
+  function requestClose(event) {
+    event.preventDefault();
+    confirmDiscard(() => editor.element.close());
+  }
+
   function showTool() {
     setText(editor.hint, HINTS[getTool()]);
     paintCanvas();
@@ -130,22 +164,19 @@ export async function openOutlineEditor(photo) {
   editor.reset.addEventListener("click", () => editor.reset.ariaDisabled === "true" || addDraft({ strokes: [] }));
   editor.element.addEventListener("keydown", (event) => {
     if ((event.ctrlKey || event.metaKey) && event.key === "z") undoDraft();
+    // A browser lets a page prevent only the first of two consecutive cancel events.
+    if (event.key === "Escape" && !event.defaultPrevented) requestClose(event);
     if (event.key === "Enter" && event.target.matches("input")) event.preventDefault(); // It would submit the form.
   });
+  editor.element.addEventListener("cancel", requestClose);
   editor.dismiss.addEventListener("click", () => editor.element.close());
   editor.element.addEventListener("close", () => editor.element.remove());
-  handleSubmit(editor.form, editor.save, editor.error, async () => {
-    if (drafts.length > 1) {
-      const { correction } = await callAgent("SetCorrection", { photoId: photo.id, correction: encodeCorrection(getDraft(), whole) });
-      await updateWorkspace("GetWorkspace");
-      const isCorrected = correction?.crop || correction?.marks;
-      showToast(isCorrected ? "Saved. Every mix of your studio uses this outline." : "This photo has its automatic outline again.");
-    }
-    editor.element.close();
-  });
+  handleSubmit(editor.form, editor.save, editor.error, () => (drafts.length === 1 ? editor.element.close()
+    : saveDraft().catch((error) => (error.refusalCode === "REFUSAL_CODE_CONFLICT" ? mergeStoredCorrection() : Promise.reject(error)))));
   editor.title.textContent = `Outline of ${photo.name}`;
   document.querySelector("main").append(editor.element);
   editor.element.showModal();
+  watchUnsavedChange(editor.element, () => (drafts.length > 1 ? `Your correction of ${photo.name} has not been saved.` : ""));
   showDraft();
   showTool();
 }

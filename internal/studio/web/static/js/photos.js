@@ -2,13 +2,15 @@
 // A photo is { key, name } with the `id` of a stored file, the `png` of a sample, or the `file` of an upload.
 
 import { callAgent, fetchFile, getToken, uploadFile } from "./api.js";
-import { showToast } from "./feedback.js";
+import { offerUndo } from "./feedback.js";
 import { formatBytes } from "./files.js";
 import { announceChange, getWorkspace, removeFiles, updateWorkspace } from "./workspace.js";
 
 const MAX_PHOTO_COUNT = 200;
 /** The agent's limit on one file. */
 const MAX_PHOTO_BYTES = 128 << 20;
+
+const SELECTED_PHOTO_KEY = "sketchmix-selected-photo";
 
 // An upload also has `fraction` once it has started, and `error` once it has failed.
 let uploads = [];
@@ -17,6 +19,23 @@ let activeUpload, activeTransfer;
 
 const listStoredPhotos = () => getWorkspace().files.filter((file) => !file.mix).map(({ id, name }) => ({ key: id, id, name }));
 export const listOwnPhotos = () => [...listStoredPhotos(), ...uploads];
+
+/** Returns the photo that the designer has added or selected last, also if its upload is unfinished or has failed. */
+export function getSelectedPhoto() {
+  const key = localStorage.getItem(SELECTED_PHOTO_KEY);
+  return listOwnPhotos().find((photo) => photo.key === key) ?? listStoredPhotos().at(-1);
+}
+
+export function selectPhoto(key) {
+  localStorage.setItem(SELECTED_PHOTO_KEY, key);
+  announceChange();
+}
+
+export function describeUpload({ error, fraction }) {
+  if (error) return error.code === "unreachable" ? "The upload was interrupted." : error.message;
+  return fraction === undefined ? "Waiting to upload…" : `Uploading… ${Math.floor(100 * fraction)}%`;
+}
+
 export const countUnfinishedUploads = () =>
   uploads.filter((upload) => !upload.error && upload !== activeUpload).length + (activeUpload ? 1 : 0);
 
@@ -54,6 +73,7 @@ async function sendUpload(upload) {
     await updateWorkspace("GetWorkspace");
     // A removed upload is completed and then undone, because the agent may store the file of an aborted request.
     if (!uploads.includes(upload)) await removeFiles([id]);
+    if (getSelectedPhoto() === upload) localStorage.setItem(SELECTED_PHOTO_KEY, id);
     uploads = uploads.filter((other) => other !== upload);
   } catch (error) {
     upload.error = error;
@@ -71,13 +91,14 @@ function startUploads() {
   announceChange();
 }
 
-/** Adds all of files, or throws and adds none. */
-export function addPhotos(files) {
+/** Adds all of files, or throws and adds none. A photo whose removal is undone does not become the selected one. */
+export function addPhotos(files, { isUndo = false } = {}) {
   const count = listOwnPhotos().length + files.length;
   if (count > MAX_PHOTO_COUNT) {
     throw new Error(`That would be ${count} photos, and the limit is ${MAX_PHOTO_COUNT}. None was added.`);
   }
   uploads = uploads.concat([...files].map((file) => ({ key: crypto.randomUUID(), name: file.name, file })));
+  selectPhoto(((isUndo && getSelectedPhoto()) || uploads.at(-1)).key);
   startUploads();
 }
 
@@ -99,7 +120,19 @@ export async function removePhotos(photos) {
 export async function removePhoto(photo) {
   const contents = photo.id && (await fetchFile(photo.id).catch(() => {})); // A damaged photo must be removable too.
   await removePhotos([photo]);
-  if (contents) showToast(`Removed ${photo.name}.`, () => addPhotos([new File([contents], photo.name)]));
+  if (contents) offerUndo(`Removed ${photo.name}.`, () => addPhotos([new File([contents], photo.name)], { isUndo: true }));
+}
+
+/** Passes the files that are dropped or pasted anywhere on the page to addFiles, and highlights element during a drag. */
+export function handleDrops(element, signal, addFiles) {
+  const setHighlight = (isHighlighted) => element.classList.toggle("dropping", isHighlighted);
+  addEventListener("dragover", (event) => setHighlight(event.dataTransfer.types.includes("Files")), { signal });
+  addEventListener("dragleave", () => setHighlight(false), { signal });
+  addEventListener("drop", (event) => {
+    setHighlight(false);
+    addFiles(event.dataTransfer.files);
+  }, { signal });
+  addEventListener("paste", (event) => addFiles(event.clipboardData.files), { signal });
 }
 
 // Without a token, no upload can finish.

@@ -6,6 +6,7 @@ import { callAgent, streamAgent } from "./api.js";
 import { formatBytes } from "./files.js";
 import { formatStyleName } from "./mix.js";
 import { startPolling } from "./tasks.js";
+import { describeTerms } from "./terms.js";
 
 const RECORDS_INTERVAL_MS = 30000;
 const DAY_MS = 86400000;
@@ -15,7 +16,12 @@ const DECISION_NOTES = {
   DECISION_STATE_UNCONFIRMED: " (the coordinator has not confirmed it yet)",
   DECISION_STATE_NOT_APPLIED: " (without effect: the coordinator does not have it)",
 };
-const HOLDING_TEXTS = { DISCLOSURE_DELTAS: "Training updates only", DISCLOSURE_STYLE: "Can draw in it" };
+
+function describeHolding({ disclosure, terms, hasUseEnded }) {
+  if (disclosure !== "DISCLOSURE_STYLE") return "Training updates only";
+  if (hasUseEnded) return "Its use has ended with your withdrawal";
+  return terms ? `Can draw in it: ${describeTerms({ terms })}` : "Can draw in it";
+}
 
 /** Returns a function that shows rows, each a list of texts, in a table's body. */
 function createTableUpdater(body) {
@@ -45,7 +51,7 @@ export function createRecordsView(session, signal) {
   async function loadHolders() {
     const { holders = [], unrecordedHolders = [] } = await callAgent("ListUses", { limit: 1 });
     updateHolders(holders.map((holder) =>
-      [holder.studio, formatStyleName(holder.style), HOLDING_TEXTS[holder.disclosure], holder.mixCount,
+      [holder.studio, formatStyleName(holder.style), describeHolding(holder), holder.mixCount,
         formatTime(holder.latestUnixMs)]));
     if (unrecordedHolders.length) {
       setMessage(view.holderMessage, `One of your styles is also held by ${unrecordedHolders.join(", ")}. `
@@ -60,7 +66,8 @@ export function createRecordsView(session, signal) {
     updateCredits(credits.map(({ style, partner, mixCount = 0, sketchSharePpm = 0, exportCount = 0 }) =>
       [formatStyleName(style), partner, mixCount, (sketchSharePpm / 1e6).toFixed(2), exportCount]));
     setMessage(view.creditMessage, credits.length
-      ? "Each sketch counts with your style’s share in it, as that studio reports it. Sketches from exported files are not counted."
+      ? "Each sketch counts with your style’s share in it, as that studio reports it. That includes the samples and " +
+        "previews that its page draws at each visit, so this is not a number of designs. Sketches from exported files are not counted."
       : "No other studio has used your styles in this period.");
   }
 

@@ -5,65 +5,22 @@ import { formatList } from "../modules/format.js";
 import { callAgent } from "./api.js";
 import { handleChange, handleSubmit, openDialog, runAction, showToast } from "./feedback.js";
 import { formatStyleName, parseMix } from "./mix.js";
+import {
+  addStudioChoices, areSettingsEqual, describeSettings, encodeSharing, fillForm, getSettings, hasConflict, readForm, renderTermsFields,
+} from "./sharing-form.js";
 import { createStyleData } from "./style-data.js";
 import { createStyleUseList } from "./style-uses.js";
 import { startPartnerPages } from "./partner-pages.js";
 import { startPolling } from "./tasks.js";
-import { describeTerms } from "./terms.js";
+import { confirmDiscard, watchUnsavedChange } from "./unsaved.js";
 
 const STATUS_INTERVAL_MS = 3000;
 /** For the partners and the styles' groups, which cost more to list. */
 const SLOW_INTERVAL_MS = 10000;
-const OFFLINE_USE_ALLOWED = "OFFLINE_USE_ALLOWED";
 const UNCONFIRMED_MESSAGE = "Until the connection is back, partners can still use what is at the coordinator.";
-const CHANGED_MESSAGE =
-  "Someone has changed this style’s sharing meanwhile. Your changes were not saved, and the form now shows theirs.";
-
-/** Adds an unchecked checkbox for each of studios that has none. */
-function addStudioChoices(container, studios) {
-  const listedStudios = new Set([...container.querySelectorAll("input")].map((checkbox) => checkbox.value));
-  for (const studio of studios.filter((candidate) => !listedStudios.has(candidate))) {
-    const checkbox = Object.assign(createElement("input", ""), { type: "checkbox", name: "studio", value: studio });
-    container.append(createElement("label", "choice", checkbox, studio));
-  }
-}
-
-function renderTermsFields(view) {
-  view.maxShare.disabled = view.endsWithWithdrawal.disabled = view.allowsExport.checked;
-}
-
-function fillForm(view, { sharing: { isSharedWithAll, studios = [], requiresApproval = false, terms }, description = "", offlineUse }) {
-  view.allowsExport.checked = !terms && Boolean(isSharedWithAll || studios.length); // A private style is proposed no export.
-  view.maxShare.value = terms?.maxSharePercent ?? 100;
-  view.endsWithWithdrawal.checked = terms?.endsWithWithdrawal ?? false;
-  renderTermsFields(view);
-  view.form.elements.audience.value = isSharedWithAll ? "all" : studios.length ? "list" : "none";
-  view.requiresApproval.checked = requiresApproval;
-  view.allowsOfflineUse.checked = offlineUse === OFFLINE_USE_ALLOWED;
-  view.description.value = description;
-  addStudioChoices(view.studios, studios);
-  for (const checkbox of view.studios.querySelectorAll("input")) checkbox.checked = studios.includes(checkbox.value);
-}
-
-/** A form that leaves a style private changes no terms. */
-function readTerms(view, audience, presentTerms = {}) {
-  if (audience === "none") return presentTerms;
-  if (view.allowsExport.checked) return {};
-  return { forbidsExport: true, maxSharePercent: view.maxShare.valueAsNumber % 100, endsWithWithdrawal: view.endsWithWithdrawal.checked };
-}
-
-function readForm(view, presentTerms) {
-  const fields = new FormData(view.form);
-  const studios = fields.get("audience") === "list" ? fields.getAll("studio") : [];
-  if (fields.get("audience") === "list" && studios.length === 0) {
-    throw new Error("Choose at least one studio, or “No other studio”.");
-  }
-  const terms = readTerms(view, fields.get("audience"), presentTerms);
-  return { isSharedWithAll: fields.get("audience") === "all", studios, requiresApproval: view.requiresApproval.checked, terms };
-}
-
-const encodeSharing = ({ isSharedWithAll = false, studios = [], requiresApproval = false, terms = {} }) =>
-  JSON.stringify([isSharedWithAll, studios.toSorted(), requiresApproval, terms.forbidsExport ? describeTerms({ terms }) : ""]);
+const CHANGED_MESSAGE = "Someone has changed this style’s settings meanwhile.";
+/** After an error with one of these codes, the agent may have stored the change, or may still store it. */
+const UNKNOWN_OUTCOME_CODES = ["unreachable", "OUTCOME_UNKNOWN", "deadline_exceeded"];
 
 /** Resolves name as the agent does: to the only style that differs in case or Unicode normalization, unless one is equal. */
 function matchStyleName(styles, name) {
@@ -89,34 +46,36 @@ export function createSharingView(session, signal) {
   let styles = [];
   let shownStatus;
   let groupsByRevision = new Map();
-  // The LocalStyle that the form was filled from. Saving is refused once its tag is outdated.
+  // The LocalStyle that the owner has last been shown. Saving is refused once it is outdated.
   let base;
-  let isEdited = false;
-  // After a lost reply, the agent's description can differ from that of base, so equality with base proves nothing.
-  let isDescriptionEdited = false;
-  // The Sharing of the latest save of this style. A status that shows it is no change by someone else, whatever its tag.
-  let sentSharing;
+  // Whether the next status replaces the form's fields, whatever they hold.
+  let needsFill = true;
+  // A save can fail after a part of it, or all of it, was stored, and only a later status tells which. This is the latest such save of
+  // this style: { settings, message, isOutcomeUnknown, statusCount }, with `isChecked` after that status and a `notice` if it was partial.
+  let failedSave;
   let requestedStatusCount = 0;
   let shownStatusNumber = 0;
   const reportLoadError = (error) => setMessage(view.loadError, `${error.message} This page keeps trying.`);
-  const describeUnsavedChange = () =>
-    (isEdited ? `Your change to “${formatStyleName(base.name)}” has not been saved, and is not in force.` : "");
+  const renderStyleData = (style) => showStyleData({ ...style, groups: groupsByRevision.get(style.revision) });
+  const readSettings = () => readForm(view, base.sharing);
+  const isEdited = () => !needsFill && (failedSave?.isOutcomeUnknown || !areSettingsEqual(readSettings(), getSettings(base)));
+
+  function describeUnsavedChange() {
+    if (!isEdited()) return "";
+    const subject = `Your change to “${formatStyleName(base.name)}”`;
+    if (failedSave?.notice) return `${subject} is not saved in full. ${failedSave.notice}`;
+    return failedSave?.isOutcomeUnknown ? `${subject} may or may not have been saved.` : `${subject} has not been saved, and is not in force.`;
+  }
 
   function selectStyle(name) {
-    base = { name };
-    isEdited = false;
-    sentSharing = undefined;
+    [base, needsFill, failedSave] = [{ name }, true, undefined];
     setMessage(view.error, "");
     renderStyles();
   }
 
   const updateStyleButtons = createRowUpdater(view.styles, (style) => style.name, ({ name }) => {
     const button = createElement("button", "", formatStyleName(name));
-    button.addEventListener("click", () => {
-      if (name === base.name) return;
-      if (!isEdited) return selectStyle(name);
-      openDialog({ title: "Discard the change?", text: describeUnsavedChange(), confirmLabel: "Discard" }, () => selectStyle(name));
-    });
+    button.addEventListener("click", () => name === base.name || confirmDiscard(() => selectStyle(name)));
     return { element: button, update: () => (button.ariaPressed = String(name === base.name)) };
   });
 
@@ -129,21 +88,47 @@ export function createSharingView(session, signal) {
     return { name, description, sharing, sharingTag, offlineUse: base.offlineUse, problem: "it is not in the data directory" };
   }
 
+  function showSaved({ isConfirmed, isStudioRemoved }) {
+    const subject = view.styles.hidden ? "Saved" : `Saved for “${formatStyleName(base.name)}”`;
+    if (isStudioRemoved) showToast(`${subject}, but only in your studio. It shares nothing, because it has left the consortium or was removed.`);
+    else showToast(isConfirmed ? `${subject}. It applies from now on.` : `${subject}, and in force in your studio. ${UNCONFIRMED_MESSAGE}`);
+  }
+
+  /** Tells the owner what failedSave has stored. Only the first status can show a part of it. Any later change is someone else's. */
+  function checkFailedSave(style) {
+    const [{ settings, message, isOutcomeUnknown, isChecked }, stored] = [failedSave, getSettings(style)];
+    failedSave.isChecked = true;
+    if (areSettingsEqual(stored, settings)) {
+      [base, failedSave] = [style, undefined];
+      if (!isOutcomeUnknown) return;
+      setMessage(view.error, "");
+      if (!isEdited()) showSaved({ isConfirmed: !shownStatus.hasUnconfirmedRestriction });
+    } else if (!isChecked && !areSettingsEqual(stored, getSettings(base))) {
+      base = style;
+      failedSave.notice = `The style is now ${describeSettings(stored)}.`;
+      setMessage(view.error, `${message} Your change is not saved in full. ${failedSave.notice}`);
+    } else if (!isChecked && encodeSharing(stored.sharing) === encodeSharing(settings.sharing)) {
+      base = style; // Repeating a consent changes its tag.
+    }
+  }
+
+  const findBaseStyle = () => styles.find((candidate) => candidate.name === base.name) ?? describeAbsentStyle();
+
   function renderStyles() {
     if (base?.name) base = { ...base, name: matchStyleName(styles, base.name) };
-    const style = base ? styles.find((candidate) => candidate.name === base.name) ?? describeAbsentStyle()
-      : styles.find((candidate) => !candidate.problem) ?? styles[0];
+    const style = base ? findBaseStyle() : styles.find((candidate) => !candidate.problem) ?? styles[0];
     if (!style) return;
     const shownStyles = styles.includes(style) ? styles : [...styles, style];
-    if (sentSharing && style.name === base.name && encodeSharing(style.sharing) === encodeSharing(sentSharing)) base = style;
-    if (!isEdited || style.name !== base.name) {
-      fillForm(view, (base = style));
-      isDescriptionEdited = false;
+    if (shownStatusNumber > failedSave?.statusCount) checkFailedSave(style);
+    if (!isEdited()) {
+      if (needsFill || !areSettingsEqual(getSettings(style), getSettings(base))) fillForm(view, getSettings(style));
+      [base, needsFill] = [style, false];
     }
+    renderTermsFields(view, base.sharing);
     view.form.inert = view.policy.inert = false;
     view.styles.hidden = shownStyles.length < 2 && !style.name;
     updateStyleButtons(shownStyles);
-    showStyleData({ ...style, groups: groupsByRevision.get(style.revision) });
+    renderStyleData(style);
   }
 
   async function loadStatus() {
@@ -163,7 +148,7 @@ export function createSharingView(session, signal) {
   async function loadGroups() {
     const { styles: detailed = [] } = await callAgent("ListStyles");
     groupsByRevision = new Map(detailed.map((style) => [style.revision, style.groups]));
-    renderStyles();
+    if (base) renderStyleData(findBaseStyle());
   }
 
   function showPartners(partners, hasOtherPages) {
@@ -176,12 +161,12 @@ export function createSharingView(session, signal) {
     setMessage(view.partnerError, "");
   }
 
-  const setSharing = (request) => callAgent("SetSharing", request).catch(async (error) => {
-    if (error.code !== "SHARING_CHANGED") throw error;
-    isEdited = false;
+  /** Shows the stored settings, and throws. */
+  async function reportConflict(outcome) {
+    [needsFill, failedSave] = [true, undefined];
     await loadStatus();
-    throw new Error(CHANGED_MESSAGE);
-  });
+    throw new Error(`${CHANGED_MESSAGE} ${outcome}, and the form now shows what is in force.`);
+  }
 
   /** A save takes seconds without a connection, and its end refills the form, so the form takes no edit meanwhile. */
   async function runWithDisabledForm(action) {
@@ -193,33 +178,53 @@ export function createSharingView(session, signal) {
     }
   }
 
-  async function commitChange(request) {
-    const subject = view.styles.hidden ? "Saved" : `Saved for “${formatStyleName(request.style)}”`;
-    const isAllowed = view.allowsOfflineUse.checked;
-    const isOfflineUseEdited = isAllowed !== (base.offlineUse === OFFLINE_USE_ALLOWED);
-    const saveOfflineUse = () => callAgent("UpdatePolicy", { styleOfflineUse: { [request.style ?? ""]: isAllowed } });
-    sentSharing = request.sharing;
-    if (isOfflineUseEdited && !isAllowed) await saveOfflineUse(); // A restriction precedes any widening.
-    const { isConfirmed, isStudioRemoved } = await setSharing(request).catch((error) => {
-      throw error.code === "unreachable" ? new Error(`${error.message} The change may or may not have been saved.`) : error;
+  /** Returns the SetLocalSharingResponse. */
+  async function storeSettings(request, settings, seen) {
+    const { allowsOfflineUse } = settings;
+    const isOfflineUseEdited = allowsOfflineUse !== getSettings(seen).allowsOfflineUse;
+    const saveOfflineUse = () => callAgent("UpdatePolicy", { styleOfflineUse: { [request.style ?? ""]: allowsOfflineUse } });
+    if (isOfflineUseEdited && !allowsOfflineUse) await saveOfflineUse(); // A restriction precedes any widening.
+    const response = await callAgent("SetSharing", request);
+    if (isOfflineUseEdited && allowsOfflineUse) await saveOfflineUse();
+    return response;
+  }
+
+  /** `seen` is the LocalStyle from which settings were edited. */
+  async function commitChange(request, settings, seen) {
+    await loadStatus();
+    const latest = findBaseStyle();
+    if (latest.sharingTag !== seen.sharingTag || hasConflict(settings, getSettings(seen), getSettings(latest))) {
+      await reportConflict("Your changes were not saved");
+    }
+    const response = await storeSettings(request, settings, seen).catch(async (error) => {
+      if (error.code === "SHARING_CHANGED") await reportConflict("Your changes were not saved in full");
+      const message = error.code === "unreachable" ? `${error.message} The change may or may not have been saved.` : error.message;
+      failedSave = { settings, message, isOutcomeUnknown: UNKNOWN_OUTCOME_CODES.includes(error.code), statusCount: requestedStatusCount };
+      throw new Error(message);
     });
-    if (isOfflineUseEdited && isAllowed) await saveOfflineUse();
-    isEdited = false;
+    [needsFill, failedSave] = [true, undefined];
+    shownStatusNumber = requestedStatusCount + 1; // An earlier status predates the save.
     await loadStatus().catch(reportLoadError);
-    if (isStudioRemoved) showToast(`${subject}, but only in your studio. It shares nothing, because it has left the consortium or was removed.`);
-    else showToast(isConfirmed ? `${subject}. It applies from now on.`
-      : `${subject}, and in force in your studio. ${UNCONFIRMED_MESSAGE}`);
+    showSaved(response);
   }
 
   async function saveForm() {
-    const request = { style: base.name, sharing: readForm(view, base.sharing.terms) };
+    if (view.form.elements.audience.value === "list" && readSettings().sharing.studios.length === 0) {
+      throw new Error("Choose at least one studio, or “No other studio”.");
+    }
     await runWithDisabledForm(async () => {
-      if (sentSharing) await loadStatus();
-      if (isDescriptionEdited) request.description = view.description.value;
-      request.baseTag = base.sharingTag;
-      const { endedMixes } = await setSharing({ ...request, isDryRun: true });
-      if (endedMixes) askToEndMixes(endedMixes, () => runWithDisabledForm(() => commitChange(request)));
-      else await commitChange(request);
+      const shownNotice = failedSave?.notice;
+      if (failedSave || needsFill) await loadStatus();
+      if (failedSave?.notice && !shownNotice) return; // The owner has yet to read what is in force.
+      const [settings, seen] = [readSettings(), base];
+      const request = { style: seen.name, sharing: settings.sharing, baseTag: seen.sharingTag };
+      if ([getSettings(seen), failedSave?.settings].some((other) => other && other.description !== settings.description)) {
+        request.description = settings.description;
+      }
+      const { endedMixes } = await callAgent("SetSharing", { ...request, isDryRun: true }).catch((error) =>
+        (error.code === "SHARING_CHANGED" ? reportConflict("Your changes were not saved") : Promise.reject(error)));
+      if (endedMixes) askToEndMixes(endedMixes, () => runWithDisabledForm(() => commitChange(request, settings, seen)));
+      else await commitChange(request, settings, seen);
     });
   }
 
@@ -232,15 +237,16 @@ export function createSharingView(session, signal) {
   async function answerOfflineQuestion(allowsOfflineUse) {
     await callAgent("UpdatePolicy", { allowsOfflineUse });
     await loadStatus().catch(reportLoadError);
+    const { offlineUse } = findBaseStyle(); // An edited form keeps its other fields.
+    if (offlineUse !== base.offlineUse) view.allowsOfflineUse.checked = getSettings((base = { ...base, offlineUse })).allowsOfflineUse;
     showToast("Saved. You can change it for each style.");
   }
 
-  session.describeUnsavedChange = describeUnsavedChange;
+  watchUnsavedChange(view.element, describeUnsavedChange);
   view.form.inert = view.policy.inert = true;
-  view.form.addEventListener("input", ({ target }) => {
-    isEdited = true;
-    renderTermsFields(view);
-    isDescriptionEdited ||= target === view.description;
+  view.form.addEventListener("input", () => {
+    needsFill = false;
+    renderTermsFields(view, base.sharing);
     showToast(""); // An earlier "Saved" does not cover this edit.
   });
   handleSubmit(view.form, view.save, view.error, saveForm);

@@ -2,7 +2,6 @@
 
 import { cloneTemplate, setMessage } from "../modules/dom.js";
 import { callAgent, getToken, isOwner } from "./api.js";
-import { openDialog } from "./feedback.js";
 import { createKeptView } from "./kept.js";
 import { createMixSidebar } from "./mix-list.js";
 import { createMixView } from "./mix-view.js";
@@ -12,6 +11,7 @@ import { createPeopleView } from "./people.js";
 import { createRecordsView } from "./records.js";
 import { createSharingView } from "./sharing.js";
 import { startPolling } from "./tasks.js";
+import { confirmLeaving, describeUnsavedChange } from "./unsaved.js";
 
 const STATUS_INTERVAL_MS = 3000;
 const MAX_APPROVAL_COUNT = 99;
@@ -28,7 +28,8 @@ function describePreparation(status) {
 }
 
 function describeCondition(status) {
-  if (status.problem) return `Your studio’s agent has a problem: ${status.problem}. Please tell your studio’s owner.`;
+  const advice = isOwner(status.account) ? "" : " Please tell your studio’s owner.";
+  if (status.problem) return `Your studio’s agent has a problem: ${status.problem}.${advice}`;
   if (status.limits?.isPaused) return "Your studio’s owner has paused training. Finished mixes still draw.";
   const preparation = describePreparation(status);
   if (status.isConnected) return preparation && `${preparation} Finished mixes still draw.`;
@@ -62,10 +63,7 @@ async function countApprovals() {
   return mixes.length;
 }
 
-/**
- * Each view gets `session`, whose `status` is the latest AgentStatus, and a signal that aborts when the view is left.
- * A view sets `session.describeUnsavedChange` to ask before it is left.
- */
+/** Each view gets `session`, whose `status` is the latest AgentStatus, and a signal that aborts when the view is left. */
 export function showShell(root, initialStatus, signOut, signInNotice) {
   const shell = cloneTemplate("shell");
   const session = { status: initialStatus };
@@ -78,7 +76,7 @@ export function showShell(root, initialStatus, signOut, signInNotice) {
   function showRoute() {
     viewController?.abort();
     viewController = new AbortController();
-    session.describeUnsavedChange = () => "";
+    history.replaceState({ isVisited: true }, "");
     const [, name, number] = location.hash.match(/^#\/(\w+)(?:\/(\d+))?$/) ?? [];
     const createSection = sections.get(name);
     const createView = createSection || (name === "new" && createNewMixView) || (number && createMixView);
@@ -89,15 +87,6 @@ export function showShell(root, initialStatus, signOut, signInNotice) {
       link.ariaCurrent = link.dataset.section === (createSection ? name : "mixes") ? "page" : null;
     }
     sidebar.selectMix(number);
-  }
-
-  function confirmDiscard(leaveView) {
-    const text = session.describeUnsavedChange();
-    if (!text) return leaveView();
-    openDialog({ title: "Discard the change?", text, confirmLabel: "Discard" }, () => {
-      session.describeUnsavedChange = () => "";
-      return leaveView();
-    });
   }
 
   async function refreshStatus() {
@@ -117,13 +106,15 @@ export function showShell(root, initialStatus, signOut, signInNotice) {
   setMessage(shell.signInNotice, signInNotice);
   setMessage(shell.backupNotice, describeBackups(initialStatus));
   shell.sidebar.append(sidebar.element);
-  shell.signOut.addEventListener("click", () => confirmDiscard(signOut));
+  shell.signOut.addEventListener("click", () => confirmLeaving(signOut));
   shell.skip.addEventListener("click", () => shell.content.focus());
-  addEventListener("beforeunload", (event) => getToken() && session.describeUnsavedChange() && event.preventDefault());
+  addEventListener("beforeunload", (event) => getToken() && describeUnsavedChange() && event.preventDefault());
   addEventListener("hashchange", ({ oldURL, newURL }) => {
-    if (session.describeUnsavedChange()) {
-      history.replaceState(null, "", oldURL);
-      return confirmDiscard(() => location.replace(newURL));
+    if (describeUnsavedChange()) {
+      // Back and Forward arrive at a visited entry, which must stay in the history. A link has added a new one.
+      const isVisited = Boolean(history.state?.isVisited);
+      history[isVisited ? "pushState" : "replaceState"]({ isVisited: true }, "", oldURL);
+      return confirmLeaving(() => (isVisited ? history.back() : location.replace(newURL)));
     }
     setMessage(shell.signInNotice, "");
     showRoute();

@@ -4,12 +4,11 @@ import { cloneTemplate, createRowUpdater, setMessage } from "../modules/dom.js";
 import { runAction } from "./feedback.js";
 import { formatPngUrl } from "./files.js";
 import { openOutlineEditor } from "./outline-editor.js";
-import { removePhoto, retryUpload } from "./photos.js";
+import { describeUpload, removePhoto, retryUpload } from "./photos.js";
 import { showThumbnail } from "./workspace.js";
 
 function describeTile(photo, sketch) {
-  if (photo.error) return photo.error.code === "unreachable" ? "The upload was interrupted." : photo.error.message;
-  if (photo.file) return photo.fraction === undefined ? "Waiting to upload…" : `Uploading… ${Math.floor(100 * photo.fraction)}%`;
+  if (photo.file) return describeUpload(photo);
   return sketch?.error ? `Cannot be drawn: ${sketch.error}.` : "";
 }
 
