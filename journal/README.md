@@ -19,6 +19,8 @@ present one. [bugs/](bugs) has one file per bug.
 - [Several hands in one style](style-groups.md)
 - [A general quality verdict](verdict.md)
 - [Blends with a large own share](blend-score.md)
+- [Blends with fills](blends-with-fills.md)
+- [When a one-time training may be shortened](shortened-trainings.md)
 - [Less training for the same quality](fewer-steps.md)
 - [The GAN at peak load](gan-peak.md)
 - [What leaves a studio](leakage.md)

@@ -37,3 +37,6 @@ minority, and a full training would have at most a third more steps.
 An update or a gray child that is poor is also repeated in full, unless it updates a base that was already poor.
 
 A base of an earlier release has no checksums, so its first update is a full training. Earlier releases ignore the field, so the format's version stays.
+
+Shortened updates from 140 to 176 pairs of a hatch, buttons and a hem had losses of 0.48, 0.37 and 0.67, against 0.51, 0.37 and 0.53 for full trainings, and looked alike on sheets.
+They took about 40 CPU-seconds.
