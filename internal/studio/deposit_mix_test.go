@@ -2,6 +2,7 @@ package studio
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -209,8 +210,16 @@ func TestShorterListAfterTheCommitKeepsItsMember(t *testing.T) {
 	partner.waitForStandingDeposit("a")
 	partner.stopAgent()
 	startAgents(requester.testStudio)
-	mix := requester.requirePartners("m", "head 2 average 2.0", "head 3 average 2.0")
-	require.Equal(t, stateComplete, mix.GetMix().GetStatus().GetState())
+	// Both mixes have the same deposit of c, so either may reuse the other's generator of it. The recorded origin determines the average.
+	first, second := requester.requireFinalState("m", stateComplete), requester.requireFinalState("alone", stateComplete)
+	generatorsByOrigin := map[uint64]string{
+		first.GetMix().GetSpec().GetNumber(): "head 3 average 2.0", second.GetMix().GetSpec().GetNumber(): "head 3 average 1.5",
+	}
+	getExpectedGenerator := func(mix *apiv1.LocalMix, styleIndex int) string {
+		return generatorsByOrigin[cmp.Or(mix.GetGenerator().GetStyles()[styleIndex].GetOriginMix(), mix.GetMix().GetSpec().GetNumber())]
+	}
+	requester.requirePartners("m", "head 2 average 2.0", getExpectedGenerator(first, 2))
+	requester.requirePartners("alone", getExpectedGenerator(second, 1))
 	requester.createMix("later", "b")
 	require.Zero(t, requester.requirePartners("later", "head 2 average 1.5").GetGenerator().GetStyles()[1].GetOriginMix(),
 		"the version of m holds an ended deposit")
