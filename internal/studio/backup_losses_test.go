@@ -2,6 +2,7 @@ package studio
 
 import (
 	"bytes"
+	"errors"
 	"image"
 	"image/png"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
@@ -77,4 +79,12 @@ func TestBackupHoldsOrNamesWhatWasLostBeforeTheAgentStarted(t *testing.T) {
 			require.Len(t, callAgent(studio, studio.api.ListAccounts, &apiv1.ListAccountsRequest{}).GetAccounts(), 2)
 		})
 	}
+}
+
+func TestKnownBugBackupOmitsALANKeyThatWasLostBeforeTheAgentStarted(t *testing.T) {
+	var violation error
+	if _, omissions := restartWithout(t, "identity/lan.pem"); !strings.Contains(omissions, "lan.pem") {
+		violation = errors.New("the backup lacks the key that the workers trust, and does not name it")
+	}
+	knownbug.ExpectFailure(t, "operator10/03", violation)
 }

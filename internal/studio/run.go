@@ -217,7 +217,7 @@ func (r *roleRunner) hasDecisionLog() (bool, error) {
 // beginTerm precedes the agent's loops.
 func (a *Agent) beginTerm() {
 	a.config.Standby.BeginTerm(a.group.GetContext(), standby.Agent{
-		Instances: a.instance.Numbers, WaitForReplica: a.mirror.WaitForReplica, ReportEvent: a.detector.ReportEvent, HasToken: a.localAPI.HasToken,
+		Instances: a.instance.Numbers, WaitForReplica: a.mirror.WaitForReplica, HasToken: a.localAPI.HasToken,
 		HasComparedDecisions: func() bool { return a.decisions.GetPolicy().WasSynchronized },
 		MayBeFenced: func() bool {
 			return !a.mixes.GetSessionStatus().IsConnected && (a.config.Standby.HasStandby() || a.mixes.IsFenced() || a.mixes.IsTentativelyFenced())

@@ -34,6 +34,8 @@ const (
 	kindProblemResolved     = "problem_resolved"
 	kindDisconnected        = "disconnected"
 	kindConnected           = "connected"
+	kindStandbyOutOfSync    = "standby_out_of_sync"
+	kindStandbyInSync       = "standby_in_sync"
 )
 
 // minOutageDuration is how long the agent is disconnected, or a mix waits, before that is an event. A failover or a partner's
@@ -52,6 +54,8 @@ type Condition struct {
 	QualityProblems map[string]string
 	// IsOfflineUseUndecided is set while an upgraded home shares a style whose offline use its owner has not decided.
 	IsOfflineUseUndecided bool
+	// Standby is nil for a studio without one.
+	Standby *apiv1.StandbyStatus
 }
 
 type waitingMix struct {
@@ -73,8 +77,8 @@ type Detector struct {
 	// reported is the stored value.
 	reported *storepb.ReportedCondition
 	// inheritedProblems holds the entries of reported.Problems that only an earlier process has found.
-	inheritedProblems         map[string]string
-	startTime, lastConnection time.Time
+	inheritedProblems                               map[string]string
+	startTime, lastConnection, lastSynchronizedTime time.Time
 }
 
 // OpenDetector returns a detector for the agent of studio that continues from the condition which records has as reported.
@@ -283,12 +287,32 @@ func (d *Detector) compareCondition(now time.Time, condition Condition) (events 
 		d.reported.Revisions = map[string]uint64{}
 	}
 	maps.Copy(d.reported.Revisions, condition.Revisions)
+	d.compareStandby(now, condition.Standby, addEvent)
 	d.compareQuality(condition.QualityProblems, addEvent)
 	if condition.IsOfflineUseUndecided && !d.reported.HasAskedOfflineUse {
 		addEvent(kindOfflineUseUndecided, policy.OfflineUseQuestion)
 		d.reported.HasAskedOfflineUse = true
 	}
 	return events
+}
+
+// compareStandby reports a standby that has been out of sync for minOutageDuration, and the end of that.
+func (d *Detector) compareStandby(now time.Time, standby *apiv1.StandbyStatus, addEvent func(kind, message string)) {
+	isOutOfSync := standby != nil && !standby.GetIsSynchronized()
+	if !isOutOfSync || d.lastSynchronizedTime.IsZero() {
+		d.lastSynchronizedTime = now
+	}
+	switch {
+	case isOutOfSync == d.reported.IsStandbyOutOfSync, isOutOfSync && now.Sub(d.lastSynchronizedTime) < minOutageDuration:
+		return
+	case isOutOfSync:
+		addEvent(kindStandbyOutOfSync, fmt.Sprintf("The standby %s is out of sync, so it would not take over.", standby.GetStandbyName()))
+	case standby == nil:
+		addEvent(kindStandbyInSync, "The standby that was out of sync has been removed.")
+	default:
+		addEvent(kindStandbyInSync, fmt.Sprintf("The standby %s is in sync again.", standby.GetStandbyName()))
+	}
+	d.reported.IsStandbyOutOfSync = isOutOfSync
 }
 
 // compareQuality reports each new verdict of a poor style. A style that is in training keeps its reported verdict.

@@ -25,7 +25,7 @@ const followerTimeout = 2 * time.Minute
 
 // ListConditionKinds returns the kinds of the events that describe the condition of one process.
 func ListConditionKinds() []string {
-	return []string{kindProblem, kindProblemResolved, kindDisconnected, kindConnected}
+	return []string{kindProblem, kindProblemResolved, kindDisconnected, kindConnected, kindStandbyOutOfSync, kindStandbyInSync}
 }
 
 // Log publishes the events in the store. It is safe for concurrent use. An event is visible only once it is durable.

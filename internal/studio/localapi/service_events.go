@@ -63,7 +63,7 @@ func (s *Server) runEventLoop(ctx context.Context) error {
 		condition := events.Condition{
 			Problems: append(s.listProblems(), s.listBackupProblems()...), IsConnected: session.IsConnected, Revisions: map[string]uint64{},
 			IsReady: s.compute.IsReady() && session.HasSynchronized, QualityProblems: map[string]string{},
-			IsOfflineUseUndecided: s.decisions.GetPolicy().IsOfflineUseUndecided(),
+			IsOfflineUseUndecided: s.decisions.GetPolicy().IsOfflineUseUndecided(), Standby: s.config.Standby.GetStatus(),
 		}
 		for _, style := range s.compute.Styles.ListStyles() {
 			if style.Revision != 0 {

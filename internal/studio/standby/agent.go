@@ -28,8 +28,6 @@ const (
 	readValidity = 2 * time.Second
 	// commandValidity is the same for calls of the coordinator, which checks the lease too. Each poll renews it.
 	commandValidity = 3 * agentPollInterval
-	// minReportedDuration is the time out of sync that causes an event.
-	minReportedDuration = time.Minute
 	// stopTimeout bounds each of the two steps of a handover.
 	stopTimeout = 2 * time.Second
 )
@@ -53,8 +51,6 @@ type Agent struct {
 	HasComparedDecisions func() bool
 	// HasToken reports whether an account has the token with keyID.
 	HasToken func(keyID string) bool
-	// ReportEvent tells the owner of a change.
-	ReportEvent func(kind, message string)
 	// ListAddresses returns the present addresses of the worker port and of the page on the LAN.
 	ListAddresses func() (workerAddresses, pageAddresses []string)
 }
@@ -74,9 +70,6 @@ type term struct {
 	confirmationTime atomic.Pointer[time.Time]
 	// renewal admits one caller of confirmWithin that needs a round trip.
 	renewal *semaphore.Weighted
-	// synchronizedTime is when the studio last had a synchronized standby or none. Only RunAgentLoop uses it and hasReportedLag.
-	synchronizedTime time.Time
-	hasReportedLag   bool
 }
 
 func formatDirectoryID(directoryID uint64) string { return strconv.FormatUint(directoryID, 16) }
@@ -103,7 +96,7 @@ func (h *Home) BeginTerm(ctx context.Context, agent Agent) {
 		return
 	}
 	h.mutex.Lock()
-	h.term = &term{Agent: agent, renewal: semaphore.NewWeighted(1), synchronizedTime: time.Now()}
+	h.term = &term{Agent: agent, renewal: semaphore.NewWeighted(1)}
 	h.mutex.Unlock()
 	h.previousHolderID.Store(0)
 	if h.HasStandby() {
@@ -166,7 +159,6 @@ func (h *Home) RunAgentLoop(ctx context.Context) error {
 		}
 		h.admitFollower(ctx, current)
 		h.endFollowingCandidacy(ctx, current)
-		h.reportSynchronization(current)
 	}
 	return nil
 }

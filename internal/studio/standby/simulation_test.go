@@ -42,7 +42,6 @@ type simulation struct {
 	confirmed     []uint64
 	confirmedBy   *machine
 	takeoverCount int
-	eventKinds    []string
 }
 
 // machine is one directory with its process.
@@ -273,7 +272,6 @@ func (m *machine) runAgent(ctx context.Context, home *Home) error {
 	defer cancel()
 	home.BeginTerm(ctx, Agent{
 		Instances: instances, ListAddresses: listNoAddresses,
-		ReportEvent:    func(kind, _ string) { m.runLocked(func() { m.eventKinds = append(m.eventKinds, kind) }) },
 		WaitForReplica: func(ctx context.Context) (string, error) { return m.waitForReplica(ctx, own) },
 		MayBeFenced: func() bool {
 			return getLocked(m.simulation, func() bool { return !m.isOffline && m.lease.Instance != instances[0] })

@@ -53,20 +53,6 @@ func (h *Home) DescribeProblem() string {
 	}
 }
 
-// reportSynchronization causes one event when the standby has been out of sync for minReportedDuration, and one when that ends.
-func (h *Home) reportSynchronization(current *term) {
-	lease := h.getFile().Lease
-	if !lease.HasStandby() || lease.IsSynchronized {
-		if current.hasReportedLag && lease.HasStandby() {
-			current.ReportEvent("standby_in_sync", fmt.Sprintf("The standby %s is in sync again.", h.GetPeer().GetName()))
-		}
-		current.synchronizedTime, current.hasReportedLag = time.Now(), false
-	} else if !current.hasReportedLag && time.Since(current.synchronizedTime) >= minReportedDuration {
-		current.hasReportedLag = true
-		current.ReportEvent("standby_out_of_sync", fmt.Sprintf("The standby %s is out of sync, so it would not take over.", h.GetPeer().GetName()))
-	}
-}
-
 func explainMissingReport(peer *apiv1.StudioHome) string {
 	return fmt.Sprintf("the coordinator was restored or recovered, and waits until the studio's other home %q has connected too; %s",
 		peer.GetName(), promotionAdvice)

@@ -134,14 +134,24 @@ func TestEitherHomeResumesAfterAPowerLoss(t *testing.T) {
 	}
 }
 
-func TestOnlyALongAbsenceCausesEvents(t *testing.T) {
-	runSimulation(t, 0, func(s *simulation, _, desk *machine) {
+// Package events reports a status that is out of sync for a minute.
+func TestOnlyALongAbsenceIsOutOfSyncForAMinute(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		home := getLocked(s, func() *Home { return laptop.home })
 		for _, duration := range []time.Duration{10 * time.Second, 10 * time.Minute} {
 			desk.stop(false)
-			time.Sleep(duration)
-			s.healMachines()
+			var outOfSyncDuration time.Duration
+			for elapsed := time.Duration(0); elapsed < duration+2*time.Minute; elapsed += time.Second {
+				if elapsed == duration {
+					desk.startProcess()
+				}
+				if time.Sleep(time.Second); !home.GetStatus().GetIsSynchronized() {
+					outOfSyncDuration += time.Second
+				}
+			}
+			require.Equal(s.t, duration > time.Minute, outOfSyncDuration >= time.Minute)
+			require.True(s.t, home.GetStatus().GetIsSynchronized())
 		}
-		require.Equal(s.t, []string{"standby_out_of_sync", "standby_in_sync"}, getLocked(s, func() []string { return s.eventKinds }))
 	})
 }
 

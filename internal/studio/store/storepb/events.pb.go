@@ -91,6 +91,7 @@ type ReportedCondition struct {
 	// The reported quality problem of each poor style.
 	QualityProblems    map[string]string `protobuf:"bytes,6,rep,name=quality_problems,json=qualityProblems,proto3" json:"quality_problems,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	HasAskedOfflineUse bool              `protobuf:"varint,7,opt,name=has_asked_offline_use,json=hasAskedOfflineUse,proto3" json:"has_asked_offline_use,omitempty"`
+	IsStandbyOutOfSync bool              `protobuf:"varint,8,opt,name=is_standby_out_of_sync,json=isStandbyOutOfSync,proto3" json:"is_standby_out_of_sync,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -170,6 +171,13 @@ func (x *ReportedCondition) GetQualityProblems() map[string]string {
 func (x *ReportedCondition) GetHasAskedOfflineUse() bool {
 	if x != nil {
 		return x.HasAskedOfflineUse
+	}
+	return false
+}
+
+func (x *ReportedCondition) GetIsStandbyOutOfSync() bool {
+	if x != nil {
+		return x.IsStandbyOutOfSync
 	}
 	return false
 }
@@ -254,7 +262,7 @@ const file_internal_studio_store_storepb_events_proto_rawDesc = "" +
 	"*internal/studio/store/storepb/events.proto\x12\x16sketchmix.studio.store\x1a\x19api/v1/agent_studio.proto\x1a+internal/studio/store/storepb/records.proto\"s\n" +
 	"\x05Event\x12/\n" +
 	"\x05event\x18\x01 \x01(\v2\x19.sketchmix.v1.StudioEventR\x05event\x129\n" +
-	"\x06record\x18\x02 \x01(\v2!.sketchmix.studio.store.MixRecordR\x06record\"\x85\x05\n" +
+	"\x06record\x18\x02 \x01(\v2!.sketchmix.studio.store.MixRecordR\x06record\"\xb9\x05\n" +
 	"\x11ReportedCondition\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12'\n" +
 	"\x0fis_disconnected\x18\x02 \x01(\bR\x0eisDisconnected\x12V\n" +
@@ -262,7 +270,8 @@ const file_internal_studio_store_storepb_events_proto_rawDesc = "" +
 	"\rwaiting_mixes\x18\x04 \x03(\x04R\fwaitingMixes\x12S\n" +
 	"\bproblems\x18\x05 \x03(\v27.sketchmix.studio.store.ReportedCondition.ProblemsEntryR\bproblems\x12i\n" +
 	"\x10quality_problems\x18\x06 \x03(\v2>.sketchmix.studio.store.ReportedCondition.QualityProblemsEntryR\x0fqualityProblems\x121\n" +
-	"\x15has_asked_offline_use\x18\a \x01(\bR\x12hasAskedOfflineUse\x1a<\n" +
+	"\x15has_asked_offline_use\x18\a \x01(\bR\x12hasAskedOfflineUse\x122\n" +
+	"\x16is_standby_out_of_sync\x18\b \x01(\bR\x12isStandbyOutOfSync\x1a<\n" +
 	"\x0eRevisionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a;\n" +
