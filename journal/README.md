@@ -79,6 +79,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [The decision log](decision-log.md)
 - [One path for restrictions](restrictions.md)
 - [The standby's lease](standby-lease.md)
+- [The lease after a rollback](lease-after-rollback.md)
 - [The standby on other systems](standby-on-other-systems.md)
 - [Terms of a style, and credit for it](terms.md)
 - [Commit points](commit-points.md)
