@@ -112,8 +112,10 @@ func explainState(mix *apiv1.Mix) string {
 	return fmt.Sprintf("Round %d waits for the training at %s.", status.GetVersion()+1, expected)
 }
 
-// explainDeadlines returns a sentence, after a space, for each member that is dropped unless it resumes.
+// explainDeadlines returns a sentence, after a space, for each time at which members are dropped unless they resume.
 func explainDeadlines(mix *apiv1.Mix) (sentences string) {
+	var durations []string
+	studiosByDuration := map[string][]string{}
 	for index, member := range mix.GetStatus().GetMembers() {
 		if member.GetIsAwaited() && member.GetDropUnixMs() > 0 {
 			remaining := max(time.Until(time.UnixMilli(member.GetDropUnixMs())), time.Minute)
@@ -121,8 +123,19 @@ func explainDeadlines(mix *apiv1.Mix) (sentences string) {
 			if remaining > 2*time.Hour {
 				duration = fmt.Sprintf("%.0f hours", remaining.Hours())
 			}
-			sentences += fmt.Sprintf(" Otherwise %s is left out in about %s.", mix.GetSpec().GetRequest().GetCohort()[index].GetStudio(), duration)
+			if studiosByDuration[duration] == nil {
+				durations = append(durations, duration)
+			}
+			studiosByDuration[duration] = append(studiosByDuration[duration], mix.GetSpec().GetRequest().GetCohort()[index].GetStudio())
 		}
+	}
+	for _, duration := range durations {
+		studios := studiosByDuration[duration]
+		outcome := fmt.Sprintf("%s %s left out", english.WordSeries(studios, "and"), english.PluralWord(len(studios), "is", "are"))
+		if studios[0] == mix.GetSpec().GetRequester() {
+			outcome = "the mix fails"
+		}
+		sentences += fmt.Sprintf(" Otherwise %s in about %s.", outcome, duration)
 	}
 	return sentences
 }

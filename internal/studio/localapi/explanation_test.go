@@ -21,3 +21,16 @@ func TestWaitingMixResumesByItselfOnlyIfNoOwnerIsNeeded(t *testing.T) {
 		require.NotContains(t, explainWait(member), "by itself")
 	}
 }
+
+func TestDeadlinesAreGroupedAndNeverLeaveOutTheRequester(t *testing.T) {
+	explainDrops := func(dropTimes ...int64) string {
+		mix := &apiv1.Mix{Spec: &apiv1.MixSpec{Request: &apiv1.MixRequest{}}, Status: &apiv1.MixStatus{}}
+		for index, dropUnixMs := range dropTimes {
+			mix.Spec.Request.Cohort = append(mix.Spec.Request.Cohort, &apiv1.Share{Studio: string(rune('a' + index))})
+			mix.Status.Members = append(mix.Status.Members, &apiv1.MemberStatus{IsAwaited: true, DropUnixMs: dropUnixMs})
+		}
+		return explainDeadlines(mix)
+	}
+	require.Equal(t, " Otherwise b and c are left out in about 1 minute.", explainDrops(0, 1, 1))
+	require.Equal(t, " Otherwise the mix fails in about 1 minute.", explainDrops(1, 1, 1))
+}

@@ -52,6 +52,7 @@ func openBoardWithPhoto(t *testing.T, photo []byte) (*browsertest.Page, *testStu
 	page.Click(".partner", "lagos")
 	page.Click("button", "Start mixing")
 	page.WaitForText("button", "Export generator")
+	page.WaitForCount(".mix-view .progress", "", 0) // The end of the mix has a toast, which would replace a test's.
 	path := filepath.Join(t.TempDir(), "worn.png")
 	require.NoError(t, os.WriteFile(path, photo, 0o644))
 	page.ChooseFiles("input[type=file]", path)

@@ -41,7 +41,6 @@ func TestLatestOfTwoTypedSharesCounts(t *testing.T) {
 func TestRefusedShareStaysExplainedAndBlocksEveryFile(t *testing.T) {
 	t.Parallel()
 	page, _ := openBoardWithPhoto(t, encodePhoto(t, 0))
-	page.WaitUntil(`document.querySelector(".mix-view .state").className.match(/complete|poor/)`) // No further toast follows.
 	page.TypeInto(lagosShareSelector, "300"+kb.Enter)
 	for _, selector := range []string{".tile .download", ".tile .keep", "[data-part=downloadAll]", "[data-part=saveBlend]", "[data-part=exportGenerator]"} {
 		browsertest.Evaluate[any](page, `import("/js/feedback.js").then(({ showToast }) => showToast(""))`)

@@ -52,6 +52,7 @@ func TestSharingFormRecoversAndNeverUndoesAnotherOwnersChange(t *testing.T) {
 	createSyntheticMix(t, lagos, "second", "paris")
 	studiotest.CallMethod(t, lagos.CancelMix, &apiv1.MixSelector{Mix: "first"})
 	page.WaitForText(".style-use:only-child", "Cancelled") // The row under the pointer has been updated, and has not moved.
+	page.WaitForText(".held-note", "A new mix appears")
 	page.Click("h1", "")
 	page.WaitForCount(".style-use", "", 2)
 }

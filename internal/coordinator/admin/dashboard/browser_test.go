@@ -73,6 +73,13 @@ func TestDashboardNamesWhoBlocksAMix(t *testing.T) {
 	page.WaitForCount("#studios tr", "", 1)
 	page.WaitForText("#studios tr", "0none–")
 	page.WaitForText("#studio-count", "of 2 online")
+	require.True(t, browsertest.Evaluate[bool](page, `((cells, box) => {
+		cells[2].textContent = "12 mixes: #1001 #1002 #1003 …";
+		cells[8].textContent = "all (no export, at most 30% of a sketch, ends with a withdrawal); flats: lagos, seoul";
+		[cells[9].textContent, cells[12].textContent] = ["v0.0.0-20270110-2f407166", "office-nas (in sync)"];
+		cells[10].textContent = cells[13].textContent = "23 h 59 min ago";
+		return box.scrollWidth <= box.clientWidth;
+	})(document.querySelectorAll("#studios td"), document.getElementById("studios").closest(".table"))`), "a laptop shows every column")
 	page.CheckLayout("dashboard")
 	page.SetWidth(browsertest.PhoneWidth)
 	page.WaitUntil(`innerWidth < 500 &&

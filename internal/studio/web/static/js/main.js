@@ -8,7 +8,10 @@ import { showShell } from "./shell.js";
 const LINK_PREFIX = "#token=";
 const REFUSED_MESSAGE =
   "This link or key has expired or belongs to no account of this studio. Ask your studio’s owner for a new one.";
+const ENDED_MESSAGE = "Your session has ended, or your account was removed. Sign in again, or ask your studio’s owner for a new link.";
+const SESSION_ENDED_KEY = "sketchmix-session-ended";
 const root = document.getElementById("root");
+let isSigningOut = false;
 
 /** Accepts a link or a token, also with the white space and the case that a mail program or a typist gives it. */
 async function signIn(text, hasRefusedLink = false) {
@@ -20,7 +23,11 @@ async function signIn(text, hasRefusedLink = false) {
   setToken((await callAgent("GetSessionToken", {}, { token })).token);
   storeToken(getToken());
   // A stored token that differs from the refused one belongs to another tab's session.
-  sessionEvents.addEventListener("unauthenticated", () => (readStoredToken() === getToken() ? forgetSession() : reloadPage()));
+  sessionEvents.addEventListener("unauthenticated", () => {
+    if (readStoredToken() !== getToken()) return reloadPage();
+    if (!isSigningOut) sessionStorage.setItem(SESSION_ENDED_KEY, "true");
+    forgetSession();
+  });
   showShell(root, status, signOut,
     hasRefusedLink ? `${REFUSED_MESSAGE} This browser is still signed in as ${status.account.name}.` : "");
 }
@@ -37,7 +44,10 @@ function forgetSession() {
 }
 
 /** The browser forgets the token even if the agent cannot be told. */
-const signOut = () => callAgent("SignOut").then(forgetSession, forgetSession);
+function signOut() {
+  isSigningOut = true;
+  return callAgent("SignOut").then(forgetSession, forgetSession);
+}
 
 function showSignIn(text, errorMessage) {
   const page = cloneTemplate("sign-in");
@@ -54,7 +64,9 @@ async function startPage() {
     text = location.hash;
     history.replaceState(null, "", "/");
   }
-  if (!text) return showSignIn("", "");
+  const hasSessionEnded = sessionStorage.getItem(SESSION_ENDED_KEY);
+  sessionStorage.removeItem(SESSION_ENDED_KEY);
+  if (!text) return showSignIn("", hasSessionEnded ? ENDED_MESSAGE : "");
   await signIn(text).catch((error) => {
     // A refused link does not end the browser's session, so the sign-in form would misstate it.
     if (error.code === "unreachable" || !text.startsWith(LINK_PREFIX) || !readStoredToken()) throw error;

@@ -30,6 +30,7 @@ export function createMixList(signal, { scopes, includesForeign, holdsRowsUnderP
   function showMixes(latest) {
     const findLatest = (mix) => latest.find((other) => other.number === mix.number);
     for (const row of list.rows.children) row.style.minHeight = isHeld ? `${row.offsetHeight}px` : "";
+    list.heldNote.hidden = !isHeld || latest.every((mix) => mixes.some((shown) => shown.number === mix.number));
     mixes = isHeld ? mixes.map((mix) => findLatest(mix) ?? mix) : latest;
     updateRows(mixes);
     mixes.forEach((mix, index) => (list.rows.children[index].inert = !findLatest(mix)));

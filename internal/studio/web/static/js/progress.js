@@ -62,7 +62,8 @@ function askToFinish(mix) {
 function createMemberRow({ index, studio }) {
   const detail = createElement("span", "muted");
   const element = createElement("li", `member-${index}`, createElement("strong", "", studio), " ", detail);
-  return { element, update: (member) => setText(detail, member.description) };
+  // The agent's reasons are clauses, which begin with "it" or "its".
+  return { element, update: ({ description }) => setText(detail, /^its? /.test(description) ? `(${description})` : description) };
 }
 
 /** One step per round, and a last, wider one for the generator. */

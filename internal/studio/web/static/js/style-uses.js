@@ -56,7 +56,7 @@ function createStyleUseRow(ownStudio, created) {
     renderState(row.state, mix);
     setText(row.detail, details.filter(Boolean).join(" · "));
     renderBlendBar(row.bar, mix.activeStyles);
-    setMessage(row.explanation, mix.state === "complete" ? "" : mix.explanation);
+    setMessage(row.explanation, mix.state === "complete" && !mix.isOutdated ? "" : mix.explanation);
     setText(row.disclosure, describeDisclosure(mix.disclosure, style));
     const isMember = mix.activeMembers.some((member) => member.studio === ownStudio) && !mix.isVetoed;
     row.actions.hidden = !mix.isLive || !isMember || requester === ownStudio;
