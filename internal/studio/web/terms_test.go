@@ -119,4 +119,5 @@ func TestPagesSetAndFollowTerms(t *testing.T) {
 	lagos.shareUnder(false, nil)
 	page.WaitForText(".terms", "no longer shared")
 	page.WaitUntil(formatShareCheck("100 0"))
+	page.WaitForText(".mix-row", "lagos\u00a00%")
 }

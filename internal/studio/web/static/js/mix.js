@@ -2,6 +2,7 @@
 
 import { setText } from "../modules/dom.js";
 import { computePercentages, formatList } from "../modules/format.js";
+import { limitShares } from "./terms.js";
 
 const STATE_LABELS = {
   queued: "Queued", running: "Learning", waiting: "Waiting", complete: "Ready", partial: "Ready, in part",
@@ -16,6 +17,12 @@ export const formatLabel = ({ studio, style }) => (style ? `${studio}/${style}` 
 export const formatStyleName = (name) => name || "Default style";
 const hasVisibleText = (text = "") => /[^\s\p{Default_Ignorable_Code_Point}]/u.test(text);
 export const generateMixId = () => `mix-${crypto.randomUUID().replaceAll("-", "").slice(0, 12)}`;
+
+/** Returns copies of a mix's remaining styles, with the shares that a sketch has under the terms. */
+function computeDefaultBlend(styles) {
+  const total = styles.reduce((sum, style) => sum + style.weight, 0);
+  return limitShares(styles.map((style) => ({ ...style, weight: style.weight / total })));
+}
 
 /** Flattens a LocalMix and fills in the defaults that JSON omits. `members` are studios, and `styles` are what is blended. */
 export function parseMix({ mix: { spec, status }, ...local }) {
@@ -39,7 +46,7 @@ export function parseMix({ mix: { spec, status }, ...local }) {
     members,
     activeMembers,
     styles,
-    activeStyles: styles.filter((style) => activeMembers.some((member) => member.studio === style.studio)),
+    activeStyles: computeDefaultBlend(styles.filter((style) => activeMembers.some((member) => member.studio === style.studio))),
     version: status.version ?? 0,
     isCollectingStyles: status.isCatchUp ?? false,
     hasFinishedRounds: status.hasFinishedRounds ?? false,
