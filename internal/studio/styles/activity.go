@@ -47,6 +47,8 @@ type activity struct {
 	// problem is the error of the latest run, which is not repeated before retryTime.
 	problem   string
 	retryTime time.Time
+	// hasNewInput is set if the input has changed since the latest start, so that a failure of that run delays no other.
+	hasNewInput bool
 	// meter and isAwaited are common to all views. isAwaited is set while a mix waits for the work.
 	meter     *progressMeter
 	isAwaited *atomic.Bool
@@ -54,7 +56,9 @@ type activity struct {
 
 func newActivity() activity { return activity{meter: &progressMeter{}, isAwaited: &atomic.Bool{}} }
 
-func (a *activity) canStart() bool { return a.cancel == nil && !time.Now().Before(a.retryTime) }
+func (a *activity) canStart() bool {
+	return a.cancel == nil && (a.hasNewInput || !time.Now().Before(a.retryTime))
+}
 
 func (a *activity) getProgress() Progress {
 	if a.cancel == nil {
@@ -72,7 +76,7 @@ func (s *state) startActivity(
 		return
 	}
 	ctx, cancel := context.WithCancel(s.config.Group.GetContext())
-	target.cancel = cancel
+	target.cancel, target.retryTime, target.hasNewInput = cancel, time.Time{}, false
 	target.meter.resetProgress(stage)
 	isAwaited := target.isAwaited.Load
 	s.config.Group.StartGoroutine(func() {

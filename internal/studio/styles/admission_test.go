@@ -86,6 +86,24 @@ func TestHalfWrittenFileIsNotDeleted(t *testing.T) {
 	}
 }
 
+func TestFailedImportOfEarlierFilesDelaysNoImport(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const name = "sketches/000003.png"
+		f.restartLibrary()
+		original := f.rewriteFile(name, name, func(content []byte) []byte { return content[:len(content)/2] })
+		f.advanceToNextScan()
+		f.restartLibrary()
+		isReleased := make(chan struct{})
+		f.beforeWork.Store(new(func() { <-isReleased }))
+		f.advanceToNextScan() // The repeated import has the damaged file's snapshot.
+		f.rewriteFile(name, name, func([]byte) []byte { return original })
+		f.advanceToNextScan()
+		close(isReleased)
+		synctest.Wait()
+		require.NotNil(t, f.FindBase(smallModel, ""))
+	})
+}
+
 func TestHalfWrittenNewPairIsNamedAndUsedOnceComplete(t *testing.T) {
 	for _, name := range []string{"sketches/new-0.png", "photos/new-0.png"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {

@@ -152,7 +152,7 @@ func (v *view) applyScan(snapshot *Snapshot, fingerprints map[string]string, err
 			target.isListed = (snapshot.Styles[name] != nil && !target.isInvalid) || v.getPairStatus(name) == pairsUnmounted
 		}
 		if target.fingerprint != fingerprints[name] {
-			target.snapshot, target.fingerprint, target.importing.retryTime = snapshot.Styles[name], fingerprints[name], time.Time{}
+			target.snapshot, target.fingerprint, target.importing.hasNewInput = snapshot.Styles[name], fingerprints[name], true
 			target.verifyRevision()
 		}
 	}
