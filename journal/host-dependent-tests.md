@@ -13,6 +13,7 @@ detector and stopped with SIGSTOP for 0.8 to 2 s, about every 5 s, on 32 cores w
 | `TestOnlyAnAllowedWorkerImportsAndTrains` | [One timeout for the whole test](bugs/worker-test-shares-one-timeout.md) | Test | A timeout per call |
 | `TestOwnerSeesThatAStyleWasLearnedPoorly`, `TestStyleThatWasNotLearnedIsReportedAsPoor` | Not the host: the agent's random seed let 2 of 120 trainings pass the verdict | Both | The test models have a fixed seed |
 | `TestRejoiningKeepsApprovalAndDeletionsAndSetsTheSharing` | A `studio leave` that was not committed undid the next join's sharing | Product | See `bugs/` |
+| `TestHalfWrittenFileIsNotDeleted` | [A scan and a failing import at the same instant](bugs/outdated-import-failure-delays-import.md) | Product | The import is repeated at once |
 
 **What failed.**
 
