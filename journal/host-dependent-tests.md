@@ -13,6 +13,8 @@ detector and stopped with SIGSTOP for 0.8 to 2 s, about every 5 s, on 32 cores w
 | `TestOnlyAnAllowedWorkerImportsAndTrains` | [One timeout for the whole test](bugs/worker-test-shares-one-timeout.md) | Test | A timeout per call |
 | `TestOwnerSeesThatAStyleWasLearnedPoorly`, `TestStyleThatWasNotLearnedIsReportedAsPoor` | Not the host: the agent's random seed let 2 of 120 trainings pass the verdict | Both | The test models have a fixed seed |
 | `TestRejoiningKeepsApprovalAndDeletionsAndSetsTheSharing` | A `studio leave` that was not committed undid the next join's sharing | Product | See `bugs/` |
+| `TestLossOfTheDownloadConnectionKeepsTheSession`, `TestUnsubscribedClientLeavesASilentNode` | They count sessions and dials, and a stall of 1.5 s rightly adds one. The first failed at a load of 100. | Test | The simulated clock |
+| `TestExternalHeadContinuesAfterAnErrorAndARestart` | [Another member's head arrived first](bugs/external-head-restarts.md) | Product | The head continues at a later version |
 | `TestHalfWrittenFileIsNotDeleted` | [A scan and a failing import at the same instant](bugs/outdated-import-failure-delays-import.md) | Product | The import is repeated at once |
 
 **What failed.**

@@ -8,3 +8,5 @@ clients/02, found by an independent tester (a model).
   and begins the phase again.
 - **Cost.** One synced write of `local_state` per round, as in averaged rounds.
 - **Tests.** `TestExternalHeadContinuesAfterAnErrorAndARestart`.
+- **A fault of the first fix.** It continued only at the same version, which another member's head raises, so the test above failed in about 1 of 60 runs.
+  `TestHeadContinuesAfterAnotherMembersHeadHasRaisedTheVersion` covers that.

@@ -62,7 +62,10 @@ func TestLinkCutMidDownloadResumesInOrder(t *testing.T) {
 }
 
 func TestLossOfTheDownloadConnectionKeepsTheSession(t *testing.T) {
-	t.Parallel()
+	runOnSimulatedClock(t, closeEachDownloadConnection)
+}
+
+func closeEachDownloadConnection(t *testing.T) {
 	cluster, mix := startMix(t, 1, 2, largeDeltaBytes)
 	var sessionConn atomic.Pointer[faultyConn]
 	var downloadedBytes atomic.Int64

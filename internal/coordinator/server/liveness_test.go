@@ -79,23 +79,25 @@ func startWorkstation(mix *testMix, uplinkBytesPerSecond int64) (*client.Client,
 }
 
 func TestUnsubscribedClientLeavesASilentNode(t *testing.T) {
-	runForBothSizes(t, func(t *testing.T, deltaBytes int) {
-		cluster, mix := startMix(t, 1, 2, deltaBytes)
-		workstation, link := startWorkstation(mix, 0)
-		link.silenceConnections()
-		header, payload := mix.newDelta(1, 0)
-		require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
-		link.silenceConnections()
-		_, err := workstation.GetSharing(cluster.ctx)
-		require.NoError(t, err)
-		require.EqualValues(t, 3, link.dialCount.Load())
-		link.silenceConnections()
-		cluster.waitUntil(func() bool {
-			ctx, cancel := context.WithTimeout(cluster.ctx, 400*time.Millisecond)
-			defer cancel()
-			return workstation.UploadDelta(ctx, header, payload) == nil
+	for _, deltaBytes := range []int{smallDeltaBytes, largeDeltaBytes} {
+		runOnSimulatedClock(t, func(t *testing.T) {
+			cluster, mix := startMix(t, 1, 2, deltaBytes)
+			workstation, link := startWorkstation(mix, 0)
+			link.silenceConnections()
+			header, payload := mix.newDelta(1, 0)
+			require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
+			link.silenceConnections()
+			_, err := workstation.GetSharing(cluster.ctx)
+			require.NoError(t, err)
+			require.EqualValues(t, 3, link.dialCount.Load())
+			link.silenceConnections()
+			cluster.waitUntil(func() bool {
+				ctx, cancel := context.WithTimeout(cluster.ctx, 400*time.Millisecond)
+				defer cancel()
+				return workstation.UploadDelta(ctx, header, payload) == nil
+			})
 		})
-	})
+	}
 }
 
 func TestUnsubscribedClientStaysWhileItsUploadIsSlow(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 // HeadProgress is an unfinished head. It belongs to the local state that its last round has returned.
 type HeadProgress struct {
-	// Version is that of the trunk.
+	// Version has the final trunk. So has each later one, which only adds other members' heads.
 	Version, RoundCount uint32
 	Row                 []float32
 }
@@ -47,7 +47,7 @@ func trainHeadInRounds(
 		roundCount = 1
 	}
 	firstRowCount := uint32(0)
-	if progress.RoundCount > 0 && progress.RoundCount < roundCount && progress.Version == task.GetVersion() {
+	if progress.RoundCount > 0 && progress.RoundCount < roundCount && progress.Version <= task.GetVersion() {
 		firstRowCount, head.Weights = progress.RoundCount, progress.Row
 	}
 	for rowCount := firstRowCount; rowCount < roundCount; rowCount++ {
