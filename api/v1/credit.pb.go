@@ -119,7 +119,9 @@ type DailyUse struct {
 	SketchSharePpm uint64 `protobuf:"varint,4,opt,name=sketch_share_ppm,json=sketchSharePpm,proto3" json:"sketch_share_ppm,omitempty"`
 	ExportCount    uint64 `protobuf:"varint,5,opt,name=export_count,json=exportCount,proto3" json:"export_count,omitempty"`
 	// As in Credit. The coordinator counts mixes itself, so this matters only after a restore or a recovery has lost some.
-	MixCount      uint64 `protobuf:"varint,6,opt,name=mix_count,json=mixCount,proto3" json:"mix_count,omitempty"`
+	MixCount uint64 `protobuf:"varint,6,opt,name=mix_count,json=mixCount,proto3" json:"mix_count,omitempty"`
+	// A mix of the caller that has the style. It shows a delivery below feature level 4, of which the coordinator has no other record.
+	Mix           uint64 `protobuf:"varint,7,opt,name=mix,proto3" json:"mix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +194,13 @@ func (x *DailyUse) GetExportCount() uint64 {
 func (x *DailyUse) GetMixCount() uint64 {
 	if x != nil {
 		return x.MixCount
+	}
+	return 0
+}
+
+func (x *DailyUse) GetMix() uint64 {
+	if x != nil {
+		return x.Mix
 	}
 	return 0
 }
@@ -548,14 +557,15 @@ const file_api_v1_credit_proto_rawDesc = "" +
 	"\apartner\x18\x03 \x01(\tR\apartner\x12\x1b\n" +
 	"\tmix_count\x18\x04 \x01(\x04R\bmixCount\x12(\n" +
 	"\x10sketch_share_ppm\x18\x05 \x01(\x04R\x0esketchSharePpm\x12!\n" +
-	"\fexport_count\x18\x06 \x01(\x04R\vexportCount\"\xb2\x01\n" +
+	"\fexport_count\x18\x06 \x01(\x04R\vexportCount\"\xc4\x01\n" +
 	"\bDailyUse\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x10\n" +
 	"\x03day\x18\x03 \x01(\rR\x03day\x12(\n" +
 	"\x10sketch_share_ppm\x18\x04 \x01(\x04R\x0esketchSharePpm\x12!\n" +
 	"\fexport_count\x18\x05 \x01(\x04R\vexportCount\x12\x1b\n" +
-	"\tmix_count\x18\x06 \x01(\x04R\bmixCount\">\n" +
+	"\tmix_count\x18\x06 \x01(\x04R\bmixCount\x12\x10\n" +
+	"\x03mix\x18\a \x01(\x04R\x03mix\">\n" +
 	"\x10ReportUseRequest\x12*\n" +
 	"\x04uses\x18\x01 \x03(\v2\x16.sketchmix.v1.DailyUseR\x04uses\"\x13\n" +
 	"\x11ReportUseResponse\"D\n" +

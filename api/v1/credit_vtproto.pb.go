@@ -53,6 +53,7 @@ func (m *DailyUse) CloneVT() *DailyUse {
 	r.SketchSharePpm = m.SketchSharePpm
 	r.ExportCount = m.ExportCount
 	r.MixCount = m.MixCount
+	r.Mix = m.Mix
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -185,6 +186,11 @@ func (m *DailyUse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Mix != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mix))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.MixCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MixCount))
@@ -324,6 +330,9 @@ func (m *DailyUse) SizeVT() (n int) {
 	}
 	if m.MixCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MixCount))
+	}
+	if m.Mix != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Mix))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -714,6 +723,25 @@ func (m *DailyUse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MixCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mix", wireType)
+			}
+			m.Mix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Mix |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1214,6 +1242,25 @@ func (m *DailyUse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MixCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mix", wireType)
+			}
+			m.Mix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Mix |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -154,6 +154,7 @@ func (a *Agent) openClient() (err error) {
 	}
 	a.ledger = reserved
 	a.byteCounts.PrepareWrite = func(sizeBytes int) error { return a.group.CheckStoreError(a.ledger.PrepareWrite(sizeBytes)) }
+	a.config.roleTraffic.setAgent(a)
 	a.client, err = client.New(client.Config{
 		Studio: a.studio, Addresses: a.credentials.GetAddresses(), TLS: a.credentials.GetClientTLS(), Logger: a.logger,
 		Dial:     enrollment.NewSessionDialer(a.credentials, a.dial),
@@ -239,6 +240,7 @@ func (a *Agent) closeComponents() error {
 		a.client.Close()
 	}
 	if a.ledger != nil {
+		a.config.roleTraffic.setAgent(nil)
 		err = a.ledger.Close(time.Now())
 	}
 	if a.records != nil {

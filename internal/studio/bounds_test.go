@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/model/safetensors"
 )
@@ -66,4 +67,25 @@ func TestGeneratorWithNaNIsRefusedAndALargeOneIsChunked(t *testing.T) {
 	}
 	require.NoError(t, stream.Err())
 	require.Greater(t, totalBytes, 4*chunkBytes)
+}
+
+func TestRefusedExportGivesNoCredit(t *testing.T) {
+	const maxUnaryExportBytes = 64 << 20
+	requester, member := startExternalMix(t)
+	defer attachExternalTrainers(member)()
+	require.NoError(t, requester.reportExternalGenerator(make([]float32, maxUnaryExportBytes/4+1)))
+	requester.requireFinalState("coats", stateComplete)
+	_, err := requester.api.ExportGenerator(requester.ctx, connect.NewRequest(&apiv1.ExportGeneratorRequest{Mix: "coats"}))
+	require.ErrorContains(t, err, "call DownloadGenerator")
+	stream, err := requester.api.DownloadGenerator(requester.ctx, connect.NewRequest(&apiv1.ExportGeneratorRequest{Mix: "coats"}))
+	require.NoError(t, err)
+	require.True(t, stream.Receive())
+	_ = stream.Close()
+	var reported []*apiv1.DailyUse
+	coordinatortest.WaitUntil(t, "the export is reported", func() bool {
+		today := apiv1.ComputeDay(time.Now().UnixMilli())
+		reported, err = requester.agent.client.GetReportedUse(requester.ctx, []*apiv1.DailyUse{{Owner: "b", Day: today - 1}, {Owner: "b", Day: today}})
+		return err == nil && reported[0].GetExportCount()+reported[1].GetExportCount() > 0
+	})
+	require.EqualValues(t, 1, reported[0].GetExportCount()+reported[1].GetExportCount())
 }

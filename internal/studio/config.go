@@ -55,6 +55,8 @@ type Config struct {
 
 	// gateway is set by Run. Without it, the agent opens and closes its own.
 	gateway *localapi.Gateway
+	// roleTraffic is set by Run.
+	roleTraffic *roleTraffic
 	// isIsolated is set by Run for an agent that must not reach the coordinator.
 	isIsolated bool
 	// Standby is set by Run. Without it, the agent can have no standby.
@@ -83,6 +85,7 @@ func (c *Config) applyDefaults(joinedDataDirectory string) error {
 	c.DataDirectory = cmp.Or(c.DataDirectory, joinedDataDirectory)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.fileSystem = cmp.Or(c.fileSystem, vfs.Default)
+	c.roleTraffic = cmp.Or(c.roleTraffic, new(roleTraffic))
 	if c.newCoordinator == nil {
 		c.newCoordinator = decisions.NewCoordinator
 	}

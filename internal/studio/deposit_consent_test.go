@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -83,4 +84,30 @@ func TestWithdrawalDuringARecoveryDiscardsTheGenerator(t *testing.T) {
 	close(blocker.opened)
 	mix = requester.waitForMix("m", "has a result", func(mix *apiv1.LocalMix) bool { return mix.GetIsGeneratorUnrecoverable() || mix.GetGenerator() != nil })
 	require.Contains(t, mix.GetExplanation(), "was withdrawn")
+}
+
+func TestUploadOfADepositForOneMixIsADisclosure(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 3)
+	requester, partner := studios[0], studios[1]
+	startAndDeposit(requester, partner)
+	callAgent(partner.testStudio, partner.api.UpdatePolicy, &apiv1.StudioPolicy{StyleOfflineUse: map[string]bool{"": false}})
+	require.True(t, partner.agent.decisions.WaitForConfirmation(partner.ctx))
+	for _, id := range []string{"cancelled", "finished"} {
+		number := requester.createMix(id, "b", "c").GetMix().GetSpec().GetNumber()
+		requester.waitForMix(id, "has the deposit of b", func(mix *apiv1.LocalMix) bool {
+			return mix.GetMix().GetStatus().GetMembers()[1].GetDepositNeed() == apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED
+		})
+		state, expected := statePartial, apiv1.Disclosure_DISCLOSURE_STYLE
+		if id == "cancelled" {
+			state, expected = apiv1.MixState_MIX_STATE_CANCELLED, apiv1.Disclosure_DISCLOSURE_DELTAS
+			callAgent(requester.testStudio, requester.api.CancelMix, &apiv1.MixSelector{Mix: id})
+		} else {
+			callAgent(requester.testStudio, requester.api.FinishMix, &apiv1.FinishMixRequest{Mix: id, WithoutStudios: []string{"c"}})
+		}
+		require.Equal(t, expected, partner.requireFinalState(fmt.Sprint(number), state).GetDisclosure())
+		record, err := partner.agent.store.GetMix(number)
+		require.NoError(t, err)
+		require.Equal(t, expected, record.GetDisclosure())
+		require.Len(t, record.GetUsedRevisions(), 1)
+	}
 }

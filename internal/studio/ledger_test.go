@@ -9,12 +9,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/studio/standby"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
@@ -60,14 +63,43 @@ func (p *countingProxy) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	_, _ = io.Copy(io.Discard, conn)
 }
 
-func TestLedgerEqualsTheBytesThatAProxyReceives(t *testing.T) {
-	_, studios := enrollStudios(t, 2)
-	requester, proxy := studios[0], new(countingProxy)
+// startCountingProxy returns a proxy that the studio's next start uses.
+func startCountingProxy(studio *testStudio) *countingProxy {
+	proxy := new(countingProxy)
 	server := httptest.NewUnstartedServer(proxy)
 	proxy.Listener, server.Listener = server.Listener, proxy
 	server.Start()
-	defer server.Close()
-	requester.config.ProxyURL = server.URL
+	studio.t.Cleanup(server.Close)
+	studio.config.ProxyURL = server.URL
+	return proxy
+}
+
+func sumLedgerBytes(t *testing.T, records *store.Store) (totalBytes uint64) {
+	require.NoError(t, records.VisitLedger(0, func(entry *apiv1.LedgerEntry) error {
+		totalBytes += entry.GetSizeBytes()
+		return nil
+	}))
+	return totalBytes
+}
+
+func TestLedgerIncludesTheTrafficOfTheLease(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	proxy := startCountingProxy(studios[0])
+	laptop := startLaptop(studios[0])
+	_, err := standby.Join(laptop.ctx, standby.JoinRequest{Token: laptop.addStandby(), Home: t.TempDir(), DataDirectory: t.TempDir(), ProxyURL: new("")})
+	require.NoError(t, err)
+	var receivedBytes uint64
+	coordinatortest.WaitUntil(t, "the agent has counted all that the proxy has received", func() bool {
+		receivedBytes = proxy.receivedBytes.Load()
+		return laptop.agent.byteCounts.Sent.Load() >= receivedBytes
+	})
+	require.NoError(t, laptop.agent.ledger.Flush(time.Now()))
+	require.GreaterOrEqual(t, sumLedgerBytes(t, laptop.agent.store), receivedBytes)
+}
+
+func TestLedgerEqualsTheBytesThatAProxyReceives(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, proxy := studios[0], startCountingProxy(studios[0])
 	startAgents(studios...)
 	require.NoError(t, enrollment.RenewStudioCertificate(requester.ctx, requester.agent.credentials, requester.agent.dial))
 	requester.createMix("coats", "b")
@@ -83,10 +115,5 @@ func TestLedgerEqualsTheBytesThatAProxyReceives(t *testing.T) {
 	)
 	require.NoError(t, err)
 	defer records.Close()
-	var totalBytes uint64
-	require.NoError(t, records.VisitLedger(0, func(entry *apiv1.LedgerEntry) error {
-		totalBytes += entry.GetSizeBytes()
-		return nil
-	}))
-	require.EqualValues(t, int(proxy.receivedBytes.Load()), int(totalBytes))
+	require.EqualValues(t, int(proxy.receivedBytes.Load()), int(sumLedgerBytes(t, records)))
 }

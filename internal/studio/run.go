@@ -47,7 +47,8 @@ func Run(ctx context.Context, config Config, runAgent func(context.Context, *Age
 	if r.credentials, err = pki.OpenRoleCredentials(config.Home, pki.RoleStudio); err != nil {
 		return err
 	}
-	if r.dial, err = client.NewDialer(config.ProxyURL); err != nil {
+	r.config.roleTraffic = new(roleTraffic)
+	if r.dial, err = client.NewCountingDialer(config.ProxyURL, &client.ByteCounts{PrepareWrite: r.config.roleTraffic.countWrite}); err != nil {
 		return err
 	}
 	if err := r.credentials.SetAgentProxyURL(config.ProxyURL); err != nil { // A full disk must not hide the agent's own error.

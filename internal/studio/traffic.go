@@ -2,6 +2,7 @@ package studio
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -26,6 +27,37 @@ func (a *Agent) runLedgerLoop(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// roleTraffic adds what a home sends outside its agent's client, such as the lease's calls, to the agent's byte counter and so to its ledger.
+type roleTraffic struct {
+	mutex sync.Mutex // guards the fields below
+	// agent is nil unless a ledger is open. pendingBytes were sent without one, and enter the next.
+	agent        *Agent
+	pendingBytes uint64
+}
+
+// countWrite is a client.ByteCounts.PrepareWrite. It never fails, because an agent whose store has failed must hand over its lease.
+func (t *roleTraffic) countWrite(sizeBytes int) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.agent == nil {
+		t.pendingBytes += uint64(sizeBytes)
+		return nil
+	}
+	_ = t.agent.byteCounts.PrepareWrite(sizeBytes)
+	t.agent.byteCounts.Sent.Add(uint64(sizeBytes))
+	return nil
+}
+
+// setAgent follows the opening of the agent's ledger. With nil, it precedes its closing.
+func (t *roleTraffic) setAgent(agent *Agent) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.agent = agent; agent != nil {
+		agent.byteCounts.Sent.Add(t.pendingBytes)
+		t.pendingBytes = 0
+	}
 }
 
 // trafficObserver tells the ledger about each transmission of a delta, and passes the traffic on to Config.Observer.

@@ -10,7 +10,7 @@ import (
 
 func TestUsageCountsTheMixesThatRecordedNone(t *testing.T) {
 	totals := map[string]StudioUsage{}
-	addUsage(totals, &apiv1.Mix{
+	addUsage(totals, countedDeposits{}, &apiv1.Mix{
 		Spec:   &apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: "a"}}}},
 		Status: &apiv1.MixStatus{Members: []*apiv1.MemberStatus{{ContributionCount: 3}}},
 	})

@@ -19,7 +19,8 @@ type StudioUsage struct {
 	PartnerMixCount uint64 `json:"partner_mix_count"`
 	// ContributionCount counts the committed rounds that include an upload of the studio.
 	ContributionCount uint64 `json:"contribution_count"`
-	AcceptedBytes     uint64 `json:"accepted_bytes"`
+	// AcceptedBytes counts a deposit once, in the first mix that has it.
+	AcceptedBytes uint64 `json:"accepted_bytes"`
 	// ComputeMs is the CPU time that the studio has reported. The coordinator cannot verify it.
 	ComputeMs uint64 `json:"compute_ms"`
 	// UnmeasuredMixCount counts the mixes of feature level 1, whose bytes and CPU time were not recorded and are not in the sums.
@@ -28,7 +29,7 @@ type StudioUsage struct {
 
 // SumUsage returns the usage of each studio in the retained mixes that were requested in [start, end). A zero end is unbounded.
 func (c *Client) SumUsage(ctx context.Context, start, end time.Time, requestTimeout time.Duration) ([]StudioUsage, error) {
-	totals := map[string]StudioUsage{}
+	totals, counted := map[string]StudioUsage{}, countedDeposits{}
 	request := &apiv1.ListMixesRequest{StartUnixMs: new(start.UnixMilli())}
 	if !end.IsZero() {
 		request.EndUnixMs = new(end.UnixMilli())
@@ -37,7 +38,7 @@ func (c *Client) SumUsage(ctx context.Context, start, end time.Time, requestTime
 		for _, mix := range mixes {
 			// A node of release 88e3997 does not filter.
 			if createdMs := mix.GetSpec().GetCreatedUnixMs(); request.OverlapsPeriod(createdMs, createdMs) {
-				addUsage(totals, mix)
+				addUsage(totals, counted, mix)
 			}
 		}
 		return nil
@@ -49,12 +50,37 @@ func (c *Client) SumUsage(ctx context.Context, start, end time.Time, requestTime
 	return usages, err
 }
 
+// depositIdentity is what the record of a mix says of a member's deposit.
+type depositIdentity struct {
+	studio, style, model string
+	revision             uint64
+	unixMs               int64
+}
+
+// countedDeposits holds the deposits whose bytes a total includes.
+type countedDeposits map[depositIdentity]bool
+
+// countUploadedBytes returns the member's bytes in mix. Below feature level 5, each mix has recorded the size of a deposit that several share.
+func (c countedDeposits) countUploadedBytes(mix *apiv1.Mix, memberIndex int) uint64 {
+	spec, acceptedBytes := mix.GetSpec(), getMemberValue(mix.GetUsage().GetAcceptedBytes(), memberIndex)
+	if !spec.UsesDeposits() || spec.GetFeatureLevel() >= 5 || acceptedBytes == 0 {
+		return acceptedBytes
+	}
+	share, member := spec.GetRequest().GetCohort()[memberIndex], mix.GetStatus().GetMembers()[memberIndex]
+	identity := depositIdentity{share.GetStudio(), share.GetStyle(), spec.GetRequest().GetModel(), member.GetStyleRevision(), member.GetDepositUnixMs()}
+	if c[identity] {
+		return 0
+	}
+	c[identity] = true
+	return acceptedBytes
+}
+
 // addUsage counts the mix once for a studio that has several styles in it.
-func addUsage(totals map[string]StudioUsage, mix *apiv1.Mix) {
+func addUsage(totals map[string]StudioUsage, counted countedDeposits, mix *apiv1.Mix) {
 	isCounted := map[string]bool{mix.GetSpec().GetRequester(): true}
 	for i, share := range mix.GetSpec().GetRequest().GetCohort() {
 		total, contributionCount := totals[share.GetStudio()], mix.GetStatus().GetMembers()[i].GetContributionCount()
-		acceptedBytes := getMemberValue(mix.GetUsage().GetAcceptedBytes(), i)
+		acceptedBytes := counted.countUploadedBytes(mix, i)
 		total.Studio = share.GetStudio()
 		if i == 0 {
 			total.RequestedMixCount++

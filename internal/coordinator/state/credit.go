@@ -76,7 +76,8 @@ func (t *transaction) reportUse(caller *studio, request *apiv1.ReportUseRequest)
 		return err
 	}
 	for _, use := range request.Uses {
-		if use.Day < t.getFirstCreditDay() || use.Day > t.getToday()+1 || !t.mayHoldStyle(caller.Studio.Id, use.Owner, use.Style) {
+		if use.Day < t.getFirstCreditDay() || use.Day > t.getToday()+1 ||
+			!t.mayHoldStyle(caller.Studio.Id, use.Owner, use.Style) && !t.hasDeliveredStyle(caller.Studio.Id, use) {
 			continue
 		}
 		t.updateCredit(use.Owner, use.Style, caller.Studio.Id, use.Day, func(credit *apiv1.Credit) {
@@ -131,6 +132,23 @@ func (t *transaction) mayHoldStyle(holder, owner, style string) (isHeld bool) {
 	sharing := t.studios[owner].Studio.Sharing.FindStyle(style)
 	return isHeld || earlier != nil && (style == "" || sharing != nil) ||
 		t.HasLevel5() && lastRestore != nil && holder != owner && sharing.IsSharedWith(holder)
+}
+
+// hasDeliveredStyle reports whether use names a mix of holder to which its style has contributed. That shows a delivery below feature level 4,
+// whatever the present consent is.
+func (t *transaction) hasDeliveredStyle(holder string, use *apiv1.DailyUse) bool {
+	if !t.HasLevel5() || use.Mix == 0 {
+		return false
+	}
+	mix, holderIndex, err := t.findMix(t.batch, holder, use.Mix)
+	if err != nil {
+		if apiv1.FindRefusal(err) == nil {
+			t.recordError(err)
+		}
+		return false
+	}
+	index := mix.Spec.FindMember(use.Owner)
+	return holderIndex == 0 && index > 0 && mix.Spec.Request.Cohort[index].Style == use.Style && mix.Status.Members[index].ContributionCount > 0
 }
 
 // SumCredits returns the credits of one owner in the request's period. It may call YieldLock.

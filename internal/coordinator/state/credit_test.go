@@ -110,3 +110,26 @@ func TestOnlyAnOwnersFirstCreditOfADayScansTheStore(t *testing.T) {
 	require.Equal(t, []string{"b a 0 0 2\n"}, f.listCredits(0, 0))
 	require.Equal(t, scanCounts[0]-1, scanCounts[1])
 }
+
+func TestMixOfAnEarlierLevelShowsTheDeliveryOfAStyleThatIsNoLongerShared(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.requireApplied(newRaiseLevel(3))
+	f.requireApplied(newSetSharing("b", &apiv1.Sharing{Styles: []*apiv1.StyleSharing{{Style: "flats", Sharing: &apiv1.Sharing{IsSharedWithAll: true}}}}))
+	createMix := func(id string) uint64 {
+		create := newCreate(id, "a", "b")
+		create.GetCreateMix().Cohort[1].Style, create.GetCreateMix().HeadKey = "flats", []byte("key")
+		return f.requireApplied(create).Mix.Spec.Number
+	}
+	delivered, undelivered := createMix("delivered"), createMix("undelivered")
+	f.uploadDeltas(delivered, "a", "b")
+	f.requireApplied(newRaiseLevel(apiv1.MaxFeatureLevel))
+	f.requireApplied(newSetSharing("b", &apiv1.Sharing{}))
+	f.setDay(1000)
+	f.reportUse("c", &apiv1.DailyUse{Owner: "b", Style: "flats", Day: 1000, ExportCount: 9, Mix: delivered})
+	f.reportUse("b", &apiv1.DailyUse{Owner: "a", Day: 1000, ExportCount: 9, Mix: delivered})
+	f.reportUse("a", &apiv1.DailyUse{Owner: "b", Style: "other", Day: 1000, ExportCount: 9, Mix: delivered},
+		&apiv1.DailyUse{Owner: "b", Style: "flats", Day: 1000, ExportCount: 9, Mix: undelivered},
+		&apiv1.DailyUse{Owner: "b", Style: "flats", Day: 1000, ExportCount: 9, Mix: 99},
+		&apiv1.DailyUse{Owner: "b", Style: "flats", Day: 1000, SketchSharePpm: 20, Mix: delivered})
+	require.Equal(t, []string{"b a 0 20 0\n"}, f.listCredits(0, 0))
+}

@@ -51,7 +51,6 @@ func (t *transaction) replaceDeposits(mix *mixEntry) {
 		if selected != nil && !bytes.Equal(selected.Deposit.Digest, mix.MemberRecords[index].DepositDigest) {
 			member.ReplacementDigest, member.ReplacedDeposits = selected.Deposit.Digest, append(member.ReplacedDeposits,
 				&apiv1.ReplacedDeposit{StyleRevision: member.StyleRevision, AncestryDigest: member.AncestryDigest})
-			mix.Usage.AcceptedBytes[index] += uint64(selected.Deposit.SizeBytes)
 			t.assignDeposit(mix, index, selected)
 		}
 		if setField(t, mix, &member.DepositNeed, need); !hasDepositNeed(member) {

@@ -60,3 +60,32 @@ func TestHeldDepositIsDeliveredWithoutItsPayload(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, len(short.Delta)+len(short.SealedHead)+len(short.WrappedKey))
 }
+
+func TestReuseOfAMixWithoutAGeneratorIsDeleted(t *testing.T) {
+	f := newDepositFixture(t)
+	origin := f.createDepositMix("a", "b", "c")
+	f.requireApplied(f.newComplete(origin))
+	completed, cancelled, failed := f.createDepositMix("a", "b"), f.createDepositMix("a", "b"), f.createDepositMix("a", "b")
+	for _, mix := range []uint64{completed, cancelled, failed} {
+		require.True(t, f.requestReuse(mix, origin))
+	}
+	f.requireApplied(f.newCheckedComplete(completed, 0, origin))
+	for range 2 {
+		f.requireApplied(newCancel("a", cancelled))
+		f.requireApplied(newDrop("b", failed, "b"))
+	}
+	require.Equal(t, []uint64{completed}, f.getMix(origin).Usage.ReusingMixes)
+	require.EqualValues(t, 1, f.getMix(origin).Usage.ReuseCount)
+}
+
+func TestUploadOfADepositCountsInOneMix(t *testing.T) {
+	f := newDepositFixture(t)
+	var totalBytes uint64
+	for _, value := range []float32{0, 0, 5, 0} {
+		if value != 0 {
+			f.storeDeposit("b", value)
+		}
+		totalBytes += f.getMix(f.createDepositMix("a", "b")).Usage.AcceptedBytes[1]
+	}
+	require.Equal(t, f.machine.GetStudio("b").AcceptedDeltaBytes, totalBytes)
+}

@@ -181,7 +181,7 @@ func (t *transaction) advanceDepositRound(mix *mixEntry) bool {
 	for index, stored := range selected {
 		if stored != nil {
 			mix.Slots[index].Digest, mix.Slots[index].Norm = stored.Deposit.Digest, stored.Norm
-			mix.Status.Members[index].RowCount, mix.Usage.AcceptedBytes[index] = 1, uint64(stored.Deposit.SizeBytes)
+			mix.Status.Members[index].RowCount = 1
 			t.assignDeposit(mix, index, stored)
 		}
 	}
@@ -198,7 +198,11 @@ func (t *transaction) assignDeposit(mix *mixEntry, index int, selected *depositR
 	t.resetAbsence(mix, index)
 	t.recordStyleHolder(mix.Spec, index)
 	deposits := t.listDeposits(mix.studios[index])
-	if used := findDeposit(deposits, deposit.Digest); used != nil {
+	used := findDeposit(deposits, deposit.Digest)
+	if used.GetUsedUntilMs() == 0 || !t.HasLevel5() { // The upload counts in the first mix that has it.
+		mix.Usage.AcceptedBytes[index] += uint64(deposit.SizeBytes)
+	}
+	if used != nil {
 		used.UsedUntilMs, used.IsSuperseded = t.globals.NowMs+hourMs, deposit.Header.Mix != 0
 	}
 	t.writeDeposits(mix.studios[index], deposits)

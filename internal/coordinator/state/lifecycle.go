@@ -171,6 +171,9 @@ func (t *transaction) endMix(mix *mixEntry, state apiv1.MixState, reason string)
 	if _, roundCount := mix.layout.CountAveragedRounds(); mix.Spec.FeatureLevel >= 2 && mix.Status.Version < roundCount {
 		t.batch.Delete(mix.getResidualKey())
 	}
+	if t.HasLevel5() && (state == apiv1.MixState_MIX_STATE_FAILED || state == apiv1.MixState_MIX_STATE_CANCELLED) {
+		t.deleteRejectedReuses(mix, nil) // A generator draws only after the completion.
+	}
 	mix.setState(state)
 	mix.Status.Reason, mix.Status.EndedUnixMs = reason, t.globals.LastTick.GetUnixMs()
 	for _, member := range mix.Status.Members {

@@ -2,6 +2,7 @@
 package credit
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -76,22 +77,24 @@ func (r *Reporter) loadUnreported() error {
 	})
 }
 
-// AddSketches counts sketches of one blend, whose shares are by label and sum to 1.
-func (r *Reporter) AddSketches(shares map[string]float64, sketchCount int) {
+// AddSketches counts sketches of one blend of mix, whose shares are by label and sum to 1.
+func (r *Reporter) AddSketches(mix uint64, shares map[string]float64, sketchCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for label, share := range shares {
 		if parts := uint64(sketchCount) * uint64(math.Round(share*apiv1.PartsPerSketch)); parts > 0 {
-			r.getIncrementLocked(label, getToday()).SketchSharePpm += parts
+			increment := r.getIncrementLocked(label, getToday())
+			increment.SketchSharePpm, increment.Mix = increment.GetSketchSharePpm()+parts, mix
 		}
 	}
 }
 
-// AddExport durably counts an export for each style of a generator, whatever its share, because the file can draw each unmixed.
-func (r *Reporter) AddExport(styles []*apiv1.GeneratorStyle) error {
+// AddExport durably counts an export for each style of the generator of mix, whatever its share, because the file can draw each unmixed.
+func (r *Reporter) AddExport(mix uint64, styles []*apiv1.GeneratorStyle) error {
 	r.mutex.Lock()
 	for _, style := range styles {
-		r.getIncrementLocked(apiv1.FormatLabel(style), getToday()).ExportCount++
+		increment := r.getIncrementLocked(apiv1.FormatLabel(style), getToday())
+		increment.ExportCount, increment.Mix = increment.GetExportCount()+1, mix
 	}
 	r.mutex.Unlock()
 	return r.SaveCounts()
@@ -118,6 +121,7 @@ func addIncrement(days []*apiv1.DailyUse, increment *apiv1.DailyUse) ([]*apiv1.D
 	days = slices.DeleteFunc(slices.Clone(days), func(stored *apiv1.DailyUse) bool {
 		if stored.GetDay() == total.GetDay() {
 			total.SketchSharePpm, total.ExportCount = total.SketchSharePpm+stored.GetSketchSharePpm(), total.ExportCount+stored.GetExportCount()
+			total.Mix = cmp.Or(total.GetMix(), stored.GetMix())
 		}
 		return stored.GetDay() == total.GetDay()
 	})

@@ -69,9 +69,9 @@ func TestTotalsAreReportedOncePerGeneration(t *testing.T) {
 			require.Equal(t, expected, coordinator.receivedParts.Swap(0))
 		}
 		runReporter(t, t.TempDir(), coordinator, func(reporter *Reporter) {
-			reporter.AddSketches(map[string]float64{"a": 0.75, "b/flats": 0.25}, 2)
+			reporter.AddSketches(7, map[string]float64{"a": 0.75, "b/flats": 0.25}, 2)
 			requireReported(500_000)
-			reporter.AddSketches(map[string]float64{"b/flats": 1}, 1)
+			reporter.AddSketches(7, map[string]float64{"b/flats": 1}, 1)
 			requireReported(1_500_000)
 			requireReported(0)
 			coordinator.generation.Add(1)
@@ -86,8 +86,8 @@ func TestUsesCountOnceAfterARollbackOfTheHome(t *testing.T) {
 		for index, home := range []string{first, first, second, second, first} {
 			coordinator.losesResponses.Store(index%2 == 0)
 			runReporter(t, home, coordinator, func(reporter *Reporter) {
-				reporter.AddSketches(map[string]float64{"b/flats": 0.5}, 2)
-				require.NoError(t, reporter.AddExport([]*apiv1.GeneratorStyle{{Studio: "b", Style: "flats"}}))
+				reporter.AddSketches(7, map[string]float64{"b/flats": 0.5}, 2)
+				require.NoError(t, reporter.AddExport(7, []*apiv1.GeneratorStyle{{Studio: "b", Style: "flats"}}))
 				time.Sleep(5 * time.Minute)
 			})
 			require.EqualValues(t, (index+1)*apiv1.PartsPerSketch, coordinator.storedParts.Load())

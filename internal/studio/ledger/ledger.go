@@ -1,8 +1,8 @@
 // Package ledger records every byte that leaves a studio.
 //
 // Each complete transmission of a delta has its own entry. The entry of the first is written before the delta is sent, so
-// that a crash cannot hide it, and stays as a partial one if the upload is aborted. All other bytes (TLS, framing, heartbeats,
-// requests and further interrupted transmissions) are summed in one overhead entry per hour.
+// that a crash cannot hide it, and becomes a partial one if the upload is aborted or resumes an earlier one. All other bytes (TLS, framing,
+// heartbeats, requests and further interrupted transmissions) are summed in one overhead entry per hour.
 // The entries therefore add up to the byte counter of the agent's sockets.
 //
 // The overhead is written after it was sent. A durable reservation covers it until then, and becomes an entry after a crash.
@@ -49,8 +49,8 @@ type Upload struct {
 	entry  *apiv1.LedgerEntry
 	id     uint64
 	isSent bool
-	// writtenBytes counts the parts of the payload that were passed to the connection.
-	writtenBytes uint64
+	// writtenBytes counts the parts of the payload that were passed to the connection since the last complete transmission.
+	payloadBytes, writtenBytes uint64
 }
 
 // Ledger is safe for concurrent use.
@@ -131,7 +131,7 @@ func (l *Ledger) Sync() error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.durableBytes = min(max(l.durableBytes, coveredBytes), l.countCoveredBytes()) // EndUpload may have reduced an entry.
+	l.durableBytes = min(max(l.durableBytes, coveredBytes), l.countCoveredBytes()) // reduceEntry may have run meanwhile.
 	return nil
 }
 
@@ -143,12 +143,12 @@ func (l *Ledger) BeginUpload(header *apiv1.DeltaHeader, tensors []string, payloa
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	upload := &Upload{key: getRoundKey(header), entry: entry, id: l.allocateID()}
+	upload := &Upload{key: getRoundKey(header), entry: entry, id: l.allocateID(), payloadBytes: uint64(len(payload))}
 	l.uploads[getRoundKey(header)] = upload
 	return upload, l.store.PutLedgerEntry(entry, upload.id)
 }
 
-// RecordTransmission records that the payload of an upload was written to the connection.
+// RecordTransmission records that the end of an upload's payload was written to the connection. The node may have kept the rest.
 func (l *Ledger) RecordTransmission(header *apiv1.DeltaHeader, now time.Time) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -156,13 +156,20 @@ func (l *Ledger) RecordTransmission(header *apiv1.DeltaHeader, now time.Time) er
 	if upload == nil {
 		return nil
 	}
-	l.accountedBytes += upload.entry.GetSizeBytes()
-	if !upload.isSent {
-		upload.isSent = true
+	sizeBytes, isRepeated := upload.payloadBytes, upload.isSent
+	if sizeBytes > apiv1.MaxInlineBytes { // A smaller payload is one message, without progress.
+		sizeBytes = min(sizeBytes, upload.writtenBytes)
+	}
+	l.accountedBytes += sizeBytes
+	upload.isSent, upload.writtenBytes = true, 0
+	switch {
+	case !isRepeated && sizeBytes < upload.payloadBytes:
+		return l.reduceEntry(upload, sizeBytes)
+	case !isRepeated || sizeBytes == 0:
 		return nil
 	}
 	repeated := proto.CloneOf(upload.entry)
-	repeated.UnixMs = now.UnixMilli()
+	repeated.UnixMs, repeated.SizeBytes, repeated.IsPartial = now.UnixMilli(), sizeBytes, sizeBytes < upload.payloadBytes
 	return l.store.PutLedgerEntry(repeated, l.allocateID())
 }
 
@@ -187,17 +194,12 @@ func (l *Ledger) EndUpload(upload *Upload) error {
 	}
 	// The last part may not have reached the socket, and the entries must not exceed its counter.
 	uncoveredBytes := max(l.getSentBytes(), l.accountedBytes) - l.accountedBytes
-	upload.entry.IsPartial, upload.entry.SizeBytes = true, min(upload.writtenBytes, upload.entry.GetSizeBytes(), uncoveredBytes)
-	l.accountedBytes += upload.entry.GetSizeBytes()
-	// The overhead that the full entry has covered precedes the reduction in the log.
-	if err := l.recordOverhead(time.UnixMilli(max(upload.entry.GetUnixMs(), l.overhead.GetUnixMs()))); err != nil {
+	sizeBytes := min(upload.writtenBytes, upload.payloadBytes, uncoveredBytes)
+	l.accountedBytes += sizeBytes
+	if err := l.reduceEntry(upload, sizeBytes); err != nil || upload.writtenBytes > 0 {
 		return err
 	}
-	l.durableBytes = min(l.durableBytes, l.countCoveredBytes())
-	if upload.writtenBytes == 0 {
-		return l.store.DeleteLedgerEntry(upload.entry, upload.id)
-	}
-	return l.store.PutLedgerEntry(upload.entry, upload.id)
+	return l.store.DeleteLedgerEntry(upload.entry, upload.id)
 }
 
 // PruneEntries deletes the entries whose retention period has passed.
@@ -222,6 +224,17 @@ func (l *Ledger) countCoveredBytes() uint64 {
 		}
 	}
 	return coveredBytes
+}
+
+// reduceEntry makes the first entry of upload a partial one of sizeBytes, which accountedBytes includes.
+func (l *Ledger) reduceEntry(upload *Upload, sizeBytes uint64) error {
+	upload.entry.IsPartial, upload.entry.SizeBytes = true, sizeBytes
+	// The overhead that the full entry has covered precedes the reduction in the log.
+	if err := l.recordOverhead(time.UnixMilli(max(upload.entry.GetUnixMs(), l.overhead.GetUnixMs()))); err != nil {
+		return err
+	}
+	l.durableBytes = min(l.durableBytes, l.countCoveredBytes())
+	return l.store.PutLedgerEntry(upload.entry, upload.id)
 }
 
 func (l *Ledger) recordOverhead(now time.Time) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"math"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -158,14 +159,14 @@ func (s *agentService) drawSketches(ctx context.Context, request *connect.Reques
 		generator = generator.WithoutStyles(s.listWithdrawnStyles(found.spec)...)
 		response.Sketches, err = generator.DrawSketches(ctx, request.Msg, s.getPhotoSource(ctx))
 		drawn := slices.DeleteFunc(slices.Clone(response.GetSketches()), func(sketch *apiv1.Sketch) bool { return sketch.GetError() != "" })
-		s.credits.AddSketches(generator.ComputeShares(request.Msg.GetWeights()), len(drawn))
+		s.credits.AddSketches(found.key.mix, generator.ComputeShares(request.Msg.GetWeights()), len(drawn))
 		return err
 	}))
 }
 
-// exportGenerator calls send with the consecutive parts of the file.
+// exportGenerator calls send with the consecutive parts of the file. It refuses tensors of more than maxBytes, and then counts no export.
 func (s *Server) exportGenerator(
-	ctx context.Context, request *apiv1.ExportGeneratorRequest, send func(mixNumber uint64, parts [][]byte) error,
+	ctx context.Context, request *apiv1.ExportGeneratorRequest, maxBytes int, send func(mixNumber uint64, parts [][]byte) error,
 ) error {
 	found, err := s.findGenerator(ctx, request.GetMix(), false)
 	if err != nil {
@@ -173,10 +174,14 @@ func (s *Server) exportGenerator(
 	}
 	return s.visitLargeGenerator(ctx, found, func(stored *storepb.Generator) error {
 		parts, err := drawing.ExportGenerator(found.spec, stored, request)
-		if err == nil {
-			err = s.credits.AddExport(stored.GetInfo().GetStyles())
-		}
 		if err != nil {
+			return err
+		}
+		if sizeBytes := len(parts[len(parts)-1]); sizeBytes > maxBytes {
+			return apiv1.NewInvalidRequest("the generator has %d bytes, and ExportGenerator returns at most %d; call DownloadGenerator",
+				sizeBytes, maxBytes)
+		}
+		if err := s.credits.AddExport(found.key.mix, stored.GetInfo().GetStyles()); err != nil {
 			return err
 		}
 		return send(found.key.mix, parts)
@@ -187,11 +192,7 @@ func (s *agentService) ExportGenerator(
 	ctx context.Context, request *connect.Request[apiv1.ExportGeneratorRequest],
 ) (*connect.Response[apiv1.ExportGeneratorResponse], error) {
 	response := &apiv1.ExportGeneratorResponse{}
-	return buildResponse(response, s.exportGenerator(ctx, request.Msg, func(mixNumber uint64, parts [][]byte) error {
-		if sizeBytes := len(parts[len(parts)-1]); sizeBytes > maxUnaryExportBytes {
-			return apiv1.NewInvalidRequest("the generator has %d bytes, and ExportGenerator returns at most %d; call DownloadGenerator",
-				sizeBytes, maxUnaryExportBytes)
-		}
+	return buildResponse(response, s.exportGenerator(ctx, request.Msg, maxUnaryExportBytes, func(mixNumber uint64, parts [][]byte) error {
 		response.Mix, response.Safetensors = mixNumber, slices.Concat(parts...)
 		return nil
 	}))
@@ -201,7 +202,7 @@ func (s *agentService) DownloadGenerator(
 	ctx context.Context, request *connect.Request[apiv1.ExportGeneratorRequest],
 	stream *connect.ServerStream[apiv1.ExportGeneratorResponse],
 ) error {
-	return s.exportGenerator(ctx, request.Msg, func(mixNumber uint64, parts [][]byte) error {
+	return s.exportGenerator(ctx, request.Msg, math.MaxInt, func(mixNumber uint64, parts [][]byte) error {
 		for _, part := range parts {
 			for chunk := range slices.Chunk(part, streamChunkBytes) {
 				if err := stream.Send(&apiv1.ExportGeneratorResponse{Mix: mixNumber, Safetensors: chunk}); err != nil {

@@ -35,8 +35,20 @@ func (k *recordKeeper) recordDepositUse(record *storepb.MixRecord) error {
 	}
 	memberIndex := mix.GetSpec().FindMember(k.config.Studio)
 	member, style := mix.GetStatus().GetMembers()[memberIndex], mix.GetSpec().GetRequest().GetCohort()[memberIndex].GetStyle()
-	if member.GetContributionCount() == 0 || record.GetDisclosureUnixMs() != 0 && len(member.GetReplacedDeposits()) == 0 {
+	disclosure := apiv1.Disclosure_DISCLOSURE_STYLE
+	if memberIndex == 0 {
+		disclosure = apiv1.Disclosure_DISCLOSURE_DELTAS
+	}
+	// The record may so far show only the upload of a deposit for this mix, which the version need not have.
+	hasRevision := slices.ContainsFunc(record.GetUsedRevisions(), func(used *storepb.StyleRevision) bool {
+		return used.GetStyle() == style && used.GetRevision() == member.GetStyleRevision()
+	})
+	isRecorded := record.GetDisclosureUnixMs() != 0 && record.GetDisclosure() >= disclosure && (hasRevision || record.GetHasUnrecordedUploads())
+	if member.GetContributionCount() == 0 || isRecorded && len(member.GetReplacedDeposits()) == 0 {
 		return nil
+	}
+	if record.GetDisclosure() < disclosure {
+		record.DisclosureUnixMs = 0
 	}
 	latest := &apiv1.ReplacedDeposit{StyleRevision: member.GetStyleRevision(), AncestryDigest: member.GetAncestryDigest()}
 	record.HasUnrecordedUploads = false
@@ -51,8 +63,6 @@ func (k *recordKeeper) recordDepositUse(record *storepb.MixRecord) error {
 	record.UploadedRevisionCount = uint32(len(record.GetUsedRevisions()))
 	record.DisclosureUnixMs = cmp.Or(record.GetDisclosureUnixMs(), mix.GetUsage().GetRoundsFinishedUnixMs(), mix.GetStatus().GetEndedUnixMs(),
 		time.Now().UnixMilli())
-	if record.Disclosure = apiv1.Disclosure_DISCLOSURE_STYLE; memberIndex == 0 {
-		record.Disclosure = apiv1.Disclosure_DISCLOSURE_DELTAS
-	}
+	record.Disclosure = disclosure
 	return nil
 }

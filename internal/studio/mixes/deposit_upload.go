@@ -5,6 +5,7 @@ package mixes
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -63,9 +64,26 @@ func (r *Runner) UploadDeposit(ctx context.Context, content policy.Upload, heade
 	}
 	return r.compute.RunOnUplink(ctx, job, len(payload), func() error {
 		return r.runDepositUpload(ctx, content, func(ctx context.Context) error {
+			if err := r.recordDepositUpload(content); err != nil {
+				return err
+			}
 			return r.sendPayload(ctx, job, header, tensors, payload)
 		})
 	})
+}
+
+// recordDepositUpload precedes the upload of a deposit for one mix. Its head counts only once the mix has it, in recordDepositUse.
+func (r *Runner) recordDepositUpload(content policy.Upload) error {
+	if content.Mix == nil {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	mix := r.liveMixes[content.Mix.GetNumber()]
+	if mix == nil {
+		return fmt.Errorf("mix %d has ended before the upload of its deposit", content.Mix.GetNumber())
+	}
+	return r.group.CheckStoreError(mix.recordDisclosureLocked(apiv1.Disclosure_DISCLOSURE_DELTAS, content.Sources))
 }
 
 // UploadDepositKeys makes one attempt to add keys for content.Recipients to the deposit with digest.

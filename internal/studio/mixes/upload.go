@@ -169,7 +169,11 @@ func (m *liveMix) uploadInSession(ctx context.Context, job *scheduler.Job, delta
 			}
 			upload.round, upload.contributionCount = header.GetRound(), m.getMember().GetContributionCount()
 			m.uploads[upload], m.unansweredUploads[upload] = struct{}{}, struct{}{}
-			return m.recordDisclosureLocked(delta)
+			disclosure := apiv1.Disclosure_DISCLOSURE_DELTAS
+			if m.plan.IsPerMember(delta.GetPhase()) && m.memberIndex != 0 {
+				disclosure = apiv1.Disclosure_DISCLOSURE_STYLE
+			}
+			return m.recordDisclosureLocked(disclosure, delta.GetSources())
 		})
 		if err = cmp.Or(err, upload.ctx.Err()); err != nil {
 			return err
@@ -194,13 +198,9 @@ func (r *Runner) runWhileValid(upload *openUpload, send func(context.Context) er
 	})
 }
 
-// recordDisclosureLocked adds what delta reveals to the mix's record.
-func (m *liveMix) recordDisclosureLocked(delta *storepb.Delta) error {
-	disclosure := apiv1.Disclosure_DISCLOSURE_DELTAS
-	if m.plan.IsPerMember(delta.GetPhase()) && m.memberIndex != 0 {
-		disclosure = apiv1.Disclosure_DISCLOSURE_STYLE
-	}
-	usedRevisions := mergeRevisions(m.record.GetUsedRevisions(), m.runner.studio, delta.GetSources())
+// recordDisclosureLocked adds what an upload of sources reveals to the mix's record.
+func (m *liveMix) recordDisclosureLocked(disclosure apiv1.Disclosure, sources []*apiv1.PairSource) error {
+	usedRevisions := mergeRevisions(m.record.GetUsedRevisions(), m.runner.studio, sources)
 	// A revision that had shaped only a generator is already listed, but not yet counted as uploaded.
 	if disclosure <= m.record.GetDisclosure() && len(usedRevisions) == int(m.record.GetUploadedRevisionCount()) {
 		return nil

@@ -18,6 +18,6 @@ func TestUploadCountsARevisionThatTheGeneratorHadUsed(t *testing.T) {
 		UsedRevisions: []*storepb.StyleRevision{{Studio: "b", Revision: 1}, {Studio: "b", Revision: 2}},
 	}}
 	runner.liveMixes = map[uint64]*liveMix{1: mix}
-	require.NoError(t, mix.recordDisclosureLocked(&storepb.Delta{Sources: []*apiv1.PairSource{{Revision: 2}}}))
+	require.NoError(t, mix.recordDisclosureLocked(apiv1.Disclosure_DISCLOSURE_DELTAS, []*apiv1.PairSource{{Revision: 2}}))
 	require.EqualValues(t, 2, mix.record.GetUploadedRevisionCount())
 }
