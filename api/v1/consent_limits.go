@@ -7,4 +7,6 @@ const (
 	MaxSharingBytes  = 128 << 10
 	// MaxDigestsBytes bounds the encoded DecisionDigests.
 	MaxDigestsBytes = 64 << 10
+	// MaxProfileBytes bounds the encoded StudioProfile, which one studio adds to every other studio's catalogue.
+	MaxProfileBytes = 64 << 10
 )

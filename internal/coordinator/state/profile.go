@@ -14,8 +14,6 @@ import (
 const (
 	maxDescriptionBytes      = 1024
 	maxPrivateImageSizeCount = 16
-	// maxProfileBytes bounds what one studio adds to every other studio's catalogue.
-	maxProfileBytes = 64 << 10
 )
 
 func checkLength(name string, lengthBytes, maxBytes int) error {
@@ -44,7 +42,7 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 		}
 	}
 	profile := &apiv1.StudioProfile{Description: sanitizeText(received.GetDescription()), HeadKey: received.GetHeadKey()}
-	err := cmp.Or(checkLength("the profile", received.SizeVT(), maxProfileBytes),
+	err := cmp.Or(checkLength("the profile", received.SizeVT(), apiv1.MaxProfileBytes),
 		checkLength("description", len(profile.Description), maxDescriptionBytes),
 		checkLength("head_key", len(profile.HeadKey), maxHeadKeyBytes))
 	if sizes := received.GetPrivateImageSizes(); t.HasLevel5() {

@@ -17,7 +17,8 @@ type depositFaults struct {
 	recipientIndex                                                                                     int
 }
 
-func (s *script) runDepositMix(faults depositFaults) {
+// runDepositMix returns the digest of the deposit that it delivers.
+func (s *script) runDepositMix(faults depositFaults) []byte {
 	var deltas [][]byte
 	receipt := &apiv1.Receipt{Round: 1, Version: 1}
 	for index := range cohortSize {
@@ -52,6 +53,7 @@ func (s *script) runDepositMix(faults depositFaults) {
 	commitSharing(faults.deliversWithdrawn)
 	s.recorders[faults.recipientIndex].ObserveDeposit(
 		&apiv1.GetDepositRequest{Mix: 10, MemberIndex: 1}, receipt.GetContributions()[1].GetDigest(), time.Now())
+	return receipt.GetContributions()[1].GetDigest()
 }
 
 func TestFaultsInAMixOfDepositsAreFound(t *testing.T) {
@@ -94,6 +96,46 @@ func TestOnlyANamedReplacementMayBeDelivered(t *testing.T) {
 				s.status.Version, s.status.HasFinishedRounds = 1, true
 				s.status.Members[1].ReplacementDigest, s.status.Members[1].ReplacedDeposits = test.digest, test.replaced
 				s.recorders[0].ObserveMix(s.spec, s.status, time.Now())
+			})
+			if test.isAllowed {
+				require.Empty(t, checkHistory(t, path).Violations)
+			} else {
+				requireViolation(t, path, RuleDisclosure)
+			}
+		})
+	}
+}
+
+func TestOnlyAShorterListThatKeepsTheCohortAllowsADelivery(t *testing.T) {
+	for name, test := range map[string]struct {
+		keptCount                                    int
+		requiresApproval, hasTerms, withdrawsDeposit bool
+		isAllowed                                    bool
+	}{
+		"whole cohort":      {keptCount: cohortSize, isAllowed: true},
+		"without a partner": {keptCount: cohortSize - 1},
+		"approval":          {keptCount: cohortSize, requiresApproval: true},
+		"terms":             {keptCount: cohortSize, hasTerms: true},
+		"deleted pair":      {keptCount: cohortSize, withdrawsDeposit: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, func(s *script) {
+				digest := s.runDepositMix(depositFaults{})
+				narrowed := &apiv1.Sharing{RequiresApproval: test.requiresApproval}
+				for _, share := range s.spec.GetRequest().GetCohort()[:test.keptCount] {
+					narrowed.Studios = append(narrowed.Studios, share.GetStudio())
+				}
+				if test.hasTerms {
+					narrowed.Terms = &apiv1.Terms{ForbidsExport: true}
+				}
+				var withdrawnStyles []string
+				if test.withdrawsDeposit {
+					withdrawnStyles = []string{""}
+				}
+				advanceClock()
+				s.recorders[1].ObserveCommit(&apiv1.Sharing{IsSharedWithAll: true}, narrowed, withdrawnStyles, time.Now())
+				advanceClock()
+				s.recorders[0].ObserveDeposit(&apiv1.GetDepositRequest{Mix: 10, MemberIndex: 1}, digest, time.Now())
 			})
 			if test.isAllowed {
 				require.Empty(t, checkHistory(t, path).Violations)

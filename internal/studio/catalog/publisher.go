@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -54,6 +55,7 @@ type Config struct {
 type Publisher struct {
 	config  Config
 	trigger chan struct{}
+	problem atomic.Pointer[string]
 
 	// The remaining fields belong to Run. published is the profile last sent in the session publishedSession.
 	published        *apiv1.StudioProfile
@@ -71,6 +73,9 @@ func NewPublisher(config Config) *Publisher {
 
 // RequestPublication makes Run send the profile if it has changed.
 func (p *Publisher) RequestPublication() { lifecycle.SendTrigger(p.trigger) }
+
+// GetProblem says why the coordinator's entry is incomplete or outdated, or returns "".
+func (p *Publisher) GetProblem() string { return *cmp.Or(p.problem.Load(), new("")) }
 
 // Run publishes the profile in each session, after each change of the policy, and after RequestPublication, until ctx ends.
 func (p *Publisher) Run(ctx context.Context) error {
@@ -120,7 +125,7 @@ func (p *Publisher) UpdateDescriptions(studio *string, styles map[string]string)
 			next.Styles[style], err = text, cmp.Or(err, ValidateDescription(text))
 		}
 		PutDescriptions(batch, next)
-		return cmp.Or(err, ValidateDescription(next.Studio))
+		return cmp.Or(err, ValidateDescription(next.Studio), checkTotalSize(stored, next))
 	})
 }
 
@@ -205,12 +210,17 @@ func (p *Publisher) publishProfile(ctx context.Context, current *policy.Policy) 
 	for _, style := range profile.GetStyles() {
 		style.Description, style.Generation = texts.Styles[style.GetStyle()], current.Membership.CountStyles(style.GetStyle())
 	}
+	problem := fitProfile(profile)
 	if proto.Equal(profile, p.published) {
 		return nil
 	}
 	err := p.config.Client.SetProfile(ctx, profile)
+	if apiv1.FindRefusal(err) != nil {
+		problem = "the coordinator refuses the catalogue entry, so partners see an outdated one: " + err.Error()
+	}
 	if err == nil || apiv1.FindRefusal(err) != nil {
 		p.published = profile // A refused profile is sent again only in the next session.
+		p.problem.Store(&problem)
 	}
 	return err
 }

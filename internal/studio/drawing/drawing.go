@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/common/parallel"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/model/gan"
 )
@@ -22,8 +21,6 @@ const (
 	MaxSketchPixels = MaxPhotoCount * defaultMaxSketchSize * defaultMaxSketchSize
 	// maxChunkBytes bounds the decoded photos that a request holds at once, which are one task of an external trainer.
 	maxChunkBytes = 16 << 20
-	// maxThreadCount bounds one request's threads, each of which holds a rasterized sketch and a PNG compressor.
-	maxThreadCount = 8
 	// maxInteractivePhotoCount is above what the page asks for at once. A larger request is a batch, which is not repeated
 	// with other weights.
 	maxInteractivePhotoCount = 32
@@ -93,7 +90,7 @@ func (g *Generator) DrawSketches(ctx context.Context, request *apiv1.DrawRequest
 }
 
 func (j drawJob) drawChunk(ctx context.Context, items []*drawItem) error {
-	err := runInParallel(ctx, items, func(item *drawItem) (err error) {
+	err := j.runInParallel(ctx, items, func(item *drawItem) (err error) {
 		if item.photo, err = j.decodePhoto(ctx, item); err != nil {
 			item.sketch = &apiv1.Sketch{Error: strings.ToValidUTF8(err.Error(), "?")}
 		}
@@ -104,14 +101,14 @@ func (j drawJob) drawChunk(ctx context.Context, items []*drawItem) error {
 		return err
 	}
 	if builtIn, isBuiltIn := j.drawer.(*gan.Generator); isBuiltIn {
-		err = runInParallel(ctx, items, func(item *drawItem) error { return j.drawWithBuiltIn(builtIn, item) })
+		err = j.runInParallel(ctx, items, func(item *drawItem) error { return j.drawWithBuiltIn(builtIn, item) })
 	} else {
 		err = j.drawAsOneTask(items)
 	}
 	if err != nil {
 		return err
 	}
-	return runInParallel(ctx, items, j.encodeItem)
+	return j.runInParallel(ctx, items, j.encodeItem)
 }
 
 // isInteractive reports whether the request is likely to be repeated with other weights.
@@ -173,10 +170,6 @@ func (j drawJob) encodeItem(item *drawItem) (err error) {
 		item.sketch.ReducedPhoto, err = EncodePhoto(item.photo.Pixels, size)
 	}
 	return err
-}
-
-func runInParallel(ctx context.Context, items []*drawItem, run func(*drawItem) error) error {
-	return parallel.RunUntilError(ctx, len(items), maxThreadCount, func(_ context.Context, index int) error { return run(items[index]) })
 }
 
 // EncodePhoto returns size×size gray or color pixels as a PNG file.

@@ -54,7 +54,7 @@ func (s *agentService) GetStatus(
 // listProblems returns all problems of the agent, those of the session first.
 func (s *Server) listProblems() []compute.Problem {
 	return slices.Concat(s.mixes.ListSessionProblems(), s.compute.ListProblems(s.mixes.ListUnusableStyles(), s.mixes.ListNeededModels()),
-		s.mixes.ListMixProblems(time.Now()), s.listStandbyProblems(), s.listStalenessProblems(), s.listDepositProblems())
+		s.mixes.ListMixProblems(time.Now()), s.listStandbyProblems(), s.listStalenessProblems(), s.listDepositProblems(), s.listCatalogProblems())
 }
 
 func (s *Server) listStalenessProblems() (problems []compute.Problem) {
@@ -74,6 +74,13 @@ func (s *Server) listStalenessProblems() (problems []compute.Problem) {
 func (s *Server) listDepositProblems() []compute.Problem {
 	if message := s.config.Deposits.GetProblem(); message != "" {
 		return []compute.Problem{{Source: "deposits", Message: message}}
+	}
+	return nil
+}
+
+func (s *Server) listCatalogProblems() []compute.Problem {
+	if message := s.config.Catalog.GetProblem(); message != "" {
+		return []compute.Problem{{Source: "catalogue entry", Message: message}}
 	}
 	return nil
 }

@@ -245,8 +245,10 @@ func (m *liveMix) replaceWork() {
 		m.startWork(ctx, func() error { return m.dropMember(ctx, m.runner.studio, reason) })
 	case workApproval:
 		m.startWork(ctx, func() error {
-			_, err := m.runner.client.ApproveMix(ctx, m.spec.GetNumber())
-			return err
+			return m.runner.runMemberCall(ctx, func() error {
+				_, err := m.runner.client.ApproveMix(ctx, m.spec.GetNumber())
+				return err
+			})
 		})
 	case workNone:
 	}

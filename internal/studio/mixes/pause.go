@@ -53,6 +53,20 @@ func (m *liveMix) dropMember(ctx context.Context, studio, reason string) error {
 		)
 	}
 	request := &apiv1.DropMembersRequest{Mix: m.spec.GetNumber(), Studios: []string{studio}, Reason: reason}
-	_, err := lifecycle.CallWithRetry(ctx, func() (*apiv1.Mix, error) { return m.runner.client.DropMembers(ctx, request) })
-	return err
+	return m.runner.runMemberCall(ctx, func() error {
+		_, err := lifecycle.CallWithRetry(ctx, func() (*apiv1.Mix, error) { return m.runner.client.DropMembers(ctx, request) })
+		return err
+	})
+}
+
+// maxMemberCallCount bounds the departures and approvals in progress. One decision of the owner can start one for each of 10,000 mixes, and
+// its commit, which makes most of them unnecessary, shares the uplink with them.
+const maxMemberCallCount = 8
+
+func (r *Runner) runMemberCall(ctx context.Context, call func() error) error {
+	if err := r.memberCallSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.memberCallSlots.Release(1)
+	return call()
 }

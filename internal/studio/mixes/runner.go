@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -81,6 +83,8 @@ type Runner struct {
 	historyTrigger, pauseTrigger chan struct{}
 	// listTrigger makes runHistoryLoop only copy the list.
 	listTrigger chan struct{}
+	// memberCallSlots has maxMemberCallCount.
+	memberCallSlots *semaphore.Weighted
 	// generatorMutexes order the writes of each mix's generator file. One is taken before mutex.
 	generatorMutexes [16]sync.Mutex
 
@@ -107,7 +111,7 @@ func Open(config Config) (*Runner, error) {
 		client: config.Client, compute: config.Compute, logger: config.Logger,
 		historyTrigger: make(chan struct{}, 1), listTrigger: make(chan struct{}, 1), pauseTrigger: make(chan struct{}, 1),
 		liveMixes: map[uint64]*liveMix{}, watchers: map[*Watcher]struct{}{},
-		depositUploads: map[*openUpload]struct{}{},
+		depositUploads: map[*openUpload]struct{}{}, memberCallSlots: semaphore.NewWeighted(maxMemberCallCount),
 	}
 	runner.recordKeeper, runner.generatorRecovery = newRecordKeeper(&runner.config), newGeneratorRecovery(&runner.config, runner)
 	runner.session, runner.generatorTrainer = &session{config: &runner.config}, newGeneratorTrainer(&runner.config)
