@@ -109,7 +109,7 @@ func waitUntilUnresponsive(call agentCall, agentTimeout time.Duration, hasStandb
 func openAgent(command *cobra.Command) (*agentclient.Client, error) {
 	target := agentclient.Target{
 		URL: command.Flag("agent").Value.String(), Token: command.Flag("token").Value.String(),
-		Fingerprint: command.Flag("agent-fingerprint").Value.String(), ConnectTimeout: getAgentTimeout(command),
+		Fingerprint: command.Flag("agent-fingerprint").Value.String(), ConnectTimeout: getAgentTimeout(command), GuardsWidenings: true,
 	}
 	if command.Annotations[homeFallbackAnnotation] == "" {
 		target.AgentOffTimeout = target.ConnectTimeout

@@ -3,7 +3,6 @@ package cli
 // This file has what the commands share that restrict the studio's sharing or access.
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -71,21 +70,6 @@ func isAgentAbsent(err error) bool {
 // isOlderAgent reports whether an agent predates terms, offline use, holds and corrections. Any later one sets holds_additions.
 func isOlderAgent(settings *apiv1.StudioPolicy) bool {
 	return settings == nil || settings.HoldsAdditions == nil
-}
-
-// callGuarded calls method so that a widening which arrives late, as through a stalled tunnel, undoes no later restriction.
-func callGuarded[Request, Response any](
-	call agentCall, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), message *Request,
-) (*connect.Response[Response], error) {
-	request := connect.NewRequest(message)
-	if !agentclient.IsRestriction(message) {
-		status, err := call.agent.GetStatus(call.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
-		if err != nil {
-			return nil, err
-		}
-		request.Header().Set(agentclient.RestrictionTagHeader, status.Header().Get(agentclient.RestrictionTagHeader))
-	}
-	return method(call.ctx, request)
 }
 
 // checkConfirmation returns err, or errUnconfirmed if response answers a restriction that is not in force for the studio.

@@ -161,7 +161,9 @@ func TestLateWideningUndoesNoRestriction(t *testing.T) {
 	proxy := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(target) }}
 	for _, commands := range [][2]string{
 		{"share all", "share none"}, {"worker allow-sketches desk", "worker deny-sketches desk"}, {"resume", "pause"},
-		{"policy --offline-use", "policy --offline-use=false"},
+		{"policy --offline-use", "policy --offline-use=false"}, {"policy --hold-additions --offline-use", "policy --offline-use=false"},
+		{"approve 1", "share none"}, {"style release photos", "policy --hold-additions"}, {"style adopt", "policy --hold-additions"},
+		{"model enable other", "pause"},
 	} {
 		restriction := strings.Fields("studio " + commands[1])
 		home.requireSuccess(restriction...)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -53,7 +54,7 @@ func newStudioResumeCommand() *cobra.Command {
 }
 
 func updateLimits(call agentCall, change *apiv1.ComputeLimits) error {
-	response, err := callGuarded(call, call.agent.UpdateLimits, change)
+	response, err := call.agent.UpdateLimits(call.ctx, connect.NewRequest(change))
 	err = printResponse(call, response, err, func(output io.Writer, limits *apiv1.ComputeLimits) error {
 		_, err := fmt.Fprintf(output, "Training: %s.\n", describeLimits(limits))
 		return err

@@ -52,7 +52,7 @@ func newStudioPolicyCommand() *cobra.Command {
 }
 
 func updatePolicy(call agentCall, change *apiv1.StudioPolicy) error {
-	response, err := callGuarded(call, call.agent.UpdatePolicy, change)
+	response, err := call.agent.UpdatePolicy(call.ctx, connect.NewRequest(change))
 	if err == nil && isOlderAgent(response.Msg) && cmp.Or(change.HoldsAdditions, change.AllowsOfflineUse) != nil {
 		return errOlderAgent
 	}

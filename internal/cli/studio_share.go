@@ -57,7 +57,7 @@ func (o *shareOptions) buildSharing(call agentCall, present *apiv1.Sharing) (*ap
 // setOfflineUse does nothing unless --offline-use is isAllowed.
 func (o *shareOptions) setOfflineUse(call agentCall, style string, isAllowed bool) (err error) {
 	if call.command.Flag("offline-use").Changed && o.allowsOfflineUse == isAllowed && !o.isDryRun {
-		_, err = callGuarded(call, call.agent.UpdatePolicy, &apiv1.StudioPolicy{StyleOfflineUse: map[string]bool{style: isAllowed}})
+		_, err = call.agent.UpdatePolicy(call.ctx, connect.NewRequest(&apiv1.StudioPolicy{StyleOfflineUse: map[string]bool{style: isAllowed}}))
 	}
 	return err
 }

@@ -135,7 +135,7 @@ func newWorkerPermissionCommand(allowsSketches bool) *cobra.Command {
 	}
 	command := &cobra.Command{Use: name + " NAME", Short: summary, Example: "  sketchmix studio worker " + name + " desk-3", Args: cobra.ExactArgs(1)}
 	setPermission := func(call agentCall) (connect.AnyResponse, error) {
-		response, err := callGuarded(call, call.agent.SetWorkerPermission, &apiv1.WorkerPermission{Name: call.arguments[0], AllowsSketches: allowsSketches})
+		response, err := call.agent.SetWorkerPermission(call.ctx, connect.NewRequest(&apiv1.WorkerPermission{Name: call.arguments[0], AllowsSketches: allowsSketches}))
 		return response, printNothing(call, err)
 	}
 	if !allowsSketches {

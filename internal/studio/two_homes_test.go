@@ -56,6 +56,20 @@ func TestEachHomeKeepsItsLimitsAndBothShareThePause(t *testing.T) {
 	require.False(t, laptop.agent.compute.GetLimits().GetIsPaused())
 }
 
+func TestProxyOfARunStaysInItsHome(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	laptop := startLaptop(studios[0])
+	credentials, err := pki.OpenCredentials(laptop.config.Home)
+	require.NoError(t, err)
+	require.NoError(t, credentials.SetAgentProxyURL("http://127.0.0.1:1"))
+	restored := laptop.restoreNewHome(laptop.writeStudioArchive())
+	desk, err := laptop.joinStandby(laptop.addStandby())
+	require.NoError(t, err)
+	for _, home := range []*testHome{restored, desk} {
+		require.Empty(t, pki.ReadProfile(home.config.Home).GetAgentProxyURL())
+	}
+}
+
 func TestStandbyRepairsAGeneratorBeforeItIsTrainedAgain(t *testing.T) {
 	_, studios := enrollStudios(t, 2)
 	startAgents(studios[1])

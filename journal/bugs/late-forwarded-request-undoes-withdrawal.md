@@ -9,6 +9,6 @@
 - **Cost.** One TLS handshake per forwarded request, which was not timed.
 - **A browser's own connection** can still deliver a request late. Its `base_tag` hashed only the consent, which a repeated withdrawal leaves equal.
   The tag now also names the style's last statement.
-- **Left.** A script's request without that tag, and the page's other decisions, such as an approval, can still apply late.
+- **Left.** A script's request without a tag can still apply late. See [the other decisions](late-command-undoes-restriction.md).
 - **Tests.** `TestEachForwardedRequestFollowsItsOwnHandshake`, `TestClosedConnectionToAnAgentIsReset`,
   `TestDelayedSharingCannotUndoARepeatedWithdrawal`.

@@ -115,6 +115,8 @@ type Target struct {
 	Home string
 	// IsTokenPublished is set if Token is also from Home. The owner's token replaces it at the other home.
 	IsTokenPublished bool
+	// GuardsWidenings keeps a request that arrives late, as through a stalled tunnel, from undoing a later restriction.
+	GuardsWidenings bool
 }
 
 // Client follows a takeover by the studio's standby.
@@ -171,8 +173,10 @@ func (t Target) newClient(configured []endpoint) *Client {
 			return next(ctx, request)
 		}
 	})
-	service := apiv1connect.NewAgentServiceClient(&http.Client{Transport: transport}, transport.endpoints[0].url, connect.WithInterceptors(markRepeatable))
-	return &Client{service, transport}
+	created := &Client{transport: transport}
+	created.AgentServiceClient = apiv1connect.NewAgentServiceClient(&http.Client{Transport: transport}, transport.endpoints[0].url,
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(created.addRestrictionTag), markRepeatable))
+	return created
 }
 
 // selectTLS returns nil for a loopback URL without TLS.

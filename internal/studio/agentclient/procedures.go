@@ -1,6 +1,9 @@
 package agentclient
 
 import (
+	"maps"
+	"slices"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 )
@@ -18,14 +21,16 @@ const (
 	KindRestriction
 	// KindSignOut is stored like a restriction, but succeeds without the coordinator's confirmation.
 	KindSignOut
+	// KindWidening is KindWrite for a procedure that can undo a restriction. See CanWiden.
+	KindWidening
 )
 
 // ConfirmedHeader is in the response to a restriction. It is "true" if the coordinator has confirmed that, or the studio has left the
 // consortium, and otherwise "false".
 const ConfirmedHeader = "Sketchmix-Confirmed"
 
-// RestrictionTagHeader is in an owner's response of GetStatus, and changes with each restriction. A request of KindRestriction without a
-// restriction is refused if it has another value, so that a late one undoes nothing.
+// RestrictionTagHeader is in an owner's response of GetStatus, and changes with each restriction. A request for which CanWiden is true
+// widens nothing if it has another value, so that a late one undoes no restriction.
 const RestrictionTagHeader = "Sketchmix-Restriction-Tag"
 
 // Procedure describes a procedure of the local API.
@@ -72,10 +77,10 @@ var procedures = map[string]Procedure{
 	apiv1connect.AgentServiceDefineStyleProcedure:         {KindRestriction, owner},
 	apiv1connect.AgentServiceSplitStyleProcedure:          {KindRestriction, owner},
 	apiv1connect.AgentServiceRemoveStyleProcedure:         {KindRestriction, owner},
-	apiv1connect.AgentServiceUpdateSidesProcedure:         {KindWrite, owner},
-	apiv1connect.AgentServiceReleasePairsProcedure:        {KindWrite, owner},
+	apiv1connect.AgentServiceUpdateSidesProcedure:         {KindWidening, owner},
+	apiv1connect.AgentServiceReleasePairsProcedure:        {KindWidening, owner},
 	apiv1connect.AgentServiceListUsesProcedure:            {KindRead, owner},
-	apiv1connect.AgentServiceApproveMixProcedure:          {KindWrite, owner},
+	apiv1connect.AgentServiceApproveMixProcedure:          {KindWidening, owner},
 	apiv1connect.AgentServiceVetoMixProcedure:             {KindRestriction, owner},
 	apiv1connect.AgentServiceListDecisionsProcedure:       {KindRead, owner},
 	apiv1connect.AgentServiceListCreditsProcedure:         {KindRead, owner},
@@ -85,7 +90,7 @@ var procedures = map[string]Procedure{
 	apiv1connect.AgentServiceListAccountsProcedure:        {KindRead, owner},
 	apiv1connect.AgentServiceResetTokenProcedure:          {KindRestriction, owner},
 	apiv1connect.AgentServiceRemoveAccountProcedure:       {KindRestriction, owner},
-	apiv1connect.AgentServiceEnableModelProcedure:         {KindWrite, owner},
+	apiv1connect.AgentServiceEnableModelProcedure:         {KindWidening, owner},
 	apiv1connect.AgentServiceDisableModelProcedure:        {KindRestriction, owner},
 	apiv1connect.AgentServiceAddWorkerProcedure:           {KindWrite, owner},
 	apiv1connect.AgentServiceListWorkersProcedure:         {KindRead, owner},
@@ -95,7 +100,7 @@ var procedures = map[string]Procedure{
 	apiv1connect.AgentServiceCreateBackupProcedure:        {KindRead, owner},
 	apiv1connect.AgentServiceSetBackupScheduleProcedure:   {KindWrite, owner},
 	apiv1connect.AgentServiceAddStandbyProcedure:          {KindWrite, owner},
-	apiv1connect.AgentServiceAdoptPairsProcedure:          {KindWrite, owner},
+	apiv1connect.AgentServiceAdoptPairsProcedure:          {KindWidening, owner},
 	apiv1connect.AgentServiceRemoveStandbyProcedure:       {KindWrite, owner},
 
 	apiv1connect.ExecutorServiceAcquireTaskProcedure:   {KindWrite, owner},
@@ -137,4 +142,23 @@ func IsRestriction(request any) bool {
 		return isRestriction
 	}
 	return true
+}
+
+// CanWiden reports whether a request to the procedure at path can undo a restriction. It may have a restriction too.
+func CanWiden(path string, request any) bool {
+	switch request := request.(type) {
+	case *apiv1.SetLocalSharingRequest:
+		return !request.GetIsDryRun()
+	case *apiv1.RemoveStyleRequest:
+		return true
+	case *apiv1.ComputeLimits:
+		return request.IsPaused != nil && !request.GetIsPaused()
+	case *apiv1.WorkerPermission:
+		return request.GetAllowsSketches()
+	case *apiv1.StudioPolicy:
+		isOff := func(setting *bool) bool { return setting != nil && !*setting }
+		return isOff(request.ForbidsUnsharedRequests) || isOff(request.HoldsAdditions) || request.GetAllowsOfflineUse() ||
+			slices.Contains(slices.Collect(maps.Values(request.GetStyleOfflineUse())), true)
+	}
+	return FindProcedure(path).Kind == KindWidening
 }

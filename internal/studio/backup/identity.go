@@ -168,6 +168,7 @@ func (r *RestoreResult) installIdentityFiles(staging, home, owner string) error 
 	if index := slices.Index(names, keyFile); index >= 0 {
 		names = append(slices.Delete(names, index, index+1), keyFile)
 	}
+	_, profileErr := os.Stat(getIdentityPath(home, profileFile))
 	for _, name := range names {
 		_, err := os.Stat(getIdentityPath(home, name))
 		if errors.Is(err, fs.ErrNotExist) && (r.HasArchivedKey || name == profileFile || filepath.Ext(name) == ".model") {
@@ -180,6 +181,11 @@ func (r *RestoreResult) installIdentityFiles(staging, home, owner string) error 
 	if err != nil {
 		return fmt.Errorf("the rest is restored, but neither the home nor the backup has an intact %s and %s; "+
 			"move the first away and run `sketchmix studio join` with a new invitation in this --home: %w", keyFile, profileFile, err)
+	}
+	if profileErr != nil { // The proxy of the last run is a setting of the archived machine.
+		if err := credentials.SetAgentProxyURL(credentials.GetProfile().ProxyURL); err != nil {
+			return err
+		}
 	}
 	_, id := store.ParseOwner(owner)
 	return AdoptConsortiumID(credentials, id)

@@ -154,9 +154,9 @@ func (l *Log) widenIfNeeded(ctx context.Context, build func(*policy.Policy) *pol
 	err := l.Widen(ctx, func(current *policy.Policy) (*policypb.Record, error) { return build(current), nil })
 	if refusal := apiv1.FindRefusal(err); refusal.GetCode() == apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST && !errors.Is(err, policy.ErrOffline) {
 		return apiv1.NewInvalidRequest("any restriction is saved, but the wider consent is refused: %s", refusal.GetMessage())
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, ErrLateWidening) {
 		return fmt.Errorf("any restriction is saved, but the wider consent is not confirmed; repeat the change when the "+
 			"agent is connected: %w", err)
 	}
-	return nil
+	return err
 }

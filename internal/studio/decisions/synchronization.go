@@ -1,6 +1,7 @@
 package decisions
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -194,6 +195,7 @@ func (l *Log) adoptPoint(point *apiv1.CommitPoint) error {
 func (l *Log) Widen(ctx context.Context, build func(*policy.Policy) (*policypb.Record, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, ConfirmationTimeout)
 	defer cancel()
+	initial := l.GetPolicy()
 	_, err := l.WaitUntil(ctx, func(current *policy.Policy) bool { return current.IsSynchronized })
 	if err != nil || l.exchange.Acquire(ctx, 1) != nil {
 		return policy.ErrOffline
@@ -213,7 +215,7 @@ func (l *Log) Widen(ctx context.Context, build func(*policy.Policy) (*policypb.R
 	}
 	record.Id, record.Kind = generateID(), policypb.Kind_KIND_WIDENING
 	request, err := current.CheckWidening(record)
-	if err == nil {
+	if err = cmp.Or(err, checkWideningGuard(ctx, initial, current)); err == nil {
 		err = l.appendRecord(record.GetKind(), record, nil)
 	}
 	if err != nil {

@@ -58,7 +58,7 @@ func (s *Server) confirmRequest(request *http.Request) error {
 	switch kind := agentclient.FindProcedure(procedure).Kind; {
 	case request.Method == http.MethodGet || (isStream && kind == agentclient.KindRead) || strings.HasPrefix(procedure, "/"+apiv1connect.ExecutorServiceName):
 		return s.confirmRead(ctx)
-	case kind == agentclient.KindRead, kind != agentclient.KindWrite && isLocal(ctx): // serveRestriction reads the request.
+	case kind == agentclient.KindRead, (kind == agentclient.KindRestriction || kind == agentclient.KindSignOut) && isLocal(ctx): // serveRestriction reads the request.
 		return nil
 	default:
 		return newNotActingError(s.config.Standby.Confirm(ctx))

@@ -268,7 +268,7 @@ func (g *Gateway) requireStudioOrigin(next http.Handler) http.Handler {
 			writer.Header().Set("Access-Control-Allow-Origin", origin)
 			writer.Header().Set("Access-Control-Expose-Headers", "*")
 			if request.Method == http.MethodOptions {
-				writer.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+				writer.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, "+agentclient.RestrictionTagHeader)
 				writer.Header().Set("Access-Control-Max-Age", "600")
 				return
 			}

@@ -38,6 +38,7 @@ func (s *Server) syncBeforeShowing(message any) error {
 type interceptor struct{ server *Server }
 
 func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	next = i.server.guardWidening(next)
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		err = runUnaryHandler(ctx, func() (err error) {
 			if agentclient.FindProcedure(request.Spec().Procedure).Kind == agentclient.KindRestriction {

@@ -34,6 +34,21 @@ func (o outcome) formatHeader() string { return strconv.FormatBool(o.isConfirmed
 // outcomeKey has the result of waitForOutcome in one call, as a func() (outcome, error).
 type outcomeKey struct{}
 
+// guardWidening refuses a request that was sent before a restriction and could undo it. Of one that also restricts, only that part applies.
+func (s *Server) guardWidening(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		procedure, tag := request.Spec().Procedure, request.Header().Get(agentclient.RestrictionTagHeader)
+		if tag == "" || !agentclient.CanWiden(procedure, request.Any()) {
+			return next(ctx, request)
+		}
+		ctx, isOutdated := s.decisions.GuardWidenings(ctx, tag)
+		if isOutdated && (agentclient.FindProcedure(procedure).Kind == agentclient.KindWidening || !agentclient.IsRestriction(request.Any())) {
+			return nil, decisions.ErrLateWidening
+		}
+		return next(ctx, request)
+	}
+}
+
 // serveRestriction calls the handler of a procedure of agentclient.KindRestriction.
 func (s *Server) serveRestriction(ctx context.Context, request connect.AnyRequest, handle connect.UnaryFunc) (connect.AnyResponse, error) {
 	if !agentclient.IsRestriction(request.Any()) {
@@ -41,9 +56,6 @@ func (s *Server) serveRestriction(ctx context.Context, request connect.AnyReques
 			if err := s.config.Standby.Confirm(ctx); err != nil {
 				return nil, unexecutedError{newNotActingError(err)}
 			}
-		}
-		if tag := request.Header().Get(agentclient.RestrictionTagHeader); tag != "" && tag != s.decisions.GetPolicy().ComputeRestrictionTag() {
-			return nil, apiv1.NewAgentError(codeSharingChanged, "an owner has restricted something meanwhile, so nothing was saved; repeat the change")
 		}
 		return handle(ctx, request)
 	}

@@ -207,7 +207,7 @@ func (h *Home) registerStandby(ctx context.Context, request *apiv1.JoinStandbyRe
 	sealingKeys, sealingErr := os.ReadFile(sealing.GetKeyringPath(h.config.Home))
 	return &apiv1.JoinStandbyResponse{
 		Lease: lease, Authority: credentials.GetAuthorityCertificate(), NodeAddresses: credentials.GetAddresses(),
-		ConsortiumId: profile.ConsortiumID, ProxyUrl: profile.GetAgentProxyURL(), EnrollmentFingerprint: credentials.GetEnrollmentFingerprint(),
+		ConsortiumId: profile.ConsortiumID, ProxyUrl: profile.ProxyURL, EnrollmentFingerprint: credentials.GetEnrollmentFingerprint(),
 		LanKey: lanKey, SealingKeys: sealingKeys,
 	}, errors.Join(lanErr, sealingErr)
 }

@@ -53,16 +53,25 @@ const buildHeaders = (contentType, token = getToken()) => ({ "Content-Type": con
 const REPEATABLE_METHODS = /^(Get|List|Plan|Export|Download|Draw|Read|SaveBlend|RemoveFiles|SetCorrection|SetDefaultStyle)/;
 const isRepeatable = (method, request) => REPEATABLE_METHODS.test(method) || (/^(Create|Repeat)Mix$/.test(method) && Boolean(request.id));
 
-/** With `keepalive`, the request outlives the page. */
-export async function callAgent(method, request = {}, { token = getToken(), keepalive = false } = {}) {
+/** These methods can undo a restriction. They carry the agent's tag of its restrictions, so that a request which arrives late undoes none. */
+const WIDENING_METHODS = ["AdoptPairs", "ApproveMix", "EnableModel", "ReleasePairs", "RemoveStyle", "SetSharing", "SetWorkerPermission",
+  "UpdateLimits", "UpdatePolicy", "UpdateSides"];
+const RESTRICTION_TAG_HEADER = "Sketchmix-Restriction-Tag";
+
+async function sendRequest(method, request, { token = getToken(), keepalive = false }) {
+  const canWiden = WIDENING_METHODS.includes(method) && !request.isDryRun;
+  const tag = canWiden && (await sendRequest("GetStatus", {}, { token })).headers.get(RESTRICTION_TAG_HEADER);
   const response = await sendToAgent(token, isRepeatable(method, request), (origin, signal) => fetch(`${origin}${SERVICE_PATH}/${method}`, {
-    method: "POST", headers: buildHeaders("application/json", token), body: JSON.stringify(request),
-    signal: AbortSignal.any([signal, AbortSignal.timeout(IDLE_TIMEOUT_MS)]), keepalive,
+    method: "POST", headers: { ...buildHeaders("application/json", token), ...(tag && { [RESTRICTION_TAG_HEADER]: tag }) },
+    body: JSON.stringify(request), signal: AbortSignal.any([signal, AbortSignal.timeout(IDLE_TIMEOUT_MS)]), keepalive,
   })).catch(throwUnreachable);
   const body = await response.json().catch(throwUnreachable);
   if (!response.ok) throw decodeError(body, token);
-  return body;
+  return { body, headers: response.headers };
 }
+
+/** options may have `token`, and `keepalive`, with which the request outlives the page. */
+export const callAgent = async (method, request = {}, options = {}) => (await sendRequest(method, request, options)).body;
 
 /** Returns a function that postpones the call of abort by IDLE_TIMEOUT_MS. Aborting a finished transfer does nothing. */
 function startIdleTimer(abort) {
