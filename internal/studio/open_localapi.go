@@ -17,8 +17,8 @@ func (a *Agent) openLocalAPI() (err error) {
 	}
 	a.localAPI, err = localapi.Listen(localapi.Config{
 		Home: a.config.Home, Studio: a.studio, Gateway: a.gateway, LANListenAddress: a.config.LANListenAddress,
-		KeyFingerprint: a.credentials.GetIdentity().KeyFingerprint,
-		HookCommand:    a.config.HookCommand, WorkspaceQuotaBytes: a.config.WorkspaceQuotaBytes, CoordinatorTimeout: a.config.coordinatorTimeout,
+		KeyFingerprint: a.credentials.GetIdentity().KeyFingerprint, IsIsolated: a.config.isIsolated,
+		HookCommand: a.config.HookCommand, WorkspaceQuotaBytes: a.config.WorkspaceQuotaBytes, CoordinatorTimeout: a.config.coordinatorTimeout,
 		Group: a.group, Store: a.store, Records: a.records, Ledger: a.ledger, Client: a.client, ByteCounts: &a.byteCounts,
 		Compute: a.compute, Decisions: a.decisions, Deposits: a.deposits, RepairFile: a.mirror.RepairWorkspaceFile,
 		Catalog: a.catalog, Mixes: a.mixes, Events: a.events, Detector: a.detector, Standby: a.config.Standby, Logger: a.logger, Release: a.config.Release,

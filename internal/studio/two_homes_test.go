@@ -147,6 +147,8 @@ func TestRestoredCopyBesideAStandbyServesItsOwnDataUntilItsPromotion(t *testing.
 		restored.startRoles()
 		restored.waitForAgent("the copy serves", func(*apiv1.AgentStatus) bool { return true })
 		require.False(t, restored.getStatus().GetIsConnected())
+		callAgent(restored.testStudio, restored.api.AddAccount, &apiv1.Account{Name: "anna"})
+		require.ErrorContains(t, getCallError(restored.testStudio, restored.api.RemoveAccount, &apiv1.Account{Name: "anna"}), "not in force")
 		require.NotNil(t, callAgent(restored.testStudio, restored.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetGenerator())
 	}
 	laptop.stopAgent()

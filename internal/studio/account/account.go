@@ -212,19 +212,26 @@ func (r *Registry) AddAccount(added *apiv1.Account) (string, error) {
 		IdentityTable.Put(batch, id, Identity{ID: id, Name: added.GetName()})
 		OwnerRoleTable.Put(batch, id, added.GetRole() == apiv1.AccountRole_ACCOUNT_ROLE_OWNER)
 		DefaultStyleTable.Put(batch, id, added.GetDefaultStyle())
-		r.grantToken(batch, id, token)
+		r.grantToken(batch, id, token, false)
 	})
 }
 
 // ResetToken gives an account a new token and ends its sessions. It keeps its ID and its mixes.
-func (r *Registry) ResetToken(name string) (string, error) {
+func (r *Registry) ResetToken(name string) (string, error) { return r.resetToken(name, false) }
+
+// ResetTokenWithoutAgent is ResetToken in a stopped home or a waiting standby.
+func (r *Registry) ResetTokenWithoutAgent(name string) (string, error) {
+	return r.resetToken(name, true)
+}
+
+func (r *Registry) resetToken(name string, isWithoutAgent bool) (string, error) {
 	if strings.EqualFold(name, OwnerName) {
 		return "", errBuiltIn
 	}
 	token := rand.Text()
 	_, err := r.updateAccount(name, func(batch *records.Batch, existing Account) {
 		OwnerRoleTable.Put(batch, existing.ID, existing.IsOwner) // No merge gives the owner role to a designer's token.
-		r.grantToken(batch, existing.ID, token)
+		r.grantToken(batch, existing.ID, token, isWithoutAgent)
 		batch.UseReserve()
 	})
 	return token, err

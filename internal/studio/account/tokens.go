@@ -3,6 +3,7 @@ package account
 import (
 	"bytes"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 
 	"github.com/sketchmix/sketchmix/internal/studio/access"
@@ -17,6 +18,15 @@ var TokenTable = records.NewTable[Token]("account_tokens")
 type Token struct {
 	Hash           []byte `json:"hash"`
 	KeyFingerprint []byte `json:"key_fingerprint"`
+	// IsIssuedWithoutAgent marks the token of ResetTokenWithoutAgent.
+	IsIssuedWithoutAgent bool `json:"is_issued_without_agent,omitempty"`
+}
+
+// IsResetWithoutAgent reports whether record is a token of ResetTokenWithoutAgent. Its home may have missed a takeover long before, so
+// only its time orders it.
+func IsResetWithoutAgent(record records.Record) bool {
+	var token Token
+	return record.Table == TokenTable.GetName() && json.Unmarshal(record.Value, &token) == nil && token.IsIssuedWithoutAgent
 }
 
 // listTokenHashes returns the valid tokens by account ID.
@@ -32,8 +42,8 @@ func (r *Registry) listTokenHashes(isSuspended func(hash []byte) bool) (map[stri
 }
 
 // grantToken replaces the token of an account.
-func (r *Registry) grantToken(batch *records.Batch, accountID, token string) {
-	TokenTable.Put(batch, accountID, Token{agentclient.HashToken(token), r.keyFingerprint})
+func (r *Registry) grantToken(batch *records.Batch, accountID, token string, isWithoutAgent bool) {
+	TokenTable.Put(batch, accountID, Token{agentclient.HashToken(token), r.keyFingerprint, isWithoutAgent})
 	access.RecordGrant(batch, access.Tokens, hex.EncodeToString(agentclient.HashToken(token)))
 }
 

@@ -52,7 +52,7 @@ func (h homeService) RemoveAccount(ctx context.Context, request *accountRequest)
 func (h homeService) ResetToken(ctx context.Context, request *accountRequest) (*tokenResponse, error) {
 	response := &apiv1.AddAccountResponse{}
 	return revokeInHome(ctx, h.openHome, response, func(home Home) (err error) {
-		response.Token, err = home.endToken((*account.Registry).ResetToken, "reset the token of %s", request.Msg.GetName())
+		response.Token, err = home.endToken((*account.Registry).ResetTokenWithoutAgent, "reset the token of %s", request.Msg.GetName())
 		return err
 	})
 }

@@ -118,6 +118,9 @@ func (s *Server) checkMembership(ctx context.Context, timeout time.Duration) (is
 }
 
 func (s *Server) findSessionRefusal(ctx context.Context, timeout time.Duration) (isRemoved bool, refusal string) {
+	if s.config.IsIsolated {
+		return false, "it is a restored copy or a former standby, which is no home of the studio; repeat the change in the agent's home"
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	switch _, err := s.client.GetSharing(ctx); {

@@ -32,7 +32,8 @@ func (s *Server) newRouter() http.Handler {
 // Serve returns once the agent has stopped and every request has ended.
 func (s *Server) Serve() {
 	group := s.config.Group
-	if _, err := s.compute.FollowPause(false); err != nil { // A command may have stored a pause while no agent ran.
+	// A command without an agent may have paused the studio, and a home of an earlier release may have resumed it.
+	if _, err := s.compute.FollowPause(s.decisions.GetPolicy().HasResumed()); err != nil {
 		s.config.Logger.Error("cannot pause the training", "error", err)
 	}
 	group.StartLoop(s.hook.Run)

@@ -49,6 +49,8 @@ type Config struct {
 	WorkspaceQuotaBytes uint64
 	// CoordinatorTimeout bounds a coordinator call. 0 selects coordinatorTimeout.
 	CoordinatorTimeout time.Duration
+	// IsIsolated is set in a copy of a home that contacts neither the coordinator nor the studio's agent.
+	IsIsolated bool
 
 	Group *lifecycle.Group
 	// Store is only read. Mix records are changed through Mixes.

@@ -101,7 +101,11 @@ func (m *merger) mergeTables() error {
 	err = m.config.Records.Update(func(batch *records.Batch) error {
 		for _, other := range others {
 			own := records.FindRecord(batch, other.Table, other.Key)
-			batch.MergeConcurrent(other, firstUnseenVersion)
+			if account.IsResetWithoutAgent(other) {
+				batch.Merge(other)
+			} else {
+				batch.MergeConcurrent(other, firstUnseenVersion)
+			}
 			if merged := records.FindRecord(batch, other.Table, other.Key); string(merged.Value) != string(own.Value) {
 				changed = append(changed, merged)
 			}

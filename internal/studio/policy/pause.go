@@ -21,6 +21,9 @@ func (p *pauses) applyRecord(record *policypb.Record) {
 // IsPaused reports whether the log has a pause that no resume has ended.
 func (p *Policy) IsPaused() bool { return len(p.pauses.startedIDs) > 0 }
 
+// HasResumed reports whether the log has ended a pause, so that no pause from before the log is in force.
+func (p *Policy) HasResumed() bool { return len(p.pauses.endedIDs) > 0 }
+
 // BuildPause returns the restriction that pauses the studio.
 func (p *Policy) BuildPause() *policypb.Record {
 	return &policypb.Record{IsPause: true, Summary: "paused the studio, which ends its deposits", WithdrawnStyles: ListStyleNames(p.Sharing)}
