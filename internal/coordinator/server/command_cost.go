@@ -19,8 +19,9 @@ func isConsentChange(command *statepb.Command) bool {
 
 // estimateStateCost returns what command costs beyond its own size, because Apply visits the studio's stored consent or its live mixes.
 func (s *Server) estimateStateCost(studioID string, command *statepb.Command) (costBytes int) {
-	pause := command.GetPauseMixes()
-	if pause == nil && !isConsentChange(command) && command.GetSetProfile() == nil && command.GetAddDepositKeys() == nil {
+	pause, deposit := command.GetPauseMixes(), command.GetUpload().GetHeader().GetDeposit()
+	isStandingDeposit := deposit != nil && deposit.GetMix() == 0
+	if pause == nil && !isConsentChange(command) && command.GetSetProfile() == nil && command.GetAddDepositKeys() == nil && !isStandingDeposit {
 		return 0
 	}
 	_ = s.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error { // It fails only until the state is loaded.

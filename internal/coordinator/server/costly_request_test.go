@@ -15,6 +15,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 )
 
 // runForEachProtocol runs test on a simulated clock. entryBytes is the encoded size of an empty entry of a list.
@@ -156,5 +157,27 @@ func TestLargestHelloArrivesOverTheSlowestUplink(t *testing.T) {
 		startTime := time.Now()
 		studio.moveToNode(cluster.nodes[0])
 		require.Greater(t, time.Since(startTime), 30*time.Second)
+	})
+}
+
+func TestStandingDepositIsChargedForTheLiveMixes(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster := startCluster(t, 1)
+		studios, layout := cluster.startStudios(2), cluster.registerModel(smallDeltaBytes)
+		for range 500 {
+			cluster.createMix(layout, 0, studios...)
+		}
+		layout = cluster.registerModel(smallDeltaBytes, func(manifest *apiv1.Manifest) { manifest.Name, manifest.Phases[0].RoundCount = "deposits", 1 })
+		base, err := studios[1].GetCommitPoint(cluster.ctx, nil)
+		require.NoError(t, err)
+		point, err := studios[1].CommitDecisions(cluster.ctx, base, &apiv1.CommitDecisionsRequest{})
+		require.NoError(t, err)
+		delta := loadmodel.GenerateDelta(layout, 0, 1)
+		header := &apiv1.DeltaHeader{CommitPoint: point.GetToken(), Deposit: &apiv1.DepositHeader{Model: "deposits", DeltaBytes: uint32(len(delta))}}
+		startTime := time.Now()
+		for index := range 300 {
+			require.NoError(t, studios[1].UploadDelta(cluster.ctx, header, fmt.Append(slices.Clone(delta), index)))
+		}
+		require.GreaterOrEqual(t, time.Since(startTime), 2*time.Second, "3 MB for the visits, at 1 MB per second after a burst of 1 MB")
 	})
 }

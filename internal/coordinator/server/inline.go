@@ -110,7 +110,16 @@ func (r *inlineRequest) validateAndPropose(definition *mixDefinition) {
 		return
 	}
 	r.upload = nil
-	r.encodeAndPropose(newUploadCommand(copyHeader(header), model.Digest(payload), payload, norm))
+	command := newUploadCommand(copyHeader(header), model.Digest(payload), payload, norm)
+	// It is charged in advance, because a session can have many uploads without a reply.
+	if costBytes := r.session.server.estimateStateCost(r.session.studio.id, command); costBytes > 0 {
+		if refusal = r.session.studio.rates.uploads.admitCost(r.session.ctx, costBytes); refusal != nil {
+			r.isThrottled = true
+			r.sendReply(refusal)
+			return
+		}
+	}
+	r.encodeAndPropose(command)
 }
 
 func (r *inlineRequest) encodeAndPropose(command *statepb.Command) {

@@ -44,7 +44,7 @@ type largeUpload struct {
 	definition *mixDefinition
 	hasChanged <-chan struct{}
 	claimTimer *time.Ticker
-	// proposedBytes and isNewDelta describe the proposal of the body.
+	// proposedBytes, which includes the cost of Apply, and isNewDelta describe the proposal of the body.
 	proposedBytes int
 	isNewDelta    bool
 }
@@ -380,8 +380,10 @@ func (u *largeUpload) proposeDelta(ctx context.Context, payload []byte) error {
 		return err
 	}
 	defer u.server.proposedBodyBytes.Release(int64(len(payload)))
-	result, err := u.server.proposeForCaller(ctx, newUploadCommand(u.offer.GetHeader(), u.offer.GetDigest(), payload, norm))
-	if u.proposedBytes, u.isNewDelta = len(payload), result.IsNewDelta; err == nil {
+	command := newUploadCommand(u.offer.GetHeader(), u.offer.GetDigest(), payload, norm)
+	u.proposedBytes = len(payload) + u.server.estimateStateCost(u.studio.id, command)
+	result, err := u.server.proposeForCaller(ctx, command)
+	if u.isNewDelta = result.IsNewDelta; err == nil {
 		u.server.metrics.countAcknowledgement(len(payload), startTime)
 	}
 	return err

@@ -111,7 +111,11 @@ func (t *transaction) advanceClock(tick *statepb.Tick) bool {
 		globals.PauseMs -= pausedMs
 		globals.NowMs += stepMs - pausedMs
 	}
-	if globals.LastTick = tick; protocol.IsRecoveryBetween(last.GetTerm(), tick.Term) {
+	switch globals.LastTick = tick; {
+	case !protocol.IsRecoveryBetween(last.GetTerm(), tick.Term):
+	case t.HasLevel5() && !protocol.IsRollbackBetween(last.GetTerm(), tick.Term):
+		t.beginLosslessGeneration()
+	default:
 		t.beginGeneration()
 	}
 	if tick.UnixMs-last.GetUnixMs() >= minCorrectedOutageMs {

@@ -124,6 +124,10 @@ func (t *transaction) commitDecisions(owner *studio, request *apiv1.CommitDecisi
 	t.updateEarlierTokenCount(owner, base, request)
 	log.Digests, owner.IsReported = cmp.Or(request.Digests, log.Digests), request.IsWidening || !request.IsPartial
 	t.writeCommittedLog(owner, log)
+	if owner.AreDepositsSuspended && owner.IsReported {
+		owner.AreDepositsSuspended = false
+		t.advanceDepositMixes(owner)
+	}
 	result.CommitPoint, err = t.GetCommitPoint(t.batch, owner.Studio.Id)
 	return err
 }
@@ -131,15 +135,28 @@ func (t *transaction) commitDecisions(owner *studio, request *apiv1.CommitDecisi
 // beginGeneration ends what relies on a history that a restore or a recovery may have lost. The last tick, which holds the term
 // and the time, distinguishes two histories that begin with the same state.
 func (t *transaction) beginGeneration() {
-	if !t.HasLevel4() {
-		return
+	if t.HasLevel4() {
+		t.invalidateCommitPoints()
+		t.endAllDeposits()
 	}
+}
+
+// beginLosslessGeneration follows a recovery that has kept every acknowledged write, if the administrator is right that no survivor is an old
+// copy. The deposits stay for the generators that must be trained again, but each studio first repeats its restrictions.
+func (t *transaction) beginLosslessGeneration() {
+	t.invalidateCommitPoints()
+	for _, member := range t.studios {
+		member.AreDepositsSuspended = member.NextDepositSweepMs != 0
+		t.markStudioDirty(member)
+	}
+}
+
+func (t *transaction) invalidateCommitPoints() {
 	t.globals.Generation = computeShortDigest(binary.BigEndian.AppendUint64(t.encodeRecord(t.globals.LastTick), t.globals.LastMixNumber))
 	for _, member := range t.studios {
 		member.IsReported = false
 		t.awaitReports(member)
 	}
-	t.endAllDeposits()
 	resetTimers(t.liveMixes)
 }
 

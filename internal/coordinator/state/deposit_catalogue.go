@@ -10,7 +10,7 @@ import (
 // markDepositedStyles sets has_deposit in those of the studio's styles that viewer can mix without the studio's agent.
 func (s *studio) markDepositedStyles(store kv.Reader, styles []*apiv1.StyleProfile, viewer string) error {
 	deposits, err := s.readDeposits(store)
-	if err != nil {
+	if err != nil || s.AreDepositsSuspended {
 		return err
 	}
 	for _, stored := range deposits {

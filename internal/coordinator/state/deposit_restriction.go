@@ -148,7 +148,7 @@ func (t *transaction) listWithdrawnPartners(mix *mixEntry, request *apiv1.Comple
 		isInOrigin := func(origin *mixEntry) bool {
 			return origin == nil || slices.Contains(origin.studios, mix.studios[index])
 		}
-		if mix.Status.Members[index].IsActive() && (stored == nil || slices.ContainsFunc(endedOrigins, isInOrigin)) {
+		if mix.Status.Members[index].IsActive() && (stored == nil || mix.studios[index].AreDepositsSuspended || slices.ContainsFunc(endedOrigins, isInOrigin)) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -96,7 +96,8 @@ func (m *Machine) readOrigin(store kv.Reader, requester string, number uint64) (
 		shaper := origin.describeReuseMember(index)
 		shaper.isDepositStored, shaper.isStanding = stored != nil && wrapped != nil, stored.GetDeposit().GetHeader().GetMix() == 0
 		shaper.isNarrowed = stored.GetIsNarrowed()
-		if len(origin.Status.Members[index].ReplacedDeposits) > 0 { // The version holds the ended one.
+		// After a replacement, the version holds the ended one.
+		if len(origin.Status.Members[index].ReplacedDeposits) > 0 || origin.studios[index].AreDepositsSuspended {
 			shaper.isDepositStored = false
 		}
 		shapers = append(shapers, shaper)

@@ -113,6 +113,9 @@ func (t *transaction) listCandidates(mix *mixEntry, index int) (candidates []*de
 // selectDeposit returns the member's newest deposit that the mix can use, or what the nearest one lacks.
 func (t *transaction) selectDeposit(mix *mixEntry, index int) (*depositRecord, apiv1.DepositNeed) {
 	candidates, need := t.listCandidates(mix, index), apiv1.DepositNeed_DEPOSIT_NEED_DEPOSIT
+	if mix.studios[index].AreDepositsSuspended {
+		return nil, need
+	}
 	isRecentEnough := t.buildRevisionFilter(mix, index, candidates)
 	for _, stored := range slices.Backward(candidates) {
 		switch deposit := stored.Deposit; {
@@ -231,11 +234,14 @@ func (m *Machine) findDeliverableDeposit(
 		return nil, nil, err
 	}
 	switch lacksKey := index > 0 && wrapped == nil; {
-	case mix.canReplaceDeposit(index) && (stored == nil || lacksKey):
+	case mix.canReplaceDeposit(index) && (stored == nil || lacksKey || owner.AreDepositsSuspended):
 		return mix, nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
 			"the deposit of studio %q or its key has ended, and mix %d waits for the next", owner.Studio.Id, request.Mix)
 	case stored == nil || !mix.Status.Members[index].IsActive() || lacksKey && stored.IsSuperseded:
 		return nil, nil, newEndedDepositRefusal(owner)
+	case owner.AreDepositsSuspended:
+		return nil, nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
+			"studio %q has not connected since the cluster's recovery", owner.Studio.Id)
 	case lacksKey: // A new invitation has deleted it, and the owner's agent wraps it again.
 		return nil, nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
 			"studio %q has yet to send the key of its deposit again", owner.Studio.Id)

@@ -122,7 +122,7 @@ func TestWithdrawnDepositIsNeitherUsedNorDelivered(t *testing.T) {
 		"removal":      apply(newRemove("b")),
 		"revocation":   apply(&statepb.Command{Studio: "b", Operation: &statepb.Command_RevokeStudio{RevokeStudio: &statepb.RevokeStudio{}}}),
 		"invitation":   apply(newInvite("b", "second")),
-		"recovery":     apply(&statepb.Command{Operation: &statepb.Command_Tick{Tick: &statepb.Tick{Term: 5<<20 + 1}}}),
+		"recovery":     apply(&statepb.Command{Operation: &statepb.Command_Tick{Tick: &statepb.Tick{Term: 5<<20 + 1<<19}}}),
 		"restore":      func(f *fixture) { f.restoreBackup(f.store) },
 		"30 days": func(f *fixture) {
 			f.disconnectStudios("b")
@@ -273,7 +273,7 @@ func TestNewGenerationDeletesDepositsInSteps(t *testing.T) {
 	for index := range extraKeyCount {
 		f.store[fmt.Sprintf("Ta\x00%032dk%d\x00", 0, index)] = []byte("key")
 	}
-	f.tick = &statepb.Tick{Term: 5<<20 + 1}
+	f.tick = &statepb.Tick{Term: 5<<20 + 1<<19}
 	f.requireApplied(&statepb.Command{Operation: &statepb.Command_Tick{Tick: f.tick.CloneVT()}})
 	require.Greater(t, f.countDepositKeys(), 1000)
 

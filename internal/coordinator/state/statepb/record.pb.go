@@ -464,9 +464,11 @@ type StudioRecord struct {
 	// The number of its latest commits that have restricted nothing. An upload may name the token before any of them. Feature level 5.
 	EarlierTokenCount uint64 `protobuf:"varint,170,opt,name=earlier_token_count,json=earlierTokenCount,proto3" json:"earlier_token_count,omitempty"`
 	// The administrator who has issued invitation, or empty for one without a name. Absent below feature level 5.
-	Inviter       *string `protobuf:"bytes,171,opt,name=inviter,proto3,oneof" json:"inviter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Inviter *string `protobuf:"bytes,171,opt,name=inviter,proto3,oneof" json:"inviter,omitempty"`
+	// Its deposits have outlasted a recovery, and serve nothing until its next complete report. Feature level 5.
+	AreDepositsSuspended bool `protobuf:"varint,180,opt,name=are_deposits_suspended,json=areDepositsSuspended,proto3" json:"are_deposits_suspended,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
@@ -658,6 +660,13 @@ func (x *StudioRecord) GetInviter() string {
 		return *x.Inviter
 	}
 	return ""
+}
+
+func (x *StudioRecord) GetAreDepositsSuspended() bool {
+	if x != nil {
+		return x.AreDepositsSuspended
+	}
+	return false
 }
 
 type MixRecord struct {
@@ -1429,7 +1438,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xb1\b\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xe8\b\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1456,7 +1465,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x05lease\x18( \x01(\v2\x18.sketchmix.v1.AgentLeaseR\x05lease\x12)\n" +
 	"\x10ended_key_number\x18\x96\x01 \x01(\x04R\x0eendedKeyNumber\x12/\n" +
 	"\x13earlier_token_count\x18\xaa\x01 \x01(\x04R\x11earlierTokenCount\x12\x1e\n" +
-	"\ainviter\x18\xab\x01 \x01(\tH\x00R\ainviter\x88\x01\x01B\n" +
+	"\ainviter\x18\xab\x01 \x01(\tH\x00R\ainviter\x88\x01\x01\x125\n" +
+	"\x16are_deposits_suspended\x18\xb4\x01 \x01(\bR\x14areDepositsSuspendedB\n" +
 	"\n" +
 	"\b_inviterJ\x06\b\x8c\x01\x10\x8d\x01\"\xbd\x05\n" +
 	"\tMixRecord\x12)\n" +

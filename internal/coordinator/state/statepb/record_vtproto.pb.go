@@ -165,6 +165,7 @@ func (m *StudioRecord) CloneVT() *StudioRecord {
 	r.Lease = m.Lease.CloneVT()
 	r.EndedKeyNumber = m.EndedKeyNumber
 	r.EarlierTokenCount = m.EarlierTokenCount
+	r.AreDepositsSuspended = m.AreDepositsSuspended
 	if rhs := m.RedeemedFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -819,6 +820,18 @@ func (m *StudioRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AreDepositsSuspended {
+		i--
+		if m.AreDepositsSuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Inviter != nil {
 		i -= len(*m.Inviter)
@@ -1913,6 +1926,9 @@ func (m *StudioRecord) SizeVT() (n int) {
 	if m.Inviter != nil {
 		l = len(*m.Inviter)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AreDepositsSuspended {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3699,6 +3715,26 @@ func (m *StudioRecord) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.Inviter = &s
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreDepositsSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreDepositsSuspended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6969,6 +7005,26 @@ func (m *StudioRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			s := stringValue
 			m.Inviter = &s
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreDepositsSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreDepositsSuspended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
