@@ -38,6 +38,8 @@ type trackedMix struct {
 	areVersionsDeferred bool
 	// isHeld is true from a Hello that has the mix in held_mixes until the mix's next event.
 	isHeld bool
+	// isUnnamed is true from a Hello that had no space for the mix until the mix's next event. Without one, the mix has ended.
+	isUnnamed bool
 	// isVersionLost is the field of Event.
 	isVersionLost bool
 	// earlyVersions arrived in events while an earlier version was missing. They are in ascending order.
@@ -70,6 +72,8 @@ type subscription struct {
 	downloadCount int
 	// requesterDownloadCounts divides downloadCount by the mixes' requesters.
 	requesterDownloadCounts map[string]int
+	// isFollowUp is set while a second Hello names the ended mixes for which the first had no space.
+	isFollowUp bool
 }
 
 // RunSession delivers events to handler until ctx ends or a permanent failure occurs, and returns the reason.
@@ -154,10 +158,8 @@ func (s *subscription) addKnownMixes(hello *apiv1.Hello) {
 				mix.position = known
 			}
 		}
-		// The oldest mixes end first. Any other that is live gets its events regardless, and a later Hello names the rest.
-		numbers := slices.Sorted(maps.Keys(s.mixes))
 		var previousNumber uint64
-		for _, number := range numbers[:min(len(numbers), apiv1.MaxKnownMixCount)] {
+		for _, number := range s.selectNamedMixes() {
 			mix := s.mixes[number]
 			hello.HashPrefixes = append(hello.HashPrefixes, apiv1.GetHashPrefix(mix.position.Hash))
 			if mix.isHeld = mix.spec != nil; !mix.isHeld {
@@ -171,6 +173,24 @@ func (s *subscription) addKnownMixes(hello *apiv1.Hello) {
 			hello.HeldMixes, previousNumber = held, number
 		}
 	})
+}
+
+// selectNamedMixes returns the ascending numbers for a Hello. Those that the last one has left without an event come first, and then the
+// oldest, which end first. Any other that is live gets its events regardless.
+func (s *subscription) selectNamedMixes() []uint64 {
+	var unnamed, others []uint64
+	for _, number := range slices.Sorted(maps.Keys(s.mixes)) {
+		if s.mixes[number].isUnnamed {
+			unnamed = append(unnamed, number)
+		} else {
+			others = append(others, number)
+		}
+	}
+	numbers := slices.Concat(unnamed, others)
+	for index, number := range numbers {
+		s.mixes[number].isHeld, s.mixes[number].isUnnamed = false, index >= apiv1.MaxKnownMixCount
+	}
+	return slices.Sorted(slices.Values(numbers[:min(len(numbers), apiv1.MaxKnownMixCount)]))
 }
 
 func (s *subscription) reportDisconnect(err error) {
@@ -210,7 +230,8 @@ func (s *subscription) reconcileMix(result *apiv1.Mix) *apiv1.Mix {
 	return result
 }
 
-// handleResponse fails on a mix's first event without a spec. The next Hello does not hold that mix, so the node sends it.
+// handleResponse fails on a mix's first event without a spec. The next Hello does not hold that mix, so the node sends it. It also
+// asks for another Hello once a mix that the last one has omitted turns out to have ended.
 func (s *subscription) handleResponse(response *apiv1.SessionResponse, requestTime time.Time) (err error) {
 	if len(response.GetEvents()) == 0 && !response.GetIsSynchronized() {
 		return nil
@@ -237,6 +258,10 @@ func (s *subscription) handleResponse(response *apiv1.SessionResponse, requestTi
 			}
 			s.repeatUnchangedEvents()
 			s.handler.HandleSynchronized(response.GetUnknownMixes())
+			isUnnamed := func(mix *trackedMix) bool { return mix.isUnnamed }
+			if s.isFollowUp = !s.isFollowUp && slices.ContainsFunc(slices.Collect(maps.Values(s.mixes)), isUnnamed); s.isFollowUp {
+				err = errResubscribe
+			}
 		}
 		s.startDownloads()
 	})
@@ -267,7 +292,7 @@ func (s *subscription) handleEvent(event *apiv1.MixEvent, requestTime time.Time)
 	}
 	s.client.config.Observer.ObserveMix(mix.spec, event.GetStatus(), requestTime)
 	mix.status = MergeStatus(mix.status, event.GetStatus())
-	mix.isHeld, mix.eventStatus, mix.areVersionsDeferred = false, event.GetStatus(), event.GetAreVersionsDeferred()
+	mix.isHeld, mix.isUnnamed, mix.eventStatus, mix.areVersionsDeferred = false, false, event.GetStatus(), event.GetAreVersionsDeferred()
 	for _, version := range event.GetVersions() {
 		s.client.config.Observer.ObserveVersion(event.GetMix(), version)
 		index, isPresent := slices.BinarySearchFunc(mix.earlyVersions, version, func(first, second *apiv1.Version) int {

@@ -164,17 +164,34 @@ func (l *Log) appendRecord(kind policypb.Kind, record *policypb.Record, fill fun
 	return err
 }
 
+// maxReservedMixCount bounds the departures in a restriction's own record, which must fit the space that is reserved for a full disk.
+const maxReservedMixCount = 128
+
 // Restrict stores record as a restriction and enforces it, without the coordinator. The log owns record afterwards.
 func (l *Log) Restrict(record *policypb.Record) error { return l.RestrictWith(record, nil) }
 
 // RestrictWith is Restrict, in one batch with the writes of fill. An error of fill discards both.
 func (l *Log) RestrictWith(record *policypb.Record, fill func(*records.Batch) error) error {
+	var furtherDepartures []*policypb.MixDecision
 	if l.config.ListLiveMixes != nil && (len(record.GetSharing()) > 0 || record.GetForbidsPrivateRequests()) {
-		record.Mixes = append(record.Mixes, l.GetPolicy().ListMixEffects(record, l.config.ListLiveMixes())...)
+		for _, effect := range l.GetPolicy().ListMixEffects(record, l.config.ListLiveMixes()) {
+			if effect.GetDeparture() != "" && len(record.GetMixes()) >= maxReservedMixCount {
+				furtherDepartures = append(furtherDepartures, effect)
+			} else {
+				record.Mixes = append(record.Mixes, effect)
+			}
+		}
 	}
 	defer l.notifyChange()
 	defer l.RequestSynchronization()
-	return l.appendRecord(policypb.Kind_KIND_RESTRICTION, record, fill)
+	if err := l.appendRecord(policypb.Kind_KIND_RESTRICTION, record, fill); err != nil || len(furtherDepartures) == 0 {
+		return err
+	}
+	// Without this record, the restriction itself forbids those mixes, and its commit drops the studio from them before any widening.
+	if err := l.AddLocalRecord(&policypb.Record{Mixes: furtherDepartures}, nil); err != nil {
+		l.config.Logger.Warn("cannot store the departures of a restriction", "mix_count", len(furtherDepartures), "error", err)
+	}
+	return nil
 }
 
 // AddLocalRecord stores record with policypb.Kind_KIND_LOCAL, in one batch with the writes of fill, which may be nil. It does not
