@@ -119,16 +119,26 @@ func (s *Server) listStyles() (listed []*apiv1.LocalStyle) {
 	return listed
 }
 
-// findGroups returns the groups among up to pairCount pairs of a style, the largest first, or none.
+// findGroups returns the groups among up to pairCount pairs of a style, the largest first, or none. It holds the pixels of
+// groups.ShownPairCount pairs at a time, so only a sample of that size has sampleSketches.
 func (s *Server) findGroups(ctx context.Context, style string, pairCount int) (found []styleGroup, err error) {
-	pairs, entries, err := s.compute.Styles.ReadSample(ctx, style, 0, pairCount)
+	var finder groups.Finder
+	var pairs *dataset.Pairs
+	var entries []pairfiles.Entry
+	err = s.compute.Styles.VisitSample(ctx, style, 0, pairCount, groups.ShownPairCount, func(part *dataset.Pairs, partEntries []pairfiles.Entry) {
+		finder.AddPairs(part)
+		pairs, entries = part, append(entries, partEntries...)
+	})
 	if err != nil || len(entries) == 0 {
 		return nil, cmp.Or(err, apiv1.NewAgentError(codeDataUnusable, "the style's pairs have not been imported"))
 	}
-	for _, indexes := range groups.FindGroups(pairs) {
+	for _, indexes := range finder.FindGroups() {
 		var group styleGroup
 		for _, index := range indexes {
 			group.entries = append(group.entries, entries[index])
+		}
+		if pairCount > groups.ShownPairCount {
+			indexes = nil
 		}
 		for _, index := range indexes[:min(len(indexes), groupSketchCount)] {
 			var sketch bytes.Buffer

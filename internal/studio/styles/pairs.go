@@ -86,10 +86,26 @@ func (r *pairReader) ReadSamplePairs(ctx context.Context, styleName string, size
 // ReadSample returns up to count pairs of a style, as a built-in model of the image size sees them, with their entries.
 // A size of 0 selects the style's default model. It does not wait for an import or a slot.
 func (r *pairReader) ReadSample(ctx context.Context, styleName string, size, count int) (*dataset.Pairs, []pairfiles.Entry, error) {
+	sample, entries := &dataset.Pairs{}, []pairfiles.Entry(nil)
+	err := r.VisitSample(ctx, styleName, size, count, max(count, 1), func(pairs *dataset.Pairs, read []pairfiles.Entry) { sample, entries = pairs, read })
+	return sample, entries, err
+}
+
+// VisitSample is ReadSample in consecutive parts of at most partCount pairs, all of one revision.
+func (r *pairReader) VisitSample(
+	ctx context.Context, styleName string, size, count, partCount int, visit func(*dataset.Pairs, []pairfiles.Entry),
+) error {
 	current := r.getView().findRevision(styleName)
 	if current == nil || current.getRecordedStyle() != nil {
-		return &dataset.Pairs{}, nil, nil
+		return nil
 	}
 	options := r.buildLoadOptions(cmp.Or(size, r.config.findModel(current.defaultModel).ImageSize), nil, "")
-	return current.snapshot.ReadPairs(ctx, current.index.SelectEntries(count), options)
+	for part := range slices.Chunk(current.index.SelectEntries(count), partCount) {
+		pairs, entries, err := current.snapshot.ReadPairs(ctx, part, options)
+		if err != nil {
+			return err
+		}
+		visit(pairs, entries)
+	}
+	return nil
 }

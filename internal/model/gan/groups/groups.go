@@ -151,8 +151,10 @@ func (d describer) sortByDistance(indices []int, center descriptor) {
 	})
 }
 
-func (d describer) findGroups() [][]int {
-	count := d.pairs.GetCount()
+func (d describer) findGroups() [][]int { return d.findGroupsAmong(d.pairs.GetCount()) }
+
+// findGroupsAmong reads d.pairs only for the indices below count that the cache lacks.
+func (d describer) findGroupsAmong(count int) [][]int {
 	if count < 2*minGroupSize {
 		return nil
 	}

@@ -98,3 +98,16 @@ func TestPhaseOfAHatchDoesNotSplitAHand(t *testing.T) {
 		require.Nil(t, FindGroups(pairs), direction)
 	}
 }
+
+func TestPairsInPartsHaveTheSameGroups(t *testing.T) {
+	pairs, finder := drawTwoHands(30, 50), new(Finder)
+	require.Nil(t, finder.FindGroups())
+	var indices []int
+	for index := range pairs.GetCount() {
+		indices = append(indices, index)
+	}
+	for part := range slices.Chunk(indices, 7) {
+		finder.AddPairs(pairs.SelectPairs(part))
+	}
+	require.Equal(t, FindGroups(pairs), finder.FindGroups())
+}
