@@ -33,6 +33,7 @@ One Apply each, in memory on a loaded host, for a studio in 10,000 live mixes. T
 | `PauseMixes` with one number 250,000 times | 871 ms | 1,089 ms | The node removes the duplicates |
 | `DropMembers` with 80,000 names | 4 ms | 10 ms | Its size |
 | `CreateMix` | 0.03 ms | 1 to 3 ms | Its size only |
-| A deposit of 97 bytes | 3 ms | 14 ms | Its size only |
+| A deposit of 97 bytes | 3 ms | 14 ms | The live mixes, if it is standing |
 
-The last two remain: at 500 per second and that size, either would take more than all of Apply's time.
+`CreateMix` remains: at 500 per second and the largest consent, it would take all of Apply's time. An inline deposit is charged in advance, because a session
+can have many without a reply, and a large one afterwards. `TestStandingDepositIsChargedForTheLiveMixes` covers the first.

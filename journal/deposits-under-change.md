@@ -75,3 +75,16 @@ One limit of 512 covered standing deposits, those of waiting mixes, and those ke
 
 A studio's deposits can thus take 1.6 GB instead of 0.2 GB at the largest size, and 350 MB with real photos. A deposit for one mix now advances only that mix, and a batch
 decodes each list once for all waiting mixes.
+
+## A recovery that loses nothing
+
+Every recovery ended all deposits, so a generator that was lost afterwards could not be trained again. Without a warning nothing is lost, but only if the
+administrator is right that no survivor is an old copy. The options were reasoned and not measured.
+
+| Option | Why not |
+|---|---|
+| Keep the deposits | After a wrong confirmation, a withdrawn style would serve for as long as its owner is off. |
+| Keep them only for finished mixes, as superseded | An agent lists no superseded deposit, so a pair that was deleted meanwhile would end none. |
+| **Keep them listed, and suspend them until the owner's next complete report** | A mix waits for that partner's agent, as it did before, and nothing is uploaded again. |
+
+After a wrong confirmation, a lost withdrawal that is no record of the decision log takes effect only with the agent's next plan, just after its report.

@@ -1265,7 +1265,7 @@ type LedgerEntry struct {
 	SizeBytes uint64                 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// SHA-256 of the payload, as in the round's receipt.
 	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The upload was aborted. size_bytes is the part that was sent, and digest is that of the whole payload.
+	// The upload was aborted, or has resumed an earlier one. size_bytes is the part that was sent, and digest is that of the whole payload.
 	IsPartial bool `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// Set for a deposit, whose round is 0. So is its mix, unless it serves only one.
 	Deposit *DepositHeader `protobuf:"bytes,8,opt,name=deposit,proto3" json:"deposit,omitempty"`

@@ -933,7 +933,7 @@ type MixUsage struct {
 	// When the last averaged round committed.
 	RoundsFinishedUnixMs int64 `protobuf:"varint,2,opt,name=rounds_finished_unix_ms,json=roundsFinishedUnixMs,proto3" json:"rounds_finished_unix_ms,omitempty"`
 	HeadsFinishedUnixMs  int64 `protobuf:"varint,3,opt,name=heads_finished_unix_ms,json=headsFinishedUnixMs,proto3" json:"heads_finished_unix_ms,omitempty"`
-	// By member index: the bytes of all accepted deltas and heads.
+	// By member index: the bytes of all accepted deltas and heads. From feature level 5, a deposit counts only in the first mix that has it.
 	AcceptedBytes []uint64 `protobuf:"varint,4,rep,packed,name=accepted_bytes,json=acceptedBytes,proto3" json:"accepted_bytes,omitempty"`
 	// By member index: the largest CPU time that the member has reported for the mix.
 	ComputeMs []uint64 `protobuf:"varint,5,rep,packed,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
