@@ -49,14 +49,14 @@ func printEnabledModel(output io.Writer, enabled *apiv1.LocalModel) error {
 }
 
 func newModelDisableCommand() *cobra.Command {
-	return attachAgentCall(&cobra.Command{
+	return attachRevocation(&cobra.Command{
 		Use:     "disable NAME",
 		Short:   "Stop training a model and leave its live mixes; finished generators stay",
 		Example: "  sketchmix studio model disable style-gan-v2",
 		Args:    cobra.ExactArgs(1),
-	}, func(call agentCall) error {
+	}, func(call agentCall) (connect.AnyResponse, error) {
 		response, err := call.agent.DisableModel(call.ctx, connect.NewRequest(&apiv1.ModelSelector{Name: call.arguments[0]}))
-		return reportRevocation(call, response, err)
+		return response, printNothing(call, err)
 	})
 }
 

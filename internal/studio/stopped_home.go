@@ -57,8 +57,8 @@ func useOpenDecisionLog(
 }
 
 func useHome(path string, tables *records.Store, credentials *pki.Credentials, dial client.DialFunc, use func(localapi.Home) error) error {
-	return useOpenDecisionLog(path, tables, credentials, dial, func(log *decisions.Log, _ *client.Client) error {
-		return use(localapi.Home{Log: log, Path: path, Records: tables, EnrollmentFingerprint: credentials.GetEnrollmentFingerprint()})
+	return useOpenDecisionLog(path, tables, credentials, dial, func(log *decisions.Log, cluster *client.Client) error {
+		return use(localapi.Home{Log: log, Path: path, Records: tables, Client: cluster, EnrollmentFingerprint: credentials.GetEnrollmentFingerprint()})
 	})
 }
 

@@ -2,12 +2,14 @@ package studio
 
 import (
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
 func (s *testStudio) openHomeService() apiv1connect.AgentServiceClient {
@@ -41,4 +43,45 @@ func TestResumeThatOnlyTheLogHasEndsThePause(t *testing.T) {
 	studio.stopAgent()
 	studio.startSynchronizedAgent()
 	require.False(t, studio.getStatus().GetLimits().GetIsPaused())
+}
+
+func TestVetoNeedsNoAgent(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	requester.blockGenerators()
+	startAgents(studios...)
+	known := getNumberSelector(requester.createMix("known", "b"))
+	member.waitForMix(known.GetMix(), "the member has the mix", func(*apiv1.LocalMix) bool { return true })
+	member.stopAgent()
+	service := member.openHomeService()
+	response, err := service.VetoMix(t.Context(), connect.NewRequest(getNumberSelector(requester.createMix("later", "b"))))
+	require.NoError(t, err)
+	require.Equal(t, "true", response.Header().Get(agentclient.ConfirmedHeader))
+	require.False(t, response.Msg.GetMix().GetStatus().GetMembers()[1].IsActive())
+	_, err = service.VetoMix(t.Context(), connect.NewRequest(&apiv1.MixSelector{Mix: "999"}))
+	require.ErrorContains(t, err, "not the number of another studio's mix")
+
+	cluster.StopNode("node-1")
+	response, err = service.VetoMix(t.Context(), connect.NewRequest(known))
+	require.NoError(t, err)
+	require.Equal(t, "false", response.Header().Get(agentclient.ConfirmedHeader))
+	cluster.StartNode("node-1")
+	member.startAgent()
+	member.waitForMix(known.GetMix(), "the coordinator has dropped the member", func(mix *apiv1.LocalMix) bool {
+		return mix.GetIsVetoed() && !mix.GetMix().GetStatus().GetMembers()[1].IsActive()
+	})
+}
+
+func TestDisablingAModelNeedsNoAgent(t *testing.T) {
+	studio := startStudiosWithWorkerPort(t, nil, newTestModel(t, testModelName, time.Hour), newTestModel(t, externalModelName, time.Hour))
+	selector := &apiv1.ModelSelector{Name: externalModelName}
+	callAgent(studio, studio.api.EnableModel, selector)
+	studio.stopAgent()
+	_, err := studio.openHomeService().DisableModel(t.Context(), connect.NewRequest(&apiv1.ModelSelector{Name: testModelName}))
+	require.ErrorContains(t, err, "no external model")
+	response, err := studio.openHomeService().DisableModel(t.Context(), connect.NewRequest(selector))
+	require.NoError(t, err)
+	require.Equal(t, "true", response.Header().Get(agentclient.ConfirmedHeader))
+	studio.startSynchronizedAgent()
+	require.Len(t, studio.agent.compute.ListModels(), 1)
 }

@@ -130,12 +130,7 @@ func (e *Engine) DisableModel(name string) error {
 	if _, err := e.findExternalTrainer(name); err != nil && !isEnabled {
 		return err
 	}
-	err := e.config.Records.Update(func(batch *records.Batch) error {
-		external.EnabledTable.Delete(batch, name)
-		batch.UseReserve()
-		return nil
-	})
-	if err := errors.Join(err, external.RemoveModel(e.config.Home, name)); err != nil {
+	if err := external.DisableModel(e.config.Home, e.config.Records, name); err != nil {
 		return err
 	}
 	e.removeExternalModel(name)

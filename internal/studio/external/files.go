@@ -41,6 +41,16 @@ func FormatModelFileName(name string) string {
 // EnabledTable has a tombstone for each disabled model, so that a restore of its file does not enable it.
 var EnabledTable = records.NewTable[bool]("enabled_models")
 
+// DisableModel stores the tombstone of a model and removes its file, also on a full disk.
+func DisableModel(home string, tables *records.Store, name string) error {
+	err := tables.Update(func(batch *records.Batch) error {
+		EnabledTable.Delete(batch, name)
+		batch.UseReserve()
+		return nil
+	})
+	return errors.Join(err, RemoveModel(home, name))
+}
+
 // ParseModelPath returns the name of the model whose file is path.
 func ParseModelPath(path string) (name string, isModel bool) {
 	stem, hasSuffix := strings.CutSuffix(filepath.Base(path), modelFileSuffix)

@@ -33,6 +33,7 @@ type Home struct {
 
 	Path    string
 	Records *records.Store
+	Client  *client.Client
 	// EnrollmentFingerprint is that of the home's credentials.
 	EnrollmentFingerprint []byte
 }

@@ -209,7 +209,11 @@ func (s *Server) findChangeableMix(ctx context.Context, selector string) (*store
 func (s *Server) findForeignMix(ctx context.Context, selector string) (*storepb.MixRecord, error) {
 	record, err := s.findRecord(ctx, "#"+strings.TrimPrefix(selector, "#"))
 	if hasErrorCode(err, codeMixUnknown) || (err == nil && s.isRequester(record.GetMix().GetSpec())) {
-		return nil, apiv1.NewAgentError(codeForeignMixUnknown, "%.140q is not the number of another studio's mix", selector)
+		return nil, newForeignMixError(selector)
 	}
 	return record, err
+}
+
+func newForeignMixError(selector string) error {
+	return apiv1.NewAgentError(codeForeignMixUnknown, "%.140q is not the number of another studio's mix", selector)
 }

@@ -197,6 +197,10 @@ func (s *agentService) ApproveMix(ctx context.Context, request *selectorRequest)
 	return response, err
 }
 
+func newMixEndedError(mix *apiv1.Mix) error {
+	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ENDED, "mix %d has already ended", mix.GetSpec().GetNumber())
+}
+
 // VetoMix records the veto first, so that uploads stop at once and the veto reaches a coordinator that is unreachable now.
 func (s *agentService) VetoMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {
 	record, err := s.findForeignMix(ctx, request.Msg.GetMix())
@@ -204,7 +208,7 @@ func (s *agentService) VetoMix(ctx context.Context, request *selectorRequest) (*
 		return nil, err
 	}
 	if record.GetMix().GetStatus().GetState().IsFinal() && (!record.GetIsVetoed() || s.getOwnMember(record.GetMix()).IsActive()) {
-		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ENDED, "mix %d has already ended", getMixNumber(record))
+		return nil, newMixEndedError(record.GetMix())
 	}
 	drop, err := s.mixes.VetoMix(getCaller(ctx).Name, record.GetMix().GetSpec())
 	if err != nil {
