@@ -22,7 +22,8 @@ detector and stopped with SIGSTOP for 0.8 to 2 s, about every 5 s, on 32 cores w
 - The first replacement of the recovery test asked only that the survivor was no longer suspended. It passed with a command that returns too early, which the
   old test caught in 2 of 3 runs. The present one caught it in 1 of 3.
 - The client's uplink cap cannot run on the simulated clock, which stands still while a goroutine waits for a mutex.
-- Seed 1 was the first choice for the test models, and is one with which the verdict misses the tests' style. Seed 0 marks it. Equal photos did not make the
-  result independent of the seed (7 of 120 unmarked). With the full training, all of 4 seeds memorize that style's random dots, with errors of 0.16 to 0.52, because
-  a gray teacher is judged on pairs that it has trained on. That is part of K4.
+- Seed 1 was the first choice for the test models, and is one with which the verdict misses the tests' style. Seed 0 marks it, so those tests cover the
+  reporting of a verdict, and the miss is the open bug `unpredictable-style`. Five other styles without a relation to their photos were also unmarked for 5 to 19
+  of 120 seeds, and with the full training all 14 runs were. My first guess, memorization, was wrong: the judged pairs are held out. By reading, their photos are
+  warped onto their sketches, which gives the position of the ink away.
 - `TestAgentsWorkThroughHTTPSProxyAndAfterSleep` failed only because the SIGCONT of this method also woke an agent that the test had stopped.

@@ -30,7 +30,10 @@ var ruleRemovals = []struct{ rule, file, expression, replacement, testPattern, f
 	{"majority of witnesses", "../../../common/generation/witnesses.go", "(len(set)-1)/2", "max(len(set)-1, 0)", "LostChanges", "stale history"},
 	{"step stored by all", "witness.go", "if missingCount > 0 {", "if missingCount > 1 {", "LostChanges", "stale history"},
 	{"both sets of witnesses", "../../../common/generation/witnesses.go", "range w.Sets {", "range w.Sets[1:] {", "OneSet", "stale history"},
-	{"key of a witness", "../../../common/generation/witnesses.go", "answers[studio] == key", `answers[studio] != ""`, "LostChanges", "stale history"},
+	{
+		"key of a witness", "../../../common/generation/witnesses.go", "slices.Contains(strings.Split(actual, keySeparator), key)",
+		`actual != "" && key != ""`, "LostChanges", "stale history",
+	},
 	{"latest witnesses", "witness.go", "c.recovery.witnesses = &summary.witnesses", "", "OldHomeCounts", "stale history"},
 	{"retired member", "recovery.go", "case !hasReported || isW", "case !hasReported && member.ID != 0 || isW", "NeverServe", "stale history"},
 	{"unknown member", "recovery.go", "case member.ID == 0:", "case false:", "UnknownLater", "stale history"},
