@@ -332,7 +332,8 @@ func (x *DepositKeySet) GetKeys() []*DepositKey {
 type DepositKey struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Requester string                 `protobuf:"bytes,1,opt,name=requester,proto3" json:"requester,omitempty"`
-	// The first 8 bytes of the SHA-256 of the requester's head_key, big-endian. A mix with another key cannot use it.
+	// The first 8 bytes of the SHA-256 of the requester's head_key, big-endian. A mix with another key can use it only if the
+	// requester's profile has both keys.
 	HeadKeyId uint64 `protobuf:"fixed64,2,opt,name=head_key_id,json=headKeyId,proto3" json:"head_key_id,omitempty"`
 	// Opaque, of at most 2,048 bytes.
 	WrappedKey    []byte `protobuf:"bytes,3,opt,name=wrapped_key,json=wrappedKey,proto3" json:"wrapped_key,omitempty"`
@@ -550,10 +551,12 @@ type ListDepositsResponse struct {
 	// By studio, the published head_key of each permitted requester that a standing deposit lacks a key for.
 	HeadKeys map[string][]byte `protobuf:"bytes,2,rep,name=head_keys,json=headKeys,proto3" json:"head_keys,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The distinct image sizes of the permitted requesters' styles, ascending. A mix has the smallest of its members' by default.
-	ImageSizes    []uint32         `protobuf:"varint,3,rep,packed,name=image_sizes,json=imageSizes,proto3" json:"image_sizes,omitempty"`
-	KeySets       []*DepositKeySet `protobuf:"bytes,4,rep,name=key_sets,json=keySets,proto3" json:"key_sets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ImageSizes []uint32         `protobuf:"varint,3,rep,packed,name=image_sizes,json=imageSizes,proto3" json:"image_sizes,omitempty"`
+	KeySets    []*DepositKeySet `protobuf:"bytes,4,rep,name=key_sets,json=keySets,proto3" json:"key_sets,omitempty"`
+	// By studio, for each permitted requester that has head_key_endorsements.
+	KeySuccessions map[string]*HeadKeySuccession `protobuf:"bytes,30,rep,name=key_successions,json=keySuccessions,proto3" json:"key_successions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListDepositsResponse) Reset() {
@@ -610,6 +613,13 @@ func (x *ListDepositsResponse) GetImageSizes() []uint32 {
 func (x *ListDepositsResponse) GetKeySets() []*DepositKeySet {
 	if x != nil {
 		return x.KeySets
+	}
+	return nil
+}
+
+func (x *ListDepositsResponse) GetKeySuccessions() map[string]*HeadKeySuccession {
+	if x != nil {
+		return x.KeySuccessions
 	}
 	return nil
 }
@@ -856,7 +866,7 @@ var File_api_v1_deposit_proto protoreflect.FileDescriptor
 
 const file_api_v1_deposit_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/deposit.proto\x12\fsketchmix.v1\"\xb5\x01\n" +
+	"\x14api/v1/deposit.proto\x12\fsketchmix.v1\x1a\x13api/v1/studio.proto\"\xb5\x01\n" +
 	"\rDepositHeader\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x1f\n" +
@@ -892,16 +902,20 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"\ais_last\x18\x04 \x01(\bR\x06isLast\x12'\n" +
 	"\x0frefreshed_mixes\x18\x14 \x03(\x04R\x0erefreshedMixes\"\x18\n" +
 	"\x16AddDepositKeysResponse\"\x15\n" +
-	"\x13ListDepositsRequest\"\xae\x02\n" +
+	"\x13ListDepositsRequest\"\xf3\x03\n" +
 	"\x14ListDepositsResponse\x121\n" +
 	"\bdeposits\x18\x01 \x03(\v2\x15.sketchmix.v1.DepositR\bdeposits\x12M\n" +
 	"\thead_keys\x18\x02 \x03(\v20.sketchmix.v1.ListDepositsResponse.HeadKeysEntryR\bheadKeys\x12\x1f\n" +
 	"\vimage_sizes\x18\x03 \x03(\rR\n" +
 	"imageSizes\x126\n" +
-	"\bkey_sets\x18\x04 \x03(\v2\x1b.sketchmix.v1.DepositKeySetR\akeySets\x1a;\n" +
+	"\bkey_sets\x18\x04 \x03(\v2\x1b.sketchmix.v1.DepositKeySetR\akeySets\x12_\n" +
+	"\x0fkey_successions\x18\x1e \x03(\v26.sketchmix.v1.ListDepositsResponse.KeySuccessionsEntryR\x0ekeySuccessions\x1a;\n" +
 	"\rHeadKeysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x88\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1ab\n" +
+	"\x13KeySuccessionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.sketchmix.v1.HeadKeySuccessionR\x05value:\x028\x01\"\x88\x01\n" +
 	"\x11GetDepositRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12!\n" +
 	"\fmember_index\x18\x02 \x01(\rR\vmemberIndex\x12\x1f\n" +
@@ -941,7 +955,7 @@ func file_api_v1_deposit_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_deposit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_deposit_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_v1_deposit_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_v1_deposit_proto_goTypes = []any{
 	(DepositNeed)(0),               // 0: sketchmix.v1.DepositNeed
 	(*DepositHeader)(nil),          // 1: sketchmix.v1.DepositHeader
@@ -957,6 +971,8 @@ var file_api_v1_deposit_proto_goTypes = []any{
 	(*CheckOriginsRequest)(nil),    // 11: sketchmix.v1.CheckOriginsRequest
 	(*CheckOriginsResponse)(nil),   // 12: sketchmix.v1.CheckOriginsResponse
 	nil,                            // 13: sketchmix.v1.ListDepositsResponse.HeadKeysEntry
+	nil,                            // 14: sketchmix.v1.ListDepositsResponse.KeySuccessionsEntry
+	(*HeadKeySuccession)(nil),      // 15: sketchmix.v1.HeadKeySuccession
 }
 var file_api_v1_deposit_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.Deposit.header:type_name -> sketchmix.v1.DepositHeader
@@ -965,12 +981,14 @@ var file_api_v1_deposit_proto_depIdxs = []int32{
 	2,  // 3: sketchmix.v1.ListDepositsResponse.deposits:type_name -> sketchmix.v1.Deposit
 	13, // 4: sketchmix.v1.ListDepositsResponse.head_keys:type_name -> sketchmix.v1.ListDepositsResponse.HeadKeysEntry
 	3,  // 5: sketchmix.v1.ListDepositsResponse.key_sets:type_name -> sketchmix.v1.DepositKeySet
-	2,  // 6: sketchmix.v1.GetDepositResponse.deposit:type_name -> sketchmix.v1.Deposit
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 6: sketchmix.v1.ListDepositsResponse.key_successions:type_name -> sketchmix.v1.ListDepositsResponse.KeySuccessionsEntry
+	2,  // 7: sketchmix.v1.GetDepositResponse.deposit:type_name -> sketchmix.v1.Deposit
+	15, // 8: sketchmix.v1.ListDepositsResponse.KeySuccessionsEntry.value:type_name -> sketchmix.v1.HeadKeySuccession
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_deposit_proto_init() }
@@ -978,13 +996,14 @@ func file_api_v1_deposit_proto_init() {
 	if File_api_v1_deposit_proto != nil {
 		return
 	}
+	file_api_v1_studio_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_deposit_proto_rawDesc), len(file_api_v1_deposit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

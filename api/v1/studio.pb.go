@@ -246,8 +246,11 @@ type StudioProfile struct {
 	// The distinct image sizes of the styles that styles omits, at most 16. Other studios receive them only within
 	// ListDepositsResponse.image_sizes. The coordinator keeps them from feature level 5.
 	PrivateImageSizes []uint32 `protobuf:"varint,30,rep,packed,name=private_image_sizes,json=privateImageSizes,proto3" json:"private_image_sizes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// How the studio's earlier keys lead to head_key, oldest first, at most 16. Other studios receive them only within
+	// ListDepositsResponse.key_successions. The coordinator keeps them from feature level 5.
+	HeadKeyEndorsements []*HeadKeyEndorsement `protobuf:"bytes,31,rep,name=head_key_endorsements,json=headKeyEndorsements,proto3" json:"head_key_endorsements,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StudioProfile) Reset() {
@@ -322,6 +325,129 @@ func (x *StudioProfile) GetPrivateImageSizes() []uint32 {
 	return nil
 }
 
+func (x *StudioProfile) GetHeadKeyEndorsements() []*HeadKeyEndorsement {
+	if x != nil {
+		return x.HeadKeyEndorsements
+	}
+	return nil
+}
+
+// HeadKeyEndorsement shows that the holder of previous_key has replaced it with the previous_key of the next one, or with the head_key.
+type HeadKeyEndorsement struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PreviousKey []byte                 `protobuf:"bytes,1,opt,name=previous_key,json=previousKey,proto3" json:"previous_key,omitempty"`
+	// Opaque to the coordinator. Both fields together have at most 256 bytes.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeadKeyEndorsement) Reset() {
+	*x = HeadKeyEndorsement{}
+	mi := &file_api_v1_studio_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadKeyEndorsement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadKeyEndorsement) ProtoMessage() {}
+
+func (x *HeadKeyEndorsement) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_studio_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadKeyEndorsement.ProtoReflect.Descriptor instead.
+func (*HeadKeyEndorsement) Descriptor() ([]byte, []int) {
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HeadKeyEndorsement) GetPreviousKey() []byte {
+	if x != nil {
+		return x.PreviousKey
+	}
+	return nil
+}
+
+func (x *HeadKeyEndorsement) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// HeadKeySuccession describes a studio that has replaced its head_key, and still has the earlier ones.
+type HeadKeySuccession struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	HeadKey      []byte                 `protobuf:"bytes,1,opt,name=head_key,json=headKey,proto3" json:"head_key,omitempty"`
+	Endorsements []*HeadKeyEndorsement  `protobuf:"bytes,2,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
+	// The highest number of the caller's live mixes that the studio has requested with one of the earlier keys, or 0.
+	LastEarlierMix uint64 `protobuf:"varint,3,opt,name=last_earlier_mix,json=lastEarlierMix,proto3" json:"last_earlier_mix,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HeadKeySuccession) Reset() {
+	*x = HeadKeySuccession{}
+	mi := &file_api_v1_studio_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadKeySuccession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadKeySuccession) ProtoMessage() {}
+
+func (x *HeadKeySuccession) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_studio_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadKeySuccession.ProtoReflect.Descriptor instead.
+func (*HeadKeySuccession) Descriptor() ([]byte, []int) {
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HeadKeySuccession) GetHeadKey() []byte {
+	if x != nil {
+		return x.HeadKey
+	}
+	return nil
+}
+
+func (x *HeadKeySuccession) GetEndorsements() []*HeadKeyEndorsement {
+	if x != nil {
+		return x.Endorsements
+	}
+	return nil
+}
+
+func (x *HeadKeySuccession) GetLastEarlierMix() uint64 {
+	if x != nil {
+		return x.LastEarlierMix
+	}
+	return 0
+}
+
 // StyleProfile describes one style in the catalogue.
 type StyleProfile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -354,7 +480,7 @@ type StyleProfile struct {
 
 func (x *StyleProfile) Reset() {
 	*x = StyleProfile{}
-	mi := &file_api_v1_studio_proto_msgTypes[3]
+	mi := &file_api_v1_studio_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +492,7 @@ func (x *StyleProfile) String() string {
 func (*StyleProfile) ProtoMessage() {}
 
 func (x *StyleProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_studio_proto_msgTypes[3]
+	mi := &file_api_v1_studio_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +505,7 @@ func (x *StyleProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StyleProfile.ProtoReflect.Descriptor instead.
 func (*StyleProfile) Descriptor() ([]byte, []int) {
-	return file_api_v1_studio_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StyleProfile) GetStyle() string {
@@ -472,7 +598,7 @@ type HeldStyle struct {
 
 func (x *HeldStyle) Reset() {
 	*x = HeldStyle{}
-	mi := &file_api_v1_studio_proto_msgTypes[4]
+	mi := &file_api_v1_studio_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +610,7 @@ func (x *HeldStyle) String() string {
 func (*HeldStyle) ProtoMessage() {}
 
 func (x *HeldStyle) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_studio_proto_msgTypes[4]
+	mi := &file_api_v1_studio_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +623,7 @@ func (x *HeldStyle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldStyle.ProtoReflect.Descriptor instead.
 func (*HeldStyle) Descriptor() ([]byte, []int) {
-	return file_api_v1_studio_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeldStyle) GetHolder() string {
@@ -551,7 +677,7 @@ type Studio struct {
 
 func (x *Studio) Reset() {
 	*x = Studio{}
-	mi := &file_api_v1_studio_proto_msgTypes[5]
+	mi := &file_api_v1_studio_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +689,7 @@ func (x *Studio) String() string {
 func (*Studio) ProtoMessage() {}
 
 func (x *Studio) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_studio_proto_msgTypes[5]
+	mi := &file_api_v1_studio_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +702,7 @@ func (x *Studio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Studio.ProtoReflect.Descriptor instead.
 func (*Studio) Descriptor() ([]byte, []int) {
-	return file_api_v1_studio_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Studio) GetId() string {
@@ -683,7 +809,7 @@ type AgentReport struct {
 
 func (x *AgentReport) Reset() {
 	*x = AgentReport{}
-	mi := &file_api_v1_studio_proto_msgTypes[6]
+	mi := &file_api_v1_studio_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +821,7 @@ func (x *AgentReport) String() string {
 func (*AgentReport) ProtoMessage() {}
 
 func (x *AgentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_studio_proto_msgTypes[6]
+	mi := &file_api_v1_studio_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +834,7 @@ func (x *AgentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentReport.ProtoReflect.Descriptor instead.
 func (*AgentReport) Descriptor() ([]byte, []int) {
-	return file_api_v1_studio_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AgentReport) GetRelease() string {
@@ -742,7 +868,7 @@ type AgentSummary struct {
 
 func (x *AgentSummary) Reset() {
 	*x = AgentSummary{}
-	mi := &file_api_v1_studio_proto_msgTypes[7]
+	mi := &file_api_v1_studio_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +880,7 @@ func (x *AgentSummary) String() string {
 func (*AgentSummary) ProtoMessage() {}
 
 func (x *AgentSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_studio_proto_msgTypes[7]
+	mi := &file_api_v1_studio_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +893,7 @@ func (x *AgentSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentSummary.ProtoReflect.Descriptor instead.
 func (*AgentSummary) Descriptor() ([]byte, []int) {
-	return file_api_v1_studio_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AgentSummary) GetReport() *AgentReport {
@@ -826,7 +952,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_v1_studio_proto_msgTypes[8]
+	mi := &file_api_v1_studio_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +964,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_studio_proto_msgTypes[8]
+	mi := &file_api_v1_studio_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +977,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_v1_studio_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settings) GetOfflineTimeoutMs() uint64 {
@@ -917,14 +1043,22 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x05terms\x18\x06 \x01(\v2\x13.sketchmix.v1.TermsR\x05terms\"U\n" +
 	"\fStyleSharing\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12/\n" +
-	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"\xf3\x01\n" +
+	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"\xc9\x02\n" +
 	"\rStudioProfile\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06models\x18\x02 \x03(\tR\x06models\x12\x19\n" +
 	"\bhead_key\x18\x03 \x01(\fR\aheadKey\x122\n" +
 	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\x12)\n" +
 	"\x10predates_restore\x18\x05 \x01(\bR\x0fpredatesRestore\x12.\n" +
-	"\x13private_image_sizes\x18\x1e \x03(\rR\x11privateImageSizes\"\xaa\x03\n" +
+	"\x13private_image_sizes\x18\x1e \x03(\rR\x11privateImageSizes\x12T\n" +
+	"\x15head_key_endorsements\x18\x1f \x03(\v2 .sketchmix.v1.HeadKeyEndorsementR\x13headKeyEndorsements\"U\n" +
+	"\x12HeadKeyEndorsement\x12!\n" +
+	"\fprevious_key\x18\x01 \x01(\fR\vpreviousKey\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x9e\x01\n" +
+	"\x11HeadKeySuccession\x12\x19\n" +
+	"\bhead_key\x18\x01 \x01(\fR\aheadKey\x12D\n" +
+	"\fendorsements\x18\x02 \x03(\v2 .sketchmix.v1.HeadKeyEndorsementR\fendorsements\x12(\n" +
+	"\x10last_earlier_mix\x18\x03 \x01(\x04R\x0elastEarlierMix\"\xaa\x03\n" +
 	"\fStyleProfile\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1a\n" +
@@ -1003,35 +1137,39 @@ func file_api_v1_studio_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_studio_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_v1_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_v1_studio_proto_goTypes = []any{
-	(StyleState)(0),       // 0: sketchmix.v1.StyleState
-	(*Sharing)(nil),       // 1: sketchmix.v1.Sharing
-	(*StyleSharing)(nil),  // 2: sketchmix.v1.StyleSharing
-	(*StudioProfile)(nil), // 3: sketchmix.v1.StudioProfile
-	(*StyleProfile)(nil),  // 4: sketchmix.v1.StyleProfile
-	(*HeldStyle)(nil),     // 5: sketchmix.v1.HeldStyle
-	(*Studio)(nil),        // 6: sketchmix.v1.Studio
-	(*AgentReport)(nil),   // 7: sketchmix.v1.AgentReport
-	(*AgentSummary)(nil),  // 8: sketchmix.v1.AgentSummary
-	(*Settings)(nil),      // 9: sketchmix.v1.Settings
-	(*Terms)(nil),         // 10: sketchmix.v1.Terms
+	(StyleState)(0),            // 0: sketchmix.v1.StyleState
+	(*Sharing)(nil),            // 1: sketchmix.v1.Sharing
+	(*StyleSharing)(nil),       // 2: sketchmix.v1.StyleSharing
+	(*StudioProfile)(nil),      // 3: sketchmix.v1.StudioProfile
+	(*HeadKeyEndorsement)(nil), // 4: sketchmix.v1.HeadKeyEndorsement
+	(*HeadKeySuccession)(nil),  // 5: sketchmix.v1.HeadKeySuccession
+	(*StyleProfile)(nil),       // 6: sketchmix.v1.StyleProfile
+	(*HeldStyle)(nil),          // 7: sketchmix.v1.HeldStyle
+	(*Studio)(nil),             // 8: sketchmix.v1.Studio
+	(*AgentReport)(nil),        // 9: sketchmix.v1.AgentReport
+	(*AgentSummary)(nil),       // 10: sketchmix.v1.AgentSummary
+	(*Settings)(nil),           // 11: sketchmix.v1.Settings
+	(*Terms)(nil),              // 12: sketchmix.v1.Terms
 }
 var file_api_v1_studio_proto_depIdxs = []int32{
 	2,  // 0: sketchmix.v1.Sharing.styles:type_name -> sketchmix.v1.StyleSharing
-	10, // 1: sketchmix.v1.Sharing.terms:type_name -> sketchmix.v1.Terms
+	12, // 1: sketchmix.v1.Sharing.terms:type_name -> sketchmix.v1.Terms
 	1,  // 2: sketchmix.v1.StyleSharing.sharing:type_name -> sketchmix.v1.Sharing
-	4,  // 3: sketchmix.v1.StudioProfile.styles:type_name -> sketchmix.v1.StyleProfile
-	0,  // 4: sketchmix.v1.StyleProfile.state:type_name -> sketchmix.v1.StyleState
-	10, // 5: sketchmix.v1.StyleProfile.terms:type_name -> sketchmix.v1.Terms
-	1,  // 6: sketchmix.v1.Studio.sharing:type_name -> sketchmix.v1.Sharing
-	8,  // 7: sketchmix.v1.Studio.agent:type_name -> sketchmix.v1.AgentSummary
-	7,  // 8: sketchmix.v1.AgentSummary.report:type_name -> sketchmix.v1.AgentReport
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 3: sketchmix.v1.StudioProfile.styles:type_name -> sketchmix.v1.StyleProfile
+	4,  // 4: sketchmix.v1.StudioProfile.head_key_endorsements:type_name -> sketchmix.v1.HeadKeyEndorsement
+	4,  // 5: sketchmix.v1.HeadKeySuccession.endorsements:type_name -> sketchmix.v1.HeadKeyEndorsement
+	0,  // 6: sketchmix.v1.StyleProfile.state:type_name -> sketchmix.v1.StyleState
+	12, // 7: sketchmix.v1.StyleProfile.terms:type_name -> sketchmix.v1.Terms
+	1,  // 8: sketchmix.v1.Studio.sharing:type_name -> sketchmix.v1.Sharing
+	10, // 9: sketchmix.v1.Studio.agent:type_name -> sketchmix.v1.AgentSummary
+	9,  // 10: sketchmix.v1.AgentSummary.report:type_name -> sketchmix.v1.AgentReport
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_studio_proto_init() }
@@ -1046,7 +1184,7 @@ func file_api_v1_studio_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_studio_proto_rawDesc), len(file_api_v1_studio_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

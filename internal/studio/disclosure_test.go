@@ -46,7 +46,7 @@ func TestPreviewStaysReportedAfterLostState(t *testing.T) {
 			require.NoError(t, member.agent.mixes.CopyMixList(member.ctx))
 			// The record does not see this preview, like one that is restored from before it.
 			spec := callAgent(member, member.api.GetMix, selector).GetMix().GetSpec()
-			head, err := member.agent.keyring.SealHead(spec, 1, []byte("head"), false)
+			head, err := member.agent.keyring.SealHead(spec, spec.GetRequest().GetHeadKey(), 1, []byte("head"), false)
 			require.NoError(t, err)
 			header := &apiv1.DeltaHeader{Mix: 1, Phase: 1, CommitPoint: member.agent.decisions.GetPolicy().Point.GetToken()}
 			require.NoError(t, member.agent.client.UploadDelta(member.ctx, header, head))

@@ -1,14 +1,11 @@
 package studio
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
-	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 )
 
 func TestBothHomesServeAfterTheStudioHasLeft(t *testing.T) {
@@ -30,17 +27,4 @@ func TestBothHomesServeAfterTheStudioHasLeft(t *testing.T) {
 		serving.waitForAgent("the home serves", func(*apiv1.AgentStatus) bool { return true })
 		require.NotNil(t, callAgent(serving.testStudio, serving.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetGenerator())
 	}
-}
-
-func TestRemovedStandbyHoldsNoCurrentKey(t *testing.T) {
-	_, studios := enrollStudios(t, 1)
-	laptop, desk := startHomes(studios[0])
-	callAgent(laptop.testStudio, laptop.api.RemoveStandby, &apiv1.StandbySelector{Name: "desk"})
-	removedKeys, err := sealing.OpenKeyring(desk.config.Home)
-	require.NoError(t, err)
-	var violation error
-	if removedKeys.CanOpenHeads(&apiv1.MixSpec{Request: &apiv1.MixRequest{HeadKey: laptop.agent.keyring.GetPublicKey()}}) {
-		violation = errors.New("the removed home has the key of later mixes")
-	}
-	knownbug.ExpectFailure(t, "removed-standby", violation)
 }

@@ -25,6 +25,7 @@ func (a *Agent) openCompute() (err error) {
 		IsCutOff:             a.config.Standby.IsCutOff,
 		ListStandbyAddresses: func() []string { return a.config.Standby.GetPeer().GetWorkerAddresses() },
 		SelectPeerHandler:    a.config.Standby.NewPeerRouter(http.HandlerFunc(a.servePeer)),
+		ListRotatedKeySeeds:  a.keyring.ListWorkerPortSeeds,
 		OnChange: func() {
 			a.mixes.ReconcileMixes()
 			a.catalog.RequestPublication()

@@ -35,7 +35,8 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 	if a.compute.Styles.IsRestarting() {
 		return nil
 	}
-	profile := &apiv1.StudioProfile{HeadKey: a.keyring.GetPublicKey()}
+	profile := &apiv1.StudioProfile{}
+	profile.HeadKey, profile.HeadKeyEndorsements = a.keyring.SelectHeadKey(a.client.GetFeatureLevel())
 	for _, enabled := range a.compute.ListModels() {
 		profile.Models = append(profile.Models, enabled.GetManifest().GetName())
 	}

@@ -223,6 +223,13 @@ func (a *Agent) beginTerm() {
 		MayBeFenced: func() bool {
 			return !a.mixes.GetSessionStatus().IsConnected && (a.config.Standby.HasStandby() || a.mixes.IsFenced() || a.mixes.IsTentativelyFenced())
 		},
+		RotateKeys: func(removedKey []byte) error {
+			hasRotated, err := a.keyring.RotateKey(removedKey)
+			if hasRotated {
+				a.catalog.RequestPublication()
+			}
+			return err
+		},
 		ListAddresses: func() (workerAddresses, pageAddresses []string) {
 			return a.compute.ListWorkerPortAddresses(), a.gateway.ListLANAddresses()
 		},

@@ -144,7 +144,8 @@ func (m *Machine) SummarizeRequester(store kv.Reader, studioID string) (string, 
 	if found := m.studios[studioID]; found != nil && found.hasOpenInvitation(m.GetUnixMs()) {
 		invitation = found.Invitation.GetInvitationFingerprint()
 	}
-	return fmt.Sprintf("%x %x %x %d", m.GetStudio(studioID).GetKeyFingerprint(), invitation, profile.GetHeadKey(), addImageSizes(nil, profile)), err
+	return fmt.Sprintf("%x %x %x %d %d", m.GetStudio(studioID).GetKeyFingerprint(), invitation, profile.GetHeadKey(),
+		len(profile.GetHeadKeyEndorsements()), addImageSizes(nil, profile)), err
 }
 
 // addImageSizes adds those of profile to the ascending and distinct sizes.
@@ -168,11 +169,11 @@ func (m *Machine) ListDeposits(store kv.Reader, studioID string, response *apiv1
 		return err
 	}
 	deposits, err := owner.readDeposits(store)
-	publishedKeys, imageSizes, profileErr := m.readRequesters(store, owner)
+	publishedKeys, profileErr := m.readRequesters(store, owner, response)
 	if err = cmp.Or(err, profileErr); err != nil {
 		return err
 	}
-	response.HeadKeys, response.ImageSizes = map[string][]byte{}, imageSizes
+	response.HeadKeys = map[string][]byte{}
 	owner.supersedeUnawaitedDeposits(deposits)
 	isListed := map[string]bool{}
 	for _, stored := range slices.DeleteFunc(deposits, (*depositRecord).GetIsSuperseded) {
@@ -217,8 +218,9 @@ func (m *Machine) ListDeposits(store kv.Reader, studioID string, response *apiv1
 	return nil
 }
 
-// readRequesters returns the published head keys and image sizes of the studios with which owner shares a style.
-func (m *Machine) readRequesters(store kv.Reader, owner *studio) (headKeys map[string][]byte, imageSizes []uint32, err error) {
+// readRequesters returns the published head keys of the studios with which owner shares a style, and adds their image sizes and key
+// successions to response.
+func (m *Machine) readRequesters(store kv.Reader, owner *studio, response *apiv1.ListDepositsResponse) (headKeys map[string][]byte, err error) {
 	var prefixes []key
 	for _, named := range append([]*apiv1.StyleSharing{{Sharing: owner.Studio.Sharing}}, owner.Studio.Sharing.GetStyles()...) {
 		if named.Sharing.GetIsSharedWithAll() {
@@ -230,7 +232,7 @@ func (m *Machine) readRequesters(store kv.Reader, owner *studio) (headKeys map[s
 		}
 	}
 	slices.SortFunc(prefixes, slices.Compare)
-	headKeys = map[string][]byte{}
+	headKeys, response.KeySuccessions = map[string][]byte{}, map[string]*apiv1.HeadKeySuccession{}
 	for _, prefix := range slices.CompactFunc(prefixes, slices.Equal) {
 		err := scanYielding(store, prefix, func(profileKey, value []byte) error {
 			requester, profile := m.studios[string(profileKey[1:len(profileKey)-1])], new(apiv1.StudioProfile)
@@ -238,16 +240,19 @@ func (m *Machine) readRequesters(store kv.Reader, owner *studio) (headKeys map[s
 				return nil
 			}
 			err := profile.UnmarshalVT(value)
-			if imageSizes = addImageSizes(imageSizes, profile); len(profile.HeadKey) > 0 {
+			if response.ImageSizes = addImageSizes(response.ImageSizes, profile); len(profile.HeadKey) > 0 {
 				headKeys[requester.Studio.Id] = profile.HeadKey
+			}
+			if len(profile.HeadKeyEndorsements) > 0 {
+				response.KeySuccessions[requester.Studio.Id] = owner.buildKeySuccession(requester.Studio.Id, profile)
 			}
 			return err
 		})
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	return headKeys, imageSizes, nil
+	return headKeys, nil
 }
 
 // scanYielding visits the records whose keys begin with prefix, and calls YieldLock before each page of them.

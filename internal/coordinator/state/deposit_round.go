@@ -133,13 +133,13 @@ func (t *transaction) selectDeposit(mix *mixEntry, index int) (*depositRecord, a
 	return nil, need
 }
 
-// readDepositKey returns nil unless the member has wrapped the key of its deposit for the mix's head_key.
+// readDepositKey returns nil unless the member has wrapped the key of its deposit for a key that the mix's requester has.
 func (mix *mixEntry) readDepositKey(store kv.Reader, index int, deposit *apiv1.Deposit) (*apiv1.DepositKey, error) {
 	wrapped, err := mix.studios[index].readWrappedKey(store, deposit, mix.Spec.GetRequester())
-	if wrapped.GetHeadKeyId() != apiv1.ComputeHeadKeyID(mix.Spec.Request.HeadKey) {
+	if err != nil {
 		return nil, err
 	}
-	return wrapped, nil
+	return mix.filterWrappedKey(store, wrapped)
 }
 
 // readDeliveredKey is readDepositKey for a deposit that the mix already has, whose key outlasts a new join of the requester.
@@ -148,10 +148,10 @@ func (mix *mixEntry) readDeliveredKey(store kv.Reader, index int, deposit *apiv1
 		return wrapped, err
 	}
 	retained, err := readRecord[apiv1.DepositKey](store, mix.studios[index].getRetainedKeyPrefix(deposit).addName(mix.Spec.GetRequester()))
-	if retained.GetHeadKeyId() != apiv1.ComputeHeadKeyID(mix.Spec.Request.HeadKey) {
+	if err != nil {
 		return nil, err
 	}
-	return retained, nil
+	return mix.filterWrappedKey(store, retained)
 }
 
 // advanceDepositRound is makeTransition for the open round. It commits only while the requester is online, so that a withdrawal

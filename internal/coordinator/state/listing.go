@@ -164,6 +164,7 @@ func (m *Machine) describeViewer(store kv.Reader, viewer string) (*apiv1.ListPar
 func (s *studio) describePartner(store kv.Reader, viewer string) (*apiv1.Partner, error) {
 	profile, err := readRecord[apiv1.StudioProfile](store, newKey(profilePrefix).addName(s.Studio.Id))
 	profile = cmp.Or(profile, new(apiv1.StudioProfile))
+	profile.HeadKeyEndorsements = nil
 	profile.Styles, profile.PrivateImageSizes = listSharedStyles(profile, s.Studio.Sharing, viewer), nil
 	return &apiv1.Partner{
 		Studio: s.Studio.Id, IsOnline: s.Studio.IsOnline, Profile: profile, HasOlderAgent: s.hasOlderAgent(),

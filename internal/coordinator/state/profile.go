@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -36,7 +37,7 @@ func sanitizeText(text string) string {
 func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) error {
 	if !t.HasLevel5() { // A node of an earlier release does not count these fields toward the limit.
 		received = received.CloneVT()
-		received.PrivateImageSizes = nil
+		received.PrivateImageSizes, received.HeadKeyEndorsements = nil, nil
 		for _, style := range received.GetStyles() {
 			style.ConfirmsRefreshes, style.Generation = false, 0
 		}
@@ -47,6 +48,9 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 		checkLength("head_key", len(profile.HeadKey), maxHeadKeyBytes))
 	if sizes := received.GetPrivateImageSizes(); t.HasLevel5() {
 		profile.PrivateImageSizes = sizes[:min(len(sizes), maxPrivateImageSizeCount)]
+	}
+	if err == nil {
+		profile.HeadKeyEndorsements, err = copyEndorsements(received)
 	}
 	for _, name := range received.GetModels() {
 		profile.Models = append(profile.Models, sanitizeText(name))
@@ -76,6 +80,9 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 	if t.HasLevel4() && hasOnlyHeadKey(profile) {
 		stored, err := readRecord[apiv1.StudioProfile](t.batch, profileKey)
 		if t.recordError(err); stored != nil {
+			if !bytes.Equal(stored.HeadKey, profile.HeadKey) {
+				stored.HeadKeyEndorsements = nil
+			}
 			stored.HeadKey, profile = profile.HeadKey, stored
 		}
 	}
@@ -95,7 +102,7 @@ func (t *transaction) deleteHeadKey(owner *studio) {
 	if t.recordError(err); hasOnlyHeadKey(profile) {
 		t.batch.Delete(profileKey)
 	} else if len(profile.GetHeadKey()) > 0 {
-		profile.HeadKey = nil
+		profile.HeadKey, profile.HeadKeyEndorsements = nil, nil
 		t.writeRecord(profileKey, profile)
 	}
 }

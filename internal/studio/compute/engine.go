@@ -33,6 +33,8 @@ type Config struct {
 	Identity styles.HomeIdentity
 	// SelectPeerHandler is workerport.Listener.SelectPeerHandler.
 	SelectPeerHandler workerport.HandlerSelector
+	// ListRotatedKeySeeds is workerport.Listener.ListRotatedKeySeeds.
+	ListRotatedKeySeeds func() [][]byte
 	// KeyFingerprint identifies the studio's latest join.
 	KeyFingerprint []byte
 	Home, Studio   string

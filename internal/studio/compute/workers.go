@@ -47,7 +47,7 @@ func (e *Engine) serveWorkers(ctx context.Context) error {
 		return nil
 	}
 	_, handler := e.NewExecutorHandler()
-	e.workerListener.SelectPeerHandler = e.config.SelectPeerHandler
+	e.workerListener.SelectPeerHandler, e.workerListener.ListRotatedKeySeeds = e.config.SelectPeerHandler, e.config.ListRotatedKeySeeds
 	return e.workerListener.Serve(ctx, e.workers, e.admitTrainers(handler), e.logger)
 }
 

@@ -179,7 +179,7 @@ func (in inputs) selectSlot(spec *apiv1.MixSpec) (_ slot, isAllowed bool) {
 	request, memberIndex := spec.GetRequest(), spec.FindMember(in.policy.Studio)
 	perMix := slot{request.GetCohort()[memberIndex].GetStyle(), request.GetModel(), spec.GetNumber()}
 	if _, err := in.policy.CheckUpload(policy.Upload{Style: perMix.Style, Mix: spec}); err != nil ||
-		(memberIndex > 0 && in.policy.HasKeyChanged(spec.GetRequester(), request.GetHeadKey())) {
+		(memberIndex > 0 && in.policy.HasKeyChanged(spec.GetRequester(), in.policy.SelectHeadKey(spec))) {
 		return slot{}, false
 	}
 	standing := perMix.getStandingSlot()
@@ -264,7 +264,7 @@ func (p *plan) addKeyTask(in inputs, next task, needs []*apiv1.MixSpec, hasPrede
 		maps.Copy(offered, in.headKeys)
 	}
 	for _, spec := range needs {
-		offered[spec.GetRequester()] = spec.GetRequest().GetHeadKey()
+		offered[spec.GetRequester()] = in.policy.SelectHeadKey(spec)
 	}
 	sharing := in.policy.Sharing.FindStyle(next.slot.Style)
 	next.headKeys = map[string][]byte{}

@@ -55,6 +55,7 @@ type listing struct {
 	headKeys    map[string][]byte
 	keyValidity map[string]bool
 	imageSizes  []uint32
+	successions map[string]*apiv1.HeadKeySuccession
 }
 
 func (l *listing) getDeposits() []*apiv1.Deposit {
@@ -211,6 +212,7 @@ func (p *Publisher) runStep(ctx context.Context, current *policy.Policy, bases [
 	p.publishSettlement(in, next, bases)
 	p.waitForBases(ctx, next.missingBases)
 	refreshed, refreshedMixes := p.findConfirmation(current)
+	endorsedPins := listEndorsedPins(current, p.listing.successions)
 	switch {
 	case len(next.withdrawnStyles) > 0:
 		err := p.config.Decisions.EndDeposits(ctx, current.Point, next.withdrawnStyles)
@@ -218,6 +220,8 @@ func (p *Publisher) runStep(ctx context.Context, current *policy.Policy, bases [
 			p.endedStyles = append(p.endedStyles, next.withdrawnStyles...)
 		}
 		return true, err
+	case len(endorsedPins) > 0:
+		return true, p.config.Mixes.PinEndorsedKeys(endorsedPins)
 	case refreshed != nil:
 		return true, p.confirmRefreshes(ctx, current, refreshed, refreshedMixes)
 	case len(next.firstKeys) > 0:
@@ -274,7 +278,7 @@ func (p *Publisher) updateListing(ctx context.Context, current *policy.Policy, w
 	p.listing = &listing{
 		session: current.Session, commitToken: current.Point.GetToken(), changeCount: changeCount, readTime: time.Now(),
 		deposits: response.GetDeposits(), headKeys: response.GetHeadKeys(), imageSizes: response.GetImageSizes(),
-		keySets: map[string]*apiv1.DepositKeySet{}, keyValidity: map[string]bool{},
+		keySets: map[string]*apiv1.DepositKeySet{}, keyValidity: map[string]bool{}, successions: response.GetKeySuccessions(),
 	}
 	for _, keySet := range response.GetKeySets() {
 		p.listing.keySets[string(keySet.GetId())] = keySet

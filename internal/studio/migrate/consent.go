@@ -17,6 +17,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 )
 
 const (
@@ -113,7 +114,7 @@ func migratePins(home string, batch *records.Batch) error {
 	var old struct {
 		PinnedKeys map[string][]byte `json:"pinned_keys"`
 	}
-	err := readOldFile(home, sealingKeysFile, 2, &old)
+	err := readOldFile(home, sealingKeysFile, sealing.KeyringFormatVersion, &old)
 	for studio, key := range old.PinnedKeys {
 		pins := []*policypb.KeyPin{{Studio: studio, Key: key}}
 		err = errors.Join(err, putDecision(batch, &policypb.Record{Kind: policypb.Kind_KIND_LOCAL, Pins: pins}))

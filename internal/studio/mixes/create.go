@@ -58,7 +58,8 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 	if err := r.config.Keyring.MarkKeyUsed(); err != nil {
 		return nil, err
 	}
-	request.Mix.HeadKey, request.Mix.IsRefresh = r.config.Keyring.GetPublicKey(), request.RepeatedMix != 0
+	request.Mix.HeadKey, _ = r.config.Keyring.SelectHeadKey(r.client.GetFeatureLevel())
+	request.Mix.IsRefresh = request.RepeatedMix != 0
 	request.Mix.RefreshedMix, request.Mix.AllowsPrivateRequester = request.RepeatedMix, r.compute.GetImageSize(request.Mix.GetModel()) != 0
 	hideOwnStyle(&request, r.getPolicy().Sharing)
 	request.Mix.EnforcesTerms = true

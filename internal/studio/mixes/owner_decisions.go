@@ -56,7 +56,7 @@ func (m *liveMix) hasDeliveredDelta() bool {
 func (m *liveMix) hasKeyChanged() bool {
 	current := m.runner.getPolicy()
 	isAccepted := m.record.GetDisclosure() >= apiv1.Disclosure_DISCLOSURE_DELTAS || current.AcceptsUnsealedMix(m.spec)
-	return m.memberIndex != 0 && current.HasKeyChanged(m.spec.GetRequester(), m.spec.GetRequest().GetHeadKey()) &&
+	return m.memberIndex != 0 && current.HasKeyChanged(m.spec.GetRequester(), current.SelectHeadKey(m.spec)) &&
 		(m.spec.IsSealed() || !isAccepted)
 }
 
@@ -102,6 +102,12 @@ func (r *Runner) PinFirstKeys(keys map[string][]byte) error {
 		record.Mixes = append(record.Mixes, &policypb.MixDecision{GenesisHash: spec.GetGenesisHash(), PredatesPin: true})
 	}
 	return r.config.Decisions.AddLocalRecord(record, nil)
+}
+
+// PinEndorsedKeys stores pins whose endorsements the caller has verified.
+func (r *Runner) PinEndorsedKeys(pins []*policypb.KeyPin) error {
+	defer r.ReconcileMixes()
+	return r.config.Decisions.AddLocalRecord(&policypb.Record{Pins: pins}, nil)
 }
 
 // PinKey precedes the sealing of a head to key. It pins the first key of studio, and fails for any other.

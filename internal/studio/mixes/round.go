@@ -186,13 +186,16 @@ func (m *liveMix) encodePayload(result *compute.Result, residual []float32) (enc
 			return encoded, err
 		}
 	}
+	headKey := m.runner.config.Keyring.GetPublicKey()
 	if !m.runner.config.Keyring.CanOpenHeads(m.spec) {
-		if err := m.runner.PinKey(m.spec.GetRequester(), m.spec.GetRequest().GetHeadKey()); err != nil {
+		headKey = m.runner.getPolicy().SelectHeadKey(m.spec)
+		if err := m.runner.PinKey(m.spec.GetRequester(), headKey); err != nil {
 			return encoded, err
 		}
 	}
 	encoded.Payload, err = m.runner.config.Keyring.SealHead(
 		m.spec,
+		headKey,
 		m.memberIndex,
 		plaintext,
 		!result.Task.GetHead().GetIsPreview(),

@@ -33,6 +33,12 @@ func (p *Policy) applyMixDecision(decision *policypb.MixDecision) {
 
 // applyPin trusts neither of two keys that different homes have pinned, because either may be the replaced one.
 func (p *Policy) applyPin(pin *policypb.KeyPin) {
+	if pin.GetIsEndorsed() && p.HasKeyChanged(pin.GetStudio(), pin.GetKey()) && p.HasKeyChanged(pin.GetStudio(), pin.GetPreviousKey()) {
+		return // Another home has followed the studio's keys further.
+	}
+	if delete(p.lastEarlierMixes, pin.GetStudio()); pin.GetLastEarlierMix() != 0 {
+		p.lastEarlierMixes[pin.GetStudio()] = pin.GetLastEarlierMix()
+	}
 	if p.HasKeyChanged(pin.GetStudio(), pin.GetKey()) {
 		p.ReplacedPinCount++
 	}
@@ -46,6 +52,17 @@ func (p *Policy) applyPin(pin *policypb.KeyPin) {
 
 // GetPinnedKey returns the pin of studio, which is empty if it has none.
 func (p *Policy) GetPinnedKey(studio string) []byte { return []byte(p.pins[studio]) }
+
+// GetLastEarlierMixes returns each KeyPin.last_earlier_mix that is not 0, by studio. The caller must not modify it.
+func (p *Policy) GetLastEarlierMixes() map[string]uint64 { return p.lastEarlierMixes }
+
+// SelectHeadKey returns the key to which a mix's heads are sealed: its own, unless the requester has replaced that with the pinned one since.
+func (p *Policy) SelectHeadKey(spec *apiv1.MixSpec) []byte {
+	if last, exists := p.lastEarlierMixes[spec.GetRequester()]; exists && spec.IsSealed() && spec.GetNumber() <= last {
+		return p.GetPinnedKey(spec.GetRequester())
+	}
+	return spec.GetRequest().GetHeadKey()
+}
 
 // HasKeyChanged reports whether studio has a pinned key other than key. That includes an empty key, with which a coordinator
 // could otherwise obtain an unsealed head.

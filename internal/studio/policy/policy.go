@@ -66,6 +66,8 @@ type Policy struct {
 	orderedIDs []uint64
 	// hasConsent is set once a record with a consent has applied.
 	hasConsent bool
+	// lastEarlierMixes has each KeyPin.last_earlier_mix that is not 0, by studio.
+	lastEarlierMixes map[string]uint64
 	// mixes is keyed by genesis hash, and pins by studio.
 	mixes      map[string]mixDecision
 	pins       map[string]string
@@ -98,7 +100,9 @@ type step struct {
 
 // Derive returns the policy of input. previous, which may be nil, only saves work.
 func Derive(input Input, previous *Policy) *Policy {
-	p := &Policy{Input: input, Sharing: &apiv1.Sharing{}, mixes: map[string]mixDecision{}, pins: map[string]string{}}
+	p := &Policy{
+		Input: input, Sharing: &apiv1.Sharing{}, mixes: map[string]mixDecision{}, pins: map[string]string{}, lastEarlierMixes: map[string]uint64{},
+	}
 	previous = cmp.Or(previous, &Policy{})
 	log := input.Point.GetLog()
 	p.cachedConsents, p.lacksRecords = previous.consents, log.GetOmittedCount() > 0

@@ -88,23 +88,23 @@ func WrapDepositKey(studio string, accessKey []byte, requester string, headKey [
 // OpenDepositHead returns the encoded head of a partner's deposit in a mix that this studio has requested. The studio, the style and
 // the model are those of spec, and the revision and the delta those of response.
 func (k *Keyring) OpenDepositHead(spec *apiv1.MixSpec, memberIndex int, response *apiv1.GetDepositResponse) ([]byte, error) {
-	privateKey, member := k.findPrivateKey(spec), spec.GetRequest().GetCohort()[memberIndex]
-	if privateKey == nil {
+	member := spec.GetRequest().GetCohort()[memberIndex]
+	if !k.CanOpenHeads(spec) {
 		return nil, ErrKeyMissing
 	}
 	binding := DepositBinding{
 		Studio: member.GetStudio(), Style: member.GetStyle(), Model: spec.GetRequest().GetModel(),
 		Revision: response.GetDeposit().GetStyleRevision(), DeltaDigest: model.Digest(response.GetDelta()),
 	}
-	plaintext, err := openDepositHead(privateKey, binding, response)
+	plaintext, err := k.openDepositHead(binding, response)
 	if err != nil {
 		return nil, fmt.Errorf("open the head in the deposit of studio %q: %w", member.GetStudio(), err)
 	}
 	return plaintext, nil
 }
 
-func openDepositHead(privateKey hpke.PrivateKey, binding DepositBinding, response *apiv1.GetDepositResponse) ([]byte, error) {
-	accessKey, err := hpke.Open(privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildWrappingInfo(binding.Studio), response.GetWrappedKey())
+func (k *Keyring) openDepositHead(binding DepositBinding, response *apiv1.GetDepositResponse) ([]byte, error) {
+	accessKey, err := k.openCiphertext(buildWrappingInfo(binding.Studio), response.GetWrappedKey())
 	if err != nil {
 		return nil, err
 	}

@@ -31,8 +31,10 @@ const (
 	// OverheadBytes bounds what SealHead adds: an encapsulated key of 32 bytes, a tag of 16, and the head's frame.
 	OverheadBytes = model.SealingOverheadBytes
 
-	keyringFormatVersion = 2
-	secretBytes          = 32
+	// KeyringFormatVersion is that of a file with rotations. Any other has unrotatedFormatVersion, which release 2f407166 reads.
+	KeyringFormatVersion   = 3
+	unrotatedFormatVersion = 2
+	secretBytes            = 32
 )
 
 // ErrKeyMissing reports a mix that was requested with a key that this home does not have.
@@ -41,21 +43,62 @@ var ErrKeyMissing = errors.New("the key to which its heads are sealed is not in 
 // keyringFile is the contents of sealing-keys.json.
 type keyringFile struct {
 	FormatVersion int `json:"format_version"`
-	// Secrets determine the private keys. The first is the current one, and the others come from restored backups.
+	// Secrets determine the private keys. The first is the current one before any rotation, and the others come from restored backups.
 	Secrets [][]byte `json:"secrets"`
 	// IsUnused is set until the current key is first put into a request, before which no partner can have pinned it.
 	IsUnused bool `json:"is_unused,omitempty"`
+	// Rotations have replaced the first secret, in this order.
+	Rotations []rotation `json:"rotations,omitempty"`
+}
+
+// listSecrets returns the first secret, those of the rotations, and then the others.
+func (f keyringFile) listSecrets() [][]byte {
+	firstCount := min(1, len(f.Secrets))
+	secrets := slices.Clone(f.Secrets[:firstCount])
+	for _, done := range f.Rotations {
+		secrets = append(secrets, done.Secret)
+	}
+	return append(secrets, f.Secrets[firstCount:]...)
+}
+
+// keyringState is a keyringFile with what follows from it. It is immutable.
+type keyringState struct {
+	file keyringFile
+	// privateKeys and publicKeys are in the order of listSecrets. endorsements has one element for each rotation.
+	privateKeys  []hpke.PrivateKey
+	publicKeys   [][]byte
+	endorsements []*apiv1.HeadKeyEndorsement
+}
+
+func buildKeyringState(file keyringFile) (*keyringState, error) {
+	state := &keyringState{file: file}
+	for _, secret := range file.listSecrets() {
+		key, err := getKEM().DeriveKeyPair(deriveBytes(secret, []byte("private key")))
+		if err != nil {
+			return nil, err
+		}
+		state.privateKeys, state.publicKeys = append(state.privateKeys, key), append(state.publicKeys, key.PublicKey().Bytes())
+	}
+	for index := range file.Rotations {
+		privateKey, keyErr := state.privateKeys[index].Bytes()
+		signature, err := signWithX25519Key(privateKey, buildEndorsedMessage(state.publicKeys[index], state.publicKeys[index+1]))
+		if err := errors.Join(keyErr, err); err != nil {
+			return nil, err
+		}
+		state.endorsements = append(state.endorsements, &apiv1.HeadKeyEndorsement{PreviousKey: state.publicKeys[index], Signature: signature})
+	}
+	return state, nil
 }
 
 // Keyring holds a studio's private keys. It is safe for concurrent use.
 type Keyring struct {
-	home        string
-	privateKeys []hpke.PrivateKey
-	seedSecret  []byte
+	home string
+	// seedSecret outlasts the rotations, because it opens nothing.
+	seedSecret []byte
 
-	// mutex orders the changes of file. Readers do not take it, so they wait for no fsync.
+	// mutex orders the changes of state. Readers do not take it, so they wait for no fsync.
 	mutex sync.Mutex
-	file  atomic.Pointer[keyringFile]
+	state atomic.Pointer[keyringState]
 }
 
 // GetKeyringPath returns the file that holds the keys of the studio in home.
@@ -65,7 +108,7 @@ func GetKeyringPath(home string) string {
 
 func readKeyringFile(home string) (keyringFile, error) {
 	var file keyringFile
-	err := jsonfile.ReadFile(GetKeyringPath(home), keyringFormatVersion, &file)
+	err := jsonfile.ReadFile(GetKeyringPath(home), KeyringFormatVersion, &file)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
@@ -73,7 +116,9 @@ func readKeyringFile(home string) (keyringFile, error) {
 }
 
 func writeKeyringFile(home string, file keyringFile) error {
-	file.FormatVersion = keyringFormatVersion
+	if file.FormatVersion = unrotatedFormatVersion; len(file.Rotations) > 0 {
+		file.FormatVersion = KeyringFormatVersion
+	}
 	return jsonfile.WriteFile(GetKeyringPath(home), file)
 }
 
@@ -85,36 +130,16 @@ func OpenKeyring(home string) (*Keyring, error) {
 	if err == nil && len(file.Secrets) == 0 {
 		file.Secrets, file.IsUnused = [][]byte{generateRandomBytes(secretBytes)}, true
 		err = writeKeyringFile(home, file)
-	} else if err == nil {
-		err = jsonfile.ReadAndMigrateFile(GetKeyringPath(home), keyringFormatVersion, &keyringFile{})
+	} else if err == nil && len(file.Rotations) == 0 {
+		err = jsonfile.ReadAndMigrateFile(GetKeyringPath(home), unrotatedFormatVersion, &keyringFile{})
 	}
 	if err != nil {
 		return nil, err
 	}
 	keyring := &Keyring{home: home, seedSecret: deriveBytes(file.Secrets[0], []byte("head seeds"))}
-	keyring.file.Store(&file)
-	for _, secret := range file.Secrets {
-		key, err := getKEM().DeriveKeyPair(deriveBytes(secret, []byte("private key")))
-		if err != nil {
-			return nil, err
-		}
-		keyring.privateKeys = append(keyring.privateKeys, key)
-	}
-	return keyring, nil
-}
-
-// MergeKeyrings adds the keys of the studio in sourceHome to those in home. Its current key stays unless that is unused.
-func MergeKeyrings(sourceHome, home string) error {
-	source, sourceErr := readKeyringFile(sourceHome)
-	merged, err := readKeyringFile(home)
-	if err := errors.Join(sourceErr, err); err != nil || len(source.Secrets) == 0 {
-		return err
-	}
-	if merged.IsUnused {
-		merged.Secrets, source.Secrets, merged.IsUnused = source.Secrets, merged.Secrets, false
-	}
-	merged.Secrets = append(merged.Secrets, source.Secrets...)
-	return writeKeyringFile(home, merged)
+	state, err := buildKeyringState(file)
+	keyring.state.Store(state)
+	return keyring, err
 }
 
 func deriveBytes(secret, label []byte) []byte {
@@ -123,17 +148,20 @@ func deriveBytes(secret, label []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// GetPublicKey returns the head_key of the studio's new requests.
-func (k *Keyring) GetPublicKey() []byte { return k.privateKeys[0].PublicKey().Bytes() }
+// GetPublicKey returns the current key.
+func (k *Keyring) GetPublicKey() []byte {
+	state := k.state.Load()
+	return state.publicKeys[len(state.file.Rotations)]
+}
 
 // MarkKeyUsed durably records that partners may pin the current key. It precedes a request with that key.
 func (k *Keyring) MarkKeyUsed() error {
-	if !k.file.Load().IsUnused {
+	if !k.state.Load().file.IsUnused {
 		return nil
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	next := *k.file.Load()
+	next := k.state.Load().file
 	next.IsUnused = false
 	return k.storeFileLocked(next)
 }
@@ -157,9 +185,12 @@ func (k *Keyring) DeriveAncestryDigest(style string, sources []*apiv1.PairSource
 }
 
 func (k *Keyring) storeFileLocked(next keyringFile) error {
-	err := writeKeyringFile(k.home, next)
+	state, err := buildKeyringState(next)
 	if err == nil {
-		k.file.Store(&next)
+		err = writeKeyringFile(k.home, next)
+	}
+	if err == nil {
+		k.state.Store(state)
 	}
 	return err
 }
@@ -169,9 +200,9 @@ func buildInfo(spec *apiv1.MixSpec, memberIndex int, isFinal bool) []byte {
 	return fmt.Appendf(nil, "sketchmix head 1 %x %d %t", spec.GetGenesisHash(), memberIndex, isFinal)
 }
 
-// SealHead returns the payload of a member's encoded head. The caller must have pinned the mix's key.
-func (k *Keyring) SealHead(spec *apiv1.MixSpec, memberIndex int, plaintext []byte, isFinal bool) ([]byte, error) {
-	recipient, err := getKEM().NewPublicKey(spec.GetRequest().GetHeadKey())
+// SealHead returns the payload of a member's encoded head. The caller must have pinned headKey, which is the mix's or a successor of it.
+func (k *Keyring) SealHead(spec *apiv1.MixSpec, headKey []byte, memberIndex int, plaintext []byte, isFinal bool) ([]byte, error) {
+	recipient, err := getKEM().NewPublicKey(headKey)
 	if err != nil {
 		return nil, fmt.Errorf("head_key of mix %d: %w", spec.GetNumber(), err)
 	}
@@ -185,28 +216,30 @@ func (k *Keyring) SealHead(spec *apiv1.MixSpec, memberIndex int, plaintext []byt
 	return model.FrameHead(ciphertext, isFinal), err
 }
 
-func (k *Keyring) findPrivateKey(spec *apiv1.MixSpec) hpke.PrivateKey {
-	for _, key := range k.privateKeys {
-		if bytes.Equal(key.PublicKey().Bytes(), spec.GetRequest().GetHeadKey()) {
-			return key
-		}
-	}
-	return nil
+// CanOpenHeads reports whether the keyring has the private key of a mix.
+func (k *Keyring) CanOpenHeads(spec *apiv1.MixSpec) bool {
+	return slices.ContainsFunc(k.state.Load().publicKeys, func(key []byte) bool { return bytes.Equal(key, spec.GetRequest().GetHeadKey()) })
 }
 
-// CanOpenHeads reports whether the keyring has the private key of a mix.
-func (k *Keyring) CanOpenHeads(spec *apiv1.MixSpec) bool { return k.findPrivateKey(spec) != nil }
+// openCiphertext tries every key, because a partner may have sealed to an earlier or a later one than the mix's.
+func (k *Keyring) openCiphertext(info, ciphertext []byte) (plaintext []byte, err error) {
+	for _, key := range k.state.Load().privateKeys {
+		if plaintext, err = hpke.Open(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info, ciphertext); err == nil {
+			break
+		}
+	}
+	return plaintext, err
+}
 
 // OpenHead inverts SealHead at the requester.
 func (k *Keyring) OpenHead(spec *apiv1.MixSpec, memberIndex int, payload []byte) (plaintext []byte, isFinal bool, err error) {
-	key := k.findPrivateKey(spec)
-	if key == nil {
+	if !k.CanOpenHeads(spec) {
 		return nil, false, ErrKeyMissing
 	}
 	ciphertext, isFinal, err := model.ParseHead(payload)
 	if err != nil {
 		return nil, false, err
 	}
-	plaintext, err = hpke.Open(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildInfo(spec, memberIndex, isFinal), ciphertext)
+	plaintext, err = k.openCiphertext(buildInfo(spec, memberIndex, isFinal), ciphertext)
 	return plaintext, isFinal, err
 }

@@ -26,7 +26,7 @@ func newSpec(genesisHash string, key []byte) *apiv1.MixSpec {
 func TestOnlyTheRequesterOpensAHeadAndOnlyAsWhatItWasSealed(t *testing.T) {
 	requester, member := openKeyring(t, t.TempDir()), openKeyring(t, t.TempDir())
 	spec, head := newSpec("first", requester.GetPublicKey()), []byte("the weights of a head")
-	payload, err := member.SealHead(spec, 1, head, false)
+	payload, err := member.SealHead(spec, requester.GetPublicKey(), 1, head, false)
 	require.NoError(t, err)
 	require.NotContains(t, string(payload), string(head))
 	require.LessOrEqual(t, len(payload), len(head)+OverheadBytes)

@@ -37,7 +37,8 @@ func (k *Keyring) SealOwnStyles(id string, styles []*apiv1.StudioWeight) ([]byte
 	for _, style := range styles {
 		entries = append(entries, ownStyle{style.GetStyle(), style.GetWeight()})
 	}
-	secret := k.file.Load().Secrets[0]
+	file := k.state.Load().file
+	secret := file.listSecrets()[len(file.Rotations)]
 	plaintext, marshalErr := json.Marshal(entries)
 	aead, err := newOwnStylesCipher(secret)
 	if err := errors.Join(marshalErr, err); err != nil {
@@ -51,7 +52,7 @@ func (k *Keyring) SealOwnStyles(id string, styles []*apiv1.StudioWeight) ([]byte
 // OpenOwnStyles inverts SealOwnStyles. It returns nil if the keyring lacks the key.
 func (k *Keyring) OpenOwnStyles(spec *apiv1.MixSpec) (styles []*apiv1.StudioWeight) {
 	sealed := spec.GetRequest().GetSealedOwnStyles()
-	for _, secret := range k.file.Load().Secrets {
+	for _, secret := range k.state.Load().file.listSecrets() {
 		aead, err := newOwnStylesCipher(secret)
 		if err != nil || len(sealed) < aead.NonceSize() {
 			return nil

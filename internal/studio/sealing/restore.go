@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"slices"
 )
 
@@ -17,30 +18,52 @@ func CheckKeyring(home string) error {
 func HasCommonKey(firstHome, secondHome string) bool {
 	first, _ := readKeyringFile(firstHome)
 	second, _ := readKeyringFile(secondHome)
-	return slices.ContainsFunc(first.Secrets, func(secret []byte) bool {
-		return slices.ContainsFunc(second.Secrets, func(other []byte) bool { return bytes.Equal(secret, other) })
-	})
+	return slices.ContainsFunc(first.Secrets, second.hasSecret)
+}
+
+func (f keyringFile) hasSecret(secret []byte) bool {
+	return slices.ContainsFunc(f.listSecrets(), func(own []byte) bool { return bytes.Equal(secret, own) })
+}
+
+// MergeKeyrings is AddKeys for the keyring of the studio in sourceHome.
+func MergeKeyrings(sourceHome, home string) error {
+	source, sourceErr := readKeyringFile(sourceHome)
+	merged, err := readKeyringFile(home)
+	if err := errors.Join(sourceErr, err); err != nil || len(source.Secrets) == 0 {
+		return err
+	}
+	merged, _ = mergeKeyringFiles(merged, source, merged.IsUnused)
+	merged.IsUnused = false
+	return writeKeyringFile(home, merged)
 }
 
 // AddKeys adds the private keys in the content of the studio's other keyring to the one in home, whose current key stays, unless
-// it is an unused replacement of a lost keyring.
+// it is an unused replacement of a lost keyring, or the other has rotated it.
 func AddKeys(content []byte, home string) (hasChanged bool, err error) {
 	var other keyringFile
-	merged, err := readKeyringFile(home)
-	if err := cmp.Or(err, json.Unmarshal(content, &other)); err != nil {
+	own, err := readKeyringFile(home)
+	if err := cmp.Or(err, json.Unmarshal(content, &other)); err != nil || len(other.Secrets) == 0 {
 		return false, err
 	}
-	if merged.IsUnused && len(merged.Secrets) == 1 && len(other.Secrets) > 0 &&
-		!slices.ContainsFunc(other.Secrets, func(secret []byte) bool { return bytes.Equal(secret, merged.Secrets[0]) }) {
-		merged, other, hasChanged = other, merged, true
-	}
-	for _, secret := range other.Secrets {
-		if !slices.ContainsFunc(merged.Secrets, func(own []byte) bool { return bytes.Equal(secret, own) }) {
-			merged.Secrets, hasChanged = append(merged.Secrets, secret), true
-		}
-	}
+	merged, hasChanged := mergeKeyringFiles(own, other, own.IsUnused && len(own.Secrets) == 1)
 	if !hasChanged {
 		return false, nil
 	}
 	return true, writeKeyringFile(home, merged)
+}
+
+// mergeKeyringFiles returns a file with the secrets of both. other has a secret. With isReplaceable, the key of other becomes current if
+// other lacks that of own.
+func mergeKeyringFiles(own, other keyringFile, isReplaceable bool) (merged keyringFile, hasChanged bool) {
+	ownCount := len(own.Rotations) + 1
+	if len(own.Secrets) == 0 || (isReplaceable && !other.hasSecret(own.Secrets[0])) ||
+		(len(other.Rotations) >= ownCount && slices.EqualFunc(own.listSecrets()[:ownCount], other.listSecrets()[:ownCount], bytes.Equal)) {
+		own, other, hasChanged = other, own, true
+	}
+	for _, secret := range other.listSecrets() {
+		if !own.hasSecret(secret) {
+			own.Secrets, hasChanged = append(own.Secrets, secret), true
+		}
+	}
+	return own, hasChanged
 }

@@ -2,6 +2,7 @@ package standby
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -76,7 +77,8 @@ func (h *Home) AddStandby(ctx context.Context, name, issuerKeyID string) (string
 	})
 }
 
-// RemoveStandby ends the key of the other home, or an unused token. It requires a running agent. h may be nil.
+// RemoveStandby ends the key of the other home and replaces the keys that it has, or ends an unused token.
+// It requires a running agent. h may be nil.
 func (h *Home) RemoveStandby(ctx context.Context, name string) error {
 	unknownErr := apiv1.NewInvalidRequest("no standby is named %q; see `sketchmix studio standby list`", name)
 	if h == nil {
@@ -100,7 +102,7 @@ func (h *Home) RemoveStandby(ctx context.Context, name string) error {
 		if err == nil && !isKnown {
 			return unknownErr
 		}
-		return err
+		return cmp.Or(err, h.rotateKeys(h.getTerm()))
 	})
 }
 
@@ -121,12 +123,13 @@ func (h *Home) NewPeerRouter(mirror http.Handler) func(*tls.ConnectionState) htt
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			ctx, cancel := context.WithCancel(request.Context())
 			defer cancel()
-			defer context.AfterFunc(h.getPeerContext(), cancel)()
+			peerCtx := h.getPeerContext()
+			defer context.AfterFunc(peerCtx, cancel)()
 			if !isPeer() || state.ServerName != formatDirectoryID(h.directoryID) { // The removal may have preceded getPeerContext.
 				http.Error(writer, "the caller is not the standby of this directory", http.StatusServiceUnavailable)
 				return
 			}
-			mirror.ServeHTTP(writer, request.WithContext(ctx))
+			mirror.ServeHTTP(peerWriter{writer, peerCtx}, request.WithContext(ctx))
 		})
 	}
 }

@@ -51,6 +51,8 @@ type Agent struct {
 	HasComparedDecisions func() bool
 	// HasToken reports whether an account has the token with keyID.
 	HasToken func(keyID string) bool
+	// RotateKeys, if set, replaces the keys that the home with removedKey has, unless it has done so before.
+	RotateKeys func(removedKey []byte) error
 	// ListAddresses returns the present addresses of the worker port and of the page on the LAN.
 	ListAddresses func() (workerAddresses, pageAddresses []string)
 }
@@ -151,6 +153,8 @@ func (h *Home) RunAgentLoop(ctx context.Context) error {
 		}
 		if err := h.CheckRole(); err != nil {
 			return err
+		} else if err := h.rotateKeys(current); err != nil {
+			h.config.Logger.Warn("the agent tries again", "error", err)
 		}
 		if h.getFile().CandidateID != 0 {
 			_ = h.Confirm(ctx) // GetStatus shows a failure.

@@ -66,7 +66,7 @@ func RunRelay(ctx context.Context, config Config, directory string) error {
 	return nil
 }
 
-func pollStandbyAddresses(ctx context.Context, transport *http.Transport, dialer *agentDialer) {
+func pollStandbyAddresses(ctx context.Context, transport *agentTransport, dialer *agentDialer) {
 	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, addressPollInterval) {
 		request, _ := http.NewRequestWithContext(ctx, http.MethodHead, "https://agent/", nil) // The URL is valid.
 		request.Header.Set(workerport.TrainerHeader, "1")
@@ -96,7 +96,7 @@ func routeTrainers(token string, proxy http.Handler) http.Handler {
 	return router
 }
 
-func newAgentProxy(transport *http.Transport, logger *slog.Logger, stopRelay context.CancelCauseFunc) http.Handler {
+func newAgentProxy(transport *agentTransport, logger *slog.Logger, stopRelay context.CancelCauseFunc) http.Handler {
 	return &httputil.ReverseProxy{
 		Transport: transport, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		Rewrite: func(request *httputil.ProxyRequest) {

@@ -7,10 +7,12 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/common/nodepool"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
@@ -28,9 +30,11 @@ const (
 // agentDialer finds the home that acts as the studio's agent.
 type agentDialer struct {
 	config Config
-	dialer *tls.Dialer
 
 	mutex sync.Mutex // guards the fields below
+	// tlsConfig accepts the key that has followed the removal of removedHomeCount homes.
+	tlsConfig        *tls.Config
+	removedHomeCount int
 	// learned holds the addresses that agents have named for their other home, the latest last.
 	learned []string
 	// latest is the address of the latest connection.
@@ -43,14 +47,39 @@ func newAgentDialer(config Config) (*agentDialer, error) {
 		return nil, err
 	}
 	tlsConfig.NextProtos = []string{"h2"}
-	return &agentDialer{config: config, dialer: &tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: tlsConfig}}, nil
+	return &agentDialer{config: config, tlsConfig: tlsConfig}, nil
 }
 
-func (d *agentDialer) newTransport() *http.Transport {
-	return &http.Transport{
+// agentTransport learns of the removal of a home from each response.
+type agentTransport struct {
+	*http.Transport
+	dialer *agentDialer
+}
+
+func (t *agentTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.Transport.RoundTrip(request)
+	if err == nil {
+		t.dialer.learnRotatedKey(response.Header.Get(workerport.RotatedKeyHeader))
+	}
+	return response, err
+}
+
+// learnRotatedKey ignores an empty header, and that of a response which a later one has overtaken.
+func (d *agentDialer) learnRotatedKey(header string) {
+	countText, pin, _ := strings.Cut(header, " ")
+	count, _ := strconv.Atoi(countText) // It is 0 for an empty header.
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if count > d.removedHomeCount {
+		d.removedHomeCount, d.tlsConfig = count, pki.RequireRotatedKey(d.tlsConfig, pin)
+	}
+}
+
+func (d *agentDialer) newTransport() *agentTransport {
+	return &agentTransport{dialer: d, Transport: &http.Transport{
 		DialTLSContext: d.dialAgent, ForceAttemptHTTP2: true,
 		HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout, MaxReadFrameSize: 1 << 18},
-	}
+	}}
 }
 
 func (d *agentDialer) learnAddresses(addresses []string) {
@@ -87,7 +116,10 @@ func (d *agentDialer) dialAgent(ctx context.Context, _, _ string) (net.Conn, err
 
 // dialFirst returns the first connection on which the token's agent answers, or nil.
 func (d *agentDialer) dialFirst(ctx context.Context, addresses []string) (net.Conn, error) {
-	connection, address, err := nodepool.DialFirst(ctx, addresses, dialInterval, d.dialer.DialContext)
+	d.mutex.Lock()
+	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: d.tlsConfig}
+	d.mutex.Unlock()
+	connection, address, err := nodepool.DialFirst(ctx, addresses, dialInterval, dialer.DialContext)
 	if connection != nil {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()

@@ -49,7 +49,7 @@ type Config struct {
 
 type worker struct {
 	dialer    *agentDialer
-	transport *http.Transport
+	transport *agentTransport
 	config    Config
 	agent     apiv1connect.ExecutorServiceClient
 	data      *trainerCache

@@ -16,6 +16,10 @@ const TrainerHeader = "Sketchmix-Trainer"
 // StandbyHeader has the addresses of the studio's other home, separated by spaces, in the response to a request with TrainerHeader.
 const StandbyHeader = "Sketchmix-Standby"
 
+// RotatedKeyHeader is in each response to a worker once the studio has removed a home. It has the number of removals, a space, and the
+// pki.FormatRotatedKeyPin of the key that the worker must require from then on.
+const RotatedKeyHeader = "Sketchmix-Rotated-Key"
+
 // WithoutWorker returns a context like that of a request through another listener.
 func WithoutWorker(ctx context.Context) context.Context {
 	return context.WithValue(ctx, connectionKey{}, nil)

@@ -24,6 +24,8 @@ type HandlerSelector func(*tls.ConnectionState) http.Handler
 type Listener struct {
 	// SelectPeerHandler, if it is set before Serve, admits the studio's standby.
 	SelectPeerHandler HandlerSelector
+	// ListRotatedKeySeeds, if it is set before Serve, returns one seed for each removed home, oldest first.
+	ListRotatedKeySeeds func() [][]byte
 
 	listener net.Listener
 	identity *pki.LANIdentity
@@ -92,8 +94,13 @@ func (l *Listener) Serve(ctx context.Context, registry *Registry, handler http.H
 		defer func() { _ = discovery.Close() }()
 		go answerDiscovery(discovery)
 	}
+	tlsConfig := l.identity.GetWorkerTLS()
+	if l.ListRotatedKeySeeds != nil {
+		pki.AddRotatedKeys(tlsConfig, l.ListRotatedKeySeeds)
+		handler = l.announceRotatedKey(handler)
+	}
 	server := &http.Server{
-		Handler: l.routeCallers(requireWorker(registry, handler)), TLSConfig: l.identity.GetWorkerTLS(),
+		Handler: l.routeCallers(requireWorker(registry, handler)), TLSConfig: tlsConfig,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
 		// One connection carries all calls of a worker, at most 2 for each of its 1,024 slots.
 		HTTP2:    &http.HTTP2Config{SendPingTimeout: 30 * time.Second, MaxConcurrentStreams: 4096},
@@ -110,6 +117,15 @@ func (l *Listener) Serve(ctx context.Context, registry *Registry, handler http.H
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	logger.Info("worker port is listening", "address", l.listener.Addr())
 	return server.ServeTLS(descriptors.LimitLANListener(l.listener, logger), "", "")
+}
+
+func (l *Listener) announceRotatedKey(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if seeds := l.ListRotatedKeySeeds(); len(seeds) > 0 {
+			writer.Header().Set(RotatedKeyHeader, fmt.Sprint(len(seeds), " ", pki.FormatRotatedKeyPin(seeds[len(seeds)-1])))
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 func (l *Listener) routeCallers(workerHandler http.Handler) http.Handler {

@@ -585,9 +585,13 @@ type KeyPin struct {
 	Studio string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
 	Key    []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The pin that the owner has replaced, or empty for a first one.
-	PreviousKey   []byte `protobuf:"bytes,3,opt,name=previous_key,json=previousKey,proto3" json:"previous_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PreviousKey []byte `protobuf:"bytes,3,opt,name=previous_key,json=previousKey,proto3" json:"previous_key,omitempty"`
+	// previous_key has signed key, or equals it. Such a pin has no effect on another pinned key.
+	IsEndorsed bool `protobuf:"varint,4,opt,name=is_endorsed,json=isEndorsed,proto3" json:"is_endorsed,omitempty"`
+	// With is_endorsed: the studio's mixes up to this number are sealed to key, although they name an earlier one.
+	LastEarlierMix uint64 `protobuf:"varint,5,opt,name=last_earlier_mix,json=lastEarlierMix,proto3" json:"last_earlier_mix,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeyPin) Reset() {
@@ -639,6 +643,20 @@ func (x *KeyPin) GetPreviousKey() []byte {
 		return x.PreviousKey
 	}
 	return nil
+}
+
+func (x *KeyPin) GetIsEndorsed() bool {
+	if x != nil {
+		return x.IsEndorsed
+	}
+	return false
+}
+
+func (x *KeyPin) GetLastEarlierMix() uint64 {
+	if x != nil {
+		return x.LastEarlierMix
+	}
+	return 0
 }
 
 // Revocation records that a token, a worker or a model has ended, so that a home without this record can tell.
@@ -856,11 +874,14 @@ const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\tdeparture\x18\x02 \x01(\tR\tdeparture\x12\x1f\n" +
 	"\vis_approved\x18\x03 \x01(\bR\n" +
 	"isApproved\x12!\n" +
-	"\fpredates_pin\x18\x04 \x01(\bR\vpredatesPin\"U\n" +
+	"\fpredates_pin\x18\x04 \x01(\bR\vpredatesPin\"\xa0\x01\n" +
 	"\x06KeyPin\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +
-	"\fprevious_key\x18\x03 \x01(\fR\vpreviousKey\"`\n" +
+	"\fprevious_key\x18\x03 \x01(\fR\vpreviousKey\x12\x1f\n" +
+	"\vis_endorsed\x18\x04 \x01(\bR\n" +
+	"isEndorsed\x12(\n" +
+	"\x10last_earlier_mix\x18\x05 \x01(\x04R\x0elastEarlierMix\"`\n" +
 	"\n" +
 	"Revocation\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.sketchmix.studio.policy.AccessKindR\x04kind\x12\x19\n" +
