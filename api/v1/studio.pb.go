@@ -473,9 +473,11 @@ type StyleProfile struct {
 	// The agent answers DEPOSIT_NEED_REVISION with AddDepositKeysRequest.refreshed_mixes. The coordinator keeps it from feature level 5.
 	ConfirmsRefreshes bool `protobuf:"varint,30,opt,name=confirms_refreshes,json=confirmsRefreshes,proto3" json:"confirms_refreshes,omitempty"`
 	// 1 for the studio's first style of this name, and higher for each later one. 0 is unknown. The coordinator keeps it from feature level 5.
-	Generation    uint32 `protobuf:"varint,31,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint32 `protobuf:"varint,31,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Pairs were added or deleted, and revision changes with their import. The coordinator keeps it from feature level 5.
+	HasUnimportedPairs bool `protobuf:"varint,40,opt,name=has_unimported_pairs,json=hasUnimportedPairs,proto3" json:"has_unimported_pairs,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StyleProfile) Reset() {
@@ -583,6 +585,13 @@ func (x *StyleProfile) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *StyleProfile) GetHasUnimportedPairs() bool {
+	if x != nil {
+		return x.HasUnimportedPairs
+	}
+	return false
 }
 
 // HeldStyle says that a requester has received a head of one of a studio's styles.
@@ -1058,7 +1067,7 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x11HeadKeySuccession\x12\x19\n" +
 	"\bhead_key\x18\x01 \x01(\fR\aheadKey\x12D\n" +
 	"\fendorsements\x18\x02 \x03(\v2 .sketchmix.v1.HeadKeyEndorsementR\fendorsements\x12(\n" +
-	"\x10last_earlier_mix\x18\x03 \x01(\x04R\x0elastEarlierMix\"\xaa\x03\n" +
+	"\x10last_earlier_mix\x18\x03 \x01(\x04R\x0elastEarlierMix\"\xdc\x03\n" +
 	"\fStyleProfile\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1a\n" +
@@ -1074,7 +1083,8 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\x12confirms_refreshes\x18\x1e \x01(\bR\x11confirmsRefreshes\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x1f \x01(\rR\n" +
-	"generation\"K\n" +
+	"generation\x120\n" +
+	"\x14has_unimported_pairs\x18( \x01(\bR\x12hasUnimportedPairs\"K\n" +
 	"\tHeldStyle\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x10\n" +

@@ -53,6 +53,7 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 			published.UndersizedRevision = a.compute.Styles.GetLastKnownRevision(style.Name)
 		}
 		published.State, published.ConfirmsRefreshes = publishedStates[style.State], true
+		published.HasUnimportedPairs = a.compute.Styles.HasUnimportedPairs(style.Name)
 		profile.Styles = append(profile.Styles, published)
 	}
 	for _, name := range policy.ListStyleNames(a.decisions.GetPolicy().Sharing) {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -114,4 +115,29 @@ func TestMixIsOutdatedOnceItsStyleHasNoPairs(t *testing.T) {
 			require.Empty(t, offered[0].GetStyle())
 		})
 	}
+}
+
+func TestMixIsOutdatedWhileAnAddedPairAwaitsItsImport(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, partner := studios[0], studios[1]
+	addPair := partner.useGrowingData()
+	startAgents(studios...)
+	selector := getNumberSelector(requester.createMix("coats", "b")).GetMix()
+	for _, studio := range studios {
+		require.False(t, studio.requireFinalState(selector, stateComplete).GetIsOutdated())
+	}
+	revision := partner.agent.compute.Styles.GetLatestRevision("")
+	hours := time.Now().Add(6*time.Hour).Format("15:04") + "-" + time.Now().Add(7*time.Hour).Format("15:04")
+	callAgent(partner, partner.api.UpdateLimits, &apiv1.ComputeLimits{ActiveHours: &hours})
+	addPair()
+	for _, studio := range studios {
+		studio.waitForMix(selector, "is outdated", (*apiv1.LocalMix).GetIsOutdated)
+	}
+	require.Equal(t, revision, partner.agent.compute.Styles.GetLatestRevision(""))
+
+	callAgent(partner, partner.api.UpdateLimits, &apiv1.ComputeLimits{ActiveHours: new("")})
+	callAgent(requester, requester.api.RepeatMix, &apiv1.RepeatMixRequest{Mix: "coats", Id: "refreshed"})
+	requester.waitForMix("refreshed", "is complete and current", func(mix *apiv1.LocalMix) bool {
+		return mix.GetMix().GetStatus().GetState() == stateComplete && !mix.GetIsOutdated()
+	})
 }

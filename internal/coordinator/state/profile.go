@@ -39,7 +39,7 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 		received = received.CloneVT()
 		received.PrivateImageSizes, received.HeadKeyEndorsements = nil, nil
 		for _, style := range received.GetStyles() {
-			style.ConfirmsRefreshes, style.Generation = false, 0
+			style.ConfirmsRefreshes, style.Generation, style.HasUnimportedPairs = false, 0, false
 		}
 	}
 	profile := &apiv1.StudioProfile{Description: sanitizeText(received.GetDescription()), HeadKey: received.GetHeadKey()}
@@ -69,7 +69,7 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 			stored.State = style.State
 		}
 		if t.HasLevel5() {
-			stored.ConfirmsRefreshes, stored.Generation = style.ConfirmsRefreshes, style.Generation
+			stored.ConfirmsRefreshes, stored.Generation, stored.HasUnimportedPairs = style.ConfirmsRefreshes, style.Generation, style.HasUnimportedPairs
 		}
 		profile.Styles = append(profile.Styles, stored)
 	}

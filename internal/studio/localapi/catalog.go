@@ -168,10 +168,13 @@ func (s *Server) checkPartnerStyles(weights []*apiv1.StudioWeight) error {
 func (s *Server) hasStyleChanged(mixNumber uint64, used *apiv1.MixStyle) bool {
 	var current uint64
 	if used.GetStudio() == s.studio {
+		if s.compute.Styles.HasUnimportedPairs(used.GetStyle()) {
+			return true
+		}
 		current = s.compute.Styles.GetLastKnownRevision(used.GetStyle())
 	} else if entry := s.catalog.getEntry(used.GetStudio()); entry.ordinal > 0 && !s.mixes.HasSucceededSince(mixNumber, entry.successCount) {
 		published := entry.published[used.GetStyle()]
-		if published == nil {
+		if published == nil || published.GetHasUnimportedPairs() {
 			return true
 		}
 		current = cmp.Or(published.GetRevision(), published.GetUndersizedRevision())
