@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sketchmix/sketchmix/internal/common/shell"
 	"github.com/sketchmix/sketchmix/internal/coordinator/admin"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
@@ -85,7 +86,7 @@ func (f *homeFlags) describeNodeHomes(nodes []pki.Node) string {
 	lines := []string{"Move each node's home to its machine, keep no copy of it, and start the node:"}
 	for _, node := range nodes {
 		lines = append(lines,
-			fmt.Sprintf("  sketchmix coordinator run --home %s  # %s", f.getHome(node.Name), node.ClientAddress))
+			fmt.Sprintf("  sketchmix coordinator run --home %s  # %s", shell.QuoteArgument(f.getHome(node.Name)), node.ClientAddress))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/shell"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
@@ -88,7 +89,7 @@ func printJoinResult(command *cobra.Command, credentials *pki.Credentials, shari
 	if command.Flag("json").Value.String() == "true" {
 		return writeJSON(command.OutOrStdout(), map[string]any{"studio": studio, "home": getHome(command), "sharing": sharing})
 	}
-	runArguments := "--home " + getHome(command)
+	runArguments := "--home " + shell.QuoteArgument(getHome(command))
 	if profile.DataDirectory == "" {
 		runArguments += " --data DIR"
 	}

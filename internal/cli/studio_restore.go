@@ -8,6 +8,7 @@ import (
 	"filippo.io/age"
 	"github.com/spf13/cobra"
 
+	"github.com/sketchmix/sketchmix/internal/common/shell"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 )
 
@@ -80,7 +81,7 @@ func restoreStudio(command *cobra.Command, path string) error {
 		"Restored %s.\n%s\nStart the agent with:\n  sketchmix studio run --home %s --data DIR\n",
 		restored,
 		notice,
-		getHome(command),
+		shell.QuoteArgument(getHome(command)),
 	)
 	return err
 }

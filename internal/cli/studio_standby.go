@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/common/shell"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"
@@ -201,7 +202,7 @@ func newStandbyPromoteCommand() *cobra.Command {
 					return err
 				}
 				return printConfirmation(command, "This home is the agent now. If the other one is lost, revoke it with "+
-					"`sketchmix studio standby remove %s`.", summary.Lease.GetHomes()[1-summary.OwnIndex].GetName())
+					"`sketchmix studio standby remove %s`.", shell.QuoteArgument(summary.Lease.GetHomes()[1-summary.OwnIndex].GetName()))
 			})
 		},
 	}

@@ -7,8 +7,10 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -19,11 +21,15 @@ import (
 
 const (
 	definitionExtension = ".txt"
+	byteOrderMark       = "\ufeff"
 	// maxDefinitionBytes admits 200,000 paths of 160 bytes.
 	maxDefinitionBytes = 32 << 20
 	// ConflictStyle is the name under which IdentifyPairs lists the pairs of equal lines in two definitions. No style can have it.
 	ConflictStyle = "(in two definitions)"
 )
+
+// foreignPathPattern matches a path that is absolute on any system, or leaves the data set's directory.
+var foreignPathPattern = regexp.MustCompile(`^"?([/\\]|[A-Za-z]:[/\\]|\.\.[/\\])`)
 
 // syncDirectory is a variable for tests.
 var syncDirectory = atomicfile.SyncDirectory
@@ -57,7 +63,7 @@ func readDefinition(path string) (prefixes []string, err error) {
 	for line := range strings.FieldsFuncSeq(string(text), func(character rune) bool {
 		return character == '\n' || character == '\r'
 	}) {
-		if line = strings.TrimSpace(line); line != "" {
+		if line = strings.TrimSpace(strings.TrimLeft(line, byteOrderMark)); line != "" { // Concatenated files have several marks.
 			prefixes = append(prefixes, line)
 		}
 	}
@@ -67,19 +73,29 @@ func readDefinition(path string) (prefixes []string, err error) {
 	return prefixes, err
 }
 
-// applyDefinitions moves each pair to the definition with the longest line that contains it.
-func (l *Listing) applyDefinitions(directory string, definitions []definition) {
+// applyDefinitions moves each pair to the definition with the longest line that contains it. It fails if a file is not valid text,
+// because the pairs that it was meant to list would stay in the enclosing style.
+func (l *Listing) applyDefinitions(directory string, definitions []definition) error {
 	if len(definitions) == 0 {
-		return
+		return nil
 	}
 	var lines []string
 	var owners []int // the definition of each line
 	defined := make([]*Style, len(definitions))
 	for index, entry := range definitions {
 		defined[index] = &Style{Name: entry.name, directory: directory}
+		if !entry.isValid {
+			defined[index].Name = entry.path
+		}
 		lines, owners = append(lines, entry.prefixes...), append(owners, slices.Repeat([]int{index}, len(entry.prefixes))...)
 	}
 	set, isMatched := ResolvePaths(lines, l.listPaths())
+	for index, line := range lines {
+		// A line that matches may have the bytes of a file name that is not UTF-8.
+		if entry := definitions[owners[index]]; !isMatched[index] && !entry.isMissing && (!utf8.ValidString(line) || strings.Contains(line, "\x00")) {
+			return fmt.Errorf("read the style definition %q: line %.80q is not valid UTF-8 text; save the file as UTF-8", entry.path, line)
+		}
+	}
 	var unresolved PathSet
 	if slices.Contains(isMatched, false) {
 		unresolved = l.AddCounterparts(NewPathSet(lines))
@@ -110,7 +126,7 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 		if !isMatched[line] {
 			problem := Problem{definitions[owner].path, fmt.Sprintf("line %q matches no pair; correct or remove it", lines[line])}
 			defined[owner].problems, defined[owner].hasUnmatchedLine = append(defined[owner].problems, problem), true
-			if hasImageExtension(normalizePath(lines[line])) {
+			if hasImageExtension(normalizePath(lines[line])) && !foreignPathPattern.MatchString(lines[line]) {
 				continue
 			}
 			enclosing := []*Style{l.findEnclosingStyle(lines[line])}
@@ -120,7 +136,7 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 				}
 			}
 			for _, style := range enclosing {
-				if name := definitions[owner].name; style != nil && !slices.Contains(style.unmatchedInnerStyles, name) {
+				if name := defined[owner].Name; style != nil && !slices.Contains(style.unmatchedInnerStyles, name) {
 					style.unmatchedInnerStyles = append(style.unmatchedInnerStyles, name)
 				}
 			}
@@ -133,9 +149,22 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 		if entry.isValid {
 			l.Styles = append(l.Styles, defined[index])
 		} else {
-			defined[index].Name, l.invalidStyles = entry.path, append(l.invalidStyles, defined[index])
+			l.invalidStyles = append(l.invalidStyles, defined[index])
 		}
 	}
+	return nil
+}
+
+// makeLinesRelative converts the lines that are absolute paths below directory. Any other line may start with a slash and be relative.
+func makeLinesRelative(directory string, lines []string) []string {
+	for index, line := range lines {
+		if name := strings.Trim(line, `"`); filepath.IsAbs(name) {
+			if relative := MakePathsRelative(directory, []string{name})[0]; filepath.IsLocal(relative) {
+				lines[index] = relative
+			}
+		}
+	}
+	return lines
 }
 
 // findEnclosingStyle returns the style in whose directories a definition's line is, or nil.

@@ -30,7 +30,7 @@ func (l *Listing) planDefinition(directory, name string, paths []string, isPriva
 	// A line that is relative to the data set's directory keeps its meaning when other directories appear.
 	for key, indexes := range resolved {
 		for _, index := range indexes {
-			if key != normalizePath(lines[index]) {
+			if path.Dir(key) != path.Dir(normalizePath(lines[index])) {
 				lines[index] = dataset.PhotosDirectory + "/" + strings.Trim(lines[index], `"`)
 			}
 		}

@@ -57,3 +57,30 @@ func defineStyle(t *testing.T, directory, name string, paths []string) error {
 	_, err := scanListing(t, directory).DefineStyle(directory, name, paths, func(string) bool { return true })
 	return err
 }
+
+func TestDefinitionThatIsNotTextIsRefused(t *testing.T) {
+	directory := writeMarkedPairs(t, map[string]uint8{"%s/a.png": 1, "%s/été.png": 2})
+	for _, content := range []string{"a.png\r\n\xe9t\xe9.png\r\n", "a\x00.\x00p\x00n\x00g\x00"} {
+		writeFile(t, directory, "styles/client.txt", []byte(content))
+		_, err := Scan(t.Context(), directory)
+		require.ErrorContains(t, err, `"styles/client.txt"`)
+		require.ErrorContains(t, err, "is not valid UTF-8 text")
+	}
+}
+
+func TestLineMatchesItsPairInEverySpelling(t *testing.T) {
+	directory := writeMarkedPairs(t, map[string]uint8{"%s/a.png": 1, "%s/x/b.png": 2})
+	absolutePath := filepath.Join(directory, "photos", "x", "b.png")
+	for _, line := range []string{absolutePath, `"` + absolutePath + `"`, "/x/b.png", "x/b.JPG", "photos/x/b.heic", "\ufeff\ufeffx/b.png"} {
+		writeFile(t, directory, "styles/client.txt", []byte(line))
+		requireStyles(t, directory, map[string][]uint8{DefaultStyle: {1}, "client": {2}})
+	}
+}
+
+func TestAbsolutePathOfAnotherMachineDelaysAdditions(t *testing.T) {
+	directory := writeMarkedPairs(t, map[string]uint8{"%s/a.png": 1})
+	for line, expected := range map[string][]string{`D:\pairs\photos\b.png`: {"client"}, "/Volumes/pairs/photos/b.png": {"client"}, "b.png": nil} {
+		writeFile(t, directory, "styles/client.txt", []byte(line))
+		require.Equal(t, expected, scanListing(t, directory).FindStyle(DefaultStyle).unmatchedInnerStyles, line)
+	}
+}

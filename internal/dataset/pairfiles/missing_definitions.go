@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sketchmix/sketchmix/internal/common/shell"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
@@ -61,7 +62,7 @@ func (l *Listing) addMissingDefinitions(definitions []definition, roots []styleR
 		missing := definition{name, path.Join(dataset.StylesDirectory, name+definitionExtension), unlisted, !hasDirectory(name), true}
 		definitions, linesByName[name] = append(definitions, missing), unlisted
 		l.Problems = append(l.Problems, Problem{missing.path, fmt.Sprintf("no file lists %q any more, so it is kept in the style %s; "+
-			"list it again, or release it with `sketchmix studio style remove %[2]s`", unlisted[0], name)})
+			"list it again, or release it with `sketchmix studio style remove %s`", unlisted[0], name, shell.QuoteArgument(name))})
 	}
 	return definitions
 }

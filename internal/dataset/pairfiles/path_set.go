@@ -53,11 +53,22 @@ func NewPathSet(paths []string) PathSet {
 }
 
 // ResolvePaths is NewPathSet with one meaning for each path, and also returns which paths contain one of filePaths. If both
-// meanings do, a path is relative to the photos directory unless it is below that.
+// meanings do, a path is relative to the photos directory unless it is below that. As in pairing, an image that does not exist
+// stands for the one with another extension.
 func ResolvePaths(paths []string, filePaths iter.Seq[string]) (set PathSet, isMatched []bool) {
 	candidates, hasFile := NewPathSet(paths), map[string]bool{}
+	keysByStem := map[string]string{}
+	for key := range candidates {
+		if hasImageExtension(key) {
+			keysByStem[trimExtension(key)] = ""
+		}
+	}
 	for filePath := range filePaths {
-		for key := normalizePath(filePath); key != "."; key = path.Dir(key) {
+		key := normalizePath(filePath)
+		if _, isListed := keysByStem[trimExtension(key)]; isListed {
+			keysByStem[trimExtension(key)] = key
+		}
+		for ; key != "."; key = path.Dir(key) {
 			if candidates[key] != nil {
 				hasFile[key] = true
 			}
@@ -70,12 +81,19 @@ func ResolvePaths(paths []string, filePaths iter.Seq[string]) (set PathSet, isMa
 		if !strings.HasPrefix(keys[0], dataset.PhotosDirectory+"/") {
 			slices.Reverse(keys)
 		}
+		for _, key := range keys {
+			if other := keysByStem[trimExtension(key)]; other != "" && hasImageExtension(key) {
+				keys, hasFile[other] = append(keys, other), true
+			}
+		}
 		if position := slices.IndexFunc(keys, func(key string) bool { return hasFile[key] }); position >= 0 {
 			set[keys[position]], isMatched[index] = append(set[keys[position]], index), true
 		}
 	}
 	return set, isMatched
 }
+
+func trimExtension(name string) string { return strings.TrimSuffix(name, path.Ext(name)) }
 
 // listPairs returns all pairs, including the excluded ones and those of invalidStyles.
 func (l *Listing) listPairs() iter.Seq[filePair] {

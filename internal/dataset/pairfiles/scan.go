@@ -110,7 +110,9 @@ func ScanWithDefinitions(ctx context.Context, directory string, previous Definit
 		}
 	}
 	definitions = listing.addMissingDefinitions(definitions, roots, previous)
-	listing.applyDefinitions(directory, definitions)
+	if err := listing.applyDefinitions(directory, definitions); err != nil {
+		return nil, err
+	}
 	listing.visited, listing.definitions, listing.IsWatched = images.visited, definitions, !images.hasUnwatchedFile
 	slices.SortFunc(listing.Styles, func(left, right *Style) int { return strings.Compare(left.Name, right.Name) })
 	return listing, nil
@@ -167,7 +169,7 @@ func (l *Listing) findStyles(directory string) (roots []styleRoot, definitions [
 			if readErr != nil {
 				return nil, nil, fmt.Errorf("read the style definition %q: %w", entryPath, readErr)
 			}
-			definitions = append(definitions, definition{name: name, path: entryPath, prefixes: prefixes, isValid: err == nil})
+			definitions = append(definitions, definition{name: name, path: entryPath, prefixes: makeLinesRelative(directory, prefixes), isValid: err == nil})
 		} else if err == nil {
 			if subdirectories, err = findLayout(filepath.Join(directory, entryPath)); err == nil {
 				roots = append(roots, styleRoot{name, entryPath, subdirectories})

@@ -25,11 +25,8 @@ const (
 // admission judges the unknown sketches of one style.
 type admission struct {
 	*decider
-	style *scannedStyle
-	// hasAssignedPair is the set of directories in which the style has ever had one.
-	hasAssignedPair map[string]bool
-	// movedHolds has, by directory, the verdict of a held sketch that has left its style.
-	movedHolds map[string]Verdict
+	style       *scannedStyle
+	directories *directoryIndex
 	// blocker is the reason for which no sketch can be judged yet, or the zero value.
 	blocker Verdict
 	// delaysNewDirectories is set if a definition is less widely shared than the style.
@@ -39,29 +36,16 @@ type admission struct {
 
 // newAdmission follows the verdicts of the style's known sketches.
 func newAdmission(d *decider, style *scannedStyle) *admission {
-	verdicts := d.decision.Verdicts[style.Name]
-	a := &admission{decider: d, style: style, hasAssignedPair: map[string]bool{}, movedHolds: map[string]Verdict{}}
+	a := &admission{decider: d, style: style, directories: d.indexDirectories(style)}
 	a.blocker, a.getEvidence = a.findBlocker(), sync.OnceValue(a.collectEvidence)
 	for _, other := range d.stylesByID {
 		a.delaysNewDirectories = a.delaysNewDirectories || (other.IsDefinition && style.sharing.IsWiderThan(other.sharing))
-	}
-	for key := range d.state.assignments {
-		if assignment := d.state.findAssignment(key, style.id); hasEntered(assignment) {
-			for _, location := range assignment.GetLocations() {
-				a.hasAssignedPair[path.Dir(location.GetPhotoPath())] = true
-			}
-		}
-	}
-	for _, sketch := range style.sketches {
-		if verdict, last := verdicts[sketch.pairIndexes[0]], d.findLastAssignment(sketch.key); verdict.Outcome == Held && last != nil && !d.isScanned(last) {
-			a.movedHolds[path.Dir(sketch.Path)] = newVerdict(Held, pb.Reason_REASON_HELD_DIRECTORY, verdict.OtherStyleID, sketch.Path)
-		}
 	}
 	return a
 }
 
 // judgeSketches returns a verdict for each of sketches. Resemblance misses some edits, so a directory in which it holds most sketches
-// holds its other first pairs too.
+// holds its other new pairs too.
 func (a *admission) judgeSketches(sketches []*scannedSketch) (verdicts []Verdict) {
 	verdictsByPair := slices.Clone(a.decision.Verdicts[a.style.Name])
 	for index, sketch := range sketches {
@@ -80,7 +64,7 @@ func (a *admission) judgeSketches(sketches []*scannedSketch) (verdicts []Verdict
 	for index, sketch := range sketches {
 		holds := copyHolds[path.Dir(sketch.Path)]
 		if len(holds) >= minCopyCount && len(holds) > otherCounts[path.Dir(sketch.Path)] && verdicts[index].Outcome == Assigned &&
-			a.style.sharing.IsShared() && !a.isAddition(sketch) && !a.isCommanded(sketch) {
+			a.style.sharing.IsShared() && !a.isCommanded(sketch) {
 			verdicts[index] = holds[0]
 		}
 	}
@@ -96,7 +80,7 @@ func (a *admission) judgeSketch(sketch *scannedSketch) Verdict {
 	case a.blocker.Reason != pb.Reason_REASON_UNSPECIFIED:
 		return a.blocker
 	default:
-		if hold, isFound := a.getEvidence().findRelatedPair(sketch.Pair, a.isAddition(sketch)); isFound {
+		if hold, isFound := a.getEvidence().findRelatedPair(sketch.Pair, a.isAddition(a.style, sketch)); isFound {
 			return hold
 		}
 		if origin := a.getEvidence().undecodedOrigin; origin.Outcome == Held && !a.isDeferred(a.style, sketch) && !a.isCommanded(sketch) {
@@ -112,34 +96,35 @@ func (a *admission) isCommanded(sketch *scannedSketch) bool {
 		slices.ContainsFunc(a.state.assignments[sketch.key], a.isRemoved)
 }
 
-// isAddition is false for the style's first pairs, whenever they are decoded.
-func (a *admission) isAddition(sketch *scannedSketch) bool {
-	return a.style.hadSketch && !a.isDeferred(a.style, sketch)
-}
-
 // canDefer reports whether a later verdict on an undecoded sketch, as one of the first pairs, is at least as strict as the present one
 // would be. For an addition, that requires that no photo or sketch exists which could hold it.
 func (a *admission) canDefer(sketch *scannedSketch) bool {
-	return !a.style.mayBeReplaced && (!a.style.hadSketch || (a.blocker == Verdict{} && len(a.getEvidence().byDigest) == 0)) &&
+	return !a.style.mayBeReplaced && (!a.isAddition(a.style, sketch) || (a.blocker == Verdict{} && len(a.getEvidence().byDigest) == 0)) &&
 		a.getEvidence().undecodedOrigin.Outcome != Held &&
 		a.getPathIndex().recordedPairs[foldPath(sketch.Path)] == nil && a.judgePath(sketch).Outcome == Assigned
 }
 
 // judgePath applies the rules that need no pixels.
 func (a *admission) judgePath(sketch *scannedSketch) Verdict {
-	directory := path.Dir(sketch.Path)
 	if edited := a.getPathIndex().recordedPairs[foldPath(sketch.Path)]; edited != nil {
-		if verdict, isKnown := a.judgeKnownSketch(a.style, &scannedSketch{sketchKey(edited.GetSketch()), sketch.Pair, nil}); isKnown {
+		verdict, isKnown := a.judgeKnownSketch(a.style, &scannedSketch{sketchKey(edited.GetSketch()), sketch.Pair, nil})
+		if isKnown && (verdict.Outcome == Held || !a.wasPathEmpty(edited, sketch)) {
 			return verdict
 		}
 	}
-	if hold, isFound := a.movedHolds[directory]; isFound && !a.hasAssignedPair[directory] {
+	if hold, isFound := a.directories.findHold(path.Dir(sketch.Path), a.isAddition(a.style, sketch)); isFound {
 		return hold
 	}
 	if a.style.sharing.IsShared() {
 		return a.judgeAddition(sketch)
 	}
 	return Verdict{Outcome: Assigned}
+}
+
+// wasPathEmpty reports whether a scan has found no pair at the path of sketch since edited was there.
+func (a *admission) wasPathEmpty(edited *pb.Assignment, sketch *scannedSketch) bool {
+	own := a.state.findAssignment(sketch.key, a.style.id)
+	return edited.GetIsAbsent() && (findLocationAt(own, sketch.Path) == nil || own.GetIsAbsent() || own.GetChangeTimeNs() > edited.GetChangeTimeNs())
 }
 
 // judgeAddition judges a new drawing at a new path of a shared style.
@@ -161,9 +146,9 @@ func (a *admission) judgeAddition(sketch *scannedSketch) Verdict {
 	}
 	hasWaited := own != nil && !own.GetIsAbsent() && a.scan.Time.Sub(time.Unix(0, own.GetChangeTimeNs())).Abs() >= NewDirectoryDelay
 	switch {
-	case a.isAddition(sketch) && a.state.holdsAdditions:
+	case a.isAddition(a.style, sketch) && a.state.holdsAdditions:
 		return Verdict{Outcome: Held, Reason: pb.Reason_REASON_POLICY}
-	case a.isAddition(sketch) && a.delaysNewDirectories && !a.hasAssignedPair[path.Dir(sketch.Path)] && !hasWaited:
+	case a.isAddition(a.style, sketch) && a.delaysNewDirectories && !a.directories.isAccepted[path.Dir(sketch.Path)] && !hasWaited:
 		return Verdict{Reason: pb.Reason_REASON_NEW_DIRECTORY}
 	}
 	return Verdict{Outcome: Assigned}
@@ -213,41 +198,4 @@ func (d *decider) hasDecodedVersion(pair *Pair) bool {
 		return sketchKey(d.getPathIndex().recordedPairs[foldPath(pair.Path)].GetSketch()).isDigest()
 	}
 	return d.keysByContentID[pair.ContentID].isDigest()
-}
-
-// pathIndex is by the result of foldPath.
-type pathIndex struct {
-	presentPairs map[string]presentPair
-	// recordedPairs has the assigned or held sketch that was at a path last.
-	recordedPairs map[string]*pb.Assignment
-}
-
-type presentPair struct {
-	pair    *Pair
-	styleID string
-}
-
-func (d *decider) getPathIndex() *pathIndex {
-	if d.pathIndex != nil {
-		return d.pathIndex
-	}
-	d.pathIndex = &pathIndex{map[string]presentPair{}, map[string]*pb.Assignment{}}
-	for styleID, style := range d.stylesByID {
-		for index := range style.Pairs {
-			d.pathIndex.presentPairs[foldPath(style.Pairs[index].Path)] = presentPair{&style.Pairs[index], styleID}
-		}
-	}
-	for _, key := range slices.Sorted(maps.Keys(d.state.assignments)) {
-		for _, assignment := range d.state.assignments[key] {
-			for _, location := range assignment.GetLocations() {
-				name := foldPath(location.GetPhotoPath())
-				other := d.pathIndex.recordedPairs[name]
-				isLater := other == nil || (other.GetIsAbsent() && (!assignment.GetIsAbsent() || assignment.GetChangeTimeNs() >= other.GetChangeTimeNs()))
-				if isLater && assignment.GetStatus() != statusWaiting {
-					d.pathIndex.recordedPairs[name] = assignment
-				}
-			}
-		}
-	}
-	return d.pathIndex
 }

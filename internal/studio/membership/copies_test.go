@@ -37,7 +37,7 @@ func TestDirectoryOfCopiesHoldsItsOtherFirstPairs(t *testing.T) {
 				s.addPairs("photos/added.png")
 				s.releasePair(lastPath)
 				s.requireVerdict(t, lastPath, "used")
-				s.requireVerdict(t, "photos/added.png", "used")
+				s.requireVerdict(t, "photos/added.png", testCase.expected)
 			})
 		}
 	}

@@ -18,6 +18,7 @@ import (
 func Decide(state *State, scan *Scan) *Decision {
 	d := &decider{
 		scan: scan, builder: NewBuilder(state), stylesByID: map[string]*scannedStyle{},
+		isFirstScan: len(state.stylesByID) == 0, identifiedHolds: map[assignmentKey]*pb.Assignment{},
 		decision: Decision{
 			Restriction: &pb.Change{}, Widenings: map[string]*pb.Change{}, Verdicts: map[string][]Verdict{},
 			LostContentIDs: map[string][]uint64{},
@@ -26,6 +27,7 @@ func Decide(state *State, scan *Scan) *Decision {
 	d.state = &d.builder.state
 	styles := d.identifySketches()
 	d.identifyStyles(styles)
+	d.previousAssignments = maps.Clone(d.state.assignments)
 	// A sketch in several styles enters the less shared one first.
 	countNarrower := func(style *scannedStyle) (count int) {
 		for _, other := range styles {
@@ -57,6 +59,11 @@ type decider struct {
 	state           *State
 	stylesByID      map[string]*scannedStyle
 	keysByContentID map[uint64]sketchKey
+	isFirstScan     bool
+	// previousAssignments is state.assignments before any verdict.
+	previousAssignments map[sketchKey][]*pb.Assignment
+	// identifiedHolds has the holds of the pairs that entered a style undecoded, and that this scan has found to be held sketches.
+	identifiedHolds map[assignmentKey]*pb.Assignment
 	// pathIndex is nil until getPathIndex is called.
 	pathIndex *pathIndex
 }
@@ -136,6 +143,7 @@ func (d *decider) recordSketch(pair *Pair) {
 	var contentIDs []uint64
 	if d.state.assignments[sketchKey(EncodeContentID(pair.ContentID))] != nil {
 		contentIDs = []uint64{pair.ContentID}
+		d.identifyHolds(pair)
 	}
 	if contentIDs != nil || (pair.Signature != nil && d.state.signatures[sketchKey(pair.SketchDigest)] == nil) {
 		sketch := &pb.Sketch{Digest: []byte(pair.SketchDigest), Signature: resemblance.EncodeSignature(pair.Signature), ContentIds: contentIDs}
@@ -192,7 +200,7 @@ func (d *decider) recordCandidates(style *scannedStyle) {
 			d.recordSketch(&candidate)
 			if own := d.state.findAssignment(key, style.id); own == nil || (own.GetStatus() == statusWaiting && own.GetIsAbsent()) {
 				d.recordAssignment(d.decision.Restriction, &pb.Assignment{
-					Sketch: []byte(key), StyleId: style.id, Status: statusWaiting, ChangeTimeNs: d.scan.Time.UnixNano(),
+					Sketch: []byte(key), StyleId: style.id, Status: statusWaiting, ChangeTimeNs: d.scan.Time.UnixNano(), IsAddition: !d.isFirstScan,
 					Locations: []*pb.Location{{PhotoPath: candidate.Path, PhotoDigest: []byte(candidate.PhotoDigest)}},
 				})
 			}
@@ -204,7 +212,10 @@ func (d *decider) recordCandidates(style *scannedStyle) {
 func (d *decider) recordVerdict(style *scannedStyle, sketch *scannedSketch, verdict Verdict) {
 	previous := d.state.findAssignment(sketch.key, style.id)
 	status := [...]pb.Status{Waiting: statusWaiting, Held: statusHeld, Assigned: statusAssigned}[verdict.Outcome]
-	locations, isDelayed := listLocations(style, sketch.pairIndexes, previous), verdict.Reason == pb.Reason_REASON_NEW_DIRECTORY
+	locations, isDelayed := d.listLocations(style, sketch.key, sketch.pairIndexes), verdict.Reason == pb.Reason_REASON_NEW_DIRECTORY
+	if status == statusHeld {
+		locations = append(locations, d.listEditedLocations(previous, locations)...)
+	}
 	verdict.IsNew = previous == nil || previous.GetIsAbsent() || status != previous.GetStatus() || (isDelayed && previous.GetReason() != verdict.Reason)
 	if status == statusAssigned && verdict.IsNew {
 		d.recordEntry(style, sketch, locations)
@@ -234,7 +245,9 @@ func (d *decider) buildAssignment(style *scannedStyle, sketch *scannedSketch, st
 		Sketch: []byte(sketch.key), StyleId: style.id, Status: status, Locations: locations, ChangeTimeNs: d.scan.Time.UnixNano(),
 		IsReleased: d.isReleased(style, sketch) || previous.GetIsReleased(),
 	}
-	if previous != nil && !previous.GetIsAbsent() {
+	next.IsAddition = status == statusWaiting && d.isAddition(style, sketch)
+	isPathChanged := status == statusWaiting && !previous.GetIsDeferred() && findLocationAt(previous, sketch.Path) == nil
+	if previous != nil && !previous.GetIsAbsent() && !isPathChanged {
 		next.ChangeTimeNs = previous.GetChangeTimeNs()
 	}
 	return next
@@ -271,8 +284,9 @@ func (d *decider) recordEntry(style *scannedStyle, sketch *scannedSketch, locati
 	d.setVerdict(style, sketch, verdict)
 }
 
-// listLocations reuses those of previous that are unchanged.
-func listLocations(style *scannedStyle, pairIndexes []int, previous *pb.Assignment) (locations []*pb.Location) {
+// listLocations reuses the unchanged ones of the style's assignment of key.
+func (d *decider) listLocations(style *scannedStyle, key sketchKey, pairIndexes []int) (locations []*pb.Location) {
+	previous := d.state.findAssignment(key, style.id)
 	for position, index := range pairIndexes {
 		pair := &style.Pairs[index]
 		location := findLocation(previous, pair, position)
@@ -281,7 +295,7 @@ func listLocations(style *scannedStyle, pairIndexes []int, previous *pb.Assignme
 			photoDigest = string(location.GetPhotoDigest())
 		}
 		if location.GetPhotoPath() != pair.Path || location.GetContentId() != pair.ContentID || string(location.GetPhotoDigest()) != photoDigest {
-			location = &pb.Location{PhotoPath: pair.Path, ContentId: pair.ContentID, PhotoDigest: []byte(photoDigest)}
+			location = &pb.Location{PhotoPath: pair.Path, ContentId: pair.ContentID, PhotoDigest: []byte(photoDigest), IsRelocated: d.isRelocated(key, pair)}
 		}
 		locations = append(locations, location)
 	}
@@ -328,6 +342,17 @@ func (d *decider) hasRestrictedSketch() bool {
 // isDeferred reports whether an earlier scan has deferred the sketch in a style that is still shared.
 func (d *decider) isDeferred(style *scannedStyle, sketch *scannedSketch) bool {
 	return style.sharing.IsShared() && d.state.findAssignment(sketch.key, style.id).GetIsDeferred()
+}
+
+// isAddition is false for the pairs of the studio's first scan, until the style has a sketch, and for deferred ones.
+func (d *decider) isAddition(style *scannedStyle, sketch *scannedSketch) bool {
+	if d.isDeferred(style, sketch) {
+		return false
+	}
+	if own := d.state.findAssignment(sketch.key, style.id); own != nil && !own.GetIsAbsent() {
+		return style.hadSketch || own.GetIsAddition()
+	}
+	return !d.isFirstScan
 }
 
 // isScanned reports whether a path proposes the sketch of assignment for its style.

@@ -12,11 +12,17 @@ import (
 // judgeKnownSketch returns false if no style has had the sketch, and nothing in the log prevents its assignment.
 func (d *decider) judgeKnownSketch(style *scannedStyle, sketch *scannedSketch) (verdict Verdict, isKnown bool) {
 	own, assigned := d.state.findAssignment(sketch.key, style.id), Verdict{Outcome: Assigned}
-	if isInUse(own) || (own.GetStatus() == statusHeld && d.isReleased(style, sketch)) {
+	if own.GetStatus() == statusHeld && d.isReleased(style, sketch) {
 		return assigned, true
 	}
-	if own.GetStatus() == statusHeld && !d.isRemoved(own) {
-		return newHold(own), true
+	if hold := d.findOpenHold(style, sketch.key); hold != nil {
+		return newHold(hold), true
+	}
+	if isInUse(own) {
+		return assigned, true
+	}
+	if d.hasWidenedSinceTaken(style, sketch.key) {
+		return newVerdict(Held, pb.Reason_REASON_OTHER_STYLE, FormatStyleID(d.getRemovedStyle()), ""), true
 	}
 	last := d.findLastAssignment(sketch.key)
 	if origin := d.findNarrowerOrigin(style, sketch.key); origin != nil {
@@ -36,10 +42,10 @@ func (d *decider) judgeKnownSketch(style *scannedStyle, sketch *scannedSketch) (
 	}
 	hasLeftDefinition := slices.ContainsFunc(d.state.assignments[sketch.key], func(other *pb.Assignment) bool {
 		holder := d.stylesByID[other.GetStyleId()]
-		return (other == last || (other.GetStatus() == statusHeld && holder != nil && holder.HasUnmatchedLine)) && d.hasLeftDefinition(other, style, sketch)
+		isRenamedHold := other.GetStatus() == statusHeld && holder != nil && holder.HasUnmatchedLine && findLocationAt(own, sketch.Path) == nil
+		return (other == last || isRenamedHold) && d.hasLeftDefinition(other, style, sketch)
 	})
-	if (isDeleted(last) && style.sharing.IsShared()) || hasLeftDefinition || d.hasWidenedSinceTaken(style, sketch.key) ||
-		d.scan.Command.HeldPaths[sketch.Path] {
+	if (isDeleted(last) && style.sharing.IsShared()) || hasLeftDefinition || d.scan.Command.HeldPaths[sketch.Path] {
 		return newHold(last), true
 	}
 	return assigned, true
@@ -73,15 +79,15 @@ func (d *decider) getRemovedStyle() *pb.Style {
 	return nil
 }
 
-// isRemoved reports whether assignment is one of the style that the scan's command removes, a hold on account of that style, or one
-// of a private definition whose line the owner has passed to that style without `style add`.
+// isRemoved reports whether assignment has entered the style that the scan's command removes, or a private definition whose line the
+// owner has passed to that style without `style add`. It is false for a hold, which only findOpenHold ends, and for a delay.
 func (d *decider) isRemoved(assignment *pb.Assignment) bool {
 	removed := d.getRemovedStyle()
-	if removed == nil {
+	if removed == nil || !hasEntered(assignment) {
 		return false
 	}
 	removedID, styleID := FormatStyleID(removed), assignment.GetStyleId()
-	if styleID == removedID || assignment.GetOriginStyleId() == removedID {
+	if styleID == removedID {
 		return true
 	}
 	hasSamePath := func(first, second *pb.Location) bool { return first.GetPhotoPath() == second.GetPhotoPath() }
@@ -159,6 +165,6 @@ func getLayoutRoot(filePath string) string {
 // hasWidenedSinceTaken reports whether a sketch of the removed style returns to one that has gained a recipient since it left.
 func (d *decider) hasWidenedSinceTaken(style *scannedStyle, key sketchKey) bool {
 	removed := d.getRemovedStyle()
-	return removed != nil && removed.InitialSharing != nil && d.state.findAssignment(key, FormatStyleID(removed)) != nil &&
+	return removed != nil && removed.InitialSharing != nil && hasEntered(d.state.findAssignment(key, FormatStyleID(removed))) &&
 		style.sharing.Sharing.IsWiderThan(removed.GetInitialSharing().FindStyle(style.Name))
 }

@@ -43,16 +43,17 @@ func computePhotoKey(pair *Pair) sketchKey {
 	return sketchKey(digest[:])
 }
 
-// isHeldPhoto reports whether the style has held the pair, or the one that was at its path.
+// isHeldPhoto reports whether the pair is held, or the one that was at its path.
 func (d *decider) isHeldPhoto(style *scannedStyle, pair *Pair) bool {
-	return d.state.findAssignment(computePhotoKey(pair), style.id).GetStatus() == statusHeld ||
+	key := computePhotoKey(pair)
+	return d.state.findAssignment(key, style.id).GetStatus() == statusHeld || d.findOpenHold(style, key) != nil ||
 		d.getPathIndex().recordedPairs[foldPath(pair.Path)].GetStatus() == statusHeld
 }
 
 // splitByPhoto divides the pairs of a sketch into those that the sketch's verdict covers, and those that need their own. A private style
 // takes any photo that is not held, and so do a style's first pairs, as in findRelatedPair.
 func (d *decider) splitByPhoto(style *scannedStyle, sketch *scannedSketch, isKnown bool) (coveredIndexes, otherIndexes []int) {
-	takesAnyPhoto := !style.sharing.IsShared() || !style.hadSketch
+	takesAnyPhoto := !style.sharing.IsShared() || (!style.hadSketch && !d.isAddition(style, sketch))
 	own, last := d.state.findAssignment(sketch.key, style.id), d.findLastAssignment(sketch.key)
 	for position, index := range sketch.pairIndexes {
 		pair := &style.Pairs[index]
@@ -94,7 +95,7 @@ func (a *admission) decidePhotos(sketch *scannedSketch, isKnown bool) {
 	}
 	if len(admittedIndexes) > 0 {
 		admitted := &scannedSketch{sketch.key, &style.Pairs[admittedIndexes[0]], admittedIndexes}
-		a.recordEntry(style, admitted, listLocations(style, slices.Sorted(slices.Values(append(coveredIndexes, admittedIndexes...))), own))
+		a.recordEntry(style, admitted, a.listLocations(style, sketch.key, slices.Sorted(slices.Values(append(coveredIndexes, admittedIndexes...)))))
 	}
 }
 

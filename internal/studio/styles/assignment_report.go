@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sketchmix/sketchmix/internal/common/shell"
 	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
@@ -135,7 +136,7 @@ func (r styleReport) describeGroup(group *verdictGroup) string {
 		subject = "1 pair is"
 	}
 	otherName, isLive := r.state.GetStyleName(group.OtherStyleID)
-	other, release := "style "+formatStyleName(otherName), fmt.Sprintf("run `sketchmix studio style release %q`", group.path)
+	other, release := "style "+formatStyleName(otherName), "run `sketchmix studio style release "+shell.QuoteArgument(group.path)+"`"
 	if !isLive {
 		other += " (earlier)"
 	}
@@ -163,7 +164,10 @@ func (r styleReport) describeGroup(group *verdictGroup) string {
 	case pb.Reason_REASON_UNREADABLE_STYLE:
 		return fmt.Sprintf("%s not in %s until %q of %s can be read; restore or remove it", subject, target, group.RelatedPath, other)
 	case pb.Reason_REASON_UNMATCHED_LINE:
-		return fmt.Sprintf("%s new in %s and may be from a renamed directory of \"styles/%s.txt\", where a line matches no pair; "+
+		if path.Dir(otherName) == "." { // The name of an invalid definition is already the path of its file.
+			otherName = "styles/" + otherName + ".txt"
+		}
+		return fmt.Sprintf("%s new in %s and may be from a renamed directory of %q, where a line matches no pair; "+
 			"correct or remove that line", subject, target, otherName)
 	case pb.Reason_REASON_NEW_DIRECTORY:
 		return fmt.Sprintf("%s in a new directory, and will be shared with %s within an hour; move the files to prevent that, or %s to share them now",

@@ -43,6 +43,9 @@ func TestRenamedPrivateDirectoryStaysOutOfTheEnclosingStyle(t *testing.T) {
 
 			require.NoError(t, f.RemoveStyle(t.Context(), "owner", "client"))
 			f.advanceToNextScan()
+			require.Equal(t, revision, f.GetRevision(enclosingStyle))
+			require.NoError(t, f.ReleasePairs(t.Context(), "owner", []string{"archive/client-2026"}))
+			f.advanceToNextScan()
 			page, err := f.ReadPage(t.Context(), PageRequest{Style: enclosingStyle, Size: 16, ChannelCount: 1, Count: 1})
 			require.NoError(t, err)
 			require.Equal(t, 2*pairCount+1, page.TotalCount)

@@ -92,7 +92,7 @@ func TestHeldPairsAreListedUntilTheyAreReleased(t *testing.T) {
 		f.requireSeeds("", "public")
 		require.Equal(t, []pairfiles.Problem{{Path: "photos/client-2026", Reason: "3 pairs are from style client and held back " +
 			"from style (default); move the files back or correct the definition, or run " +
-			"`sketchmix studio style release \"photos/client-2026\"`"}}, f.ListStyles()[0].Holds)
+			"`sketchmix studio style release photos/client-2026`"}}, f.ListStyles()[0].Holds)
 
 		// Neither an edit nor the sharing of their earlier style releases them.
 		f.shareStyles("", "client")
@@ -402,4 +402,18 @@ func TestPrivatePairsNeverEnterASharedStyle(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRemovedStyleReturnsItsPairsBesideAnUnmatchedLine(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "flats", "flats")
+		f.writeDirectory(".", "coats", "coats")
+		f.writeDefinition("flats.txt", "flats")
+		f.writeDefinition("coats.txt", "coats")
+		f.restartLibrary()
+		f.writeDefinition("coats.txt", "coats", "absent")
+		require.NoError(t, f.RemoveStyle(t.Context(), "owner", "flats"))
+		f.advanceToNextScan()
+		require.Equal(t, pairCount+smallPairCount, f.ListStyles()[0].PairCount)
+	})
 }

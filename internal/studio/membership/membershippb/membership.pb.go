@@ -451,7 +451,8 @@ type Assignment struct {
 	// is_absent is set while no path proposes the sketch for the style. locations are then the last ones.
 	IsAbsent  bool        `protobuf:"varint,4,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
 	Locations []*Location `protobuf:"bytes,5,rep,name=locations,proto3" json:"locations,omitempty"`
-	// change_time_ns is the Unix time at which the sketch last appeared in the style or disappeared from it.
+	// change_time_ns is the Unix time at which the sketch last appeared in the style or disappeared from it. For one that
+	// waits and is not deferred, it is the time at which it appeared at its path.
 	ChangeTimeNs int64 `protobuf:"varint,6,opt,name=change_time_ns,json=changeTimeNs,proto3" json:"change_time_ns,omitempty"`
 	// is_released is set once the owner has ended a hold or a delay.
 	IsReleased bool `protobuf:"varint,7,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
@@ -461,7 +462,9 @@ type Assignment struct {
 	RelatedPath   string `protobuf:"bytes,10,opt,name=related_path,json=relatedPath,proto3" json:"related_path,omitempty"`
 	// is_deferred marks a waiting sketch that only its pixels could have kept out when it appeared. Whenever it is decoded,
 	// it is judged like one of the style's first pairs.
-	IsDeferred    bool `protobuf:"varint,11,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	IsDeferred bool `protobuf:"varint,11,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	// is_addition marks a waiting sketch that appeared after the studio's first scan.
+	IsAddition    bool `protobuf:"varint,12,opt,name=is_addition,json=isAddition,proto3" json:"is_addition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,13 +576,22 @@ func (x *Assignment) GetIsDeferred() bool {
 	return false
 }
 
+func (x *Assignment) GetIsAddition() bool {
+	if x != nil {
+		return x.IsAddition
+	}
+	return false
+}
+
 // Location is one pair of files with the sketch.
 type Location struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PhotoPath string                 `protobuf:"bytes,1,opt,name=photo_path,json=photoPath,proto3" json:"photo_path,omitempty"`
 	ContentId uint64                 `protobuf:"fixed64,2,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	// photo_digest is empty until the photo has been decoded.
-	PhotoDigest   []byte `protobuf:"bytes,3,opt,name=photo_digest,json=photoDigest,proto3" json:"photo_digest,omitempty"`
+	PhotoDigest []byte `protobuf:"bytes,3,opt,name=photo_digest,json=photoDigest,proto3" json:"photo_digest,omitempty"`
+	// is_relocated is set if the pair was moved or copied into its directory, and therefore was not judged as a new drawing there.
+	IsRelocated   bool `protobuf:"varint,4,opt,name=is_relocated,json=isRelocated,proto3" json:"is_relocated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +647,13 @@ func (x *Location) GetPhotoDigest() []byte {
 	return nil
 }
 
+func (x *Location) GetIsRelocated() bool {
+	if x != nil {
+		return x.IsRelocated
+	}
+	return false
+}
+
 var File_internal_studio_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_studio_membership_membershippb_membership_proto_rawDesc = "" +
@@ -665,7 +684,7 @@ const file_internal_studio_membership_membershippb_membership_proto_rawDesc = ""
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1f\n" +
 	"\vcontent_ids\x18\x03 \x03(\x06R\n" +
-	"contentIds\"\xce\x03\n" +
+	"contentIds\"\xef\x03\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06sketch\x18\x01 \x01(\fR\x06sketch\x12\x19\n" +
@@ -681,13 +700,16 @@ const file_internal_studio_membership_membershippb_membership_proto_rawDesc = ""
 	"\frelated_path\x18\n" +
 	" \x01(\tR\vrelatedPath\x12\x1f\n" +
 	"\vis_deferred\x18\v \x01(\bR\n" +
-	"isDeferred\"k\n" +
+	"isDeferred\x12\x1f\n" +
+	"\vis_addition\x18\f \x01(\bR\n" +
+	"isAddition\"\x8e\x01\n" +
 	"\bLocation\x12\x1d\n" +
 	"\n" +
 	"photo_path\x18\x01 \x01(\tR\tphotoPath\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x02 \x01(\x06R\tcontentId\x12!\n" +
-	"\fphoto_digest\x18\x03 \x01(\fR\vphotoDigest*Z\n" +
+	"\fphoto_digest\x18\x03 \x01(\fR\vphotoDigest\x12!\n" +
+	"\fis_relocated\x18\x04 \x01(\bR\visRelocated*Z\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATUS_WAITING\x10\x01\x12\x13\n" +

@@ -1,0 +1,152 @@
+package membership
+
+// This file indexes the paths and directories of the pairs, for the rules that need no pixels.
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
+)
+
+// pathIndex is by the result of foldPath.
+type pathIndex struct {
+	presentPairs map[string]presentPair
+	// recordedPairs has the assigned or held sketch that was at a path last.
+	recordedPairs map[string]*pb.Assignment
+}
+
+type presentPair struct {
+	pair    *Pair
+	styleID string
+}
+
+func (d *decider) getPathIndex() *pathIndex {
+	if d.pathIndex != nil {
+		return d.pathIndex
+	}
+	d.pathIndex = &pathIndex{map[string]presentPair{}, map[string]*pb.Assignment{}}
+	for styleID, style := range d.stylesByID {
+		for index := range style.Pairs {
+			d.pathIndex.presentPairs[foldPath(style.Pairs[index].Path)] = presentPair{&style.Pairs[index], styleID}
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(d.previousAssignments)) {
+		for _, assignment := range d.previousAssignments[key] {
+			for _, location := range assignment.GetLocations() {
+				name := foldPath(location.GetPhotoPath())
+				other := d.pathIndex.recordedPairs[name]
+				isLater := other == nil || (other.GetIsAbsent() && (!assignment.GetIsAbsent() || assignment.GetChangeTimeNs() >= other.GetChangeTimeNs()))
+				if isLater && assignment.GetStatus() != statusWaiting {
+					d.pathIndex.recordedPairs[name] = assignment
+				}
+			}
+		}
+	}
+	return d.pathIndex
+}
+
+// findLocationAt returns the location of assignment whose photo is at photoPath, or nil. assignment may be nil.
+func findLocationAt(assignment *pb.Assignment, photoPath string) *pb.Location {
+	for _, location := range assignment.GetLocations() {
+		if location.GetPhotoPath() == photoPath || foldPath(location.GetPhotoPath()) == foldPath(photoPath) {
+			return location
+		}
+	}
+	return nil
+}
+
+// isRelocated computes Location.IsRelocated for a pair with the sketch of key. An edit keeps the value of its path.
+func (d *decider) isRelocated(key sketchKey, pair *Pair) bool {
+	isKnown := false
+	for _, assignment := range d.previousAssignments[key] {
+		if !hasEntered(assignment) {
+			continue
+		}
+		if isKnown = true; slices.ContainsFunc(assignment.GetLocations(), func(location *pb.Location) bool {
+			return !location.GetIsRelocated() && path.Dir(location.GetPhotoPath()) == path.Dir(pair.Path)
+		}) {
+			return false
+		}
+	}
+	if isKnown || d.isFirstScan {
+		return isKnown
+	}
+	edited := d.getPathIndex().recordedPairs[foldPath(pair.Path)]
+	return !edited.GetIsAbsent() && findLocationAt(edited, pair.Path).GetIsRelocated()
+}
+
+// directoryIndex describes the directories of one style's photos. A moved or copied pair of the style changes none of its values.
+type directoryIndex struct {
+	// isAccepted is the set of those in which the style has ever admitted a new drawing, or the owner has released a pair.
+	isAccepted map[string]bool
+	// directHolds has those with a held pair and no drawing of the style's own. treeHolds has those without such a drawing at any depth.
+	directHolds, treeHolds map[string]directoryHold
+}
+
+type directoryHold struct {
+	Verdict
+	// isMoved is set if the held pair has left its style. A copy holds only additions, because a first scan has no order of events.
+	isMoved bool
+}
+
+// indexDirectories follows the verdicts of the style's known sketches.
+func (d *decider) indexDirectories(style *scannedStyle) *directoryIndex {
+	index := &directoryIndex{map[string]bool{}, map[string]directoryHold{}, map[string]directoryHold{}}
+	hasOwnPair, hasOwnDescendant := map[string]bool{}, map[string]bool{".": true, "/": true}
+	for key := range d.state.assignments {
+		assignment := d.state.findAssignment(key, style.id)
+		if !hasEntered(assignment) {
+			continue
+		}
+		for _, location := range assignment.GetLocations() {
+			directory := path.Dir(location.GetPhotoPath())
+			index.isAccepted[directory] = index.isAccepted[directory] || !location.GetIsRelocated() || assignment.GetIsReleased()
+			if location.GetIsRelocated() || assignment.GetIsReleased() || assignment.GetIsAbsent() {
+				continue
+			}
+			for hasOwnPair[directory] = true; !hasOwnDescendant[directory]; directory = path.Dir(directory) {
+				hasOwnDescendant[directory] = true
+			}
+		}
+	}
+	for _, sketch := range style.sketches {
+		verdict, last := d.decision.Verdicts[style.Name][sketch.pairIndexes[0]], d.findLastAssignment(sketch.key)
+		if verdict.Outcome != Held || (last == nil && verdict.Reason != pb.Reason_REASON_HELD_DIRECTORY) {
+			continue
+		}
+		for _, pairIndex := range sketch.pairIndexes {
+			photoPath := style.Pairs[pairIndex].Path
+			hold := directoryHold{newVerdict(Held, pb.Reason_REASON_HELD_DIRECTORY, verdict.OtherStyleID, photoPath), last != nil && !d.isScanned(last)}
+			directory := path.Dir(photoPath)
+			if !hasOwnPair[directory] && !index.directHolds[directory].isMoved {
+				index.directHolds[directory] = hold
+			}
+			for ; !hasOwnDescendant[directory] && !isSideDirectory(directory); directory = path.Dir(directory) {
+				if !index.treeHolds[directory].isMoved {
+					index.treeHolds[directory] = hold
+				}
+			}
+		}
+	}
+	return index
+}
+
+// isSideDirectory reports whether directory has all photos of a layout, like photos and styles/NAME/photos.
+func isSideDirectory(directory string) bool {
+	depth := strings.Count(directory, "/")
+	return depth == 0 || (depth <= 2 && getLayoutRoot(directory) != "")
+}
+
+// findHold returns the verdict for a new drawing in directory, if that is or lies in a directory of held pairs.
+func (i *directoryIndex) findHold(directory string, isAddition bool) (verdict Verdict, isFound bool) {
+	hold := i.directHolds[directory]
+	for ; !hold.isMoved && directory != path.Dir(directory); directory = path.Dir(directory) {
+		if outer, isHeld := i.treeHolds[directory]; isHeld && (outer.isMoved || hold.Outcome != Held) {
+			hold = outer
+		}
+	}
+	return hold.Verdict, hold.isMoved || (hold.Outcome == Held && isAddition)
+}
