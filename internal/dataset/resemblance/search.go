@@ -16,6 +16,8 @@ const (
 	// A collection lowers maxEditDistance to chanceDistanceFactor times the median distance from one of its sketches to the nearest other.
 	// minEditDistance, a correlation of 0.74, is the limit, because those may be versions of one drawing.
 	chanceDistanceFactor, minEditDistance = 0.68, 240
+	// maxCropDistance is a correlation of 0.95 between two drawings. No other sketch may be within copyNeighborhoodFactor times the distance.
+	maxCropDistance = 100
 	// maxNeighborCount allows for several versions of one sketch. One with more neighbors has a common shape.
 	maxNeighborCount = 8
 	// A collection is distinctive if, in a sample of at least minSampleCount, at most maxNeighborFraction of all pairs are neighbors.
@@ -110,7 +112,28 @@ func (c *Collection) FindOriginal(signature *Signature, accepted, all []Signatur
 		!hasMoreNeighbors(all, maxNeighborCount, signature.isEditNeighbor):
 		return editIndex, false
 	}
-	return c.findLocallyEdited(signature, accepted, all), false
+	if index := c.findLocallyEdited(signature, accepted, all); index >= 0 || c.isDistinctive {
+		return index, false
+	}
+	return c.findCropped(signature, all), false
+}
+
+// findCropped returns the index of the original of which signature is a cropped or padded copy, or -1. It is for a collection that is
+// small or comes from templates, in which only the distance to the second nearest sketch tells a copy from a chance match.
+func (c *Collection) findCropped(signature *Signature, all []Signature) (originalIndex int) {
+	originalIndex, nearestDistance := -1, maxCropDistance
+	for index := range c.originals {
+		if distance := computeDistance(&signature.Drawing, &c.originals[index].Drawing, nearestDistance); distance <= nearestDistance {
+			originalIndex, nearestDistance = index, distance
+		}
+	}
+	radius := copyNeighborhoodFactor * nearestDistance
+	if originalIndex < 0 || hasMoreNeighbors(all, 1, func(other *Signature) bool {
+		return computeDistance(&signature.Drawing, &other.Drawing, radius) <= radius && *other != *signature
+	}) {
+		return -1
+	}
+	return originalIndex
 }
 
 func hasMoreNeighbors(signatures []Signature, maxCount int, isNeighbor func(*Signature) bool) bool {

@@ -1,12 +1,15 @@
 package resemblance
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 // drawSignature draws the random lines of seed in a square of sidePixels at offsetPixels, on a sheet of 128 pixels.
@@ -138,4 +141,29 @@ func TestSketchesOfOneTemplateAreNoEditsOfEachOther(t *testing.T) {
 	require.Equal(t, -1, index)
 	index, _ = NewCollection(variants[:1]).FindOriginal(&variants[3], variants[2:3], variants[:1])
 	require.Equal(t, -1, index, "the style has a sketch of that template")
+}
+
+func TestCroppedSketchMatchesItsOnlyOriginalInASmallCollection(t *testing.T) {
+	var originals []Signature
+	for seed := range uint64(minSampleCount / 2) {
+		originals = append(originals, *drawSignature(seed, 20, 90))
+	}
+	cropped := drawSignature(3, 15, 96)
+	index, _ := NewCollection(originals).FindOriginal(cropped, nil, append(slices.Clip(originals), *cropped))
+	require.Equal(t, 3, index)
+	index, _ = NewCollection(originals).FindOriginal(drawSignature(99, 15, 96), nil, originals)
+	require.Equal(t, -1, index)
+}
+
+func TestKnownBugCroppedSketchWithANewStrokeMatchesNoOriginal(t *testing.T) {
+	originals := []Signature{drawOutline(0, func([]uint8, int) {})}
+	edited := drawOutline(0, func(ink []uint8, size int) {
+		addLongStroke(ink, size)
+		copy(ink, ink[3*size+3:])
+	})
+	var violation error
+	if index, _ := NewCollection(originals).FindOriginal(&edited, nil, originals); index < 0 {
+		violation = errors.New("the edited sketch matches no original")
+	}
+	knownbug.ExpectFailure(t, "edited-copy", violation)
 }

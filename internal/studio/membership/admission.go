@@ -136,9 +136,6 @@ func (a *admission) judgeAddition(sketch *scannedSketch) Verdict {
 	if a.isCommanded(sketch) {
 		return Verdict{Outcome: Assigned}
 	}
-	if deleted, isFound := a.getEvidence().undecodedByName[path.Base(foldPath(sketch.Path))]; isFound && !a.isDeferred(a.style, sketch) {
-		return deleted
-	}
 	for _, name := range a.style.UnmatchedInnerStyles {
 		if styleID := a.state.findStyleID(name); a.style.sharing.IsWiderThan(a.getSharing(styleID)) {
 			return Verdict{Reason: pb.Reason_REASON_UNMATCHED_LINE, OtherStyleID: styleID}

@@ -110,7 +110,8 @@ func TestDeletedUndecodedPairIsHeldInAnotherStyle(t *testing.T) {
 		change         func(*studio)
 		path, expected string
 	}{
-		"deleted":              {func(s *studio) { s.deletePairs(secretPath) }, convertedPath, "held SAME_FILE_NAME"},
+		"deleted":              {func(s *studio) { s.deletePairs(secretPath) }, convertedPath, "held UNDECODED_ORIGIN"},
+		"deleted and renamed":  {func(s *studio) { s.deletePairs(secretPath) }, "photos/main/renamed.tif", "held UNDECODED_ORIGIN"},
 		"deleted and returned": {func(s *studio) { s.deletePairs(secretPath) }, path.Dir(secretPath) + "/secret.tif", "used"},
 		"present":              {func(*studio) {}, convertedPath, "used"},
 		"moved":                {func(s *studio) { s.movePairs(secretPath, convertedPath, changeMetadata) }, convertedPath, "used"},

@@ -13,11 +13,9 @@ import (
 // evidence indexes the sketches that may not enter one style. Each value is the hold of a pair that is related to such a sketch.
 type evidence struct {
 	byDigest, vanishedByName map[string]Verdict
-	// undecodedByName has the pairs that were recently deleted from any other style before their decoding. A deleted sketch is held
-	// wherever it appears, and only its name identifies such a pair after it has been saved again.
-	undecodedByName map[string]Verdict
-	collections     []*collection
-	// undecodedOrigin is the zero value unless such a sketch has recently disappeared before its decoding. Any new one may be its copy.
+	collections              []*collection
+	// undecodedOrigin is the zero value unless a sketch of another style has recently disappeared before its decoding. Any new one may be
+	// its copy, and a deleted sketch is held wherever it appears.
 	undecodedOrigin Verdict
 	// acceptedSignatures are those of the style's own sketches.
 	acceptedSignatures, allSignatures []resemblance.Signature
@@ -36,7 +34,7 @@ func (v Verdict) withReason(reason pb.Reason) Verdict {
 }
 
 func (a *admission) collectEvidence() *evidence {
-	e := &evidence{byDigest: map[string]Verdict{}, vanishedByName: map[string]Verdict{}, undecodedByName: map[string]Verdict{}}
+	e := &evidence{byDigest: map[string]Verdict{}, vanishedByName: map[string]Verdict{}}
 	collections, ownPhotos := map[string]*collection{}, map[string]bool{}
 	for _, key := range slices.Sorted(maps.Keys(a.state.assignments)) {
 		signature, assignments := a.state.signatures[key], a.state.assignments[key]
@@ -61,7 +59,7 @@ func (a *admission) collectEvidence() *evidence {
 		}
 		origin := a.findNarrowerOrigin(a.style, key)
 		if origin == nil {
-			a.indexUndecodedNames(e, key)
+			a.indexUndecodedDeletion(e, key)
 			continue
 		}
 		hold := newHold(origin)
@@ -99,8 +97,8 @@ func (a *admission) isRecent(assignment *pb.Assignment) bool {
 	return a.scan.Time.Sub(time.Unix(0, assignment.GetChangeTimeNs())) < fileNameRetention
 }
 
-// indexUndecodedNames adds a sketch to e.undecodedByName if it belongs there.
-func (a *admission) indexUndecodedNames(e *evidence, key sketchKey) {
+// indexUndecodedDeletion sets e.undecodedOrigin if the sketch of key was deleted from a style that is as widely shared.
+func (a *admission) indexUndecodedDeletion(e *evidence, key sketchKey) {
 	assignments := a.state.assignments[key]
 	if key.isDigest() || slices.ContainsFunc(assignments, a.isScanned) {
 		return
@@ -109,7 +107,7 @@ func (a *admission) indexUndecodedNames(e *evidence, key sketchKey) {
 		for _, location := range last.GetLocations() {
 			name := foldPath(location.GetPhotoPath())
 			if a.getPathIndex().presentPairs[name].pair == nil {
-				e.undecodedByName[path.Base(name)] = newVerdict(Held, pb.Reason_REASON_SAME_FILE_NAME, last.GetStyleId(), location.GetPhotoPath())
+				e.undecodedOrigin = newVerdict(Held, pb.Reason_REASON_UNDECODED_ORIGIN, last.GetStyleId(), location.GetPhotoPath())
 			}
 		}
 	}

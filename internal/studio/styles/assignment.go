@@ -235,7 +235,7 @@ func (s *scanner) applyVerdicts(
 	}
 	var roles []pairfiles.PairRole
 	result.selection, roles = sampler{
-		style: style, verdicts: report.verdicts, isUsed: isUsed, limit: sampleLimit,
+		style: style, verdicts: report.verdicts, isUsed: isUsed, limit: sampleLimit, hasOtherStyle: len(decision.Verdicts) > 1,
 		isRestricted: s.config.Decisions.GetPolicy().GetConsent(style.Name).IsRestricted(), hasRestrictedSketch: decision.HasRestrictedSketch,
 		mayHaveBeenRead: func(pair *pairfiles.IdentifiedPair) bool {
 			// An import of the previous scan's pairs may be running.

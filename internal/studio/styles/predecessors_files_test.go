@@ -2,11 +2,13 @@ package styles
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 // editAndMovePairs replaces the files of sides in the directory client, and renames it before the next scan. It returns the
@@ -50,4 +52,15 @@ func TestOnlyACommonSketchLinksPairsOfTwoStyles(t *testing.T) {
 		}, map[uint64][]string{otherID: {"styles/ben/photos/coat.png"}})
 		require.Equal(t, expected, links.expandIDs([]uint64{otherID})[deletedID], "digests %v", otherDigests)
 	}
+}
+
+func TestKnownBugUsesMissAMovedPairWhoseFilesAreBothReplaced(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		revision := f.editAndMovePairs("photos", "sketches")
+		var violation error
+		if !slices.Contains(f.listRevisions("renamed")[""], revision) {
+			violation = fmt.Errorf("revision %d is not listed for the present path", revision)
+		}
+		knownbug.ExpectFailure(t, "edited-and-moved", violation)
+	})
 }

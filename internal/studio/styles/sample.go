@@ -78,6 +78,8 @@ type sampler struct {
 	mayHaveBeenRead func(pair *pairfiles.IdentifiedPair) bool
 	// isRestricted is membership.IsRestricted for the style, and hasRestrictedSketch is that of the scan's decision.
 	isRestricted, hasRestrictedSketch bool
+	// hasOtherStyle is set if a deleted pair can reappear in another style, where only its pixels identify it.
+	hasOtherStyle bool
 }
 
 // selection is the result of a sampler. It is immutable.
@@ -121,7 +123,7 @@ func (s sampler) selectPairs() (result selection, roles []pairfiles.PairRole) {
 		// A file with a read error is retried, because its pair may have been sampled.
 		if roles[index] == pairfiles.RoleSampled || isNext || pair.HasFailed {
 			result.sampleFiles = append(result.sampleFiles, pair.PendingFiles...)
-		} else if s.isRestricted || (!s.isUsed[index] && (!verdict.IsDeferred || s.hasRestrictedSketch)) {
+		} else if s.isRestricted || s.hasOtherStyle || (!s.isUsed[index] && (!verdict.IsDeferred || s.hasRestrictedSketch)) {
 			result.otherFiles = append(result.otherFiles, pair.PendingFiles...)
 		}
 		result.awaitsOtherStyle = result.awaitsOtherStyle || (isNext && verdict.Reason == membershippb.Reason_REASON_UNDECODED_STYLE)

@@ -325,3 +325,25 @@ func TestTrainingRestartsFromAParentThatIsSharedLater(t *testing.T) {
 		require.Len(t, f.FindBase(smallModel, "anna").Sources, 2)
 	})
 }
+
+// Both styles are shared with all. If no slot is idle, the pair is deleted before its fingerprint.
+func TestDeletedSparePairIsHeldElsewhereUnderAnotherName(t *testing.T) {
+	for expected, hasIdleSlot := range map[string]bool{"is from style (default)": true, "before it was fingerprinted": false} {
+		t.Run(expected, func(t *testing.T) {
+			runWithArchive(t, func(t *testing.T, f *fixture) {
+				f.writePairs("styles/anna", pairCount)
+				f.shareStyles("", "anna")
+				f.isPausedKind = func(kind string) bool { return kind == apiv1.TaskFingerprint && !hasIdleSlot }
+				f.restartLibrary()
+				_, sparePaths := f.listPhotos("", ".")
+				f.renameFile(sparePaths[0], "photo")
+				f.advanceToNextScan()
+				f.rewriteFile("photo", "styles/anna/photos/a.png", func(content []byte) []byte { return append(content, 0) })
+				f.renameFile(getSketchPath(sparePaths[0]), "styles/anna/sketches/a.png")
+				f.advanceToNextScan()
+				require.Len(t, f.ListStyles()[1].Holds, 1)
+				require.Contains(t, f.ListStyles()[1].Holds[0].Reason, expected)
+			})
+		})
+	}
+}
