@@ -15,6 +15,12 @@ import (
 const (
 	// minOutlineShare is the result of MeasureOutlineShare from which an image is an outlined drawing.
 	minOutlineShare = 0.8
+	// minTonedOutlineShare suffices from minBackdropImageSize pixels on, if only the sketch has a backdrop.
+	minTonedOutlineShare, minBackdropImageSize = 0.5, 128
+	// A border is blank if at most maxBlankBorderShare of it is darker than maxBlankDarkness, and shows a backdrop if more than
+	// minBackdropBorderShare of it is darker than minBackdropDarkness.
+	maxBlankBorderShare, maxBlankDarkness       = 0.02, 15
+	minBackdropBorderShare, minBackdropDarkness = 0.1, 24
 	// minDirectoryPairCount is the number of pairs from which a directory is judged as a whole.
 	minDirectoryPairCount = 4
 
@@ -36,6 +42,23 @@ func (p *loadedPair) checkSides(options LoadOptions) {
 	}
 	share := cleanup.MeasureOutlineShare(luminances, options.Size)
 	p.looksSwapped = share >= minOutlineShare && (sketch == nil || cleanup.MeasureOutlineShare(dataset.InvertPixels(sketch.Pixels), options.Size) < share/2)
+	if !p.looksSwapped && sketch != nil && share >= minTonedOutlineShare && options.Size >= minBackdropImageSize {
+		p.looksSwapped = measureBorderShare(dataset.InvertPixels(luminances), options.Size, maxBlankDarkness) <= maxBlankBorderShare &&
+			measureBorderShare(sketch.Pixels, options.Size, minBackdropDarkness) > minBackdropBorderShare
+	}
+}
+
+// measureBorderShare returns the share of the outermost of size×size darknesses that exceed threshold.
+func measureBorderShare(darknesses []uint8, size int, threshold uint8) float64 {
+	darkCount := 0
+	for index := range size {
+		for _, offset := range [...]int{index, (size-1)*size + index, index * size, (index+1)*size - 1} {
+			if darknesses[offset] > threshold {
+				darkCount++
+			}
+		}
+	}
+	return float64(darkCount) / float64(4*size)
 }
 
 // rejectSwappedPairs gives a failure to each pair that looks swapped, and to all pairs of a directory in which most do, unless

@@ -141,6 +141,31 @@ func TestAddedPairsChangeNoOtherVerdict(t *testing.T) {
 	require.Equal(t, expected, listProblemsAfterAdding("pale", 230))
 }
 
+// A dark fill hides a part of the sketch's outline. The photo has piping, and a striped backdrop.
+func TestSwappedTonedSketchIsSkippedBesideAPhotoWithABackdrop(t *testing.T) {
+	t.Parallel()
+	sketch := drawGarment(255, color.Black, func(_, y int) color.Color {
+		if y > 85 {
+			return color.Black
+		}
+		return color.White
+	})
+	garment := drawGarment(235, color.Gray{25}, createFill(235))
+	photo := datasettest.DrawGray(96, 128, func(x, y int) uint8 {
+		luminance, _, _, _ := garment.At(x, y).RGBA()
+		if (y > 112 || y < 12) && (x+y)%16 < 9 {
+			return 150
+		}
+		return uint8(luminance >> 8)
+	})
+	directory := t.TempDir()
+	writeCopies(t, directory, "photos/correct", "sketches/correct", 1, photo, sketch)
+	writeCopies(t, directory, "sketches/swapped", "photos/swapped", 1, photo, sketch)
+	index := importStyle(t, scanListing(t, directory).Styles[0], 128)
+	require.Len(t, index.Entries, 1)
+	require.Equal(t, []Problem{newProblem("photos/swapped0.png", errSwappedPair)}, index.Problems)
+}
+
 func TestKnownBugSwappedPipedGarmentIsUsed(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
