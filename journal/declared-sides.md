@@ -34,4 +34,18 @@ The share of edge energy that a closing removes does not separate the sides: its
 A directory in which most pairs look swapped is skipped whole, which catches the rest of a swapped batch or a wrong declaration. That is the one
 result that depends on other pairs, so the sample of a pending import uses only pairs of the last complete one.
 
+**A backdrop as a second cue.** From 128 pixels on, an outline share of 50% suffices if the photo's border is blank and the sketch's is not. The data was 94 validation
+photos with three pens, and a fourth set with a sharp shadow over a third of each sketch. The limit was chosen on it.
+
+| Outline share | Swapped, as taken, found of 282 | Correct and cut out with a shadow, skipped of 188 |
+|---|---|---|
+| Without the cue | 247 | 0 |
+| Any | 273 | 188 |
+| 30% | 273 | 39 |
+| 50%, as implemented | 273 | 14 |
+| 65% | 267 | 4 |
+
+It skipped none of the 940 other correct pairs. On 482 further pairs it found 472 instead of 450, and skipped none. It gains nothing for cut-out garments (235 of 282), or
+for a swapped sketch with a shadow (10 of 282). Asking again for the sides that a migration declared was not built, because it would stop working studios at their upgrade.
+
 **minority/01 stays.** A white garment with dark piping is an outline on paper, and a painting is a filled shape. Each looser rule skipped more correct pairs.

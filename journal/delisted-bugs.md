@@ -13,3 +13,5 @@ Release 88e3997 had an expected failure for each of these, and a redesign delete
 | release-recovery | The missed certificate is fixed. The revocation that only lost nodes of 1dd2685 held is listed again, without a test: no other node can run beside those. | `TestRevocationCoversGenerationsLostWithoutATrace` |
 | load5/05 | Listed again. Its stored state equals that of a later mix without a key, which must wait. | That case in `TestFirstKeyIsNoChangeForAnEarlierUnsealedMix` |
 | K18 | Unreachable: a node proposes no removal below level 3. | `TestLevelRisesToWhatEveryMemberSupports`, `TestRemovalErasesRowsInBoundedStepsAndThenPurges` |
+| removed-beside-unmatched | Gone. A removed style's pairs return by command, before the rule on unmatched lines. | `TestRemovedStyleReturnsItsPairsBesideAnUnmatchedLine` |
+| edited-and-moved | Listed again. The old steps replace both files with unrelated ones, which equals a deletion and an addition. No further fix was attempted. | `TestKnownBugUsesMissAMovedPairWhoseFilesAreBothReplaced` |

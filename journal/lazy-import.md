@@ -76,9 +76,8 @@ Wrong guess: the import would dominate afterwards. It is a fifth of the work, an
 - A revision of an earlier release, or after an external trainer or a split, keeps all its pairs. Deleting any of them trains the style again.
 - A style's committed digest covers the pairs that have been admitted, as far as they have been decoded. A new home cannot always reproduce that
   for a style above the sample's size, and then waits for the owner to repeat `studio share`.
-- In a studio that shares everything with all, an undecoded pair is known only by its content ID. If it is deleted, saved again and put into another
-  style that is shared with all, it is held by its file name for 7 days. Under another name it is a new drawing, and gains no recipient. Holding every
-  addition instead would need a release after each deletion in a large archive.
+- In a studio that shares everything with all, an undecoded pair was held in another style only by its file name. A studio with several styles now
+  [fingerprints every pair in idle time](bugs/deleted-spare-pair-in-another-style.md).
 - I first accepted the same for a style that had just been narrowed, because it lasts only until the fingerprints. A test on real processes then withdrew a style with the
   agent off, and converted its pairs into a shared one: 16 of 40 were deposited. A less shared sketch that disappears undecoded now holds all new drawings of
   wider styles for 7 days. Fingerprinting every pair would cost about 450 CPU-seconds, and leave that window open during a pause.

@@ -30,6 +30,22 @@ of a sketch to a style: waiting, assigned or held, and present or absent.
 - **A style's first pairs enter together.** The first version admitted them as they were decoded, so the later directories counted as new and waited an hour.
 - **A style without a committed pair trains on its uncommitted ones,** and uploads nothing, so that own mixes need no coordinator.
 
+## How a hold ends
+
+Six scripts on real processes showed holds that ended without a release. The code had no rule for it: a hold was one input of the comparison of two styles'
+recipients, which a private style skips and a removed style ignored. The generated tests ran no style command, and never added to an empty style.
+
+- **`findOpenHold` precedes every other rule,** and reads neither a command nor any sharing. The cost is a release in a private style. Letting an existing private
+  style end a hold was rejected, because a rename of `styles/NAME` looks the same.
+- **One case is ambiguous:** a private original is renamed while its copy is held elsewhere. The pair that has left its style in that scan is taken for the one that appears.
+- **A directory belongs to a style only through a drawing that was admitted there.** Reading the state before the scan was not enough, because the next scan finds the copy
+  recorded. So a location stores `is_relocated`. After the rename of a shared directory, its next drawings wait for an hour once, and one held pair in it holds them.
+- **First pairs are those of the studio's first scan,** and a waiting assignment stores `is_addition`. Both fields are optional: without them, older records mean what they meant.
+- **A wrong guess:** that the check for a renamed definition around a held pair had become redundant. Without it, the rename counted as the pair's return.
+
+`TestNoStyleCommandOrFileChangeEndsAHold` runs 400 sequences against an oracle that only remembers where each drawing was made. On 2f407166 it fails in the first
+sequence, and so do 17 of 22 directed cases. In one run each on a busy machine, `BenchmarkDecide` took 71 instead of 65 ms unchanged, and 274 instead of 316 ms for an addition.
+
 ## Resemblance
 
 Data: 4 freehand styles of about 535 sketches, generated from real garment photos, and 6 procedural styles of 1,500 at 128 pixels. No sketch that a
@@ -72,6 +88,23 @@ no set of one person's drawings was tested. The procedural styles and four freeh
 The first version let tiles differ in 2 bits and allowed 8 similar sketches. It found nearly every edit of a drawing, and held up to half of the unrelated
 procedural ones, which share parts of a template. Requiring equal hashes cut those false holds from 795 to 161 of 3,584, a single similar sketch to 33, and 55% of the tiles
 instead of 40% to 4. A signature takes 0.35 ms at 256 pixels, and a search 2 to 3 times as long as before: 0.24 s for 2,000 among 2,000.
+
+### Crops in small and template-based styles
+
+A style below 16 sketches, or from templates, matched no crop at all. `findCropped` accepts a distance of 100 around the ink if no second sketch is within 3 times
+that. Data: 8 procedural styles of 600 and 3 freehand ones of about 160, with 10, 64 or half of each private. The limits were chosen on this data.
+
+| Distance, ratio | Procedural crops, of 880 | With a stroke too | Unrelated held, of 11,408: beside the shared sketches, and alone | Freehand crops among 10, of 30 |
+|---|---|---|---|---|
+| Before | 0 | 0 | 5, 12 | 0 |
+| 100, 4 | 684 | 24 | 12, 66 | 19 |
+| 100, 3, as implemented | 749 | 54 | 19, 111 | 19 |
+| 100, 2 | 803 | 127 | 66, 305 | 19 |
+| 200, 1.5 | 836 | 442 | 261, 1,574 | 27 |
+| 380, 1.15 | 861 | 653 | 872, 5,698 | 29 |
+
+No rule held an unrelated freehand sketch. A stroke with a crop stays open: 32 of 150 freehand ones are found, and 63 by the loosest rule. Tiles that are aligned to the
+ink were not built: a stroke moves the ink's centroid, and deleted sketches cannot get a new signature.
 
 ## Cost
 

@@ -9,4 +9,4 @@ edited-and-moved. Found by a model that reviewed the earlier fixes.
 - **Still open, if both files are edited.** An edit of a side-by-side file counts as that too. The disk then has the same bytes as after a deletion and the addition of an unrelated pair, so no function of the files answers both cases exactly. The mixes stay uncertain.
 - **Rejected.** Linking every added pair to every deleted one, or to one of the same file name, would name holders that received nothing. Inodes do not survive an editor's save or a copy.
 - **Cost.** One more pass over the histories per query. A plain deletion or edit also causes the notice. The holders of an uncertain mix are listed only for the old path.
-- **Test.** `TestRevisionOfAnEditedAndMovedPairIsUncertain`, `TestUsesNameTheMixOfAPairThatWasEditedAndMovedAsUncertain`, `TestUsesFollowAMovedPairWithOneEditedFile`, and for the open case `TestKnownBugUsesMissAPairWhoseFilesAreBothEditedAndMovedBetweenTwoImports`.
+- **Test.** `TestRevisionOfAnEditedAndMovedPairIsUncertain`, `TestUsesNameTheMixOfAPairThatWasEditedAndMovedAsUncertain`, `TestUsesFollowAMovedPairWithOneEditedFile`, and for the open case `TestKnownBugUsesMissAMovedPairWhoseFilesAreBothReplaced`.

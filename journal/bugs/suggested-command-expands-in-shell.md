@@ -1,0 +1,8 @@
+# A suggested `style release` released other pairs (guards/03)
+
+- **Found by** an independent tester (a model).
+- **Symptom.** The shell expanded `"photos/$sale"` to `photos/`.
+- **Cause.** The path had Go's quoting.
+- **Fix.** `shell.QuoteArgument` quotes each suggested path and unvalidated name.
+- **Cost.** The quoting is that of POSIX shells.
+- **Test.** `TestSuggestedReleaseIsQuotedForTheShell`, `TestShellPassesAQuotedArgumentUnchanged`.
