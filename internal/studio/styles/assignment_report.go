@@ -38,6 +38,8 @@ type verdictGroup struct {
 	membership.Verdict
 	path      string
 	pairCount int
+	// hasOtherPairs is set if a release of path would also cover pairs outside the group.
+	hasOtherPairs bool
 }
 
 // groupVerdicts groups the selected pairs by directory, except in a directory for which isListedSingly is true.
@@ -56,9 +58,30 @@ func (r styleReport) groupVerdicts(isSelected func(membership.Verdict) bool, isL
 		}
 		groups[key].pairCount++
 	}
+	if len(groups) > 0 {
+		releasableCounts := r.countReleasablePairs()
+		for _, group := range groups {
+			group.hasOtherPairs = releasableCounts[group.path] > group.pairCount
+		}
+	}
 	return slices.SortedFunc(maps.Values(groups), func(first, second *verdictGroup) int {
 		return cmp.Or(cmp.Compare(first.path, second.path), cmp.Compare(first.Reason, second.Reason), cmp.Compare(first.OtherStyleID, second.OtherStyleID))
 	})
+}
+
+func isReleasable(verdict membership.Verdict) bool {
+	return verdict.Outcome < membership.Admitted && !verdict.IsDeferred
+}
+
+// countReleasablePairs returns, by directory, the number of the pairs that a release of it covers.
+func (r styleReport) countReleasablePairs() map[string]int {
+	counts := map[string]int{}
+	for index, verdict := range r.verdicts {
+		for name := r.style.Pairs[index].Path; isReleasable(verdict) && !isDecodingReason(verdict.Reason) && name != path.Dir(name); name = path.Dir(name) {
+			counts[path.Dir(name)]++
+		}
+	}
+	return counts
 }
 
 // describeHolds lists the pairs that the style does not use. It names a held photo itself if its directory also has a used one.
@@ -137,6 +160,9 @@ func (r styleReport) describeGroup(group *verdictGroup) string {
 	}
 	otherName, isLive := r.state.GetStyleName(group.OtherStyleID)
 	other, release := "style "+formatStyleName(otherName), "run `sketchmix studio style release "+shell.QuoteArgument(group.path)+"`"
+	if group.hasOtherPairs {
+		release = "run `sketchmix studio style release` with single photos, because the directory also has other held pairs"
+	}
 	if !isLive {
 		other += " (earlier)"
 	}

@@ -108,7 +108,7 @@ func (s *scanner) ReleasePairs(ctx context.Context, author string, paths []strin
 		isUnused := map[string]bool{}
 		for _, report := range current.reports {
 			for index, verdict := range report.verdicts {
-				if verdict.Outcome < membership.Admitted && !verdict.IsDeferred {
+				if isReleasable(verdict) {
 					isUnused[report.style.Pairs[index].Path] = true
 				}
 			}
