@@ -63,6 +63,7 @@ func (l *AgentLease) ApplyUpdate(request *UpdateLeaseRequest) (*AgentLease, erro
 		isPermitted = l.IsExpired && (request.Action == LeaseAction_LEASE_ACTION_PROMOTE ||
 			l.IsSynchronized && l.GetStandby().IsSameDirectory(caller))
 		stored.DirectoryId, stored.Report = caller.DirectoryId, caller.Report
+		next.LacksReports = l.LacksReports || l.AwaitsReports
 		next.setHolder(index)
 	case LeaseAction_LEASE_ACTION_REPORT:
 		isPermitted = l.AwaitsReports && caller.Report != nil
@@ -72,6 +73,7 @@ func (l *AgentLease) ApplyUpdate(request *UpdateLeaseRequest) (*AgentLease, erro
 		next.Instance = 0
 	case LeaseAction_LEASE_ACTION_SET_SYNCHRONIZED:
 		next.GetStandby().DirectoryId, next.IsSynchronized = request.Standby.GetDirectoryId(), request.Standby.GetDirectoryId() != 0
+		next.LacksReports = l.LacksReports && !next.IsSynchronized
 	case LeaseAction_LEASE_ACTION_ADD_STANDBY:
 		isPermitted = !l.HasStandby()
 	case LeaseAction_LEASE_ACTION_REMOVE_STANDBY:
@@ -89,7 +91,7 @@ func (l *AgentLease) ApplyUpdate(request *UpdateLeaseRequest) (*AgentLease, erro
 
 // repeatHomes applies LEASE_ACTION_REPEAT_HOMES. other may be nil.
 func (l *AgentLease) repeatHomes(caller, other *StudioHome) (*AgentLease, error) {
-	if l.HasStandby() && (!l.AwaitsReports || l.FindHome(caller.GetKeyFingerprint()) < 0) {
+	if l.HasStandby() && (!l.AwaitsReports && !l.LacksReports || l.FindHome(caller.GetKeyFingerprint()) < 0) {
 		return nil, NewRefusal(RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "home %q may not replace the homes of a lease that has a holder", caller.GetName())
 	}
 	next := &AgentLease{Generation: l.Generation, Counter: max(l.Counter, caller.GetReport().GetCounter()) + 1}

@@ -41,7 +41,7 @@ const (
 	// Ends the standby's key. The caller's key is then Studio.key_fingerprint.
 	LeaseAction_LEASE_ACTION_REMOVE_STANDBY LeaseAction = 8
 	// After a restore or a recovery, either home repeats a lost addition or removal: the other home becomes standby, which may be absent.
-	// The lease must await reports or have no homes. No process acts afterwards, and two homes must both report. Feature level 5.
+	// The lease must await or lack reports, or have no homes. No process acts afterwards, and two homes must both report. Feature level 5.
 	LeaseAction_LEASE_ACTION_REPEAT_HOMES LeaseAction = 9
 )
 
@@ -121,6 +121,8 @@ type AgentLease struct {
 	IsExpired bool `protobuf:"varint,8,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
 	// Set only by GetLease: the client addresses of all nodes, which a standby learns from no session.
 	NodeAddresses []string `protobuf:"bytes,9,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
+	// A home was promoted while the lease awaited reports, and no standby has been synchronized since. Feature level 5.
+	LacksReports  bool `protobuf:"varint,10,opt,name=lacks_reports,json=lacksReports,proto3" json:"lacks_reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *AgentLease) GetNodeAddresses() []string {
 		return x.NodeAddresses
 	}
 	return nil
+}
+
+func (x *AgentLease) GetLacksReports() bool {
+	if x != nil {
+		return x.LacksReports
+	}
+	return false
 }
 
 // StudioHome is one of a studio's two homes.
@@ -505,7 +514,7 @@ var File_api_v1_lease_proto protoreflect.FileDescriptor
 
 const file_api_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/lease.proto\x12\fsketchmix.v1\"\xcb\x02\n" +
+	"\x12api/v1/lease.proto\x12\fsketchmix.v1\"\xf0\x02\n" +
 	"\n" +
 	"AgentLease\x12\x1e\n" +
 	"\n" +
@@ -519,7 +528,9 @@ const file_api_v1_lease_proto_rawDesc = "" +
 	"\binstance\x18\a \x01(\x06R\binstance\x12\x1d\n" +
 	"\n" +
 	"is_expired\x18\b \x01(\bR\tisExpired\x12%\n" +
-	"\x0enode_addresses\x18\t \x03(\tR\rnodeAddresses\"\xf1\x01\n" +
+	"\x0enode_addresses\x18\t \x03(\tR\rnodeAddresses\x12#\n" +
+	"\rlacks_reports\x18\n" +
+	" \x01(\bR\flacksReports\"\xf1\x01\n" +
 	"\n" +
 	"StudioHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +

@@ -33,6 +33,7 @@ func (m *AgentLease) CloneVT() *AgentLease {
 	r.AwaitsReports = m.AwaitsReports
 	r.Instance = m.Instance
 	r.IsExpired = m.IsExpired
+	r.LacksReports = m.LacksReports
 	if rhs := m.Homes; rhs != nil {
 		tmpContainer := make([]*StudioHome, len(rhs))
 		for k, v := range rhs {
@@ -165,6 +166,16 @@ func (m *AgentLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksReports {
+		i--
+		if m.LacksReports {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.NodeAddresses) > 0 {
 		for iNdEx := len(m.NodeAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -500,6 +511,9 @@ func (m *AgentLease) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LacksReports {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -806,6 +820,26 @@ func (m *AgentLease) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NodeAddresses = append(m.NodeAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksReports", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksReports = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1605,6 +1639,26 @@ func (m *AgentLease) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NodeAddresses = append(m.NodeAddresses, stringValue)
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksReports", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksReports = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

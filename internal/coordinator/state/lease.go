@@ -95,7 +95,7 @@ func (t *transaction) updateLease(owner *studio, request *apiv1.UpdateLeaseReque
 	}
 	owner.Instance = next.Instance
 	next.Generation, next.Instance, next.IsExpired = 0, 0, false
-	owner.Lease = next
+	owner.Lease, next.LacksReports = next, next.LacksReports && t.HasLevel5()
 	if request.Action == apiv1.LeaseAction_LEASE_ACTION_ACQUIRE {
 		t.recordContact(owner)
 	}

@@ -29,6 +29,9 @@ func getOwnerTokenMarkerPath(home string) string {
 	return filepath.Join(pki.GetIdentityDirectory(home), ".owner-token-hash")
 }
 
+// unknownHash is the content of that file after the deletion of a token that the home has not tracked.
+const unknownHash = "unknown"
+
 func ignoreNotExist(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -45,15 +48,38 @@ func readOwnerTokenHash(home string) ([]byte, error) {
 	return agentclient.HashToken(token), err
 }
 
+// beginTracking marks a home that has run this release. One that has run only release 2f407166 has no hash of a deleted token, so it
+// revokes the next token that the other home sends.
+func beginTracking(home string, store *records.Store, lacksToken bool) error {
+	path := filepath.Join(pki.GetStateDirectory(home), ".tracks-owner-token")
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if lacksToken && len(store.ListRecords()) > 0 {
+		if err := atomicfile.WriteFile(getOwnerTokenMarkerPath(home), []byte(unknownHash)); err != nil {
+			return err
+		}
+	}
+	_ = atomicfile.WriteFile(path, nil) // A full disk must not block a revocation, and the next call tries again.
+	return nil
+}
+
 // TrackOwnerToken records the revocation of an owner token that was deleted from home since the last call. A home in either role calls
 // it at its start, and before and after the token is written.
 func TrackOwnerToken(home string, store *records.Store) error {
 	markerPath := getOwnerTokenMarkerPath(home)
 	trackedHash, markerErr := os.ReadFile(markerPath)
 	hash, err := readOwnerTokenHash(home)
-	if err := cmp.Or(err, ignoreNotExist(markerErr)); err != nil || bytes.Equal(hash, trackedHash) {
+	if err := cmp.Or(err, ignoreNotExist(markerErr)); err != nil {
 		return err
-	} else if hash != nil {
+	} else if err := beginTracking(home, store, hash == nil && trackedHash == nil); err != nil {
+		return err
+	}
+	switch isUnknown := string(trackedHash) == unknownHash; {
+	case bytes.Equal(hash, trackedHash), isUnknown && hash == nil:
+		return nil
+	case isUnknown:
+		trackedHash = hash
+	case hash != nil:
 		return atomicfile.WriteFile(markerPath, hash)
 	}
 	err = store.Update(func(batch *records.Batch) error {
@@ -85,7 +111,8 @@ func (r *Registry) renewOwnerTokenLocked() error {
 	isRevoked := !RevokedOwnerTokenTable.IsUnknown(r.records, hex.EncodeToString(r.ownerTokenHash))
 	if r.ownerTokenHash == nil || isRevoked || !bytes.Equal(r.ownerTokenHash, r.createdTokenHash) {
 		token := rand.Text()
-		if err := atomicfile.WriteFile(agentclient.GetOwnerTokenPath(r.home), []byte(token+"\n")); err != nil {
+		if err := cmp.Or(atomicfile.RemoveAll(getOwnerTokenMarkerPath(r.home)), // This token replaces an untracked one, and is not its copy.
+			atomicfile.WriteFile(agentclient.GetOwnerTokenPath(r.home), []byte(token+"\n"))); err != nil {
 			return err
 		}
 		r.createdTokenHash = agentclient.HashToken(token)

@@ -64,6 +64,7 @@ func OpenFollower(config FollowerConfig) (*Follower, error) {
 	// A crash as the agent may have left a reservation, which only this home knows of.
 	traffic := ledger.New(database, func() uint64 { return 0 })
 	if err := errors.Join(account.TrackOwnerToken(config.Home, tables), deleteRemovedFiles(config.Home, tables, tables.ListRecords()),
+		database.Generators.DeleteAllWarmStarts(), // They are not replicated, and the agent may delete their pairs.
 		database.AttachTables(tables), traffic.Reserve(time.Now()), traffic.Close(time.Now())); err != nil {
 		return nil, errors.Join(err, follower.Close())
 	}

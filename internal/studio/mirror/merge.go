@@ -96,7 +96,7 @@ func (m *merger) mergeTables() error {
 	if err := cmp.Or(readErr, err); err != nil {
 		return err
 	}
-	firstUnseenVersion := m.findFirstUnseenVersion()
+	firstUnseenVersion := m.findFirstUnseenVersion(others)
 	var changed []records.Record
 	err = m.config.Records.Update(func(batch *records.Batch) error {
 		for _, other := range others {
@@ -121,14 +121,25 @@ func (m *merger) mergeTables() error {
 }
 
 // findFirstUnseenVersion returns the version of the first takeover that the follower has not seen. What it wrote since was not confirmed.
-func (m *merger) findFirstUnseenVersion() uint64 {
-	version := uint64(math.MaxUint64)
+// If others has a takeover of the follower's own, the follower has confirmed writes after the earlier ones, so only the later ones count,
+// and at least the last.
+func (m *merger) findFirstUnseenVersion(others []records.Record) uint64 {
+	var unseenVersions []uint64
 	for item, isInFollower := range m.differences {
 		if key, isTakeover := strings.CutPrefix(item.key, takeoverTable.GetName()+"\x00"); isTakeover && item.collection == tableCollection && !isInFollower {
-			version = min(version, records.FindRecord(m.config.Records, takeoverTable.GetName(), key).Version)
+			unseenVersions = append(unseenVersions, records.FindRecord(m.config.Records, takeoverTable.GetName(), key).Version)
 		}
 	}
-	return version
+	if len(unseenVersions) == 0 {
+		return math.MaxUint64
+	}
+	slices.Sort(unseenVersions)
+	for _, other := range others {
+		for other.Table == takeoverTable.GetName() && len(unseenVersions) > 1 && unseenVersions[0] < other.Version {
+			unseenVersions = unseenVersions[1:]
+		}
+	}
+	return unseenVersions[0]
 }
 
 // keepSuccessorsName makes the account that the agent has added since firstUnseenVersion newer than added, if both have one name. Both

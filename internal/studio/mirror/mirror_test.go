@@ -148,6 +148,24 @@ func TestSuccessorsWriteBeatsALaterUnconfirmedOne(t *testing.T) {
 	require.Equal(t, []string{"confirmed", "cut off"}, []string{successor.getSetting("token"), successor.getSetting("limit")})
 }
 
+func TestHomeThatIsPromotedAgainKeepsTheOthersLaterWrite(t *testing.T) {
+	t.Parallel()
+	laptop, desk := newTestHomes(t)
+	promoteHome := func(home *testHome) {
+		require.NoError(t, MarkPromotion(home.path))
+		home.restartHome(true)
+	}
+	takeOver(laptop, desk)
+	desk.putSetting("token", "earlier")
+	promoteHome(laptop)
+	laptop.putSetting("token", "later")
+	promoteHome(desk)
+	desk.putSetting("limit", "confirmed")
+	laptop.putSetting("limit", "cut off")
+	returnAsStandby(laptop, desk)
+	require.Equal(t, []string{"later", "confirmed"}, []string{desk.getSetting("token"), desk.getSetting("limit")})
+}
+
 func TestSuccessorKeepsItsGenerator(t *testing.T) {
 	t.Parallel()
 	previous, successor := newTestHomes(t)

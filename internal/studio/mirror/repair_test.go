@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"encoding/hex"
 	"math"
 	"os"
 	"path/filepath"
@@ -13,8 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror/mirrorpb"
@@ -219,4 +222,37 @@ func TestMergeKeepsBothAccountsOfOneName(t *testing.T) {
 	returnAsStandby(previous, successor)
 	require.Equal(t, []string{"resumed", "repeated"}, successor.listAccounts()["ana"])
 	require.False(t, account.IdentityTable.IsDeleted(successor.tables, "resumed"))
+}
+
+func TestFollowerKeepsNoWarmStarts(t *testing.T) {
+	t.Parallel()
+	studio := coordinatortest.StartCluster(t, 1).EnrollStudio("paris")
+	credentials, err := pki.OpenCredentials(studio.Home)
+	require.NoError(t, err)
+	for range 2 {
+		follower, err := OpenFollower(FollowerConfig{Home: studio.Home, Credentials: credentials, Logger: discardLogger})
+		require.NoError(t, err)
+		require.Nil(t, follower.replica.store.Generators.GetWarmStarts(7))
+		require.NoError(t, follower.replica.store.Generators.PutWarmStarts(7, [][]byte{[]byte("learned")}))
+		require.NoError(t, follower.Close())
+	}
+}
+
+func TestOwnerTokenThatIsDeletedBeforeTheUpgradeIsRevoked(t *testing.T) {
+	t.Parallel()
+	agent, standby := newTestHomes(t)
+	require.NoError(t, os.WriteFile(agentclient.GetOwnerTokenPath(agent.path), []byte("leaked\n"), 0o600))
+	agent.putSetting("limit", "first")
+	synchronizeHomes(agent, standby)
+	isRevoked := func() bool {
+		return !account.RevokedOwnerTokenTable.IsUnknown(agent.tables, hex.EncodeToString(agentclient.HashToken("leaked")))
+	}
+	require.False(t, isRevoked())
+	for _, name := range []string{"identity/owner-token", "identity/.owner-token-hash", "state/.tracks-owner-token"} {
+		require.NoError(t, os.Remove(filepath.Join(standby.path, name)))
+	}
+	standby.restartHome(false)
+	synchronizeHomes(agent, standby)
+	synchronizeHomes(agent, standby)
+	require.True(t, isRevoked())
 }

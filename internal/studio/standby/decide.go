@@ -40,7 +40,7 @@ func (f leaseFile) isReportDue(index int) bool {
 	if own.Report != nil {
 		return own.DirectoryId != f.DirectoryID &&
 			(own.Report.Counter < f.Report.GetCounter() || own.Report.Counter == f.Report.GetCounter() && f.CandidateID == f.DirectoryID)
-	} else if !f.Report.GetIsHolder() || f.CandidateID == 0 {
+	} else if !f.Report.GetIsHolder() || f.CandidateID == 0 || f.CandidateID == f.DirectoryID { // The latter is a successor without its first update.
 		return true
 	} else if peer.Report == nil {
 		return !f.HasPeerCopies
@@ -68,11 +68,11 @@ func decideAgentUpdate(lease *apiv1.AgentLease, self *apiv1.StudioHome, instance
 	}
 }
 
-// decideStandbyUpdate returns the next update of a home in RoleStandby, or nil.
-func decideStandbyUpdate(lease *apiv1.AgentLease, self *apiv1.StudioHome) *apiv1.UpdateLeaseRequest {
+// decideStandbyUpdate returns the next update of a home in RoleStandby, or nil. isCopy is set for a copy that has never been synchronized.
+func decideStandbyUpdate(lease *apiv1.AgentLease, self *apiv1.StudioHome, isCopy bool) *apiv1.UpdateLeaseRequest {
 	standby := lease.GetStandby()
 	switch {
-	case lease.FindHome(self.KeyFingerprint) != int(1-lease.HolderIndex), lease.IsSynchronized && !standby.IsSameDirectory(self):
+	case isCopy, lease.FindHome(self.KeyFingerprint) != int(1-lease.HolderIndex), lease.IsSynchronized && !standby.IsSameDirectory(self):
 		return nil // A copy must not take its original's addresses.
 	case lease.IsSynchronized && lease.IsExpired:
 		return &apiv1.UpdateLeaseRequest{Action: apiv1.LeaseAction_LEASE_ACTION_TAKE_OVER}

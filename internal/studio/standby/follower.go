@@ -60,7 +60,7 @@ func (h *Home) RunStandbyLoop(ctx context.Context, standby Standby) {
 	for ctx.Err() == nil {
 		h.setAddresses(standby.ListAddresses())
 		lease, err := h.updateLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
-			return decideStandbyUpdate(lease, h.describeSelf())
+			return decideStandbyUpdate(lease, h.describeSelf(), h.getFile().DirectoryID != h.directoryID)
 		})
 		if h.GetRole() != RoleStandby || h.IsDetached() {
 			return

@@ -28,7 +28,7 @@ func (f leaseFile) hasRemovedKey(keyFingerprint []byte, generation uint64) bool 
 func (h *Home) lacksStoredChange(lease *apiv1.AgentLease) bool {
 	file := h.getFile()
 	if index := lease.FindHome(h.keyFingerprint); index >= 0 {
-		return lease.AwaitsReports && file.hasRemovedKey(lease.Homes[1-index].KeyFingerprint, lease.Generation)
+		return (lease.AwaitsReports || lease.LacksReports) && file.hasRemovedKey(lease.Homes[1-index].KeyFingerprint, lease.Generation)
 	}
 	return file.Lease.HasStandby() && lease.Generation != file.Lease.Generation && file.DirectoryID == h.directoryID
 }

@@ -73,6 +73,48 @@ func TestRemovedHomeStaysRemovedAfterARollback(t *testing.T) {
 	}
 }
 
+func TestRemovalOutranksAPromotionAfterARollback(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		require.NoError(s.t, laptop.home.RemoveStandby(s.t.Context(), "desk"))
+		laptop.stop(false)
+		s.runLocked(func() { s.restoreLeaseLocked(s.history[0]) })
+		desk.promoteHome()
+		s.runLocked(func() { laptop.writes = desk.writes }) // What the removed home has confirmed stays only there.
+		laptop.startProcess()
+		s.waitUntil(time.Minute, "the removal is repeated", func() bool { return !s.lease.HasStandby() && laptop.isEnrolledLocked() })
+		time.Sleep(time.Minute)
+		require.Equal(s.t, RoleAgent, laptop.home.GetRole())
+		require.Error(s.t, desk.home.Confirm(s.t.Context()))
+	})
+}
+
+func TestCopyOfAnOutOfSyncStandbyPublishesNoAddress(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, _, desk *machine) {
+		desk.stop(false)
+		s.waitUntil(time.Minute, "the standby is out of sync", func() bool { return !s.lease.IsSynchronized })
+		copied := getLocked(s, desk.copyDirectoryLocked)
+		copied.isOffLAN, copied.workerAddresses = true, []string{"copy:7461"}
+		copied.startProcess()
+		time.Sleep(time.Minute)
+		require.Empty(s.t, s.getLease().GetStandby().WorkerAddresses)
+		s.runLocked(func() { copied.isOffLAN = false })
+		s.waitUntil(time.Minute, "the synchronized copy has its address", func() bool { return len(s.lease.GetStandby().WorkerAddresses) == 1 })
+	})
+}
+
+func TestSuccessorReportsAlthoughTheAnswerToItsTakeoverWasLost(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		laptop.stop(true)
+		desk.waitForOwnWrite()
+		s.healMachines()
+		desk.stop(false)
+		s.runLocked(func() { desk.file.CandidateID = desk.directoryID; s.restoreLeaseLocked(s.history[0]) })
+		s.waitUntil(time.Minute, "the other home reports first", func() bool { return s.lease.Homes[0].Report != nil })
+		desk.startProcess()
+		desk.waitForOwnWrite()
+	})
+}
+
 func TestHomeRepeatsTheLostAdditionOfItsSuccessor(t *testing.T) {
 	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
 		laptop.stop(true)

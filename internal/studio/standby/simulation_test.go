@@ -31,8 +31,10 @@ type simulation struct {
 	random *rand.Rand
 	// hasFaults delays and loses messages, and expires the lease early, as a wrong clock would.
 	hasFaults bool
-	lease     *apiv1.AgentLease
-	history   []*apiv1.AgentLease
+	// replacesFollowers lets a new connection end that of another follower, as mirror.Source does. Otherwise the first one stays.
+	replacesFollowers bool
+	lease             *apiv1.AgentLease
+	history           []*apiv1.AgentLease
 	// loneKey is the studio's key while its lease has no homes.
 	loneKey       []byte
 	lastHeardTime time.Time
@@ -52,6 +54,8 @@ type machine struct {
 	file        leaseFile
 	writes      map[uint64]bool
 	instances   []uint64
+	// workerAddresses are those that it publishes as a standby.
+	workerAddresses []string
 
 	isPaused, isOffline, isOffLAN bool
 	// isDiskFull fails each write, and failsToStart each start of an agent.
@@ -239,7 +243,7 @@ func (m *machine) startProcess() {
 				err := m.runAgent(ctx, home)
 				home.EndTerm(err == nil && killCtx.Err() == nil)
 			case RoleStandby:
-				home.RunStandbyLoop(ctx, Standby{Follow: m.followAgent, ListAddresses: listNoAddresses})
+				home.RunStandbyLoop(ctx, Standby{Follow: m.followAgent, ListAddresses: func() (_, _ []string) { return m.workerAddresses, nil }})
 			default:
 				_ = home.Report(ctx)
 			}
@@ -346,7 +350,8 @@ func (m *machine) followAgent(ctx context.Context, holder *apiv1.StudioHome, fol
 	var followed *source
 	m.runLocked(func() {
 		for _, other := range m.machines {
-			if other.directoryID == holder.DirectoryId && other.source != nil && other.source.follower == nil && followed == nil {
+			if other.directoryID == holder.DirectoryId && other.source != nil && (other.source.follower == nil || m.replacesFollowers && !m.isOffLAN && !m.isPaused) &&
+				followed == nil {
 				agent, followed = other, other.source
 				followed.follower, followed.followerID = m, followerID
 			}
@@ -355,8 +360,14 @@ func (m *machine) followAgent(ctx context.Context, holder *apiv1.StudioHome, fol
 	if followed == nil {
 		return errUnreachable
 	}
-	defer m.runLocked(func() { followed.follower = nil })
-	for getLocked(m.simulation, func() bool { return agent.source == followed && !m.isOffLAN && !agent.isOffLAN }) &&
+	defer m.runLocked(func() {
+		if followed.follower == m {
+			followed.follower = nil
+		}
+	})
+	for getLocked(m.simulation, func() bool {
+		return agent.source == followed && followed.follower == m && !m.isOffLAN && !agent.isOffLAN
+	}) &&
 		clock.Sleep(ctx, 200*time.Millisecond) == nil {
 	}
 	return io.EOF

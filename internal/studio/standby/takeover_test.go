@@ -15,7 +15,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
-var seedCount = flag.Int("seeds", 24, "seeds of TestRandomFaultsLoseNoConfirmedWrite")
+var seedCount = flag.Int("seeds", 24, "seeds of each test with random faults")
 
 func runSimulation(t *testing.T, seed uint64, run func(s *simulation, laptop, desk *machine)) {
 	t.Parallel()
@@ -27,7 +27,7 @@ func runSimulation(t *testing.T, seed uint64, run func(s *simulation, laptop, de
 	})
 }
 
-// Several copies that run through a rollback can need a promotion, so a seed has either copies or rollbacks.
+// A seed has either copies or rollbacks. TestCopiesAndRollbacksTogether has both.
 func TestRandomFaultsLoseNoConfirmedWrite(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -267,4 +267,19 @@ func TestOfflineCopyOfTheAgentEndsRequests(t *testing.T) {
 			require.Equal(s.t, expected, strings.Contains(home.ExplainMissingAgent(s.t.Context()), "is a copy or a backup"))
 		}
 	})
+}
+
+func TestCopiesAndRollbacksTogether(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runSimulation(t, seed, func(s *simulation, _, _ *machine) {
+				s.runLocked(func() { s.hasFaults, s.replacesFollowers = true, true })
+				for range 100 {
+					s.injectFault(getLocked(s, func() bool { return s.random.IntN(2) == 0 }))
+					time.Sleep(getLocked(s, func() time.Duration { return time.Duration(s.random.Int64N(int64(12 * time.Second))) }))
+				}
+				s.healMachines()
+			})
+		})
+	}
 }

@@ -253,6 +253,15 @@ func (g *Generators) DeleteWarmStarts(mix uint64) error {
 // DeleteGenerator durably removes a generator that its mix may not use.
 func (g *Generators) DeleteGenerator(mix uint64) error { return g.removeMixFiles(mix) }
 
+// DeleteAllWarmStarts removes the warm starts of every mix.
+func (g *Generators) DeleteAllWarmStarts() error {
+	mixes, err := g.ListWarmStartMixes()
+	for _, mix := range mixes {
+		err = errors.Join(err, g.DeleteWarmStarts(mix))
+	}
+	return err
+}
+
 // removeMixFiles durably removes the generator and the warm starts of a mix.
 func (g *Generators) removeMixFiles(mix uint64) error {
 	defer g.reportChange(mix)

@@ -2,8 +2,11 @@ package styles
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/common/clock"
@@ -25,10 +28,15 @@ type FollowerConfig struct {
 }
 
 // FollowDirectory tracks a standby's data directory until ctx ends, so that after a takeover it can tell a deletion from a lagging copy.
-// It first removes the decoded images of an earlier term, whose pairs the other home may delete.
+// It first removes the decoded images and the unfinished trainings of an earlier term, whose pairs the other home may delete.
 func FollowDirectory(ctx context.Context, config FollowerConfig) {
-	if err := os.RemoveAll(getImageDirectory(config.Home)); err != nil {
-		config.Logger.Warn("cannot remove the cached images", "error", err)
+	checkpointNames, _ := fs.Glob(os.DirFS(GetBaseDirectory(config.Home)), "*"+checkpointExtension) // The pattern is valid.
+	err := os.RemoveAll(getImageDirectory(config.Home))
+	for _, name := range checkpointNames {
+		err = errors.Join(err, os.Remove(filepath.Join(GetBaseDirectory(config.Home), name)))
+	}
+	if err != nil {
+		config.Logger.Warn("cannot remove the cached images and checkpoints", "error", err)
 	}
 	directory, isDirectory := config.Data.(DirectorySource)
 	if !isDirectory {
