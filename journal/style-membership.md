@@ -41,10 +41,12 @@ recipients, which a private style skips and a removed style ignored. The generat
 - **A directory belongs to a style only through a drawing that was admitted there.** Reading the state before the scan was not enough, because the next scan finds the copy
   recorded. So a location stores `is_relocated`. After the rename of a shared directory, its next drawings wait for an hour once, and one held pair in it holds them.
 - **First pairs are those of the studio's first scan,** and a waiting assignment stores `is_addition`. Both fields are optional: without them, older records mean what they meant.
+- **2,500 longer sequences found two more cases:** `style add` took an addition that still waited under the policy, and a pair that its style had never used
+  returned to it past a copy in a private style.
 - **A wrong guess:** that the check for a renamed definition around a held pair had become redundant. Without it, the rename counted as the pair's return.
 
 `TestNoStyleCommandOrFileChangeEndsAHold` runs 400 sequences against an oracle that only remembers where each drawing was made. On 2f407166 it fails in the first
-sequence, and so do 17 of 22 directed cases. In one run each on a busy machine, `BenchmarkDecide` took 71 instead of 65 ms unchanged, and 274 instead of 316 ms for an addition.
+sequence, and so do 17 of the first 22 directed cases. In one run each on a busy machine, `BenchmarkDecide` took 71 instead of 65 ms unchanged, and 274 instead of 316 ms for an addition.
 
 ## Resemblance
 

@@ -31,6 +31,12 @@ func (d *decider) findOpenHold(style *scannedStyle, key sketchKey) *pb.Assignmen
 			return hold
 		}
 	}
+	// An addition that still waits for a comparison has no hold of the policy yet. A shared style applies the policy itself.
+	if d.state.holdsAdditions && !style.sharing.IsShared() && slices.ContainsFunc(assignments, func(other *pb.Assignment) bool {
+		return other.GetIsAddition() && !hasEntered(other) && !other.GetIsReleased() && hasLeft(other) && d.getSharing(other.GetStyleId()).IsShared()
+	}) {
+		return &pb.Assignment{Status: statusHeld, Reason: pb.Reason_REASON_POLICY}
+	}
 	return nil
 }
 

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 // holdPrivateDirectory moves the photos of the private style anna to photos/2026/anna.
@@ -114,6 +116,24 @@ func TestHoldOutlastsStyleCommandsRenamesAndNeighbors(t *testing.T) {
 			s.addStyle("season", "photos/2026")
 			s.releasePair(heldPath)
 		}, heldPath, "used"},
+		"enclosing style of an addition that waits under the policy": {func(s *studio) {
+			s.state.holdsAdditions, s.isPaused = true, true
+			s.addPairs(targetPath)
+			s.addSharedStyle("season", "photos/main")
+			s.isPaused = false
+		}, targetPath, "held POLICY"},
+		"return of an unused pair whose copy is held in a private style": {func(s *studio) {
+			s.isPaused = true
+			s.sharing["anna"] = &apiv1.Sharing{Studios: []string{"milan"}}
+			s.addPairs(privateTargetPath)
+			s.runScan()
+			s.movePairs(privateTargetPath, targetPath)
+			s.isPaused = false
+			s.runScan()
+			s.copyPairs(targetPath, "photos/client/copy.png")
+			s.runScan()
+			s.movePairs(targetPath, privateTargetPath)
+		}, privateTargetPath, "held OTHER_STYLE"},
 		"enclosing style of a held photo": {func(s *studio) {
 			s.copyPairs(publicPath, targetPath, s.takePhoto(secretPath))
 			s.addSharedStyle("season", "photos/main")

@@ -124,7 +124,9 @@ func (d *decider) findNarrowerOrigin(style *scannedStyle, key sketchKey) *pb.Ass
 		case d.isRemoved(other):
 			continue
 		case other.GetStatus() == statusHeld:
-			if other.GetOriginStyleId() != style.id && !isSuperseded {
+			// A sketch that the style has never had does not return to it while a less shared style has a copy.
+			hasNarrowerCopy := !hasEntered(own) && d.isScanned(other) && style.sharing.IsWiderThan(d.getSharing(other.GetStyleId()))
+			if (isHoldAgainst(other, style.id) || hasNarrowerCopy) && !isSuperseded {
 				return other
 			}
 		case !isRenamedBack && (!isSuperseded || d.isScanned(other)) && style.sharing.IsWiderThan(d.getSharing(other.GetStyleId())):
