@@ -80,6 +80,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [One path for restrictions](restrictions.md)
 - [The standby's lease](standby-lease.md)
 - [The lease after a rollback](lease-after-rollback.md)
+- [The keys that a removed home has](key-rotation.md)
 - [The standby on other systems](standby-on-other-systems.md)
 - [Terms of a style, and credit for it](terms.md)
 - [Commit points](commit-points.md)

@@ -14,11 +14,12 @@ that nobody accepts a state older than the one it knows.
 | **A home repeats the removal of a key that it has recorded, and an original repeats its addition** | It needs a new action, and so feature level 5. |
 
 Each change leaves its author in the lease, so the author's key is valid in every history in which the change can be repeated. A chain of changes is repeated
-by one author after the other. The action is refused once the lease has a holder, so an owner who promotes a removed home after the rollback overrides the removal.
+by one author after the other. The action is refused once both homes have reported, because a stolen standby could otherwise evict a running agent. A promotion
+without the reports leaves it open, until a standby is synchronized.
 
 ## Copies and rollbacks together
 
-The seeded test gives each seed either copies or rollbacks. With both in each of 300 seeds:
+The first seeded test gives each seed either copies or rollbacks. With both in each of 300 seeds:
 
 | Rule | Seeds that lose a write | Seeds that wait for a promotion |
 |---|---|---|
@@ -26,7 +27,13 @@ The seeded test gives each seed either copies or rollbacks. With both in each of
 | The holder reports only beside its candidate | 0 | 20 |
 | The same, or once the candidate follows it again | 0 | 0 |
 
-With 1,200 seeds, the last rule lost no write, and 5 seeds waited; those were not traced. The committed test therefore keeps the two kinds apart.
+With 1,200 seeds, the last rule lost no write, and 5 seeds waited. A rebuilt test waited in 4 traced runs, 3 of them in one run of 900 seeds, for two reasons:
+
+- In one, a successor [waited for its own report](bugs/successor-waits-for-own-report.md), which needs no copy and is fixed.
+- In three, the candidate was running, but another copy held the agent's only connection. The real agent gives it to the latest follower, and the simulation did not.
+
+With both changed, `TestCopiesAndRollbacksTogether` passed 1,200 seeds. A candidate that stays off still needs a promotion, because it may have taken over.
+
 In the traced waits of the second rule, the candidate was a copy that had not yet stored that it was synchronized, and so never reported. The holder withholds its report only
 once it has seen two directories of the other home. Otherwise `standby list` would show a running home as unreported.
 
