@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 )
 
 func (s *testStudio) openHomeService() apiv1connect.AgentServiceClient {
@@ -84,4 +86,38 @@ func TestDisablingAModelNeedsNoAgent(t *testing.T) {
 	require.Equal(t, "true", response.Header().Get(agentclient.ConfirmedHeader))
 	studio.startSynchronizedAgent()
 	require.Len(t, studio.agent.compute.ListModels(), 1)
+}
+
+func TestRevocationEndsAnEarlierReplacementThatArrivesLater(t *testing.T) {
+	live := startStudiosWithWorkerPort(t, nil, newTestModel(t, testModelName, time.Hour))
+	maria, worker := &apiv1.Account{Name: "maria"}, &apiv1.WorkerSelector{Name: "desk"}
+	addBoth := func(studio *testStudio) string {
+		callAgent(studio, studio.api.AddWorker, worker)
+		return callAgent(studio, studio.api.AddAccount, maria).GetToken()
+	}
+	revokeBoth := func(studio *testStudio) {
+		callAgent(studio, studio.api.RevokeWorker, worker)
+		callAgent(studio, studio.api.RemoveAccount, maria)
+	}
+	addBoth(live)
+	stale := live.restoreNewHome(live.writeStudioArchive()).testStudio
+	revokeBoth(live)
+	replacedToken, archive := addBoth(live), live.writeStudioArchive()
+	live.stopAgent()
+	stale.config.WorkerListenAddress = "127.0.0.1:0"
+	stale.startSynchronizedAgent()
+	permission := &apiv1.WorkerPermission{Name: "desk", AllowsSketches: true}
+	require.ErrorContains(t, getCallError(stale, stale.api.SetWorkerPermission, permission), "no worker is named", "it is suspended")
+	revokeBoth(stale)
+	latestToken := addBoth(stale)
+	stale.stopAgent()
+	_, err := backup.RestoreArchive(bytes.NewReader(archive), stale.config.Home)
+	require.NoError(t, err)
+	for range 2 { // The first start renames one of the two accounts.
+		stale.startSynchronizedAgent()
+		require.False(t, stale.acceptsToken(replacedToken))
+		require.True(t, stale.acceptsToken(latestToken))
+		require.Len(t, stale.agent.compute.ListWorkers(), 1)
+		stale.stopAgent()
+	}
 }

@@ -110,7 +110,8 @@ func Open(store *records.Store, process *ProcessTokens) (*Registry, error) {
 	if err != nil {
 		return nil, err
 	}
-	return registry, errors.Join(registry.renewOwnerTokenLocked(), registry.updateLocked(registry.renameDuplicates))
+	return registry, errors.Join(registry.renewOwnerTokenLocked(), registry.updateLocked(registry.deleteRevokedTokens),
+		registry.updateLocked(registry.renameDuplicates))
 }
 
 // OpenReplica is Open for a standby. It writes nothing, and does not see later changes of store.
@@ -212,7 +213,7 @@ func (r *Registry) AddAccount(added *apiv1.Account) (string, error) {
 		IdentityTable.Put(batch, id, Identity{ID: id, Name: added.GetName()})
 		OwnerRoleTable.Put(batch, id, added.GetRole() == apiv1.AccountRole_ACCOUNT_ROLE_OWNER)
 		DefaultStyleTable.Put(batch, id, added.GetDefaultStyle())
-		r.grantToken(batch, id, token, false)
+		r.grantToken(batch, Identity{ID: id, Name: added.GetName()}, token, false)
 	})
 }
 
@@ -231,7 +232,8 @@ func (r *Registry) resetToken(name string, isWithoutAgent bool) (string, error) 
 	token := rand.Text()
 	_, err := r.updateAccount(name, func(batch *records.Batch, existing Account) {
 		OwnerRoleTable.Put(batch, existing.ID, existing.IsOwner) // No merge gives the owner role to a designer's token.
-		r.grantToken(batch, existing.ID, token, isWithoutAgent)
+		r.revokeName(batch, existing.Identity)
+		r.grantToken(batch, existing.Identity, token, isWithoutAgent)
 		batch.UseReserve()
 	})
 	return token, err
@@ -255,6 +257,7 @@ func (r *Registry) RemoveAccount(name string) (string, error) {
 	removed, err := r.updateAccount(name, func(batch *records.Batch, existing Account) {
 		IdentityTable.Delete(batch, existing.ID)
 		TokenTable.Delete(batch, existing.ID)
+		r.revokeName(batch, existing.Identity)
 		batch.UseReserve()
 	})
 	return removed.ID, err

@@ -2,9 +2,11 @@ package account
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"strings"
 
 	"github.com/sketchmix/sketchmix/internal/studio/access"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
@@ -18,6 +20,8 @@ var TokenTable = records.NewTable[Token]("account_tokens")
 type Token struct {
 	Hash           []byte `json:"hash"`
 	KeyFingerprint []byte `json:"key_fingerprint"`
+	// Name is the account's at that time, in lower case. Release 2f407166 does not set it.
+	Name string `json:"name,omitempty"`
 	// IsIssuedWithoutAgent marks the token of ResetTokenWithoutAgent.
 	IsIssuedWithoutAgent bool `json:"is_issued_without_agent,omitempty"`
 }
@@ -42,9 +46,40 @@ func (r *Registry) listTokenHashes(isSuspended func(hash []byte) bool) (map[stri
 }
 
 // grantToken replaces the token of an account.
-func (r *Registry) grantToken(batch *records.Batch, accountID, token string, isWithoutAgent bool) {
-	TokenTable.Put(batch, accountID, Token{agentclient.HashToken(token), r.keyFingerprint, isWithoutAgent})
+func (r *Registry) grantToken(batch *records.Batch, holder Identity, token string, isWithoutAgent bool) {
+	access.PrepareGrant(batch, access.Tokens, holder.foldName())
+	TokenTable.Put(batch, holder.ID, Token{agentclient.HashToken(token), r.keyFingerprint, holder.foldName(), isWithoutAgent})
 	access.RecordGrant(batch, access.Tokens, hex.EncodeToString(agentclient.HashToken(token)))
+}
+
+func (i Identity) foldName() string { return strings.ToLower(i.Name) }
+
+// getGrantedName returns the name under which an account's token was issued, which outlasts renameDuplicates.
+func getGrantedName(reader records.Reader, holder Identity) string {
+	token, _, _ := TokenTable.Get(reader, holder.ID) // loadLocked reports an invalid record.
+	return cmp.Or(token.Name, holder.foldName())
+}
+
+// revokeName ends the earlier tokens of that name which the home lacks.
+func (r *Registry) revokeName(batch *records.Batch, revoked Identity) {
+	var otherIDs []string
+	for _, other := range r.accounts {
+		if other.ID != revoked.ID && getGrantedName(batch, other.Identity) == revoked.foldName() {
+			otherIDs = append(otherIDs, other.ID)
+		}
+	}
+	access.RevokeName(batch, access.Tokens, revoked.foldName(), otherIDs...)
+}
+
+// deleteRevokedTokens ends the tokens that a merge has added after the revocation of their name. The accounts stay.
+func (r *Registry) deleteRevokedTokens(batch *records.Batch) {
+	isRevoked := access.NewNameCheck(batch, access.Tokens)
+	for _, holder := range r.accounts {
+		if token := records.FindRecord(batch, TokenTable.GetName(), holder.ID); len(token.Value) > 0 && isRevoked(getGrantedName(batch, holder.Identity), token) {
+			TokenTable.Delete(batch, holder.ID)
+			batch.UseReserve()
+		}
+	}
 }
 
 // EndTokens ends every token and session of home, and keeps the accounts. No Registry may be open.

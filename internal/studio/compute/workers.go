@@ -94,15 +94,22 @@ func (e *Engine) countTrustedSlots(name string) int {
 
 // SetWorkerPermission records the decision of author. A denial needs no coordinator, and ends the worker's tasks before it returns.
 func (e *Engine) SetWorkerPermission(ctx context.Context, author string, permission *apiv1.WorkerPermission) error {
+	buildRecord := func(worker workerport.Worker) *policypb.Record {
+		record := policy.BuildWorkerDecision(worker.Name, worker.KeyFingerprint, permission.GetAllowsSketches())
+		record.Author = author
+		return record
+	}
+	if permission.GetAllowsSketches() {
+		worker, err := e.workers.FindNewestWorker(permission.GetName())
+		if err != nil {
+			return err
+		}
+		return e.config.Decisions.Widen(ctx, func(*policy.Policy) (*policypb.Record, error) { return buildRecord(worker), nil })
+	}
 	workers, err := e.workers.FindWorkers(permission.GetName())
 	for _, worker := range workers {
-		record := policy.BuildWorkerDecision(worker.Name, worker.KeyFingerprint, permission.GetAllowsSketches())
-		if record.Author = author; permission.GetAllowsSketches() {
-			err = errors.Join(err, e.config.Decisions.Widen(ctx, func(*policy.Policy) (*policypb.Record, error) { return record, nil }))
-		} else {
-			err = errors.Join(err, e.config.Decisions.Restrict(record))
-			e.workers.CloseConnections(worker.Name)
-		}
+		err = errors.Join(err, e.config.Decisions.Restrict(buildRecord(worker)))
+		e.workers.CloseConnections(worker.Name)
 	}
 	return err
 }

@@ -50,3 +50,15 @@ func TestHistoryNamesTheChangeOfWhichOnlyTheRestrictionApplies(t *testing.T) {
 	require.Error(t, home.shareWith("b"))
 	require.Contains(t, home.listSummaries(), "set the sharing of the default style to none, as the first step of a change to b")
 }
+
+func TestHistoryListsAnOfflineNarrowingOfAMissedWidening(t *testing.T) {
+	t.Parallel()
+	coordinator, complete := startSharingHome(t)
+	require.NoError(t, complete.shareWith())
+	stopped := coordinator.openLog(complete.copyRecords())
+	require.NoError(t, complete.shareWith("a"))
+	require.NoError(t, stopped.shareWith())
+	stopped.requireConfirmation(t)
+	listed := coordinator.openLog(append(complete.copyRecords(), stopped.copyRecords()...)).GetPolicy().ListDecisions(nil).GetDecisions()
+	require.Equal(t, "set the sharing of the default style to none", listed[len(listed)-1].GetSummary())
+}

@@ -149,7 +149,7 @@ func (l *Log) appendRecord(kind policypb.Kind, record *policypb.Record, fill fun
 	l.stampLocked(record)
 	var fillErr error
 	err := l.config.Store.Update(func(batch *records.Batch) error {
-		if isRestriction {
+		if isRestriction || record.GetInsertion() != nil { // An insertion confirms restrictions.
 			batch.UseReserve()
 		}
 		if fill != nil {

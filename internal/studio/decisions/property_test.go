@@ -60,6 +60,8 @@ type simulation struct {
 	withdrawals    []*withdrawal
 	uploads        []sentUpload
 	settings       settingsOracle
+	// firstStartableImage is the index of the first image with the present key.
+	firstStartableImage int
 }
 
 func (s *simulation) drawHome(t *rapid.T) **Log {
@@ -130,6 +132,8 @@ func (s *simulation) listActions() map[string]func(*rapid.T) {
 		"named offline use":   s.setNamedOfflineUse,
 		"long lists":          s.narrowToLongLists,
 		"hold additions":      s.setHoldsAdditions,
+		"join":                s.joinAgain,
+		"delete pair":         s.deletePair,
 		"pause":               s.pauseAndResume,
 		"share":               s.shareStyle,
 		"scan":                s.scanFiles,
@@ -153,7 +157,7 @@ func (s *simulation) listActions() map[string]func(*rapid.T) {
 		},
 		"start copy": func(t *rapid.T) {
 			home := s.drawHome(t)
-			*home = s.coordinator.openLog(s.homeImages[rapid.IntRange(0, len(s.homeImages)-1).Draw(t, "image")])
+			*home = s.coordinator.openLog(s.homeImages[rapid.IntRange(s.firstStartableImage, len(s.homeImages)-1).Draw(t, "image")])
 			_ = (*home).connectSession()
 		},
 		"restore home": func(t *rapid.T) {

@@ -193,3 +193,18 @@ func TestOfflineUseOfAllStylesMeansTheSameToTheEarlierRelease(t *testing.T) {
 	}))
 	require.Equal(t, apiv1.OfflineUse_OFFLINE_USE_ALLOWED, home.GetPolicy().GetOfflineUse("flats"))
 }
+
+func TestDenialEndsThePermissionOfAMissedWorkerOfThatName(t *testing.T) {
+	t.Parallel()
+	coordinator, complete := startSharingHome(t)
+	stale := coordinator.openLog(complete.copyRecords())
+	for _, name := range []string{"desk", "rack"} {
+		require.NoError(t, complete.Widen(t.Context(), func(*policy.Policy) (*policypb.Record, error) {
+			return policy.BuildWorkerDecision(name, []byte("new "+name), true), nil
+		}))
+	}
+	require.NoError(t, stale.Restrict(policy.BuildWorkerDecision("desk", []byte("old desk"), false)))
+	merged := coordinator.openLog(append(stale.copyRecords(), complete.copyRecords()...)).GetPolicy()
+	require.False(t, merged.AllowsSketches([]byte("new desk")))
+	require.True(t, merged.AllowsSketches([]byte("new rack")))
+}

@@ -37,9 +37,12 @@ type settingsOracle struct {
 	restrictions []*withdrawal
 	// grants holds the "STYLE/PARTNER" of each confirmed widening that no restriction can follow without a further command.
 	grants map[string]bool
-	// restrictionIDs holds every restriction of the consent that any home has had.
+	// restrictionIDs holds every restriction of the consent that any home has decided.
 	restrictionIDs map[uint64]bool
-	generation     uint32
+	// adoptedIDs holds the narrowings that homes have taken from the coordinator. One counts as a decision only after a rollback, which
+	// may have lost the original.
+	adoptedIDs []uint64
+	generation uint32
 }
 
 // findAddedID returns the ID of a record of the owner that home has gained since before, or 0.
@@ -63,6 +66,9 @@ func (o *settingsOracle) endRestrictions(isEnded func(*withdrawal) bool) {
 
 func (o *settingsOracle) rollBack(point *apiv1.CommitPoint) {
 	clear(o.grants)
+	for _, id := range o.adoptedIDs {
+		o.restrictionIDs[id] = true
+	}
 	for _, earlier := range o.restrictions {
 		earlier.isConfirmed = earlier.isConfirmed && slices.Contains(point.GetLog().GetIds(), earlier.recordID)
 	}
@@ -206,8 +212,12 @@ func (s *simulation) checkSettings(t *rapid.T) {
 	for index, home := range s.homes {
 		current := home.GetPolicy()
 		for id, record := range current.Records {
-			if record.GetKind() == policypb.Kind_KIND_RESTRICTION && len(record.GetSharing()) > 0 {
+			if record.GetKind() != policypb.Kind_KIND_RESTRICTION || len(record.GetSharing()) == 0 {
+				continue
+			} else if !strings.HasPrefix(record.GetSummary(), "adopted") {
 				oracle.restrictionIDs[id] = true
+			} else if !slices.Contains(oracle.adoptedIDs, id) {
+				oracle.adoptedIDs = append(oracle.adoptedIDs, id)
 			}
 		}
 		for _, restriction := range oracle.restrictions {

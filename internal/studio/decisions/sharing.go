@@ -104,6 +104,8 @@ func (l *Log) SetSharing(ctx context.Context, command SharingCommand) error {
 		restriction.Summary = describeSharing(style, apiv1.IntersectSharing(previous, stated))
 	} else if slices.Contains(l.GetPolicy().ListMissedWidenings(), style) {
 		restriction.Summary = describeSharing(style, apiv1.IntersectSharing(policy.ExtractStyle(l.GetPolicy().Point.GetSharing(), style), stated))
+	} else if !l.GetPolicy().IsSynchronized && !policy.AllowsMore(previous, stated) { // It may narrow a widening that the home lacks.
+		restriction.Summary = describeSharing(style, stated)
 	}
 	if restriction.GetSummary() != "" && policy.AllowsMore(previous, stated) {
 		restriction.Summary += ", as the first step of a change to " + enrollment.DescribeSharing(stated)

@@ -117,6 +117,10 @@ func (l *Log) reportRestrictions(ctx context.Context) error {
 			err = l.appendRecord(policypb.Kind_KIND_RESTRICTION, withdrawal, nil)
 			continue
 		}
+		if insertion := current.BuildScanInsertion(); insertion != nil {
+			err = l.appendRecord(insertion.GetKind(), insertion, nil)
+			continue
+		}
 		report := current.BuildReport()
 		if report == nil {
 			break
@@ -220,6 +224,8 @@ func (l *Log) Widen(ctx context.Context, build func(*policy.Policy) (*policypb.R
 	}
 	if err != nil {
 		return err
+	} else if insertion := current.BuildAdmissionInsertion(record); insertion != nil {
+		return l.appendRecord(insertion.GetKind(), insertion, nil)
 	}
 	if err = l.commitRequest(ctx, current.Point, request); err != nil {
 		l.RequestSynchronization()

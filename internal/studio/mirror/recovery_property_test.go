@@ -49,7 +49,9 @@ func (c *orderingCoordinator) CommitDecisions(
 type grant struct {
 	// accountID is empty for a worker, whose secret is its key's fingerprint.
 	accountID, secret string
-	isEnded           bool
+	// name is the one under which the token or the worker was issued. A revocation of it ends the grant also if its home lacks that.
+	name    string
+	isEnded bool
 }
 
 // recoveryModel runs commands, promotions, restores and damage on two homes. Its oracle is the list of confirmed commands, in the order
@@ -121,14 +123,17 @@ func (m *recoveryModel) addToken(token string, err error) {
 	require.NoError(m.t, err)
 	holder, err := m.accounts.Authenticate(token)
 	require.NoError(m.t, err)
-	m.grants = append(m.grants, &grant{accountID: holder.ID, secret: token})
+	m.grants = append(m.grants, &grant{accountID: holder.ID, secret: token, name: holder.Name})
 }
 
 // changeAccess uses few names, so that both homes add the same ones.
 func (m *recoveryModel) changeAccess() string {
 	name, accounts := fmt.Sprint("name-", m.random.IntN(3)), m.accounts.ListAccounts()[1:]
 	existing, hasAccount := selectItem(m.random, accounts)
-	isOfAccount := func(granted *grant) bool { return granted.accountID == existing.ID }
+	isOfAccount := func(granted *grant) bool {
+		isKnown := slices.ContainsFunc(accounts, func(other account.Account) bool { return other.ID == granted.accountID })
+		return granted.accountID == existing.ID || (granted.accountID != "" && granted.name == existing.Name && !isKnown)
+	}
 	accepted, isAccepted := selectItem(m.random, slices.DeleteFunc(slices.Clone(m.grants), func(granted *grant) bool {
 		return granted.accountID == "" || granted.accountID == account.OwnerName || !m.isAccepted(granted)
 	}))
@@ -154,19 +159,18 @@ func (m *recoveryModel) changeAccess() string {
 		return "sign out"
 	case choice < 6 && isAccepted:
 		m.addToken(m.accounts.OpenSession(accepted.secret, true))
+		m.grants[len(m.grants)-1].name = accepted.name
 		return "sign in"
 	case len(workers) > 0:
 		require.NoError(m.t, m.workers.RevokeWorker(name))
-		m.endGrants(policypb.AccessKind_ACCESS_KIND_WORKERS, func(granted *grant) bool {
-			return slices.ContainsFunc(workers, func(worker workerport.Worker) bool { return string(worker.KeyFingerprint) == granted.secret })
-		})
+		m.endGrants(policypb.AccessKind_ACCESS_KIND_WORKERS, func(granted *grant) bool { return granted.accountID == "" && granted.name == name })
 		return "revoke worker " + name
 	}
 	identity, err := pki.OpenLANIdentity(m.agent.path)
 	require.NoError(m.t, err)
 	token := identity.NewWorkerToken("paris", []string{"127.0.0.1:1"})
 	require.NoError(m.t, m.workers.AddWorker(name, token))
-	m.grants = append(m.grants, &grant{secret: string(token.GetFingerprint())})
+	m.grants = append(m.grants, &grant{secret: string(token.GetFingerprint()), name: name})
 	return "add worker " + name
 }
 

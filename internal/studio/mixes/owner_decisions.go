@@ -128,18 +128,16 @@ func describeMix(spec *apiv1.MixSpec) string {
 // VetoMix stores a veto durably and stops the mix's uploads. It returns the request that tells the coordinator, which the
 // runner also sends until it is answered.
 func (r *Runner) VetoMix(author string, spec *apiv1.MixSpec) (*apiv1.DropMembersRequest, error) {
+	veto, drop := BuildVeto(author, r.studio, spec)
 	err := errors.Join(
-		r.config.Decisions.Restrict(&policypb.Record{
-			Author: author, Summary: "vetoed " + describeMix(spec),
-			Mixes: []*policypb.MixDecision{{GenesisHash: spec.GetGenesisHash(), Departure: reasonVetoed}},
-		}),
+		r.config.Decisions.Restrict(veto),
 		r.UpdateRecord(spec.GetNumber(), func(record *storepb.MixRecord) error {
 			record.IsVetoed = true
 			return nil
 		}),
 		r.store.Sync(),
 	)
-	return &apiv1.DropMembersRequest{Mix: spec.GetNumber(), Studios: []string{r.studio}, Reason: reasonVetoed}, err
+	return drop, err
 }
 
 // LeaveModelMixes makes the studio leave, permanently, the live mixes of a model that its owner has disabled.
@@ -154,11 +152,7 @@ func (r *Runner) LeaveReplacedModelMixes(modelName string) error {
 }
 
 func (r *Runner) leaveMixes(reason string, isSelected func(*liveMix) bool) error {
-	record := &policypb.Record{}
-	for _, spec := range r.listLiveSpecs(isSelected) {
-		record.Mixes = append(record.Mixes, &policypb.MixDecision{GenesisHash: spec.GetGenesisHash(), Departure: reason})
-	}
-	return r.config.Decisions.Restrict(record)
+	return r.config.Decisions.Restrict(buildDepartures(reason, r.listLiveSpecs(isSelected)...))
 }
 
 // ApproveMix commits the approval of another studio's mix, and tells the coordinator. If the requester's key has changed,

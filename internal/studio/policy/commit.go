@@ -130,16 +130,21 @@ func (p *Policy) isCurrentRestriction(isListed bool, isStated func(*policypb.Rec
 	return isListed || p.IsCurrent() || slices.ContainsFunc(p.uncommitted, isStated)
 }
 
+// deriveWidened returns the policy after the commit of widening.
+func (p *Policy) deriveWidened(widening *policypb.Record) *Policy {
+	input := p.WithRecords(widening)
+	input.Point = p.Point.CloneVT()
+	input.Point.Log.Ids, input.Point.Sharing = append(input.Point.Log.Ids, widening.GetId()), ApplySharing(p.Sharing, widening)
+	return Derive(input, p)
+}
+
 // CheckWidening returns the request that commits widening, or ErrOffline or an ErrStale. The policy must be confirmed, so that no
 // earlier restriction follows the widening.
 func (p *Policy) CheckWidening(widening *policypb.Record) (*apiv1.CommitDecisionsRequest, error) {
 	if !p.IsSynchronized || !p.IsConfirmed() {
 		return nil, ErrOffline
 	}
-	input := p.WithRecords(widening)
-	input.Point = p.Point.CloneVT()
-	input.Point.Log.Ids, input.Point.Sharing = append(input.Point.Log.Ids, widening.GetId()), ApplySharing(p.Sharing, widening)
-	next := Derive(input, p)
+	next := p.deriveWidened(widening)
 	next.Point.Sharing = p.Point.GetSharing() // From here on, it only says which names the coordinator has.
 	for _, style := range next.ListUnconfirmedStyles() {
 		// An assignment that changes nothing here would still follow, and so end, a hold that the home lacks.
@@ -170,7 +175,7 @@ func (p *Policy) ObservePoint(point *apiv1.CommitPoint, stamp func(*policypb.Rec
 	}
 	input := p.WithRecords(observed...)
 	input.Point, input.IsSynchronized = point, false
-	next := Derive(input, p)
+	next, firstAdoptedIndex := Derive(input, p), len(observed)
 	if restriction := buildNarrowing(next.Sharing, point.GetSharing()); restriction != nil {
 		observed = append(observed, stamp(restriction))
 	}
@@ -179,6 +184,9 @@ func (p *Policy) ObservePoint(point *apiv1.CommitPoint, stamp func(*policypb.Rec
 	}
 	if pause := next.findMissedPause(p); pause != nil {
 		observed = append(observed, stamp(pause))
+	}
+	if adopted := observed[firstAdoptedIndex:]; len(adopted) > 0 && point.GetToken() != 0 {
+		observed = append(observed, stamp(buildInsertion(point, adopted...)))
 	}
 	if gap := p.findLostEvidence(point); gap != nil {
 		observed = append(observed, stamp(&policypb.Record{Gap: gap}))

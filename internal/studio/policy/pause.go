@@ -43,7 +43,7 @@ func (p *Policy) findMissedPause(previous *Policy) *policypb.Record {
 		return nil
 	}
 	pause := p.BuildPause()
-	pause.Summary = "adopted the pause that another copy of this home has decided"
+	pause.Summary, pause.AwaitedIds = "adopted the pause that another copy of this home has decided", p.staleness.missingIDs
 	return pause
 }
 

@@ -62,7 +62,7 @@ type Policy struct {
 
 	// applied holds the records that apply, in order. uncommitted holds those of them that a report must commit.
 	applied, uncommitted []*policypb.Record
-	// orderedIDs holds the IDs that baselines import, and then those of the commit point.
+	// orderedIDs holds the IDs that baselines import, and then those of the commit point and of the insertions.
 	orderedIDs []uint64
 	// hasConsent is set once a record with a consent has applied.
 	hasConsent bool
@@ -117,7 +117,7 @@ func Derive(input Input, previous *Policy) *Policy {
 	if log.GetOmittedCount() > 0 {
 		p.markStale(unknownID)
 	}
-	p.orderedIDs = append(p.orderedIDs, log.GetIds()...)
+	p.orderedIDs = append(p.orderedIDs, input.listOrderedIDs(isCommitted)...)
 	for _, id := range p.orderedIDs {
 		isCommitted[id] = true
 		if record := input.Records[id]; record == nil {

@@ -54,7 +54,19 @@ type connectionState struct {
 // OpenRegistry reads the workers in store that were admitted under the studio's key.
 func OpenRegistry(store *records.Store, studioKeyFingerprint []byte) (*Registry, error) {
 	registry := &Registry{store: store, studioKeyFingerprint: studioKeyFingerprint, connections: map[net.Conn]*connectionState{}}
-	return registry, registry.updateLocked(func(*records.Batch) {})
+	return registry, registry.updateLocked(deleteRevokedWorkers)
+}
+
+// deleteRevokedWorkers ends the workers that a merge has added after the revocation of their name.
+func deleteRevokedWorkers(batch *records.Batch) {
+	workers, _ := workerTable.List(batch) // updateLocked reports an invalid record.
+	isRevoked := access.NewNameCheck(batch, access.Workers)
+	for key, worker := range workers {
+		if isRevoked(worker.Name, records.FindRecord(batch, workerTable.GetName(), key)) {
+			workerTable.Delete(batch, key)
+			batch.UseReserve()
+		}
+	}
 }
 
 // ListWorkers returns the workers in order of creation.
@@ -70,9 +82,23 @@ func (r *Registry) FindWorkers(name string) ([]Worker, error) {
 	defer r.mutex.Unlock()
 	found := slices.DeleteFunc(slices.Concat(r.workers, r.suspendedWorkers), func(worker Worker) bool { return worker.Name != name })
 	if len(found) == 0 {
-		return nil, apiv1.NewInvalidRequest("no worker is named %q; see `sketchmix studio worker list`", name)
+		return nil, newUnknownWorkerError(name)
 	}
 	return found, nil
+}
+
+// FindNewestWorker returns the last admitted worker of a name, or a refusal. The owner may not know of the others.
+func (r *Registry) FindNewestWorker(name string) (Worker, error) {
+	for _, worker := range slices.Backward(r.ListWorkers()) {
+		if worker.Name == name {
+			return worker, nil
+		}
+	}
+	return Worker{}, newUnknownWorkerError(name)
+}
+
+func newUnknownWorkerError(name string) error {
+	return apiv1.NewInvalidRequest("no worker is named %q; see `sketchmix studio worker list`", name)
 }
 
 // AddWorker admits the holder of token.
@@ -89,6 +115,7 @@ func (r *Registry) AddWorker(name string, token pki.WorkerToken) error {
 		return apiv1.NewInvalidRequest("the studio has %d workers, which is the limit; revoke one first", len(r.workers))
 	}
 	return r.updateLocked(func(batch *records.Batch) {
+		access.PrepareGrant(batch, access.Workers, name)
 		PutWorker(batch, Worker{name, token.GetFingerprint(), r.studioKeyFingerprint})
 		access.RecordGrant(batch, access.Workers, hex.EncodeToString(token.GetFingerprint()))
 	})
@@ -107,6 +134,7 @@ func (r *Registry) RevokeWorker(name string) error {
 		for _, worker := range revoked {
 			workerTable.Delete(batch, hex.EncodeToString(worker.KeyFingerprint))
 		}
+		access.RevokeName(batch, access.Workers, name)
 		batch.UseReserve()
 	})
 }

@@ -173,8 +173,10 @@ type Record struct {
 	// Replaces offline_use in an allowance for all styles while single ones are restricted. Release 2f407166 would end those restrictions,
 	// and ignores this field.
 	OfflineUseWithExceptions *OfflineUseDecision `protobuf:"bytes,50,opt,name=offline_use_with_exceptions,json=offlineUseWithExceptions,proto3" json:"offline_use_with_exceptions,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Only in a local record.
+	Insertion     *Insertion `protobuf:"bytes,51,opt,name=insertion,proto3" json:"insertion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -375,18 +377,98 @@ func (x *Record) GetOfflineUseWithExceptions() *OfflineUseDecision {
 	return nil
 }
 
+func (x *Record) GetInsertion() *Insertion {
+	if x != nil {
+		return x.Insertion
+	}
+	return nil
+}
+
+// Insertion orders automatic records that tell the coordinator nothing new. They apply as if they had been committed at a position of
+// the log, so they make no other home stale and undo no later decision. After a rollback to before that position they are uncommitted.
+type Insertion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// The length of the committed log, its last ID, and the commit point's generation.
+	LogLength     uint64 `protobuf:"varint,2,opt,name=log_length,json=logLength,proto3" json:"log_length,omitempty"`
+	LastId        uint64 `protobuf:"fixed64,3,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	Generation    uint64 `protobuf:"fixed64,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Insertion) Reset() {
+	*x = Insertion{}
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Insertion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Insertion) ProtoMessage() {}
+
+func (x *Insertion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Insertion.ProtoReflect.Descriptor instead.
+func (*Insertion) Descriptor() ([]byte, []int) {
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Insertion) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *Insertion) GetLogLength() uint64 {
+	if x != nil {
+		return x.LogLength
+	}
+	return 0
+}
+
+func (x *Insertion) GetLastId() uint64 {
+	if x != nil {
+		return x.LastId
+	}
+	return 0
+}
+
+func (x *Insertion) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // WorkerDecision allows or denies real sketches to one worker. Only a widening allows them.
 type WorkerDecision struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	KeyFingerprint []byte                 `protobuf:"bytes,1,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
 	AllowsSketches bool                   `protobuf:"varint,2,opt,name=allows_sketches,json=allowsSketches,proto3" json:"allows_sketches,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A denial also ends the earlier permissions of other keys with this name, which its home may lack.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerDecision) Reset() {
 	*x = WorkerDecision{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[1]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +480,7 @@ func (x *WorkerDecision) String() string {
 func (*WorkerDecision) ProtoMessage() {}
 
 func (x *WorkerDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[1]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +493,7 @@ func (x *WorkerDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerDecision.ProtoReflect.Descriptor instead.
 func (*WorkerDecision) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{1}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WorkerDecision) GetKeyFingerprint() []byte {
@@ -426,6 +508,13 @@ func (x *WorkerDecision) GetAllowsSketches() bool {
 		return x.AllowsSketches
 	}
 	return false
+}
+
+func (x *WorkerDecision) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 // OfflineUseDecision allows or forbids standing deposits. Only a widening allows them.
@@ -445,7 +534,7 @@ type OfflineUseDecision struct {
 
 func (x *OfflineUseDecision) Reset() {
 	*x = OfflineUseDecision{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[2]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +546,7 @@ func (x *OfflineUseDecision) String() string {
 func (*OfflineUseDecision) ProtoMessage() {}
 
 func (x *OfflineUseDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[2]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +559,7 @@ func (x *OfflineUseDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfflineUseDecision.ProtoReflect.Descriptor instead.
 func (*OfflineUseDecision) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{2}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OfflineUseDecision) GetStyle() string {
@@ -523,7 +612,7 @@ type MixDecision struct {
 
 func (x *MixDecision) Reset() {
 	*x = MixDecision{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[3]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +624,7 @@ func (x *MixDecision) String() string {
 func (*MixDecision) ProtoMessage() {}
 
 func (x *MixDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[3]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +637,7 @@ func (x *MixDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixDecision.ProtoReflect.Descriptor instead.
 func (*MixDecision) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MixDecision) GetGenesisHash() []byte {
@@ -596,7 +685,7 @@ type KeyPin struct {
 
 func (x *KeyPin) Reset() {
 	*x = KeyPin{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[4]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +697,7 @@ func (x *KeyPin) String() string {
 func (*KeyPin) ProtoMessage() {}
 
 func (x *KeyPin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[4]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +710,7 @@ func (x *KeyPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPin.ProtoReflect.Descriptor instead.
 func (*KeyPin) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeyPin) GetStudio() string {
@@ -671,7 +760,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[5]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +772,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[5]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +785,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{5}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Revocation) GetKind() AccessKind {
@@ -726,7 +815,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[6]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +827,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[6]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +840,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{6}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gap) GetMissingIds() []uint64 {
@@ -780,7 +869,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[7]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +881,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[7]
+	mi := &file_internal_studio_policy_policypb_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +894,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{7}
+	return file_internal_studio_policy_policypb_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Confirmation) GetStyles() []string {
@@ -826,7 +915,8 @@ var File_internal_studio_policy_policypb_record_proto protoreflect.FileDescripto
 
 const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xbe\t\n" +
+	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\x80\n" +
+	"\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.sketchmix.studio.policy.KindR\x04kind\x12\x14\n" +
@@ -856,11 +946,21 @@ const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\x0fended_pause_ids\x18* \x03(\x06R\rendedPauseIds\x12\x1f\n" +
 	"\vawaited_ids\x18+ \x03(\x06R\n" +
 	"awaitedIds\x12j\n" +
-	"\x1boffline_use_with_exceptions\x182 \x01(\v2+.sketchmix.studio.policy.OfflineUseDecisionR\x18offlineUseWithExceptionsB\x1b\n" +
-	"\x19_forbids_private_requests\"b\n" +
+	"\x1boffline_use_with_exceptions\x182 \x01(\v2+.sketchmix.studio.policy.OfflineUseDecisionR\x18offlineUseWithExceptions\x12@\n" +
+	"\tinsertion\x183 \x01(\v2\".sketchmix.studio.policy.InsertionR\tinsertionB\x1b\n" +
+	"\x19_forbids_private_requests\"u\n" +
+	"\tInsertion\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1d\n" +
+	"\n" +
+	"log_length\x18\x02 \x01(\x04R\tlogLength\x12\x17\n" +
+	"\alast_id\x18\x03 \x01(\x06R\x06lastId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x06R\n" +
+	"generation\"v\n" +
 	"\x0eWorkerDecision\x12'\n" +
 	"\x0fkey_fingerprint\x18\x01 \x01(\fR\x0ekeyFingerprint\x12'\n" +
-	"\x0fallows_sketches\x18\x02 \x01(\bR\x0eallowsSketches\"\xe4\x01\n" +
+	"\x0fallows_sketches\x18\x02 \x01(\bR\x0eallowsSketches\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xe4\x01\n" +
 	"\x12OfflineUseDecision\x12\x19\n" +
 	"\x05style\x18\x01 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x1d\n" +
 	"\n" +
@@ -920,41 +1020,43 @@ func file_internal_studio_policy_policypb_record_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_studio_policy_policypb_record_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_studio_policy_policypb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_studio_policy_policypb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_studio_policy_policypb_record_proto_goTypes = []any{
 	(Kind)(0),                   // 0: sketchmix.studio.policy.Kind
 	(AccessKind)(0),             // 1: sketchmix.studio.policy.AccessKind
 	(*Record)(nil),              // 2: sketchmix.studio.policy.Record
-	(*WorkerDecision)(nil),      // 3: sketchmix.studio.policy.WorkerDecision
-	(*OfflineUseDecision)(nil),  // 4: sketchmix.studio.policy.OfflineUseDecision
-	(*MixDecision)(nil),         // 5: sketchmix.studio.policy.MixDecision
-	(*KeyPin)(nil),              // 6: sketchmix.studio.policy.KeyPin
-	(*Revocation)(nil),          // 7: sketchmix.studio.policy.Revocation
-	(*Gap)(nil),                 // 8: sketchmix.studio.policy.Gap
-	(*Confirmation)(nil),        // 9: sketchmix.studio.policy.Confirmation
-	(*v1.StyleSharing)(nil),     // 10: sketchmix.v1.StyleSharing
-	(*membershippb.Change)(nil), // 11: sketchmix.studio.membership.Change
-	(*v1.StyleDigest)(nil),      // 12: sketchmix.v1.StyleDigest
+	(*Insertion)(nil),           // 3: sketchmix.studio.policy.Insertion
+	(*WorkerDecision)(nil),      // 4: sketchmix.studio.policy.WorkerDecision
+	(*OfflineUseDecision)(nil),  // 5: sketchmix.studio.policy.OfflineUseDecision
+	(*MixDecision)(nil),         // 6: sketchmix.studio.policy.MixDecision
+	(*KeyPin)(nil),              // 7: sketchmix.studio.policy.KeyPin
+	(*Revocation)(nil),          // 8: sketchmix.studio.policy.Revocation
+	(*Gap)(nil),                 // 9: sketchmix.studio.policy.Gap
+	(*Confirmation)(nil),        // 10: sketchmix.studio.policy.Confirmation
+	(*v1.StyleSharing)(nil),     // 11: sketchmix.v1.StyleSharing
+	(*membershippb.Change)(nil), // 12: sketchmix.studio.membership.Change
+	(*v1.StyleDigest)(nil),      // 13: sketchmix.v1.StyleDigest
 }
 var file_internal_studio_policy_policypb_record_proto_depIdxs = []int32{
 	0,  // 0: sketchmix.studio.policy.Record.kind:type_name -> sketchmix.studio.policy.Kind
-	10, // 1: sketchmix.studio.policy.Record.sharing:type_name -> sketchmix.v1.StyleSharing
-	11, // 2: sketchmix.studio.policy.Record.membership:type_name -> sketchmix.studio.membership.Change
-	5,  // 3: sketchmix.studio.policy.Record.mixes:type_name -> sketchmix.studio.policy.MixDecision
-	6,  // 4: sketchmix.studio.policy.Record.pins:type_name -> sketchmix.studio.policy.KeyPin
-	7,  // 5: sketchmix.studio.policy.Record.revocations:type_name -> sketchmix.studio.policy.Revocation
-	8,  // 6: sketchmix.studio.policy.Record.gap:type_name -> sketchmix.studio.policy.Gap
-	9,  // 7: sketchmix.studio.policy.Record.confirmation:type_name -> sketchmix.studio.policy.Confirmation
-	4,  // 8: sketchmix.studio.policy.Record.offline_use:type_name -> sketchmix.studio.policy.OfflineUseDecision
-	3,  // 9: sketchmix.studio.policy.Record.worker:type_name -> sketchmix.studio.policy.WorkerDecision
-	4,  // 10: sketchmix.studio.policy.Record.offline_use_with_exceptions:type_name -> sketchmix.studio.policy.OfflineUseDecision
-	1,  // 11: sketchmix.studio.policy.Revocation.kind:type_name -> sketchmix.studio.policy.AccessKind
-	12, // 12: sketchmix.studio.policy.Gap.styles:type_name -> sketchmix.v1.StyleDigest
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 1: sketchmix.studio.policy.Record.sharing:type_name -> sketchmix.v1.StyleSharing
+	12, // 2: sketchmix.studio.policy.Record.membership:type_name -> sketchmix.studio.membership.Change
+	6,  // 3: sketchmix.studio.policy.Record.mixes:type_name -> sketchmix.studio.policy.MixDecision
+	7,  // 4: sketchmix.studio.policy.Record.pins:type_name -> sketchmix.studio.policy.KeyPin
+	8,  // 5: sketchmix.studio.policy.Record.revocations:type_name -> sketchmix.studio.policy.Revocation
+	9,  // 6: sketchmix.studio.policy.Record.gap:type_name -> sketchmix.studio.policy.Gap
+	10, // 7: sketchmix.studio.policy.Record.confirmation:type_name -> sketchmix.studio.policy.Confirmation
+	5,  // 8: sketchmix.studio.policy.Record.offline_use:type_name -> sketchmix.studio.policy.OfflineUseDecision
+	4,  // 9: sketchmix.studio.policy.Record.worker:type_name -> sketchmix.studio.policy.WorkerDecision
+	5,  // 10: sketchmix.studio.policy.Record.offline_use_with_exceptions:type_name -> sketchmix.studio.policy.OfflineUseDecision
+	3,  // 11: sketchmix.studio.policy.Record.insertion:type_name -> sketchmix.studio.policy.Insertion
+	1,  // 12: sketchmix.studio.policy.Revocation.kind:type_name -> sketchmix.studio.policy.AccessKind
+	13, // 13: sketchmix.studio.policy.Gap.styles:type_name -> sketchmix.v1.StyleDigest
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_studio_policy_policypb_record_proto_init() }
@@ -963,14 +1065,14 @@ func file_internal_studio_policy_policypb_record_proto_init() {
 		return
 	}
 	file_internal_studio_policy_policypb_record_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_studio_policy_policypb_record_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_studio_policy_policypb_record_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_studio_policy_policypb_record_proto_rawDesc), len(file_internal_studio_policy_policypb_record_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
