@@ -17,18 +17,33 @@ grants that access, and a join ends all tokens and workers. To keep a slow coord
 
 **A home without an agent serves the same procedures,** in the command's process or in the waiting standby's. The command tries the studio's other home first, because a commit from
 a stopped home leaves the acting agent stale. That can delay it by 4 s if no home listens, and by 45 s if one listens and does not act. We rejected letting a standby
-store a request whenever it has no agent: during a takeover, a widening would then fail instead of waiting. A veto, `model disable` and the style commands still need an agent.
+store a request whenever it has no agent: during a takeover, a widening would then fail instead of waiting. The style commands still need an agent, because only the acting home may record a scan.
 
 **A home that lacks records reports only its uncommitted ones,** applied to the coordinator's consent. It stays cautious itself. Two wrong guesses:
 
 - Intersecting after each record kept a join from sharing again after an unconfirmed `studio leave`.
-- A removal ends approvals and terms without a record, so a join must repeat the home's. An end-to-end test found that, and the property test did not, as it has no joins.
+- A removal ends approvals and terms without a record, so a join must repeat the home's. An end-to-end test found that, and the property test did not, as it had no joins then.
 
 **Missed restrictions are found by reference.** New fields in the digests would need feature level 5, because nodes discard unknown ones. Entries with reserved names, which list record IDs, work at level 4 too.
 A hash of a private style's name would have revealed it to a dictionary attack, so a stale home forbids offline use for all private styles until the record arrives. Release 2f407166 reads such
 a precaution as a permanent restriction of all styles, which is safe.
 
 **A narrowing that does not fit makes the style private.** A higher limit only moves the problem, and the nodes hold each consent in memory.
+
+## Records that only repeat the coordinator
+
+A stale home stores what it adopts from the commit point, because a rollback of the cluster can lose the original. As ordinary restrictions, those records harmed the complete home in both states:
+uncommitted, they followed its later widenings, and committed, they made it stale. So did a scan that found a deletion which the complete home had already recorded.
+
+| Option | Result |
+|---|---|
+| Store nothing, and apply the commit point | Rejected by reasoning: a rollback of the cluster would then undo a withdrawal that this home has seen. |
+| A local record | Rejected by reasoning: it applies after every committed record, so the owner could never widen again. |
+| End it when the missing records arrive | Precautions do that, but until then they were committed. A removal also narrows the consent without any record. |
+| An insertion: a local record that gives them a position in the committed log | Chosen. Later decisions follow them, and no other home needs them. After a rollback to before that position they are uncommitted again. |
+
+A scan is inserted only if it adds or deletes pairs of shared styles, and leaves each with the digest that the coordinator has. Inserting every scan of a stale home would complete the recovery in
+another home, but the complete home would then seem current although it lacks a hold or a private pair, and could share that pair. A scan's deletions are reported before its additions, so one with both is committed too.
 
 ## The property test
 
@@ -42,8 +57,8 @@ On 2f407166 it failed within the first 7 sequences for each of 7 seeds, always f
 5. A stale home's scan of a private style ended a hold that it lacked. Now only an owner's command ends one.
 
 It also fails if one removes the size limit, the precaution for holds, the end of an inherited allowance or the rule for a stale home's report.
-The last runs passed 12,000 sequences. The oracle makes no claim on a widening while any home has an uncommitted restriction of the consent. That includes a narrowing that a stale home has adopted
-from the coordinator and could not commit: it can still undo a later widening by the other home.
+The last runs passed 12,000 sequences. The oracle makes no claim on a widening while any home has an uncommitted restriction of the consent. An adopted narrowing counts as one only after a rollback.
+The test also has joins, with and without an uncommitted leave, and deleted pairs.
 
 ## Cost of a decision
 

@@ -1,12 +1,14 @@
 package decisions
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
@@ -207,4 +209,19 @@ func TestDenialEndsThePermissionOfAMissedWorkerOfThatName(t *testing.T) {
 	merged := coordinator.openLog(append(stale.copyRecords(), complete.copyRecords()...)).GetPolicy()
 	require.False(t, merged.AllowsSketches([]byte("new desk")))
 	require.True(t, merged.AllowsSketches([]byte("new rack")))
+}
+
+func TestKnownBugWithdrawalThatTheDiskRefusesEndsWithTheProcess(t *testing.T) {
+	t.Parallel()
+	coordinator, home := startSharingHome(t)
+	require.NoError(t, home.config.Store.Close()) // It refuses every write, also into the reserve.
+	require.Error(t, home.shareWith())
+	require.ErrorIs(t, home.checkMixUpload(), policy.ErrForbidden)
+	restarted := coordinator.openLog(home.copyRecords())
+	restarted.requireConfirmation(t)
+	var violation error
+	if restarted.checkMixUpload() == nil {
+		violation = errors.New("the next process uploads after the withdrawal")
+	}
+	knownbug.ExpectFailure(t, "R12", violation)
 }
