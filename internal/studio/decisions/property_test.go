@@ -132,6 +132,7 @@ func (s *simulation) listActions() map[string]func(*rapid.T) {
 		"named offline use":   s.setNamedOfflineUse,
 		"long lists":          s.narrowToLongLists,
 		"hold additions":      s.setHoldsAdditions,
+		"adopt and widen":     s.widenAfterAdoption,
 		"join":                s.joinAgain,
 		"delete pair":         s.deletePair,
 		"pause":               s.pauseAndResume,

@@ -109,6 +109,18 @@ func (s *simulation) narrowToLongLists(t *rapid.T) {
 	}
 }
 
+// widenAfterAdoption has the second home read a narrowing without reporting, and report after the first one has widened again.
+func (s *simulation) widenAfterAdoption(t *rapid.T) {
+	style := rapid.SampledFrom(namedStyles).Draw(t, "style")
+	s.setNamedSharing(s.homes[0], style, sharedWithAll)
+	s.homes[1] = s.coordinator.openLog(append(s.homes[1].copyRecords(), s.homes[0].copyRecords()...))
+	s.setNamedSharing(s.homes[0], style, &apiv1.Sharing{})
+	_, _ = s.homes[0].connectSession(), s.homes[1].readPoint(context.Background())
+	s.checkSettings(t)
+	s.setNamedSharing(s.homes[0], style, sharedWithAll)
+	_ = s.homes[1].connectSession()
+}
+
 func (s *simulation) setNamedSharing(home *Log, style string, stated *apiv1.Sharing) {
 	oracle, before := &s.settings, home.GetPolicy().Records
 	err := home.SetSharing(context.Background(), SharingCommand{Author: "owner", Style: style, Sharing: stated})
