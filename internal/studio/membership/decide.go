@@ -295,7 +295,7 @@ func (d *decider) listLocations(style *scannedStyle, key sketchKey, pairIndexes 
 			photoDigest = string(location.GetPhotoDigest())
 		}
 		if location.GetPhotoPath() != pair.Path || location.GetContentId() != pair.ContentID || string(location.GetPhotoDigest()) != photoDigest {
-			location = &pb.Location{PhotoPath: pair.Path, ContentId: pair.ContentID, PhotoDigest: []byte(photoDigest), IsRelocated: d.isRelocated(key, pair)}
+			location = &pb.Location{PhotoPath: pair.Path, ContentId: pair.ContentID, PhotoDigest: []byte(photoDigest), IsRelocated: d.isRelocated(style, key, pair)}
 		}
 		locations = append(locations, location)
 	}

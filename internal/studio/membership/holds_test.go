@@ -314,3 +314,25 @@ func TestNoStyleCommandOrFileChangeEndsAHold(t *testing.T) {
 	}
 	require.Greater(t, restrictedCount, sequenceCount*stepCount)
 }
+
+// The migration from release 88e3997 knows no path of an assigned pair.
+func TestMigratedPairsOwnTheirDirectory(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		s := startStudio()
+		s.movePairs(secretPath, "photos/main/secret.png")
+		s.runScan()
+		for _, assignments := range s.state.assignments {
+			for _, assignment := range assignments {
+				if assignment.GetStatus() == statusAssigned {
+					assignment.Locations[0].PhotoPath, assignment.Locations[0].PhotoDigest = "", nil
+				}
+			}
+		}
+		s.addPairs(targetPath)
+		s.isPaused, s.isDecoded = isPaused, map[testPair]bool{}
+		s.runScan()
+		s.isPaused = false
+		s.requireVerdict(t, targetPath, "used")
+		s.requireVerdict(t, "photos/main/secret.png", "held OTHER_STYLE")
+	}
+}

@@ -58,14 +58,18 @@ func findLocationAt(assignment *pb.Assignment, photoPath string) *pb.Location {
 	return nil
 }
 
-// isRelocated computes Location.IsRelocated for a pair with the sketch of key. An edit keeps the value of its path.
-func (d *decider) isRelocated(key sketchKey, pair *Pair) bool {
+// isRelocated computes Location.IsRelocated for a pair with the sketch of key. An edit keeps the value of its path. A migrated
+// location has no path, so its pair belongs to the directory in which its style finds it first.
+func (d *decider) isRelocated(style *scannedStyle, key sketchKey, pair *Pair) bool {
 	isKnown := false
 	for _, assignment := range d.previousAssignments[key] {
 		if !hasEntered(assignment) {
 			continue
 		}
 		if isKnown = true; slices.ContainsFunc(assignment.GetLocations(), func(location *pb.Location) bool {
+			if location.GetPhotoPath() == "" {
+				return assignment.GetStyleId() == style.id
+			}
 			return !location.GetIsRelocated() && path.Dir(location.GetPhotoPath()) == path.Dir(pair.Path)
 		}) {
 			return false

@@ -20,9 +20,12 @@ import (
 
 // The upgraded home is killed during its first starts, and its first command runs without an agent.
 func TestUpgradeKeepsHoldsAndAdmitsNewPairs(t *testing.T) {
-	t.Parallel()
-	released, present := buildCommit(t, releasedCommit), buildWorkTree(t)
-	for name, nodeBinary := range map[string]string{"level 3": released, "level 4": present} {
+	runForEachRelease(t, testUpgradeKeepsHolds)
+}
+
+func testUpgradeKeepsHolds(t *testing.T, commit string) {
+	released, present := buildCommit(t, commit), buildWorkTree(t)
+	for name, nodeBinary := range map[string]string{"released node": released, "present node": present} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := initCluster(t, released, 1)
