@@ -448,9 +448,11 @@ type StudioHistory struct {
 	CommittedLog *CommittedLog `protobuf:"bytes,6,opt,name=committed_log,json=committedLog,proto3" json:"committed_log,omitempty"`
 	IsReported   bool          `protobuf:"varint,7,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
 	// Version 3. The deliveries from feature level 4.
-	HeldStyles    []*HeldStyle `protobuf:"bytes,8,rep,name=held_styles,json=heldStyles,proto3" json:"held_styles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeldStyles []*HeldStyle `protobuf:"bytes,8,rep,name=held_styles,json=heldStyles,proto3" json:"held_styles,omitempty"`
+	// Present if the last join is that of a standby which has removed the first home: join_unix_ms before all such joins.
+	EnrollmentUnixMs *int64 `protobuf:"varint,9,opt,name=enrollment_unix_ms,json=enrollmentUnixMs,proto3,oneof" json:"enrollment_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StudioHistory) Reset() {
@@ -537,6 +539,13 @@ func (x *StudioHistory) GetHeldStyles() []*HeldStyle {
 		return x.HeldStyles
 	}
 	return nil
+}
+
+func (x *StudioHistory) GetEnrollmentUnixMs() int64 {
+	if x != nil && x.EnrollmentUnixMs != nil {
+		return *x.EnrollmentUnixMs
+	}
+	return 0
 }
 
 // NodeAddressChange gives a member of the replicated membership other addresses.
@@ -2198,7 +2207,7 @@ type StartRecoveryRequest struct {
 	Version1Rosters []*Roster `protobuf:"bytes,7,rep,name=version1_rosters,json=version1Rosters,proto3" json:"version1_rosters,omitempty"`
 	// By studio ID, the union of all rosters of the home. Only style_holders, held_styles and the longest committed_log are set.
 	StyleHolders map[string]*StudioHistory `protobuf:"bytes,8,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The home's newest roster of each history, with only its audit_event_count and the keys of the studios that have a standby.
+	// The home's newest roster of each history, with only its audit_event_count and each studio's keys.
 	StandbyRosters []*Roster `protobuf:"bytes,30,rep,name=standby_rosters,json=standbyRosters,proto3" json:"standby_rosters,omitempty"`
 	// The same rosters, with only their restore_count, restore_unix_ms and last_mix_number, and each studio's sharing and its revision.
 	ConsentRosters []*Roster `protobuf:"bytes,31,rep,name=consent_rosters,json=consentRosters,proto3" json:"consent_rosters,omitempty"`
@@ -2788,7 +2797,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12&\n" +
 	"\x0flast_mix_number\x18\x05 \x01(\x04R\rlastMixNumber\x124\n" +
-	"\x16has_replaced_authority\x18\x06 \x01(\bR\x14hasReplacedAuthority\"\x9e\x03\n" +
+	"\x16has_replaced_authority\x18\x06 \x01(\bR\x14hasReplacedAuthority\"\xe8\x03\n" +
 	"\rStudioHistory\x12&\n" +
 	"\x0fremoval_unix_ms\x18\x01 \x01(\x03R\rremovalUnixMs\x12 \n" +
 	"\fjoin_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -2800,8 +2809,10 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\vis_reported\x18\a \x01(\bR\n" +
 	"isReported\x128\n" +
 	"\vheld_styles\x18\b \x03(\v2\x17.sketchmix.v1.HeldStyleR\n" +
-	"heldStylesB\x1a\n" +
-	"\x18_removed_key_fingerprint\"m\n" +
+	"heldStyles\x121\n" +
+	"\x12enrollment_unix_ms\x18\t \x01(\x03H\x01R\x10enrollmentUnixMs\x88\x01\x01B\x1a\n" +
+	"\x18_removed_key_fingerprintB\x15\n" +
+	"\x13_enrollment_unix_ms\"m\n" +
 	"\x11NodeAddressChange\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.sketchmix.v1.NodeAddressR\x04from\x12)\n" +
 	"\x02to\x18\x02 \x01(\v2\x19.sketchmix.v1.NodeAddressR\x02to\";\n" +

@@ -68,6 +68,9 @@ func (l *AgentLease) ApplyUpdate(request *UpdateLeaseRequest) (*AgentLease, erro
 	case LeaseAction_LEASE_ACTION_REPORT:
 		isPermitted = l.AwaitsReports && caller.Report != nil
 		stored.DirectoryId, stored.Report = caller.DirectoryId, caller.Report
+		if other := next.Homes[1-index]; other.Report == nil {
+			other.DirectoryId = cmp.Or(request.Standby.GetDirectoryId(), other.DirectoryId)
+		}
 		next.resolveReports()
 	case LeaseAction_LEASE_ACTION_RELEASE:
 		next.Instance = 0

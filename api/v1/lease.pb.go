@@ -426,6 +426,7 @@ type UpdateLeaseRequest struct {
 	// For ACQUIRE: the earlier processes of the caller's directory.
 	Predecessors []uint64 `protobuf:"fixed64,6,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
 	// For ADD_STANDBY and REPEAT_HOMES. For SET_SYNCHRONIZED, only directory_id is read, and 0 means out of sync.
+	// For a holder's REPORT, from feature level 5, directory_id is its last synchronized standby, which may then report although it is a copy.
 	Standby       *StudioHome `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

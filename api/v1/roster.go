@@ -85,6 +85,14 @@ func (x *Roster) GetOrAddHistory(studioID string) *StudioHistory {
 	return x.Histories[studioID]
 }
 
+// GetRedemptionUnixMs returns when the studio has last redeemed an invitation, or 0. Only that supersedes a revocation or a removal.
+func (x *StudioHistory) GetRedemptionUnixMs() int64 {
+	if x != nil && x.EnrollmentUnixMs != nil {
+		return *x.EnrollmentUnixMs
+	}
+	return x.GetJoinUnixMs()
+}
+
 // ListSignedForms returns the signed revocation lists whose union is in effect. The first may be empty.
 func (x *Roster) ListSignedForms() [][]byte {
 	return append([][]byte{x.GetRevocationList()}, x.GetRevocationForks()...)

@@ -54,11 +54,9 @@ func listStandbyRosters(rosters []*apiv1.Roster) (reduced []*apiv1.Roster) {
 	for _, head := range selectHeads(rosters) {
 		roster := &apiv1.Roster{AuditEventCount: head.GetAuditEventCount()}
 		for _, studio := range head.GetStudios() {
-			if len(studio.GetSecondKeyFingerprint()) > 0 {
-				roster.Studios = append(roster.Studios, &apiv1.Studio{
-					Id: studio.GetId(), KeyFingerprint: studio.GetKeyFingerprint(), SecondKeyFingerprint: studio.GetSecondKeyFingerprint(),
-				})
-			}
+			roster.Studios = append(roster.Studios, &apiv1.Studio{
+				Id: studio.GetId(), KeyFingerprint: studio.GetKeyFingerprint(), SecondKeyFingerprint: studio.GetSecondKeyFingerprint(),
+			})
 		}
 		reduced = append(reduced, roster)
 	}

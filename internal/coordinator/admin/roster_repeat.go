@@ -23,10 +23,10 @@ func (c *Client) repeatLostRestrictions(ctx context.Context, current *apiv1.Rost
 		}
 	}
 	studios := indexStudios(current)
-	for _, ended := range listEndedAccesses(lost) {
+	for _, ended := range listUnrepeatedAccesses(lost, current) {
 		studio, history, request := studios[ended.Studio], current.Histories[ended.Studio], &apiv1.StudioReference{Studio: ended.Studio}
 		switch {
-		case studio == nil || studio.IsRemoved || hasNeverJoined(studio) || history.GetJoinUnixMs() >= ended.RosterUnixMs:
+		case studio == nil || studio.IsRemoved || hasNeverJoined(studio) || history.GetRedemptionUnixMs() >= ended.RosterUnixMs:
 			continue
 		case ended.RemovalUnixMs > history.GetRemovalUnixMs():
 			_, err = changeAtRevision(ctx, c, apiv1connect.AdminServiceClient.RemoveStudio, request, ended.Studio, &request.BaseRevision)
@@ -40,4 +40,21 @@ func (c *Client) repeatLostRestrictions(ctx context.Context, current *apiv1.Rost
 		}
 	}
 	return isChanged, nil
+}
+
+// listUnrepeatedAccesses is listEndedAccesses without the keys of a studio whose second home in current has removed the first. That home
+// repeats the removal, and no home acts until it has connected.
+func listUnrepeatedAccesses(lost []*apiv1.Roster, current *apiv1.Roster) (accesses []*apiv1.EndedAccess) {
+	studios := indexStudios(current)
+	for _, head := range selectHeads(lost) {
+		lostStudios := indexStudios(head)
+		for _, ended := range listEndedAccesses([]*apiv1.Roster{head}) {
+			if secondKey := studios[ended.Studio].GetSecondKeyFingerprint(); len(secondKey) > 0 &&
+				bytes.Equal(secondKey, lostStudios[ended.Studio].GetKeyFingerprint()) {
+				ended.KeyFingerprints = nil
+			}
+			accesses = append(accesses, ended)
+		}
+	}
+	return accesses
 }

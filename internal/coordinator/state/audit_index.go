@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -25,6 +27,10 @@ type AuditIndex struct {
 type auditedStudio struct {
 	removalUnixMs, joinUnixMs int64
 	keyFingerprints           [][]byte
+	// enrollmentUnixMs is StudioHistory.enrollment_unix_ms.
+	enrollmentUnixMs *int64
+	// isFirstKeyRemoved is set from the removal of the first home until the JOIN of its successor, which is the next event.
+	isFirstKeyRemoved bool
 	// inviter has made the studio's unused invitation. It is empty at feature level 1.
 	inviter                     string
 	isInvited, isInviterRevoked bool
@@ -59,7 +65,14 @@ func (x *AuditIndex) addEventLocked(event *apiv1.AuditEvent) {
 		if event.UnixMs != x.restoreUnixMs {
 			joined.joinUnixMs = event.UnixMs
 		}
+		if subject.isFirstKeyRemoved {
+			joined.enrollmentUnixMs = cmp.Or(subject.enrollmentUnixMs, new(subject.joinUnixMs))
+		}
 		x.studios[event.Subject] = joined
+	case apiv1.AuditAction_AUDIT_ACTION_REMOVE_STANDBY:
+		keyCount := len(subject.keyFingerprints)
+		subject.isFirstKeyRemoved = keyCount > 0 && bytes.Equal(subject.keyFingerprints[keyCount-1], event.KeyFingerprint)
+		x.studios[event.Subject] = subject
 	case apiv1.AuditAction_AUDIT_ACTION_REMOVE, apiv1.AuditAction_AUDIT_ACTION_LEAVE:
 		// The time increases with each removal, also if a clock was set back.
 		x.studios[event.Subject] = auditedStudio{
@@ -132,6 +145,9 @@ func (x *AuditIndex) GetRoster(machine *Machine, store kv.Reader) (*apiv1.Roster
 		}
 		history := roster.GetOrAddHistory(studioID)
 		history.RemovalUnixMs, history.JoinUnixMs = audited.removalUnixMs, audited.joinUnixMs
+		if audited.enrollmentUnixMs != nil {
+			history.EnrollmentUnixMs = new(*audited.enrollmentUnixMs)
+		}
 		history.KeyFingerprints = slices.Clone(audited.keyFingerprints)
 	}
 	for _, member := range roster.Studios {

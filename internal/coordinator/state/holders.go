@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
 // recordStyleHolder notes that the requester can read a head of the member.
@@ -99,6 +100,24 @@ func (t *transaction) recordEndedKey(holder *studio) {
 	if t.HasLevel4() && holder.isEnrolled() {
 		t.assignEndedKeyNumber(holder)
 		t.batch.Delete(getAgentReportKey(holder))
+	}
+}
+
+// recordLostHolderKeys counts the key of a holder as ended if the rollback has lost the join with which it has received a style.
+func (t *transaction) recordLostHolderKeys(lost *statepb.LostHistory) {
+	if !t.HasLevel5() {
+		return
+	}
+	for _, member := range lost.GetStyleHolders() {
+		for _, held := range member.HeldStyles {
+			holder := t.studios[held.Holder]
+			if held.Mix <= lost.GetCommittedMixNumber() || holder.isEnrolled() {
+				continue
+			} else if holder == nil {
+				holder = t.addStudio(&statepb.StudioRecord{Studio: &apiv1.Studio{Id: held.Holder}})
+			}
+			t.assignEndedKeyNumber(holder)
+		}
 	}
 }
 

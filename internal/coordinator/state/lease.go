@@ -88,6 +88,9 @@ func (t *transaction) updateLease(owner *studio, request *apiv1.UpdateLeaseReque
 		}
 	} else if request.Action == apiv1.LeaseAction_LEASE_ACTION_REPEAT_HOMES {
 		return apiv1.NewInvalidRequest("action is %d, which is unknown", request.Action) // A node of 2f407166 has proposed it.
+	} else if request.Action == apiv1.LeaseAction_LEASE_ACTION_REPORT {
+		request = request.CloneVT()
+		request.Standby = nil
 	}
 	next, err := base.ApplyUpdate(request)
 	if err != nil {
@@ -106,7 +109,7 @@ func (t *transaction) updateLease(owner *studio, request *apiv1.UpdateLeaseReque
 	return err
 }
 
-// recordChangeOfHomes follows an update of base. After a removal, the remaining key is the studio's first.
+// recordChangeOfHomes follows an update of base.
 func (t *transaction) recordChangeOfHomes(owner *studio, base *apiv1.AgentLease, request *apiv1.UpdateLeaseRequest) {
 	var remaining, removed, added *apiv1.StudioHome
 	switch request.Action {
@@ -121,14 +124,19 @@ func (t *transaction) recordChangeOfHomes(owner *studio, base *apiv1.AgentLease,
 	default:
 	}
 	if removed != nil {
-		t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_REMOVE_STANDBY, owner, removed.KeyFingerprint)
-		if !bytes.Equal(remaining.KeyFingerprint, owner.Studio.KeyFingerprint) {
-			owner.Studio.KeyFingerprint = remaining.KeyFingerprint
-			t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_JOIN, owner, remaining.KeyFingerprint) // Rosters order a studio's keys by its joins.
-		}
+		t.recordHomeRemoval(owner, remaining.KeyFingerprint, removed.KeyFingerprint)
 	}
 	if added != nil {
 		t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_ADD_STANDBY, owner, added.KeyFingerprint)
+	}
+}
+
+// recordHomeRemoval makes remainingKey the studio's first key.
+func (t *transaction) recordHomeRemoval(owner *studio, remainingKey, removedKey []byte) {
+	t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_REMOVE_STANDBY, owner, removedKey)
+	if !bytes.Equal(remainingKey, owner.Studio.KeyFingerprint) {
+		owner.Studio.KeyFingerprint = remainingKey
+		t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_JOIN, owner, remainingKey) // Rosters order a studio's keys by its joins.
 	}
 }
 
@@ -179,35 +187,6 @@ func (t *transaction) setSecondKey(owner *studio, fingerprint []byte) {
 	t.awaitReports(owner)
 	t.markStudioDirty(owner)
 	t.rekeyedStudios = append(t.rekeyedStudios, owner.Studio.Id)
-}
-
-// listLostSecondKeys returns the standbys that were added or removed in the heads that are later than committed. A studio on which two of
-// those differ has none.
-func listLostSecondKeys(heads []*apiv1.Roster, committed *apiv1.Roster) (changed []*apiv1.Studio) {
-	var laterKeys []map[string][]byte
-	for _, head := range heads {
-		if head.AuditEventCount > committed.AuditEventCount {
-			keys := map[string][]byte{}
-			for _, member := range head.Studios {
-				keys[member.Id+string(member.KeyFingerprint)] = member.SecondKeyFingerprint
-			}
-			laterKeys = append(laterKeys, keys)
-		}
-	}
-	if len(laterKeys) == 0 {
-		return nil
-	}
-	for _, member := range committed.Studios {
-		enrollment := member.Id + string(member.KeyFingerprint)
-		latest := laterKeys[0][enrollment]
-		if slices.ContainsFunc(laterKeys, func(keys map[string][]byte) bool { return !bytes.Equal(keys[enrollment], latest) }) {
-			latest = nil
-		}
-		if !bytes.Equal(latest, member.SecondKeyFingerprint) {
-			changed = append(changed, &apiv1.Studio{Id: member.Id, KeyFingerprint: member.KeyFingerprint, SecondKeyFingerprint: latest})
-		}
-	}
-	return changed
 }
 
 // awaitReports ends the lease of a studio with a standby, because the history in which it changed hands may be lost.

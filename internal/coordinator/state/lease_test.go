@@ -222,7 +222,9 @@ func TestHomeRepeatsALostChangeOnlyWithoutAHolder(t *testing.T) {
 	require.True(t, f.requireApplied(repeatHomes(f.desk, added)).Lease.AwaitsReports)
 	require.Equal(t, [][]byte{f.desk.KeyFingerprint, added.KeyFingerprint}, f.machine.ListKeys("a"))
 	f.requireRefused(newCreateBy(5), instanceFenced)
-	f.requireApplied(f.newUpdate(added, 0, promoteAction))
+	require.True(t, f.requireApplied(f.newUpdate(added, 0, promoteAction)).Lease.LacksReports)
+	f.requireApplied(f.newUpdate(added, 7, acquireAction))
+	f.requireApplied(f.newUpdate(added, 7, apiv1.LeaseAction_LEASE_ACTION_SET_SYNCHRONIZED))
 	f.requireRefused(repeatHomes(f.desk, nil), leaseForbidden)
 }
 

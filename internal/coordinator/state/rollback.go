@@ -24,7 +24,7 @@ func BuildLostHistory(request *apiv1.StartRecoveryRequest, committed *apiv1.Rost
 	}
 	for _, ended := range request.GetEndedAccesses() {
 		// The count orders the events of one history without a clock. The time orders those of two histories.
-		if committed.AuditEventCount > ended.RosterAuditEventCount && committed.Histories[ended.Studio].GetJoinUnixMs() >= ended.RosterUnixMs {
+		if committed.AuditEventCount > ended.RosterAuditEventCount && committed.Histories[ended.Studio].GetRedemptionUnixMs() >= ended.RosterUnixMs {
 			continue
 		}
 		for _, fingerprint := range ended.KeyFingerprints {
@@ -117,6 +117,7 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 	}
 	t.repeatLostConsents(lost.GetConsents())
 	t.recordError(t.repeatLostRemovals(lost.GetRemovals()))
+	t.repeatLostSuccessions(lost.GetSecondKeys()) // It precedes the ended keys, which include that of the removed home.
 	for _, ended := range lost.GetEndedKeys() {
 		if member := t.studios[ended.Id]; member.isEnrolled() && bytes.Equal(member.Studio.KeyFingerprint, ended.KeyFingerprint) {
 			t.recordError(t.revokeStudio(ended.Id))
@@ -133,6 +134,7 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 		}
 	}
 	t.recordError(t.endInvitations())
+	t.recordLostHolderKeys(lost)
 }
 
 // skipLostAuditEvents continues above the numbers that the home has seen. An event that may not have been committed moves

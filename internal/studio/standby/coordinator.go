@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -149,6 +150,11 @@ func (h *Home) updateLease(
 func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 	previous, stored := h.getFile(), lease.CloneVT()
 	stored.Instance, stored.IsExpired = 0, false
+	for _, home := range stored.Homes {
+		if index := previous.Lease.FindHome(home.KeyFingerprint); index >= 0 { // A roster has no names.
+			home.Name = cmp.Or(home.Name, previous.Lease.Homes[index].Name)
+		}
+	}
 	if lease.AwaitsReports || !lease.HasStandby() {
 		h.previousHolderID.Store(0)
 	} else if lease.FindHome(h.keyFingerprint) != int(lease.HolderIndex) {
@@ -174,8 +180,7 @@ func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 		if peer := file.getPeer(); peer == nil {
 			file.PeerDirectoryID, file.HasPeerCopies = 0, false
 		} else if peer.DirectoryId != 0 && !lease.AwaitsReports {
-			file.HasPeerCopies = file.HasPeerCopies || file.PeerDirectoryID != 0 && file.PeerDirectoryID != peer.DirectoryId
-			file.PeerDirectoryID = peer.DirectoryId
+			file.setPeerDirectory(peer.DirectoryId)
 		}
 		if !lease.AwaitsReports {
 			file.Report = &apiv1.LeaseReport{Counter: lease.Counter, IsHolder: lease.FindHome(h.keyFingerprint) == int(lease.HolderIndex)}
@@ -183,6 +188,13 @@ func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 		}
 		if isComplete(lease, self) {
 			file.CompleteTime, file.DirectoryID = time.Now(), h.directoryID
+		} else if lease.AwaitsReports && slices.ContainsFunc(lease.Homes, self.IsSameDirectory) {
+			file.DirectoryID = h.directoryID // This copy was synchronized, and had not read that before the rollback.
 		}
 	})
+}
+
+func (f *leaseFile) setPeerDirectory(directoryID uint64) {
+	f.HasPeerCopies = f.HasPeerCopies || f.PeerDirectoryID != 0 && f.PeerDirectoryID != directoryID
+	f.PeerDirectoryID = directoryID
 }

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -110,7 +111,11 @@ func (h *Home) Report(ctx context.Context) error {
 		if h.GetRole() != RoleReporter || lease.Generation != generation {
 			return nil
 		}
-		return &apiv1.UpdateLeaseRequest{Action: apiv1.LeaseAction_LEASE_ACTION_REPORT}
+		request := &apiv1.UpdateLeaseRequest{Action: apiv1.LeaseAction_LEASE_ACTION_REPORT}
+		if file := h.getFile(); file.Report.GetIsHolder() && file.CandidateID != h.directoryID {
+			request.Standby = &apiv1.StudioHome{DirectoryId: cmp.Or(file.CandidateID, file.PeerDirectoryID)}
+		}
+		return request
 	})
 	return err
 }

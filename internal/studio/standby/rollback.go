@@ -58,6 +58,9 @@ func (h *Home) endFollowingCandidacy(ctx context.Context, current *term) {
 		if !isWaitingFor(h.getFile(), current.findFollower(ctx)) {
 			return nil
 		}
-		return h.updateFile(func(file *leaseFile) { file.CandidateID = 0 })
+		return h.updateFile(func(file *leaseFile) {
+			file.setPeerDirectory(file.CandidateID)
+			file.CandidateID = 0
+		})
 	})
 }

@@ -887,6 +887,7 @@ type LostHistory struct {
 	CommittedVersions *CommittedVersions  `protobuf:"bytes,140,opt,name=committed_versions,json=committedVersions,proto3" json:"committed_versions,omitempty"`
 	CommittedLogs     []*LostCommittedLog `protobuf:"bytes,11,rep,name=committed_logs,json=committedLogs,proto3" json:"committed_logs,omitempty"`
 	// Only id and the two key fingerprints are set. A studio that still has the first key gets the second, which may be empty.
+	// From feature level 5, a studio whose second key is key_fingerprint first loses its first home.
 	SecondKeys []*v1.Studio `protobuf:"bytes,30,rep,name=second_keys,json=secondKeys,proto3" json:"second_keys,omitempty"`
 	// Only id and sharing are set. The studio's consent becomes its intersection with that one. Feature level 5.
 	Consents      []*v1.Studio `protobuf:"bytes,31,rep,name=consents,proto3" json:"consents,omitempty"`
