@@ -38,6 +38,28 @@ func TestLatestOfTwoTypedSharesCounts(t *testing.T) {
 	require.True(t, browsertest.Evaluate[bool](page, formatShareCheck("50 50")))
 }
 
+// Page.Click would repeat a click that has missed.
+func TestShareErrorMovesNoButtonDuringAClick(t *testing.T) {
+	t.Parallel()
+	page := openNewMix(t)
+	for _, step := range []struct {
+		text       string
+		errorCount int
+	}{{"120", 1}, {"30", 0}} {
+		page.TypeInto(lagosShareSelector, step.text)
+		point := browsertest.Evaluate[[2]int](page, `((button) => {
+			globalThis.isClicked = false;
+			button.onclick = (event) => (event.preventDefault(), (globalThis.isClicked = true));
+			button.scrollIntoView({ block: "center" });
+			const box = button.getBoundingClientRect();
+			return [box.x + box.width / 2, box.y + box.height / 2].map(Math.round);
+		})([...document.querySelectorAll("button")].find((button) => button.textContent.includes("Start mixing")))`)
+		page.DragPointer("mouse", point, point)
+		page.WaitForCount(".share-error:not([hidden])", "", step.errorCount)
+		require.True(t, browsertest.Evaluate[bool](page, "isClicked"), "after typing %s", step.text)
+	}
+}
+
 func TestRefusedShareStaysExplainedAndBlocksEveryFile(t *testing.T) {
 	t.Parallel()
 	page, _ := openBoardWithPhoto(t, encodePhoto(t, 0))

@@ -165,6 +165,7 @@ func TestSharingFormSavesAllOrNothing(t *testing.T) {
 	setNetworkFailure(page, false)
 	page.Click("button", "Save")
 	page.WaitForText("#toast", "Saved")
+	page.WaitUntil(`![...document.querySelectorAll("[role=alert]")].some((alert) => alert.checkVisibility() && alert.textContent)`)
 	require.False(t, paris.getStatus().GetSharing().GetIsSharedWithAll())
 	require.Equal(t, "ink wash", paris.getStatus().GetStyles()[0].GetDescription())
 }

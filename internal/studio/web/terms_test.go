@@ -31,8 +31,7 @@ func startDepositorsWith(t *testing.T, models []studio.Model) (cluster *coordina
 
 func (s *testStudio) shareUnder(isShared bool, terms *apiv1.Terms) {
 	request := &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{IsSharedWithAll: isShared, Terms: terms}}
-	studiotest.CallMethod(s.t, s.SetSharing, request)
-	s.waitForConfirmation()
+	require.True(s.t, studiotest.CallMethod(s.t, s.SetSharing, request).GetIsConfirmed())
 }
 
 func listShares(lagosShare float64) []*apiv1.StudioWeight {

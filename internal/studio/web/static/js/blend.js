@@ -10,6 +10,19 @@ const COLOR_COUNT = 6;
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 const getColorClass = (style) => `member-${style.index % COLOR_COUNT}`;
 
+// A field is blurred at mousedown. A message that appeared or vanished then would move the pressed button, and its click would be lost.
+let isMousePressed = false;
+const deferredUpdates = [];
+addEventListener("mousedown", () => (isMousePressed = true), { capture: true });
+for (const type of ["mouseup", "mousemove", "keydown"]) { // No mouseup follows a press that opens a menu.
+  addEventListener(type, (event) => {
+    isMousePressed &&= event.buttons > 0;
+    if (!isMousePressed) deferredUpdates.splice(0).forEach((update) => setTimeout(update));
+  }, { capture: true });
+}
+
+const runAfterMouseRelease = (update) => (isMousePressed ? deferredUpdates.push(update) : update());
+
 /** Shows styles, each { index, weight }, as segments in the color of their index. */
 export function renderBlendBar(bar, styles) {
   const segments = styles.map((style, position) => {
@@ -136,7 +149,7 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
       slider.input.value = shares[position];
       slider.share.value = refusedTexts.get(style) ?? shares[position];
       if (!refusedTexts.has(style)) slider.share.setCustomValidity("");
-      setMessage(slider.error, slider.share.validationMessage);
+      runAfterMouseRelease(() => setMessage(slider.error, slider.share.validationMessage));
       slider.input.ariaValueText = `${shares[position]}%`;
       slider.lock.ariaPressed = String(Boolean(style.isLocked));
     });
