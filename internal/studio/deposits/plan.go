@@ -41,6 +41,7 @@ func compareSlots(first, second slot) int {
 type styleLibrary interface {
 	GetRevision(style string) uint64
 	ClassifySources(style string, sources []*apiv1.PairSource) (isValid, isInvalid bool)
+	IsDiscarded(modelName string, sources []*apiv1.PairSource) bool
 }
 
 // baseState describes a valid base of a model with deposits.
@@ -202,7 +203,8 @@ func (p *plan) addSlot(in inputs, target slot, needs []*apiv1.MixSpec) {
 		next.deposit = deposits[len(deposits)-1]
 		next.content.Sources = in.findSources(next.deposit)
 	}
-	hasRevision := next.content.Sources != nil && next.deposit.GetStyleRevision() == in.styles.GetRevision(target.Style)
+	// Another training of the same revision, such as a successor's, needs no new deposit unless the deposit's training is discarded.
+	hasRevision := next.content.Sources != nil && next.deposit.GetStyleRevision() == in.styles.GetRevision(target.Style) && !in.isDiscarded(next.deposit)
 	if base.sources == nil && !hasRevision && in.styles.GetRevision(target.Style) != 0 {
 		p.missingBases = append(p.missingBases, target.getStandingSlot())
 	}
@@ -233,6 +235,11 @@ func (in inputs) findGroupKey() []byte {
 		}
 	}
 	return nil
+}
+
+// isDiscarded reports whether deposit has a training that the library has discarded, although its pairs may be current.
+func (in inputs) isDiscarded(deposit *apiv1.Deposit) bool {
+	return in.styles.IsDiscarded(deposit.GetHeader().GetModel(), in.findSources(deposit))
 }
 
 func isEqualSource(first, second *apiv1.PairSource) bool { return proto.Equal(first, second) }

@@ -19,7 +19,11 @@ var standing = slot{Model: "model"}
 // fakeStyles has one current revision of every style.
 type fakeStyles struct {
 	revision, invalidRevision uint64
-	isUnknown                 bool
+	isUnknown, ignoresParent  bool
+}
+
+func (f *fakeStyles) IsDiscarded(_ string, sources []*apiv1.PairSource) bool {
+	return f.ignoresParent && len(sources) > 1
 }
 
 func (f *fakeStyles) GetRevision(string) uint64 { return f.revision }
@@ -96,6 +100,15 @@ func (f *planFixture) addPairs(isTrained bool) {
 	if isTrained {
 		f.bases[standing] = baseState{sources: []*apiv1.PairSource{{Revision: 2}}}
 	}
+}
+
+// addParentToDeposit gives the deposit's training a parent, which the base lacks.
+func (f *planFixture) addParentToDeposit(ignoresParent bool) {
+	f.library.ignoresParent = ignoresParent
+	f.decisions = append(f.decisions, &policypb.Record{
+		Kind: policypb.Kind_KIND_WIDENING, Sharing: policy.ListStyleSharing(&apiv1.Sharing{IsSharedWithAll: true}, "parent"),
+	})
+	f.records[standing] = record{Digest: []byte("digest"), Sources: []*apiv1.PairSource{{Revision: 1}, {Style: "parent", Revision: 5}}}
 }
 
 // describePlan commits the fixture's decisions, and returns the steps of its plan.
@@ -175,22 +188,25 @@ func TestPlan(t *testing.T) {
 		change   func(*planFixture)
 		expected []string
 	}{
-		"unchanged":         {func(*planFixture) {}, []string{"current"}},
-		"base not loaded":   {func(f *planFixture) { f.bases = nil }, []string{"current"}},
-		"ended deposit":     {func(f *planFixture) { f.listed = nil }, []string{firstUpload}},
-		"ended, no base":    {func(f *planFixture) { f.listed, f.bases = nil, nil }, []string{"train"}},
-		"unscanned pairs":   {func(f *planFixture) { f.listed, f.library.isUnknown = nil, true }, nil},
-		"lost record":       {func(f *planFixture) { f.records = nil }, []string{firstUpload}},
-		"new requester":     {func(f *planFixture) { f.headKeys["b"] = newHeadKey("b") }, []string{"pin b", "keys [b] for mix 0"}},
-		"key from a mix":    {func(f *planFixture) { f.addNeed("b") }, []string{"pin b", "keys [b] for mix 0"}},
-		"invalid key":       {func(f *planFixture) { f.headKeys["b"] = make([]byte, 32) }, []string{"current"}},
-		"changed key":       {func(f *planFixture) { f.headKeys["a"] = newHeadKey("other") }, []string{"current"}},
-		"changed mix key":   {func(f *planFixture) { f.addNeed("a").HeadKey = newHeadKey("other") }, []string{"current"}},
-		"forbidden mix":     {func(f *planFixture) { f.addNeed("c") }, []string{"current"}},
-		"small budget":      {func(f *planFixture) { f.addNeed("a").BudgetBytes = 1000 }, []string{mixUpload, "current"}},
-		"deferred":          {func(f *planFixture) { f.addNeed("a"); f.listed, f.isDeferred = nil, map[slot]bool{standing: true} }, []string{mixUpload}},
-		"pairs in training": {func(f *planFixture) { f.addPairs(false) }, nil},
-		"added pairs":       {func(f *planFixture) { f.addPairs(true) }, []string{"upload revision 2 for mix 0"}},
+		"unchanged":          {func(*planFixture) {}, []string{"current"}},
+		"base not loaded":    {func(f *planFixture) { f.bases = nil }, []string{"current"}},
+		"ended deposit":      {func(f *planFixture) { f.listed = nil }, []string{firstUpload}},
+		"ended, no base":     {func(f *planFixture) { f.listed, f.bases = nil, nil }, []string{"train"}},
+		"unscanned pairs":    {func(f *planFixture) { f.listed, f.library.isUnknown = nil, true }, nil},
+		"lost record":        {func(f *planFixture) { f.records = nil }, []string{firstUpload}},
+		"new requester":      {func(f *planFixture) { f.headKeys["b"] = newHeadKey("b") }, []string{"pin b", "keys [b] for mix 0"}},
+		"key from a mix":     {func(f *planFixture) { f.addNeed("b") }, []string{"pin b", "keys [b] for mix 0"}},
+		"invalid key":        {func(f *planFixture) { f.headKeys["b"] = make([]byte, 32) }, []string{"current"}},
+		"changed key":        {func(f *planFixture) { f.headKeys["a"] = newHeadKey("other") }, []string{"current"}},
+		"changed mix key":    {func(f *planFixture) { f.addNeed("a").HeadKey = newHeadKey("other") }, []string{"current"}},
+		"forbidden mix":      {func(f *planFixture) { f.addNeed("c") }, []string{"current"}},
+		"small budget":       {func(f *planFixture) { f.addNeed("a").BudgetBytes = 1000 }, []string{mixUpload, "current"}},
+		"deferred":           {func(f *planFixture) { f.addNeed("a"); f.listed, f.isDeferred = nil, map[slot]bool{standing: true} }, []string{mixUpload}},
+		"pairs in training":  {func(f *planFixture) { f.addPairs(false) }, nil},
+		"added pairs":        {func(f *planFixture) { f.addPairs(true) }, []string{"upload revision 2 for mix 0"}},
+		"successor's base":   {func(f *planFixture) { f.addParentToDeposit(false) }, []string{"current"}},
+		"discarded training": {func(f *planFixture) { f.addParentToDeposit(true) }, []string{firstUpload}},
+		"discarded, no base": {func(f *planFixture) { f.addParentToDeposit(true); f.bases = nil }, []string{"train"}},
 		"lost last batch": {
 			func(f *planFixture) {
 				f.listed = slices.Insert(f.listed, 0, &apiv1.Deposit{Header: f.listed[0].GetHeader(), StyleRevision: 3})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
@@ -110,4 +111,16 @@ func listImageSizes(models []training.Model) (sizes []int) {
 		sizes = append(sizes, candidate.ImageSize)
 	}
 	return sizes
+}
+
+// IsDiscarded reports whether a training of the named model with these sources has a parent that the model no longer uses. An earlier
+// release shortened such a training, so neither its base nor its deposit is current.
+func (c catalog) IsDiscarded(modelName string, sources []*apiv1.PairSource) bool {
+	return c.config.isDiscarded(modelName, sources)
+}
+
+func (c *Config) isDiscarded(modelName string, sources []*apiv1.PairSource) bool {
+	return len(sources) > 1 && slices.ContainsFunc(c.Models, func(candidate training.Model) bool {
+		return candidate.GetName() == modelName && candidate.IgnoresParent
+	})
 }

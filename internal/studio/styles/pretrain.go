@@ -39,7 +39,7 @@ func (p *preparer) loadBase(_ context.Context, current run) (*Base, error) {
 	}
 	var base *Base
 	result, err := DecompressResult(stored.GetResult())
-	if current.model.IgnoresParent && len(stored.GetSources()) > 1 {
+	if p.config.isDiscarded(current.modelName, stored.GetSources()) {
 		err = errors.New("an earlier release shortened it by starting from another style")
 	}
 	if err == nil {
