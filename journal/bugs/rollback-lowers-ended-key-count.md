@@ -7,10 +7,11 @@ Found by an independent tester (a model).
 **Cause.** The restore lowered the count of ended keys below the one that the owner had stored.
 
 **Fix.** From feature level 5, the upper half of that count is the range of the mix numbers, which every restore and rollback raises. A restore also numbers
-a key that has joined and ended since the backup.
+a key that has joined and ended since the backup, and a recovery the key of a holder whose join it has lost.
 
 **Cost.** An owner may get the event again for a revocation that a restore repeats.
 
-**Open.** A recovery that loses a holder's first join has no record of that studio to number. A backup of level 4 numbers the roster's revocations as before.
+**Open.** A backup of level 4 numbers the roster's revocations as before.
 
-**Tests.** `TestRevokedHolderIsListedAfterARollback`, `TestRestoreListsAHolderThatJoinedAndWasRevokedAfterTheBackup`.
+**Tests.** `TestRevokedHolderIsListedAfterARollback`, `TestRestoreListsAHolderThatJoinedAndWasRevokedAfterTheBackup`,
+`TestRecoveryListsAHolderWhoseJoinIsLost`.

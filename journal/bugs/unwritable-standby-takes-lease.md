@@ -11,6 +11,7 @@ and releases the lease. A write error is reported as one.
 
 **Cost.** One more file is written and synchronized in each takeover.
 
-**Open.** An agent that starts and fails later leaves the other home out of sync.
+**Open.** An agent that starts and fails later leaves the other home out of sync (failed-successor). Returning the lease would need proof that the agent has
+confirmed nothing, but its loops confirm the lease and call the coordinator from their start. No fix was built.
 
-**Test.** `TestStandbyThatCannotActLeavesTheAgentComplete`.
+**Tests.** `TestStandbyThatCannotActLeavesTheAgentComplete`. `TestAgentActsAfterItsSuccessorHasFailedWithoutAWrite` is an expected failure.

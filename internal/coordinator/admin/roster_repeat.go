@@ -42,16 +42,20 @@ func (c *Client) repeatLostRestrictions(ctx context.Context, current *apiv1.Rost
 	return isChanged, nil
 }
 
-// listUnrepeatedAccesses is listEndedAccesses without the keys of a studio whose second home in current has removed the first. That home
-// repeats the removal, and no home acts until it has connected.
+// listUnrepeatedAccesses is listEndedAccesses for a studio whose first key may differ because one of its homes has removed the other.
 func listUnrepeatedAccesses(lost []*apiv1.Roster, current *apiv1.Roster) (accesses []*apiv1.EndedAccess) {
 	studios := indexStudios(current)
 	for _, head := range selectHeads(lost) {
 		lostStudios := indexStudios(head)
 		for _, ended := range listEndedAccesses([]*apiv1.Roster{head}) {
-			if secondKey := studios[ended.Studio].GetSecondKeyFingerprint(); len(secondKey) > 0 &&
-				bytes.Equal(secondKey, lostStudios[ended.Studio].GetKeyFingerprint()) {
-				ended.KeyFingerprints = nil
+			studio, lostKey := studios[ended.Studio], lostStudios[ended.Studio].GetKeyFingerprint()
+			redemptionUnixMs := head.Histories[ended.Studio].GetRedemptionUnixMs()
+			switch {
+			case len(lostKey) > 0 && bytes.Equal(lostKey, studio.GetSecondKeyFingerprint()):
+				ended.KeyFingerprints = nil // The second home repeats its removal of the first.
+			case len(lostKey) == 0 && len(studio.GetKeyFingerprint()) > 0 && redemptionUnixMs != 0 &&
+				redemptionUnixMs == current.Histories[ended.Studio].GetRedemptionUnixMs():
+				ended.KeyFingerprints = append(ended.KeyFingerprints, studio.GetKeyFingerprint()) // A revocation covers each successor.
 			}
 			accesses = append(accesses, ended)
 		}

@@ -27,3 +27,18 @@ func TestLostRemovalOfTheFirstHomeIsNoRevocation(t *testing.T) {
 	reduced := listStandbyRosters([]*apiv1.Roster{newRoster(secondKey, nil)})
 	require.Equal(t, secondKey, reduced[0].Studios[0].KeyFingerprint, "a recovery needs the key of a successor without a standby")
 }
+
+func TestLostRevocationCoversALaterSuccessor(t *testing.T) {
+	firstKey, secondKey := []byte("first"), []byte("second")
+	revoked := &apiv1.Roster{
+		FormatVersion: 3, Studios: []*apiv1.Studio{{Id: "a"}},
+		Histories: map[string]*apiv1.StudioHistory{"a": {KeyFingerprints: [][]byte{firstKey}, JoinUnixMs: 10}},
+	}
+	current := &apiv1.Roster{
+		Studios:   []*apiv1.Studio{{Id: "a", KeyFingerprint: secondKey}},
+		Histories: map[string]*apiv1.StudioHistory{"a": {JoinUnixMs: 30, EnrollmentUnixMs: new(int64(10))}},
+	}
+	require.Contains(t, listUnrepeatedAccesses([]*apiv1.Roster{revoked}, current)[0].KeyFingerprints, secondKey)
+	current.Histories["a"].EnrollmentUnixMs = nil // The key is that of a later invitation.
+	require.NotContains(t, listUnrepeatedAccesses([]*apiv1.Roster{revoked}, current)[0].KeyFingerprints, secondKey)
+}
