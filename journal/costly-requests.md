@@ -37,3 +37,5 @@ One Apply each, in memory on a loaded host, for a studio in 10,000 live mixes. T
 
 `CreateMix` remains: at 500 per second and the largest consent, it would take all of Apply's time. An inline deposit is charged in advance, because a session
 can have many without a reply, and a large one afterwards. `TestStandingDepositIsChargedForTheLiveMixes` covers the first.
+
+Each command that decodes lists of deposits is also charged for their size ([measurement](bugs/long-deposit-list-slows-the-nodes.md)).

@@ -631,9 +631,12 @@ type GetDepositRequest struct {
 	// The digest of a deposit that the caller has. If it is the member's, the response has no delta, sealed_head and wrapped_key.
 	HeldDigest []byte `protobuf:"bytes,3,opt,name=held_digest,json=heldDigest,proto3" json:"held_digest,omitempty"`
 	// A mix of the caller whose generator of the member's style it asks to reuse, or 0.
-	OriginMix     uint64 `protobuf:"varint,4,opt,name=origin_mix,json=originMix,proto3" json:"origin_mix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OriginMix uint64 `protobuf:"varint,4,opt,name=origin_mix,json=originMix,proto3" json:"origin_mix,omitempty"`
+	// The caller sends CompleteMixRequest.replacement_count. Otherwise, from feature level 5, it may reuse only a generator that the deposits
+	// of this mix alone have shaped.
+	CanDiscardGenerator bool `protobuf:"varint,5,opt,name=can_discard_generator,json=canDiscardGenerator,proto3" json:"can_discard_generator,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetDepositRequest) Reset() {
@@ -692,6 +695,13 @@ func (x *GetDepositRequest) GetOriginMix() uint64 {
 		return x.OriginMix
 	}
 	return 0
+}
+
+func (x *GetDepositRequest) GetCanDiscardGenerator() bool {
+	if x != nil {
+		return x.CanDiscardGenerator
+	}
+	return false
 }
 
 type GetDepositResponse struct {
@@ -915,14 +925,15 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1ab\n" +
 	"\x13KeySuccessionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.sketchmix.v1.HeadKeySuccessionR\x05value:\x028\x01\"\x88\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.sketchmix.v1.HeadKeySuccessionR\x05value:\x028\x01\"\xbc\x01\n" +
 	"\x11GetDepositRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12!\n" +
 	"\fmember_index\x18\x02 \x01(\rR\vmemberIndex\x12\x1f\n" +
 	"\vheld_digest\x18\x03 \x01(\fR\n" +
 	"heldDigest\x12\x1d\n" +
 	"\n" +
-	"origin_mix\x18\x04 \x01(\x04R\toriginMix\"\xc0\x01\n" +
+	"origin_mix\x18\x04 \x01(\x04R\toriginMix\x122\n" +
+	"\x15can_discard_generator\x18\x05 \x01(\bR\x13canDiscardGenerator\"\xc0\x01\n" +
 	"\x12GetDepositResponse\x12/\n" +
 	"\adeposit\x18\x01 \x01(\v2\x15.sketchmix.v1.DepositR\adeposit\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\fR\x05delta\x12\x1f\n" +

@@ -140,6 +140,7 @@ func (m *GetDepositRequest) CloneVT() *GetDepositRequest {
 	r.Mix = m.Mix
 	r.MemberIndex = m.MemberIndex
 	r.OriginMix = m.OriginMix
+	r.CanDiscardGenerator = m.CanDiscardGenerator
 	if rhs := m.HeldDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -482,6 +483,16 @@ func (m *GetDepositRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CanDiscardGenerator {
+		i--
+		if m.CanDiscardGenerator {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.OriginMix != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginMix))
 		i--
@@ -645,6 +656,9 @@ func (m *GetDepositRequest) SizeVT() (n int) {
 	}
 	if m.OriginMix != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginMix))
+	}
+	if m.CanDiscardGenerator {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1525,6 +1539,26 @@ func (m *GetDepositRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanDiscardGenerator", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanDiscardGenerator = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2426,6 +2460,26 @@ func (m *GetDepositRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanDiscardGenerator", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanDiscardGenerator = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,9 @@
 package server
 
 import (
+	"cmp"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
@@ -9,6 +12,8 @@ import (
 const (
 	// visitedMixCostBytes keeps a studio's commands to about a tenth of Apply's time. journal/costly-requests.md has the measurements.
 	visitedMixCostBytes = 20
+	// listBytesPerCostByte does the same for the lists of deposits that a command decodes and writes.
+	listBytesPerCostByte = 16
 	// maxStateCostBytes lets the largest command fit into a burst.
 	maxStateCostBytes = writeBurstBytes / 2
 )
@@ -17,19 +22,33 @@ func isConsentChange(command *statepb.Command) bool {
 	return command.GetCommitDecisions() != nil || command.GetSetSharing() != nil
 }
 
-// estimateStateCost returns what command costs beyond its own size, because Apply visits the studio's stored consent or its live mixes.
+// estimateStateCost returns what command costs beyond its own size, because Apply visits the studio's stored consent, its live mixes or
+// lists of deposits.
 func (s *Server) estimateStateCost(studioID string, command *statepb.Command) (costBytes int) {
 	pause, deposit := command.GetPauseMixes(), command.GetUpload().GetHeader().GetDeposit()
 	isStandingDeposit := deposit != nil && deposit.GetMix() == 0
-	if pause == nil && !isConsentChange(command) && command.GetSetProfile() == nil && command.GetAddDepositKeys() == nil && !isStandingDeposit {
+	visitsMixes := pause != nil || isConsentChange(command) || command.GetSetProfile() != nil || command.GetAddDepositKeys() != nil || isStandingDeposit
+	mixNumber := cmp.Or(command.GetRecordDelivery().GetMix(), command.GetCompleteMix().GetMix())
+	readsDeposits := mixNumber != 0 || deposit != nil || isConsentChange(command) || command.GetAddDepositKeys() != nil
+	created := command.GetCreateMix()
+	if !visitsMixes && !readsDeposits && !created.GetUsesDeposits() {
 		return 0
 	}
-	_ = s.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error { // It fails only until the state is loaded.
+	_ = s.stateMachine.View(func(machine *state.Machine, store kv.Reader) error { // It fails only until the state is loaded.
 		mixCount := machine.CountLiveMixes(studioID)
 		if pause != nil {
 			mixCount = min(mixCount, len(pause.GetMixes()))
 		}
-		if costBytes = mixCount * visitedMixCostBytes; isConsentChange(command) {
+		if visitsMixes {
+			costBytes = mixCount * visitedMixCostBytes
+		}
+		if readsDeposits {
+			costBytes += machine.MeasureDepositLists(store, studioID, mixNumber) / listBytesPerCostByte
+		}
+		for _, share := range created.GetCohort()[:min(len(created.GetCohort()), apiv1.MaxCohortSize)] {
+			costBytes += machine.MeasureDepositLists(store, share.GetStudio(), 0) / listBytesPerCostByte
+		}
+		if isConsentChange(command) {
 			costBytes += machine.MeasureSharing(studioID)
 		}
 		return nil

@@ -16,6 +16,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
+	"github.com/sketchmix/sketchmix/internal/model"
 )
 
 // runForEachProtocol runs test on a simulated clock. entryBytes is the encoded size of an empty entry of a list.
@@ -141,6 +142,37 @@ func TestCommandThatVisitsLiveMixesIsChargedForThem(t *testing.T) {
 		_, err := studios[1].newRawClient(cluster.nodes[0]).PauseMixes(cluster.ctx, connect.NewRequest(repeated))
 		require.NoError(t, err)
 		require.Less(t, proposedBytes.Load(), int64(100))
+	})
+}
+
+func TestCommandThatDecodesDepositsIsChargedForTheirList(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster := startCluster(t, 1)
+		studio, ctx := cluster.startStudios(1)[0], cluster.ctx
+		layout := cluster.registerModel(smallDeltaBytes, func(manifest *apiv1.Manifest) { manifest.Phases[0].RoundCount = 1 })
+		sharing, styles := new(apiv1.Sharing), []string{}
+		for index := range 64 {
+			styles = append(styles, fmt.Sprintf("%063d", index))
+			sharing.Styles = append(sharing.Styles, &apiv1.StyleSharing{Style: styles[index], Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+		}
+		point, err := studio.GetCommitPoint(ctx, nil)
+		require.NoError(t, err)
+		for _, request := range []*apiv1.CommitDecisionsRequest{{}, {Sharing: sharing, IsWidening: true}} {
+			point, err = studio.CommitDecisions(ctx, point, request)
+			require.NoError(t, err)
+		}
+		delta := loadmodel.GenerateDelta(layout, 0, 0)
+		var payload []byte
+		for _, style := range styles {
+			payload = slices.Concat(delta, []byte(style))
+			header := &apiv1.DepositHeader{Model: layout.GetManifest().GetName(), Style: style, DeltaBytes: uint32(len(delta)), ParentStyles: styles}
+			require.NoError(t, studio.UploadDelta(ctx, &apiv1.DeltaHeader{CommitPoint: point.GetToken(), Deposit: header}, payload))
+		}
+		startTime := time.Now()
+		for range 200 {
+			require.NoError(t, studio.AddDepositKeys(ctx, point.GetToken(), model.Digest(payload), nil))
+		}
+		require.GreaterOrEqual(t, time.Since(startTime), 2*time.Second, "3 MB for a list of 270 KB, at 1 MB per second after a burst of 1 MB")
 	})
 }
 

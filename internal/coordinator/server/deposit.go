@@ -32,6 +32,9 @@ func (s *service) GetDeposit(
 	ctx context.Context, request *connect.Request[apiv1.GetDepositRequest],
 ) (*connect.Response[apiv1.GetDepositResponse], error) {
 	response := new(apiv1.GetDepositResponse)
+	if s.directory.featureLevel.Load() < 5 {
+		request.Msg.CanDiscardGenerator = false
+	}
 	_, err := s.proposeAdmitted(ctx, &statepb.Command{Operation: &statepb.Command_RecordDelivery{RecordDelivery: request.Msg}})
 	if err == nil {
 		getCall(ctx).onFinish, err = s.readDownload(ctx, response, func(machine *state.Machine, store kv.Reader) error {

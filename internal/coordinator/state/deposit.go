@@ -48,6 +48,30 @@ func (s *studio) readDeposits(store kv.Reader) ([]*depositRecord, error) {
 	return list.Deposits, err
 }
 
+func (m *Machine) loadDepositListSizes(store kv.Reader) error {
+	for studioID, owner := range m.studios {
+		value, err := store.Get(newKey(depositListPrefix).addName(studioID))
+		if err != nil {
+			return err
+		}
+		owner.depositListBytes = len(value)
+	}
+	return nil
+}
+
+// MeasureDepositLists returns the encoded size of the studio's list of deposits. If mixNumber is not 0, it is that of all members of this mix.
+func (m *Machine) MeasureDepositLists(store kv.Reader, studioID string, mixNumber uint64) (sizeBytes int) {
+	if mixNumber == 0 {
+		return cmp.Or(m.studios[studioID], &studio{}).depositListBytes
+	}
+	if mix, _, err := m.findMix(store, studioID, mixNumber); err == nil && mix.Spec.UsesDeposits() {
+		for _, member := range mix.studios {
+			sizeBytes += member.depositListBytes
+		}
+	}
+	return sizeBytes
+}
+
 func findDeposit(deposits []*depositRecord, digest []byte) *depositRecord {
 	for _, stored := range deposits {
 		if bytes.Equal(stored.Deposit.Digest, digest) {
@@ -67,9 +91,11 @@ func (t *transaction) writeDeposits(owner *studio, deposits []*depositRecord) {
 	delete(t.depositCandidates, owner)
 	if listKey := newKey(depositListPrefix).addName(owner.Studio.Id); len(deposits) == 0 {
 		t.batch.Delete(listKey)
-		owner.NextDepositSweepMs = 0
+		owner.NextDepositSweepMs, owner.depositListBytes = 0, 0
 	} else {
-		t.writeRecord(listKey, &statepb.DepositList{Deposits: deposits})
+		list := &statepb.DepositList{Deposits: deposits}
+		t.writeRecord(listKey, list)
+		owner.depositListBytes = list.SizeVT()
 		owner.NextDepositSweepMs = cmp.Or(owner.NextDepositSweepMs, t.globals.NowMs+hourMs)
 	}
 	t.markStudioDirty(owner)
@@ -250,6 +276,10 @@ func listUsableDeposits(deposits []*depositRecord, header *apiv1.DepositHeader) 
 		other := stored.Deposit.Header
 		return stored.IsSuperseded || other.Model != header.Model || other.Style != header.Style || other.Mix != header.Mix
 	})
+}
+
+func newSuspendedDepositRefusal(owner *studio) error {
+	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE, "studio %q has not connected since the cluster's recovery", owner.Studio.Id)
 }
 
 func newEndedDepositRefusal(owner *studio) error {

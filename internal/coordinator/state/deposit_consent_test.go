@@ -59,6 +59,40 @@ func TestCompletionWithoutAReplacementCountDropsAWithdrawnPartner(t *testing.T) 
 	require.Equal(t, apiv1.MixState_MIX_STATE_PARTIAL, f.requireApplied(f.newComplete(mix)).Mix.Status.State)
 }
 
+func TestCompletionWithoutAReplacementCountKeepsAConsentingPartner(t *testing.T) {
+	f := newDepositFixture(t)
+	wideOrigin, origin, mix := f.createDepositMix("a", "b", "c"), f.createDepositMix("a", "b"), f.createDepositMix("a", "b")
+	require.False(t, f.requestReuseWith(mix, wideOrigin, false), "only the loss of b could answer a withdrawal of c")
+	require.True(t, f.requestReuseWith(mix, origin, false))
+	f.commitDecisions("b", &commitRequest{WithdrawnStyles: []string{""}})
+	f.storeDeposit("b", 3)
+	completion := f.newComplete(mix)
+	completion.GetCompleteMix().OriginMixes = []uint64{origin}
+	require.Equal(t, apiv1.MixState_MIX_STATE_COMPLETE, f.requireApplied(completion).Mix.Status.State, "the same revision is deposited again")
+	f.commitDecisions("b", &commitRequest{WithdrawnStyles: []string{""}})
+	f.storeDeposit("b", 9)
+	require.Contains(t, f.requireApplied(f.newComplete(origin)).Mix.Status.Members[1].DropReason, "withdrawn")
+}
+
+func TestFinishedMixAwaitsAKeyThatTheRequesterLostBelowLevel5(t *testing.T) {
+	f := newLevel4Fixture(t, 1, 1)
+	for _, studio := range []string{"a", "b"} {
+		f.commitDecisions(studio, &commitRequest{})
+	}
+	f.storeDeposit("a", 2)
+	deposit := f.newDeposit("b", 3, 0)
+	f.requireApplied(deposit)
+	f.requireApplied(newDepositKeys(deposit, "a"))
+	mix := f.createDepositMix("a", "b")
+	f.requireApplied(f.newComplete(mix))
+	f.requireApplied(newInvite("a", "second"))
+	f.requireApplied(newEnroll("a", "second", "new key"))
+	f.requireApplied(newRaiseLevel(apiv1.MaxFeatureLevel))
+	require.Contains(t, f.applyCommand(newDelivery("a", mix, 1)).Refusal.GetMessage(), "has yet to send the key")
+	f.requireApplied(newDepositKeys(deposit, "a"))
+	f.requireApplied(newDelivery("a", mix, 1))
+}
+
 func TestShorterListLetsAMixFinishWithItsDeposit(t *testing.T) {
 	f := newDepositFixture(t)
 	origin, follower, excluded := f.createDepositMix("a", "b"), f.createDepositMix("a", "b"), f.createDepositMix("a", "b", "c")

@@ -155,20 +155,39 @@ func (t *transaction) listWithdrawnPartners(mix *mixEntry, request *apiv1.Comple
 	return indexes
 }
 
-// checkGeneratorConsent precedes the completion of a mix. A requester without replacement_count cannot discard a stored generator, unless the
+// dropWithdrawnPartners is checkGeneratorConsent for a requester without replacement_count, which discards a stored generator only if the
 // mix loses a member.
+func (t *transaction) dropWithdrawnPartners(mix *mixEntry, request *apiv1.CompleteMixRequest) (canComplete bool, err error) {
+	if mix.Spec.FeatureLevel >= 5 { // findAllowedOrigin has allowed no origin with another deposit than the mix's.
+		request = &apiv1.CompleteMixRequest{}
+	}
+	var withdrawn []int
+	for _, index := range t.listWithdrawnPartners(mix, request) {
+		member := mix.Status.Members[index]
+		hasSamePairs := func(stored *depositRecord) bool {
+			return member.StyleRevision != 0 && stored.Deposit.StyleRevision == member.StyleRevision && stored.Deposit.AncestryDigest == member.AncestryDigest
+		}
+		if mix.studios[index].AreDepositsSuspended {
+			return false, newSuspendedDepositRefusal(mix.studios[index])
+		} else if len(request.OriginMixes) > 0 || !slices.ContainsFunc(t.listCandidates(mix, index), hasSamePairs) {
+			withdrawn = append(withdrawn, index)
+		}
+	}
+	for _, index := range withdrawn {
+		t.dropMember(mix, index, "its deposit was withdrawn before the mix was complete")
+	}
+	return len(withdrawn) == 0, nil
+}
+
+// checkGeneratorConsent precedes the completion of a mix.
 func (t *transaction) checkGeneratorConsent(mix *mixEntry, request *apiv1.CompleteMixRequest) (canComplete bool, err error) {
 	if !t.HasLevel5() || !mix.Spec.UsesDeposits() {
 		return true, nil
 	}
-	withdrawn := t.listWithdrawnPartners(mix, request)
 	if request.ReplacementCount == nil {
-		for _, index := range withdrawn {
-			t.dropMember(mix, index, "its deposit was withdrawn before the mix was complete")
-		}
-		return len(withdrawn) == 0, nil
+		return t.dropWithdrawnPartners(mix, request)
 	}
-	if len(withdrawn) > 0 || request.GetReplacementCount() != mix.Status.CountReplacedDeposits() {
+	if len(t.listWithdrawnPartners(mix, request)) > 0 || request.GetReplacementCount() != mix.Status.CountReplacedDeposits() {
 		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_GENERATOR_OUTDATED,
 			"a deposit that has shaped the generator of mix %d has ended; train it again", mix.Spec.Number)
 	}

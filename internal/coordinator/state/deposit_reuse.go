@@ -114,6 +114,11 @@ func (m *Machine) findAllowedOrigin(store kv.Reader, mix *mixEntry, request *api
 	if origin == nil || origin.Spec.Request.Model != mix.Spec.Request.Model {
 		return nil, err
 	}
+	if m.HasLevel5() && !request.CanDiscardGenerator { // Only the end of one of the mix's own deposits may then forbid the generator.
+		for index := range shapers {
+			shapers[index].isNarrowed = true
+		}
+	}
 	if !allowsReuse(shapers, mix.describePartners(), mix.describeReuseMember(int(request.MemberIndex))) {
 		return nil, nil
 	}

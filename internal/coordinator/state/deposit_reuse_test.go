@@ -9,10 +9,12 @@ import (
 )
 
 // requestReuse asks for the generator of member 1 of mix.
-func (f *fixture) requestReuse(mix, origin uint64) bool {
+func (f *fixture) requestReuse(mix, origin uint64) bool { return f.requestReuseWith(mix, origin, true) }
+
+func (f *fixture) requestReuseWith(mix, origin uint64, canDiscardGenerator bool) bool {
 	delivery := newDelivery("a", mix, 1)
 	request := delivery.GetRecordDelivery()
-	request.OriginMix = origin
+	request.OriginMix, request.CanDiscardGenerator = origin, canDiscardGenerator
 	f.requireApplied(delivery)
 	response, err := f.machine.GetDeposit(f.store, "a", request)
 	require.NoError(f.t, err)

@@ -240,8 +240,7 @@ func (m *Machine) findDeliverableDeposit(
 	case stored == nil || !mix.Status.Members[index].IsActive() || lacksKey && stored.IsSuperseded:
 		return nil, nil, newEndedDepositRefusal(owner)
 	case owner.AreDepositsSuspended:
-		return nil, nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
-			"studio %q has not connected since the cluster's recovery", owner.Studio.Id)
+		return nil, nil, newSuspendedDepositRefusal(owner)
 	case lacksKey: // A new invitation has deleted it, and the owner's agent wraps it again.
 		return nil, nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
 			"studio %q has yet to send the key of its deposit again", owner.Studio.Id)

@@ -39,6 +39,8 @@ type studio struct {
 	isDirty                                 bool
 	// None of the studio's credits has an earlier day than creditStartDay. It is not stored, and 0 is always correct.
 	creditStartDay uint32
+	// depositListBytes is the size of the stored list of deposits. Apply does not read it.
+	depositListBytes int
 }
 
 // mixEntry is a MixRecord with its references resolved.
@@ -75,7 +77,7 @@ func Load(store kv.Reader) (*Machine, error) {
 		studios:   map[string]*studio{},
 		liveMixes: map[uint64]*mixEntry{},
 	}
-	for _, load := range []func(kv.Reader) error{machine.loadModels, machine.loadStudios, machine.loadLiveMixes} {
+	for _, load := range []func(kv.Reader) error{machine.loadModels, machine.loadStudios, machine.loadDepositListSizes, machine.loadLiveMixes} {
 		if err := load(store); err != nil {
 			return nil, err
 		}

@@ -234,7 +234,7 @@ func (r *partnerRun) takeDownload(kept *storepb.KeptStyle) {
 func (r *partnerRun) requestDelivery(ctx context.Context, source *flight) (isAllowed bool, err error) {
 	request := &apiv1.GetDepositRequest{Mix: r.getSpec().GetNumber(), MemberIndex: uint32(r.memberIndex)}
 	if source != nil {
-		request.OriginMix = source.originMix
+		request.OriginMix, request.CanDiscardGenerator = source.originMix, true
 	}
 	if r.download != nil || source != nil && bytes.Equal(source.digest, r.digest) {
 		request.HeldDigest = r.digest
