@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/crc64"
 	"io"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -18,7 +19,10 @@ import (
 // short read per file, and never shows that a file is unchanged. Stored content IDs and revisions depend on it.
 const contentSampleBytes = 32 << 10
 
-var crc64Table = crc64.MakeTable(crc64.ECMA)
+var (
+	crc64Table   = crc64.MakeTable(crc64.ECMA)
+	errNotHashed = errors.New("the agent has not hashed the file yet")
+)
 
 // IdentifiedStyle holds the pairs whose paths propose one style.
 type IdentifiedStyle struct {
@@ -62,14 +66,27 @@ type IdentifiedPair struct {
 
 // IdentifyPairs returns every style's pairs without decoding them. It adds each failure to the style's problems, and omits the pairs
 // with an image that is intact but unusable. A read error from before retryTime makes its pair undecoded again.
-func (l *Listing) IdentifyPairs(ctx context.Context, fingerprints *Fingerprints, retryTime time.Time) (styles []IdentifiedStyle, err error) {
+func (l *Listing) IdentifyPairs(ctx context.Context, fingerprints *Fingerprints, retryTime time.Time) ([]IdentifiedStyle, error) {
+	return l.identifyPairs(ctx, fingerprints, retryTime, true)
+}
+
+// IdentifyHashedPairs is IdentifyPairs without any read. A file that HashFiles has not reached counts as unreadable.
+func (l *Listing) IdentifyHashedPairs(ctx context.Context, fingerprints *Fingerprints, retryTime time.Time) ([]IdentifiedStyle, error) {
+	return l.identifyPairs(ctx, fingerprints, retryTime, false)
+}
+
+func (l *Listing) identifyPairs(ctx context.Context, fingerprints *Fingerprints, retryTime time.Time, mayRead bool) (styles []IdentifiedStyle, err error) {
 	var allKeys []fingerprintKey
 	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
 		keys, results := make([]fingerprintKey, sideCount*len(style.pairs)), make([][sideCount]fingerprint, len(style.pairs))
 		if err := runOnAllCores(ctx, len(style.pairs), func(_ context.Context, index int) error {
 			for side := range sideCount {
 				keys[sideCount*index+side] = style.buildFingerprintKey(style.pairs[index], side)
-				results[index][side], _ = style.identifyFile(style.pairs[index], side, fingerprints, true)
+				if mayRead || fingerprints.getFingerprint(keys[sideCount*index+side]).FileDigest != 0 {
+					results[index][side], _ = style.identifyFile(style.pairs[index], side, fingerprints, true)
+				} else {
+					results[index][side].failure = &fs.PathError{Op: "read", Path: style.pairs[index][side].path, Err: errNotHashed}
+				}
 			}
 			return nil
 		}); err != nil {

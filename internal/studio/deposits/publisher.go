@@ -295,11 +295,8 @@ func (p *Publisher) collectInputs(current *policy.Policy, bases []*styles.Base, 
 	in := inputs{
 		policy: current, isPaused: p.config.Compute.GetLimits().GetIsPaused(), styles: library, bases: map[slot]baseState{},
 		listed: p.listing.deposits, headKeys: p.listing.headKeys, records: p.records, isDeferred: map[slot]bool{},
-		keySets: p.listing.keySets, keyValidity: p.listing.keyValidity,
+		keySets: p.listing.keySets, keyValidity: p.listing.keyValidity, uncheckedStyles: p.listUncheckedStyles(),
 	}
-	unchecked := library.ListUncheckedStyles()
-	p.endedStyles = slices.DeleteFunc(p.endedStyles, func(style string) bool { return !slices.Contains(unchecked, style) })
-	in.uncheckedStyles = slices.DeleteFunc(unchecked, func(style string) bool { return slices.Contains(p.endedStyles, style) })
 	for _, base := range bases {
 		if !p.config.Compute.UsesDeposits(base.Model) {
 			continue

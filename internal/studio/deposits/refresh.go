@@ -44,7 +44,7 @@ func (p *Publisher) followRefreshes(ctx context.Context, studio string, needs []
 				followed.revisions[base.GetRevision()] = true
 			}
 			followed.revisions[library.GetLatestRevision(followed.target.Style)] = true
-			followed.isUnreadable = library.GetRevision(followed.target.Style) == 0
+			followed.isUnreadable = library.IsUnusable(followed.target.Style)
 			ready = append(ready, spec)
 		}
 	}

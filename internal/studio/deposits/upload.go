@@ -37,6 +37,7 @@ func (d *sealedDeposit) isFor(current *policy.Policy, next task, stored record) 
 }
 
 func (p *Publisher) runTask(ctx context.Context, current *policy.Policy, next task) (err error) {
+	defer p.followWithdrawals(ctx)()
 	changeCount := p.listing.changeCount
 	if next.deposit == nil {
 		err = p.uploadDeposit(ctx, current, next)

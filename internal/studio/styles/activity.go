@@ -49,6 +49,9 @@ type activity struct {
 	retryTime time.Time
 	// hasNewInput is set if the input has changed since the latest start, so that a failure of that run delays no other.
 	hasNewInput bool
+	// isRunOnNewInput is set during a run that has started with hasNewInput. failureScanNumber is that of the first scan after the latest input has failed.
+	isRunOnNewInput   bool
+	failureScanNumber uint64
 	// meter and isAwaited are common to all views. isAwaited is set while a mix waits for the work.
 	meter     *progressMeter
 	isAwaited *atomic.Bool
@@ -58,6 +61,11 @@ func newActivity() activity { return activity{meter: &progressMeter{}, isAwaited
 
 func (a *activity) canStart() bool {
 	return a.cancel == nil && (a.hasNewInput || !time.Now().Before(a.retryTime))
+}
+
+// hasFailed reports whether the work has failed on the present files. A file that is renamed or touched during a run only causes another.
+func (v *view) hasFailed(work *activity) bool {
+	return work.problem != "" && !work.hasNewInput && !work.isRunOnNewInput && v.finishedScanCount >= work.failureScanNumber
 }
 
 func (a *activity) getProgress() Progress {
@@ -76,6 +84,7 @@ func (s *state) startActivity(
 		return
 	}
 	ctx, cancel := context.WithCancel(s.config.Group.GetContext())
+	target.isRunOnNewInput = target.hasNewInput
 	target.cancel, target.retryTime, target.hasNewInput = cancel, time.Time{}, false
 	target.meter.resetProgress(stage)
 	isAwaited := target.isAwaited.Load
@@ -89,7 +98,8 @@ func (s *state) startActivity(
 		s.updateView(func(next *view) {
 			isCancelled := ctx.Err() != nil
 			target := finish(next, !isCancelled && err == nil)
-			switch target.cancel = nil; {
+			isFirstFailure := target.problem == "" || target.isRunOnNewInput
+			switch target.cancel, target.isRunOnNewInput = nil, false; {
 			case isCancelled:
 			case err != nil:
 				if target.problem != err.Error() {
@@ -97,7 +107,9 @@ func (s *state) startActivity(
 				}
 				delay := max(min(minScanInterval, s.config.MaxScanInterval), min(maxRetryDelay, retryDelayFactor*time.Since(start)))
 				target.problem, target.retryTime = err.Error(), time.Now().Add(delay)
-				s.requestScan()
+				if scanNumber := s.requestScan(); isFirstFailure {
+					target.failureScanNumber = scanNumber
+				}
 			default:
 				target.problem = ""
 			}

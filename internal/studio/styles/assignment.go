@@ -51,6 +51,8 @@ type assignment struct {
 type ownerCommand struct {
 	membership.Command
 	author, summary string
+	// allowsPartialScan lets the files that await a long hashing count as unreadable, so that they delay no restriction.
+	allowsPartialScan bool
 }
 
 // listDefinitions returns the definitions of the latest scan, which stay in force if their files are deleted.
@@ -64,7 +66,7 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 	if !s.isEvidence.Load() {
 		return nil, errUnverifiedCopy
 	}
-	found, err := s.scanWithStallReport(ctx, definitions)
+	found, err := s.scanWithStallReport(ctx, definitions, command.allowsPartialScan)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +110,7 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 	}
 	snapshot := &Snapshot{
 		Styles: map[string]StyleSnapshot{}, Problems: listing.Problems, listing: listing,
-		assignments: map[string]assignment{}, unreadablePaths: listing.UnreadablePaths,
+		assignments: map[string]assignment{}, unreadablePaths: listing.UnreadablePaths, isPartial: found.isPartial,
 	}
 	listDecodedContent := sync.OnceValue(s.config.Decisions.GetPolicy().Membership.ListDecodedContent)
 	for index, style := range identified {

@@ -1,6 +1,6 @@
 package styles
 
-// This file has the owner's commands. Each returns once the library has applied it.
+// This file has the owner's commands. Each returns once the library has applied it or, during a long hashing, once the log has it.
 
 import (
 	"context"
@@ -43,7 +43,13 @@ func (s *scanner) DefineStyle(ctx context.Context, author, name string, paths []
 				}
 			}
 		}
-		_, err = s.assignPairsLocked(ctx, definitions, ownerCommand{command, author, "added style " + name})
+		// A hold needs its pair's hash. Meanwhile, the definition's file ends the deposits.
+		for err = errHashingIncomplete; errors.Is(err, errHashingIncomplete); {
+			_, err = s.assignPairsLocked(ctx, definitions, ownerCommand{command, author, "added style " + name, len(command.HeldPaths) == 0})
+		}
+		if err == nil && current.isPartial {
+			s.updateView(func(next *view) { next.getStyle(name).isListed = true })
+		}
 		return err
 	})
 }
@@ -76,7 +82,10 @@ func (s *scanner) RemoveStyle(ctx context.Context, author, name string) error {
 			return err
 		}
 		delete(definitions, name)
-		return s.admitPairs(ctx, definitions, ownerCommand{command, author, "removed style " + name},
+		if current.isPartial {
+			s.updateView(func(next *view) { next.getStyle(name).isListed = false })
+		}
+		return s.admitPairs(ctx, definitions, ownerCommand{command, author, "removed style " + name, true},
 			"the style is removed, but its pairs are held back until you run `sketchmix studio style release`")
 	})
 }
@@ -105,6 +114,9 @@ func (s *scanner) selectReturnStyle(originName string, current *Snapshot) string
 // as in pairfiles.Listing.DefineStyle.
 func (s *scanner) ReleasePairs(ctx context.Context, author string, paths []string) error {
 	return s.runCommand(ctx, func(current *Snapshot) error {
+		if current.isPartial {
+			return fmt.Errorf("no pair is released, because %w; repeat the command later", errHashingIncomplete)
+		}
 		isUnused := map[string]bool{}
 		for _, report := range current.reports {
 			for index, verdict := range report.verdicts {
@@ -120,7 +132,7 @@ func (s *scanner) ReleasePairs(ctx context.Context, author string, paths []strin
 				"`sketchmix studio style list` names", paths[index])
 		}
 		maps.DeleteFunc(isUnused, func(photoPath string, _ bool) bool { return len(set.FindContaining(photoPath)) == 0 })
-		command := ownerCommand{membership.Command{ReleasedPaths: isUnused}, author, "released " + formatPairCount(len(isUnused))}
+		command := ownerCommand{membership.Command{ReleasedPaths: isUnused}, author, "released " + formatPairCount(len(isUnused)), true}
 		return s.admitPairs(ctx, s.listDefinitions(), command, "the pairs of a shared style are not released; repeat the command later")
 	})
 }
@@ -156,7 +168,7 @@ func (s *scanner) runCommand(ctx context.Context, command func(current *Snapshot
 		return apiv1.NewInvalidRequest("the studio's pairs are not in a directory")
 	}
 	s.decisionMutex.Lock()
-	current, err := s.assignPairsLocked(ctx, s.listDefinitions(), ownerCommand{})
+	current, err := s.assignPairsLocked(ctx, s.listDefinitions(), ownerCommand{allowsPartialScan: true})
 	if err == nil {
 		err = command(current)
 	}
@@ -166,6 +178,8 @@ func (s *scanner) runCommand(ctx context.Context, command func(current *Snapshot
 		return err
 	} else if err != nil {
 		return apiv1.NewInvalidRequest("%v", err)
+	} else if current.isPartial {
+		return nil
 	}
 	return s.waitForScan(ctx, scanNumber)
 }

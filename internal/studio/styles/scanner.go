@@ -30,17 +30,28 @@ type scanner struct {
 	directory string
 	// isEvidence is set once directory counts (copies.go).
 	isEvidence atomic.Bool
-	// decisionMutex orders the scans and the commands that write to the decision log.
-	decisionMutex sync.Mutex
+	// decisionMutex orders the scans and the commands that write to the decision log. A scan releases it after each maxHashDuration.
+	decisionMutex fifoMutex
 	// trackingMutex orders the readings of directory, and guards the fields below. It is taken after decisionMutex.
 	trackingMutex sync.Mutex
 	history       directoryHistory
 	// failureTime is that of the first of the latest readings, if they have failed.
 	failureTime time.Time
+	// hasUnhashedFiles is set if the latest hashing has run out of time.
+	hasUnhashedFiles bool
+	// unsavedFileCount digests are not stored. Their hashing began at unsavedTime.
+	unsavedFileCount int
+	unsavedTime      time.Time
 }
 
+// fifoMutex passes the lock to the longest waiter, whereas the holder of a sync.Mutex can take it again first. Its capacity is 1.
+type fifoMutex chan struct{}
+
+func (m fifoMutex) Lock()   { m <- struct{}{} }
+func (m fifoMutex) Unlock() { <-m }
+
 func newScanner(shared *state, directory string) *scanner {
-	return &scanner{state: shared, directory: directory, history: readDirectoryHistory(shared.config.Home, directory)}
+	return &scanner{state: shared, directory: directory, decisionMutex: make(fifoMutex, 1), history: readDirectoryHistory(shared.config.Home, directory)}
 }
 
 // computeScanInterval returns the time that follows a scan of this duration.
@@ -125,9 +136,13 @@ func (s *scanner) scanStyles(ctx context.Context) (*Snapshot, error) {
 	} else if !s.isEvidence.Load() {
 		return s.getView().buildRecordedSnapshot(s.directory), nil
 	}
-	s.decisionMutex.Lock()
-	defer s.decisionMutex.Unlock()
-	return s.assignPairsLocked(ctx, s.listDefinitions(), ownerCommand{})
+	for {
+		s.decisionMutex.Lock()
+		snapshot, err := s.assignPairsLocked(ctx, s.listDefinitions(), ownerCommand{})
+		if s.decisionMutex.Unlock(); !errors.Is(err, errHashingIncomplete) {
+			return snapshot, err
+		}
+	}
 }
 
 // measureNewStyle reads a few headers of a style that has no image size yet, because a pause can delay its import for days.
@@ -154,6 +169,9 @@ func (v *view) applyScan(snapshot *Snapshot, fingerprints map[string]string, err
 		if target.fingerprint != fingerprints[name] {
 			target.snapshot, target.fingerprint, target.importing.hasNewInput = snapshot.Styles[name], fingerprints[name], true
 			target.verifyRevision()
+			for _, prepared := range target.preparations {
+				prepared.hasNewInput = true
+			}
 		}
 	}
 }

@@ -30,6 +30,8 @@ type Snapshot struct {
 	unreadablePaths map[string]pairfiles.Problem
 	// membership is that of the decision log after the scan.
 	membership *membership.State
+	// isPartial is that of directoryScan. No view has such a snapshot.
+	isPartial bool
 }
 
 // summarizeStyles returns each style's fingerprint and the number of all pairs. s may be nil.

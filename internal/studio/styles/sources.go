@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
@@ -26,7 +27,13 @@ const (
 // CheckSources returns nil if what was learned from sources may be uploaded for the style, and otherwise ErrInvalidSources.
 // It waits while the data set is unreadable or its changed files have not been imported.
 func (g *uploadGuard) CheckSources(ctx context.Context, styleName string, sources []*apiv1.PairSource) error {
-	return g.waitForValidity(ctx, styleName, sources, (*view).validateSources)
+	return g.waitForValidity(ctx, styleName, sources, func(current *view, styleName string, sources []*apiv1.PairSource) validity {
+		lacksPair := func(source *apiv1.PairSource) bool { return current.getPairStatus(source.GetStyle()) == pairsMissing }
+		if current.finishedScanCount < current.requiredScanCount && slices.ContainsFunc(sources, lacksPair) {
+			return sourcesUnknown // The running scan has ended the uploads, and has yet to apply its result.
+		}
+		return current.validateSources(styleName, sources)
+	})
 }
 
 // AreSourcesIntact reports whether no pair of sources has been deleted, for a result that stays in the studio. It does not wait.
@@ -70,7 +77,12 @@ func (l lineage) TrackRevisions(styleName string) (listSources func() []*apiv1.P
 	}
 }
 
-func (v *view) validateSources(styleName string, sources []*apiv1.PairSource) (result validity) {
+func (v *view) validateSources(styleName string, sources []*apiv1.PairSource) validity {
+	return v.validateSourcesWith(styleName, sources, func(origin *style) bool { return origin.isVerified })
+}
+
+// validateSourcesWith takes the proof that a style still has every pair of its latest import.
+func (v *view) validateSourcesWith(styleName string, sources []*apiv1.PairSource, hasImportedPairs func(*style) bool) (result validity) {
 	for _, source := range sources {
 		switch origin := v.styles[source.GetStyle()]; {
 		case source.GetStyle() != styleName && !v.canInherit(source.GetStyle(), styleName):
@@ -84,7 +96,7 @@ func (v *view) validateSources(styleName string, sources []*apiv1.PairSource) (r
 		case origin.name != styleName && ((!origin.isVerified && origin.importing.problem != "") || errors.Is(origin.admissionErr, policy.ErrStale)):
 			// The parent's pairs may be unconfirmed until the owner acts, so the style is trained again without that parent.
 			return sourcesInvalid
-		case !origin.isVerified:
+		case !hasImportedPairs(origin):
 			result = sourcesUnknown
 		case !origin.revision.isIntact[source.GetRevision()]:
 			return sourcesInvalid
@@ -103,15 +115,33 @@ func (v *view) validateUpload(styleName string, sources []*apiv1.PairSource) val
 }
 
 // validateStartedUpload is validateSources, and also requires that the admission of every source's pairs is committed. A sketch that
-// arrives during an upload could as well have arrived after it, and ends it only by causing a hold.
+// arrives during an upload could as well have arrived after it, and ends it only by causing a hold. An upload reads no pair, so a
+// renamed or touched file needs no import.
 func (v *view) validateStartedUpload(styleName string, sources []*apiv1.PairSource) validity {
-	result := v.validateSources(styleName, sources)
+	result := v.validateSourcesWith(styleName, sources, func(origin *style) bool { return origin.isVerified || v.hasAssignedRevision(origin) })
 	for _, source := range sources {
 		if v.findStyle(source.GetStyle()).admissionErr != nil || v.changedStyles[source.GetStyle()] || v.getPairStatus(source.GetStyle()) == pairsMissing {
 			result = max(result, sourcesUnknown)
 		}
 	}
 	return result
+}
+
+// hasAssignedRevision reports whether the latest scan has assigned the bytes of every pair of the latest import to the style, at any path.
+func (v *view) hasAssignedRevision(target *style) bool {
+	isAssigned := map[uint64]bool{}
+	for _, report := range v.snapshot.reports {
+		if report.style.Name != target.name {
+			continue
+		}
+		for index, verdict := range report.verdicts {
+			if verdict.Outcome == membership.Assigned {
+				isAssigned[report.style.Pairs[index].ContentID] = true
+			}
+		}
+	}
+	return len(isAssigned) > 0 && target.revision != nil &&
+		!slices.ContainsFunc(target.revision.index.Entries, func(entry pairfiles.Entry) bool { return !isAssigned[entry.ID] })
 }
 
 // canInherit reports whether the pairs of parentName may shape the uploads of childName. A private style is no parent even

@@ -174,6 +174,8 @@ func (v *view) findDataProblem(target *style) string {
 		return v.scanProblem
 	case !target.isUsable() && v.getPairStatus(target.name) == pairsUnmounted:
 		return v.describeUnmounted()
+	case target.snapshot == nil && v.presence != nil && !v.presence.isCopy && v.presence.hashedPairs[target.name] != nil:
+		return errHashingIncomplete.Error()
 	case target.snapshot == nil && target.name == pairfiles.DefaultStyle:
 		return "the data set has no default style; it needs the directories photos and sketches"
 	case target.snapshot == nil:

@@ -51,11 +51,16 @@ type mount struct {
 // directory has had the pair ever since.
 type seenPairs map[string]map[uint64]bool
 
-// directoryScan is one complete reading of the data directory.
+// errHashingIncomplete means that a scan has to be repeated, because it has hashed only some of the new files.
+var errHashingIncomplete = errors.New("the agent is still hashing new files")
+
+// directoryScan is one reading of the data directory.
 type directoryScan struct {
 	listing    *pairfiles.Listing
 	identified []pairfiles.IdentifiedStyle
 	*presence
+	// isPartial is set if the files that have not been hashed count as unreadable.
+	isPartial bool
 }
 
 func getDirectoryHistoryPath(home string) string {
@@ -93,39 +98,62 @@ func (s *scanner) updateHistory(update func(next *directoryHistory)) {
 func (s *scanner) scanDirectory(
 	ctx context.Context, definitions pairfiles.Definitions, watcher *pairfiles.Watcher, publish func(*presence),
 ) (*directoryScan, error) {
-	s.trackingMutex.Lock()
-	defer s.trackingMutex.Unlock()
-	for saveTime, unsavedCount := time.Now(), 0; ; {
-		listing, found, err := s.listDirectoryLocked(ctx, definitions, watcher)
-		if err != nil {
-			if s.failureTime.IsZero() {
-				s.failureTime = time.Now()
-			}
-			if ctx.Err() == nil && time.Since(s.failureTime) >= maxScanFailureDuration {
-				publish(found)
-			}
-			return nil, err
-		}
-		s.failureTime = time.Time{}
-		isExpired := s.config.startHashTimer()
-		readCount, err := listing.HashFiles(ctx, s.fingerprints, isExpired)
-		isComplete := readCount == 0 || !isExpired()
-		if unsavedCount += readCount; unsavedCount > 0 && (isComplete || err != nil || time.Since(saveTime) > fingerprintSaveInterval) {
-			s.saveFingerprints()
-			saveTime, unsavedCount = time.Now(), 0
-		}
-		var identified []pairfiles.IdentifiedStyle
-		if isComplete && err == nil {
-			identified, err = listing.IdentifyPairs(ctx, s.fingerprints, time.Now().Add(-s.config.MaxScanInterval))
-		}
-		if err != nil {
-			return nil, err
-		}
-		found.hashedPairs = listing.ListHashedPairs(s.fingerprints)
-		if publish(found); isComplete {
-			return &directoryScan{listing, identified, found}, nil
+	for {
+		if found, err := s.scanDirectoryOnce(ctx, definitions, watcher, publish, false); !errors.Is(err, errHashingIncomplete) {
+			return found, err
 		}
 	}
+}
+
+// scanDirectoryOnce is scanDirectory with at most maxHashDuration of hashing. If files remain, it fails with errHashingIncomplete unless
+// allowsPartial is set. A partial scan leaves a hashing that is known to be long to the other scans.
+func (s *scanner) scanDirectoryOnce(
+	ctx context.Context, definitions pairfiles.Definitions, watcher *pairfiles.Watcher, publish func(*presence), allowsPartial bool,
+) (*directoryScan, error) {
+	s.trackingMutex.Lock()
+	defer s.trackingMutex.Unlock()
+	listing, found, err := s.listDirectoryLocked(ctx, definitions, watcher)
+	if err != nil {
+		if s.failureTime.IsZero() {
+			s.failureTime = time.Now()
+		}
+		if ctx.Err() == nil && time.Since(s.failureTime) >= maxScanFailureDuration {
+			publish(found)
+		}
+		return nil, err
+	}
+	if s.failureTime = (time.Time{}); !allowsPartial || !s.hasUnhashedFiles {
+		err = s.hashFilesLocked(ctx, listing)
+	}
+	scan, retryTime := &directoryScan{listing: listing, presence: found, isPartial: s.hasUnhashedFiles}, time.Now().Add(-s.config.MaxScanInterval)
+	if err == nil && !scan.isPartial {
+		scan.identified, err = listing.IdentifyPairs(ctx, s.fingerprints, retryTime)
+	} else if err == nil && allowsPartial {
+		scan.identified, err = listing.IdentifyHashedPairs(ctx, s.fingerprints, retryTime)
+	}
+	if err != nil {
+		return nil, err
+	}
+	found.hashedPairs = listing.ListHashedPairs(s.fingerprints)
+	if publish(found); scan.isPartial && !allowsPartial {
+		return nil, errHashingIncomplete
+	}
+	return scan, nil
+}
+
+// hashFilesLocked sets hasUnhashedFiles. It requires trackingMutex.
+func (s *scanner) hashFilesLocked(ctx context.Context, listing *pairfiles.Listing) error {
+	if s.unsavedFileCount == 0 {
+		s.unsavedTime = time.Now()
+	}
+	isExpired := s.config.startHashTimer()
+	readCount, err := listing.HashFiles(ctx, s.fingerprints, isExpired)
+	s.hasUnhashedFiles = readCount > 0 && isExpired()
+	if s.unsavedFileCount += readCount; s.unsavedFileCount > 0 && (!s.hasUnhashedFiles || time.Since(s.unsavedTime) > fingerprintSaveInterval) {
+		s.saveFingerprints()
+		s.unsavedFileCount = 0
+	}
+	return err
 }
 
 // startHashTimer returns a function that reports whether maxHashDuration has passed.
@@ -195,8 +223,8 @@ func (s *scanner) publishPresence(found *presence) {
 	s.updateView(func(next *view) { next.presence = found })
 }
 
-// scanWithStallReport is the agent's scanDirectory. It sets view.isScanStalled while that has published nothing for scanStallTimeout.
-func (s *scanner) scanWithStallReport(ctx context.Context, definitions pairfiles.Definitions) (*directoryScan, error) {
+// scanWithStallReport is the agent's scanDirectoryOnce. It sets view.isScanStalled while that has published nothing for scanStallTimeout.
+func (s *scanner) scanWithStallReport(ctx context.Context, definitions pairfiles.Definitions, allowsPartial bool) (*directoryScan, error) {
 	var hasEnded atomic.Bool
 	timer := time.AfterFunc(scanStallTimeout, func() { s.updateView(func(next *view) { next.isScanStalled = !hasEnded.Load() }) })
 	defer func() {
@@ -204,10 +232,10 @@ func (s *scanner) scanWithStallReport(ctx context.Context, definitions pairfiles
 			s.updateView(func(next *view) { next.isScanStalled = false })
 		}
 	}()
-	return s.scanDirectory(ctx, definitions, s.watcher, func(found *presence) {
+	return s.scanDirectoryOnce(ctx, definitions, s.watcher, func(found *presence) {
 		timer.Reset(scanStallTimeout)
 		s.updateView(func(next *view) { next.presence, next.isScanStalled = found, false })
-	})
+	}, allowsPartial)
 }
 
 // trackPairs updates directoryHistory.SeenPairs, and returns by style the set of the outdated pairs: those that another home has withdrawn,

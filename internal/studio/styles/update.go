@@ -17,16 +17,27 @@ func (p *preparer) waitForImport(ctx context.Context, styleName string) error {
 	if err := p.waitForScan(ctx, p.requireScan()); err != nil {
 		return err
 	}
-	var latest *revision
-	runCount := -1
+	latest, runCount := p.getView().findStyle(styleName).revision, 0
 	_, err := p.waitForWork(ctx, baseKey{styleName: styleName}, func(current *view) bool {
-		if imported := current.findRevision(styleName); imported != latest {
+		if imported := current.findStyle(styleName).revision; imported != latest {
 			latest, runCount = imported, runCount+1
 		}
-		return runCount >= maxRunCount || !current.findStyle(styleName).isImportPending()
+		return runCount >= maxRunCount || !current.awaitsImport(styleName)
 	})
 	return err
 }
+
+func (v *view) awaitsImport(styleName string) bool {
+	target := v.findStyle(styleName)
+	return target.hasChanged() && !v.hasFailed(&target.importing)
+}
+
+func (v *view) isUnusable(styleName string) bool {
+	return v.findRevision(styleName) == nil && !v.awaitsImport(styleName)
+}
+
+// IsUnusable reports whether the style has no revision to train from, and no pending import that may give it one.
+func (p *preparer) IsUnusable(styleName string) bool { return p.getView().isUnusable(styleName) }
 
 // WaitForUpdate returns once the style's base has every pair that the style has now, or its update has failed.
 func (p *preparer) WaitForUpdate(ctx context.Context, modelName, styleName string) error {
@@ -42,7 +53,7 @@ func (p *preparer) WaitForUpdate(ctx context.Context, modelName, styleName strin
 		base := current.findBase(modelName, styleName)
 		if base == nil { // After a restart, the stored base is not in memory, and it may lack pairs too.
 			prepared := current.findStyle(styleName).preparations[modelName]
-			return current.findRevision(styleName) == nil || (prepared != nil && prepared.problem != "")
+			return current.isUnusable(styleName) || (prepared != nil && current.hasFailed(&prepared.activity))
 		}
 		if base != latest {
 			latest, runCount = base, runCount+1
@@ -70,7 +81,7 @@ func (v *view) findUpdate(modelName, styleName string) *preparation {
 	if base == nil || current == nil || base.GetRevision() == current.number {
 		return nil
 	}
-	if prepared := v.styles[styleName].preparations[modelName]; prepared.problem == "" {
+	if prepared := v.styles[styleName].preparations[modelName]; !v.hasFailed(&prepared.activity) {
 		return prepared
 	}
 	return nil

@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -56,12 +57,15 @@ func (g *uploadGuard) RunWhileValid(
 	if endTime := g.fullCheckEndTime.Load(); endTime == nil || time.Since(*endTime) > uploadCheckInterval {
 		g.checkUnwatchedFiles()
 	}
-	if err := g.waitForCurrentScan(ctx); err != nil {
-		return err
-	}
 	mustAbort := func(current *view) bool { return current.validateStartedUpload(styleName, sources) != sourcesValid }
-	if g.getView().validateUpload(styleName, sources) != sourcesValid {
-		return context.Canceled
+	// A scan that hashes new files shows a deletion long before its end.
+	waitForValidScan := func(ctx context.Context) bool {
+		scanNumber := g.requireCurrentScan()
+		current, err := g.waitUntil(ctx, func(current *view) bool { return current.finishedScanCount >= scanNumber || mustAbort(current) })
+		return err == nil && !mustAbort(current)
+	}
+	if !waitForValidScan(ctx) || g.getView().validateUpload(styleName, sources) != sourcesValid {
+		return cmp.Or(ctx.Err(), context.Canceled)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -75,7 +79,7 @@ func (g *uploadGuard) RunWhileValid(
 				return
 			}
 			g.checkUnwatchedFiles()
-			if mustAbort(g.getView()) || g.waitForCurrentScan(ctx) != nil {
+			if !waitForValidScan(ctx) {
 				return
 			}
 			if !g.isUnwatchedAndOffline() {
@@ -119,15 +123,20 @@ func (g *uploadGuard) checkUnwatchedFiles() {
 
 // waitForCurrentScan returns after a new scan if the watcher, a directory or the log shows a change since the latest one, and otherwise at once.
 func (g *uploadGuard) waitForCurrentScan(ctx context.Context) error {
+	return g.waitForScan(ctx, g.requireCurrentScan())
+}
+
+// requireCurrentScan returns the number of the scan for which waitForCurrentScan waits.
+func (g *uploadGuard) requireCurrentScan() (scanNumber uint64) {
 	g.changeCheckMutex.Lock()
+	defer g.changeCheckMutex.Unlock()
 	current := g.getView()
 	if listing := current.getListing(); listing != nil && (g.watcher.DrainEvents() || listing.HasChangedLayout() ||
 		current.snapshot.membership != g.config.Decisions.GetPolicy().Membership ||
 		runCheckIfDue(&g.nextDirectoryCheckTime, listing.HasChangedDirectory)) {
 		g.requireScan()
 	}
-	g.changeCheckMutex.Unlock()
-	return g.waitForScan(ctx, g.getView().requiredScanCount)
+	return g.getView().requiredScanCount
 }
 
 // runCheckIfDue returns false before nextTime.
