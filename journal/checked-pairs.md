@@ -46,6 +46,6 @@ directory then renamed, the deposit ended after 5.2 and 5.4 s. It was back 0.7 a
 
 - A bind mount within one file system, or a synchronization client that removes a directory, looks like a deletion. A deleted Btrfs subvolume looks unmounted.
 - A mount that blocks instead of failing stops the scans. The deposits stay, as for any unreachable file system, and the status says so after 2 minutes.
-- A pair that a lagging copy loses ends the deposit without a record. If the other home returns and still has the pair, it deposits again.
+- A pair that a lagging copy loses is [in a replicated table](bugs/lagging-copy-forgets-deletion.md), and not in the log, so a home that never gets that table deposits it again.
 - An edit outside a file's middle, made before the first scan of this release and not yet decoded, keeps its original's entry in the log until its decoding.
   A revision that has the original still ends.

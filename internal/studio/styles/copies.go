@@ -112,7 +112,10 @@ func (s *scanner) compareDirectory(ctx context.Context, state *membership.State,
 	if err != nil {
 		return last, false
 	}
-	s.trackPairs(found, state.ListLocations())
+	locations := state.ListLocations()
+	if s.trackPairs(found, locations); s.config.Decisions != nil { // A standby only reads the records.
+		s.recordLostPairs(ctx, found, locations)
+	}
 	digest, byteDigest := computeScanDigests(found.identified)
 	isEqual := slices.Equal(last.Digest, digest) && (slices.Equal(last.ByteDigest, byteDigest) || (last.ByteDigest == nil && s.hasLatestPairs(found)))
 	s.updateHistory(func(next *directoryHistory) {
@@ -183,6 +186,7 @@ func (s *scanner) AdoptPairs(ctx context.Context) error {
 	if s.directory != "" {
 		s.decisionMutex.Lock()
 		s.updateHistory(func(next *directoryHistory) { next.SeenPairs = nil })
+		s.updateLostPairs(nil, func(lostPair) bool { return true })
 		s.decisionMutex.Unlock()
 	}
 	return s.WaitForNewScan(ctx)

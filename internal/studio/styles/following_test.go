@@ -59,6 +59,34 @@ func TestLaggingCopyEndsADepositOnlyForAPairThatItHad(t *testing.T) {
 	})
 }
 
+func TestPairThatALaggingCopyHasLostStaysOutOfTheOtherHome(t *testing.T) {
+	for _, hasReturned := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.restartLibrary()
+			other := f.copyHome()
+			f.followOnce(other)
+			f.writePairs(".", pairCount+1)
+			f.advanceToNextScan()
+			base := f.FindBase(smallModel, "")
+			f.takeOver(other)
+			removeFirstPair(t, f.directory)
+			require.True(t, f.isDepositEnded(base.Sources))
+			if hasReturned {
+				f.writePairs(".", pairCount)
+				require.False(t, f.isDepositEnded(base.Sources))
+			}
+			f.takeOver(other)
+			require.Equal(t, !hasReturned, f.isDepositEnded(base.Sources))
+			require.Empty(t, f.readLostPairs())
+			if !hasReturned {
+				require.Len(t, f.decisions.GetPolicy().Membership.ListContentIDsInUse(""), pairCount)
+				require.NoError(t, f.AdoptPairs(t.Context()))
+			}
+			require.Len(t, f.decisions.GetPolicy().Membership.ListContentIDsInUse(""), pairCount+1)
+		})
+	}
+}
+
 func TestCopyThatMissedARevertedChangeIsLagging(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		removeFirstPair(t, f.directory)
@@ -109,8 +137,12 @@ func TestStandbyKeepsNoDecodedImages(t *testing.T) {
 		other := f.copyHome()
 		f.takeOver(other)
 		require.DirExists(t, getImageDirectory(other.home))
+		checkpointPath := (&Config{Home: other.home}).getBasePath("", smallModel, checkpointExtension)
+		require.NoError(t, os.WriteFile(checkpointPath, nil, 0o600))
 		f.followOnce(other)
 		require.NoDirExists(t, getImageDirectory(other.home))
+		require.NoFileExists(t, checkpointPath)
+		require.FileExists(t, (&Config{Home: other.home}).getBasePath("", smallModel, baseExtension))
 	})
 }
 

@@ -238,10 +238,10 @@ func (s *scanner) scanWithStallReport(ctx context.Context, definitions pairfiles
 	}, allowsPartial)
 }
 
-// trackPairs updates directoryHistory.SeenPairs, and returns by style the set of the outdated pairs: those that another home has withdrawn,
-// and that this directory has never lacked.
+// trackPairs updates directoryHistory.SeenPairs, and returns by style the set of the outdated pairs: those that another home has lost, or has
+// withdrawn and this directory has never lacked.
 func (s *scanner) trackPairs(scan *directoryScan, locations map[string]membership.StyleLocations) (outdated map[string]map[uint64]bool) {
-	outdated = map[string]map[uint64]bool{}
+	outdated, lost := map[string]map[uint64]bool{}, s.takeLostPairs(locations)
 	s.updateHistory(func(next *directoryHistory) {
 		previous := next.SeenPairs
 		next.SeenPairs = seenPairs{}
@@ -258,7 +258,7 @@ func (s *scanner) trackPairs(scan *directoryScan, locations map[string]membershi
 		for _, style := range scan.identified {
 			for _, pair := range style.Pairs {
 				known := locations[style.Name]
-				if previous[style.Name][pair.EntryID] && known.IsWithdrawn(pair.EntryID, formatPath(pair.Path)) {
+				if lost[style.Name][pair.EntryID] || previous[style.Name][pair.EntryID] && known.IsWithdrawn(pair.EntryID, formatPath(pair.Path)) {
 					next.SeenPairs[style.Name][pair.EntryID], outdated[style.Name][pair.EntryID] = true, true
 				} else if known.PathsInUse[pair.EntryID] != nil {
 					next.SeenPairs[style.Name][pair.EntryID] = true
