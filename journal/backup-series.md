@@ -19,3 +19,6 @@ and a fenced agent writes none. An established series continues offline, a minut
 
 Keeping the last complete backup was not enough: a file that is added after one loss and then lost too is only in incomplete backups.
 Their names now have a digest of what they lack, and the last of each digest stays until a complete one follows.
+
+Two guesses were wrong. "The file goes whenever the store is rebuilt" did not hold for a rebuild that the backup's own export caused, so the
+ID is now stored before the export. And a session's state is outdated after a sleep, so a backup now confirms the lease.

@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"os"
 	"path/filepath"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
@@ -39,12 +41,28 @@ func (s backupSource) CountErasures() (count uint64) {
 	return count
 }
 
+func getDefaultBackupDirectory(home string) string { return filepath.Join(home, "backups") }
+
+func getBackupMemoryPath(home string) string { return filepath.Join(home, "backup-directory") }
+
+// initializeBackupMemory precedes the first write of the membership file. So a home with only that file has run an earlier release,
+// which has used --backup-directory unless it has recently written to the default directory.
+func initializeBackupMemory(config Config) error {
+	usedDirectory := config.Backups.Directory
+	if _, err := os.Stat(getMembershipPath(config.Home)); err != nil {
+		usedDirectory = ""
+	} else if info, err := os.Stat(getDefaultBackupDirectory(config.Home)); err == nil && time.Since(info.ModTime()) < 2*config.Backups.Interval {
+		usedDirectory = ""
+	}
+	return backup.InitializeMemory(getBackupMemoryPath(config.Home), usedDirectory)
+}
+
 func (n *node) newBackupScheduler() *backup.Scheduler {
 	schedule := n.config.Backups
 	if schedule.Directory == "" {
-		schedule.Directory = filepath.Join(n.config.Home, "backups")
+		schedule.Directory = getDefaultBackupDirectory(n.config.Home)
 	} else {
-		schedule.MemoryPath = filepath.Join(n.config.Home, "backup-directory")
+		schedule.MemoryPath = getBackupMemoryPath(n.config.Home)
 	}
 	if n.credentials.GetProfile().IsTrial { // A trial may have inherited the live node's name and directory.
 		schedule.Interval = 0

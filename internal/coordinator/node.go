@@ -110,6 +110,9 @@ func runNode(ctx context.Context, config Config) error {
 		return fmt.Errorf("open the peer port of node %q: %w", name, err)
 	}
 	defer peerListener.Close()
+	if err := initializeBackupMemory(config); err != nil {
+		config.Logger.Warn("cannot store the backup directory in the home", "error", err)
+	}
 
 	n := &node{
 		config: config, credentials: credentials, stateMachine: server.NewStateMachine(), statusChanged: make(chan struct{}, 1),

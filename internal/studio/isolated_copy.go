@@ -25,7 +25,8 @@ var errIsolated = errors.New("this home is a restored copy or a former standby, 
 func refuseIsolatedDial(context.Context, string) (net.Conn, error) { return nil, errIsolated }
 
 func (r *roleRunner) isIsolated() bool {
-	return r.home.GetRole() == standby.RoleStandby && (r.home.IsDetached() || !r.home.HasBeenComplete() && backup.IsRestoredCopy(r.config.Home))
+	return r.home.GetRole() == standby.RoleStandby &&
+		(r.home.IsDetached() || !r.home.HasBeenComplete() && backup.HasOnlyRestoredState(r.config.Home))
 }
 
 // runIsolatedAgent returns once ctx has ended or the home has another role.

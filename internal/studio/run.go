@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
@@ -55,7 +56,11 @@ func Run(ctx context.Context, config Config, runAgent func(context.Context, *Age
 		r.logger.Warn("cannot store the proxy for the commands that run without an agent", "error", err)
 	}
 	r.logger = r.logger.With("studio", r.credentials.GetIdentity().Name)
-	if r.home, err = standby.Open(standby.Config{Home: config.Home, Credentials: r.credentials, Dial: r.dial, Logger: r.logger}); err != nil {
+	r.home, err = standby.Open(standby.Config{
+		Home: config.Home, Credentials: r.credentials, Dial: r.dial, Logger: r.logger,
+		MarkComplete: func() error { return backup.MarkHomeComplete(config.Home) },
+	})
+	if err != nil {
 		return err
 	}
 	defer r.home.Close()

@@ -32,3 +32,17 @@ func markNewHome(home string) error {
 
 // IsRestoredCopy reports whether a restore has created home, and it has not joined since. It keeps the items of its backups.
 func IsRestoredCopy(home string) bool { return hasFile(getRestoreMarkerPath(home)) }
+
+// HasOnlyRestoredState is IsRestoredCopy until MarkHomeComplete. It does not depend on the home's directory or on its state/.
+func HasOnlyRestoredState(home string) bool {
+	content, _ := os.ReadFile(getRestoreMarkerPath(home)) // An unreadable marker counts as empty.
+	return len(content) == 0 && IsRestoredCopy(home)
+}
+
+// MarkHomeComplete records that the studio's lease has listed home as having every confirmed write.
+func MarkHomeComplete(home string) error {
+	if !HasOnlyRestoredState(home) {
+		return nil
+	}
+	return atomicfile.WriteFile(getRestoreMarkerPath(home), []byte("complete\n"))
+}

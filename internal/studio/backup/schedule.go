@@ -30,8 +30,10 @@ const (
 	// pollInterval is short, because a timer does not count the time that a laptop sleeps.
 	pollInterval  = time.Second
 	retryInterval = 10 * time.Minute
-	// admissionTimeout is how long a starting agent waits to learn whether another agent acts for the studio.
+	// admissionTimeout is how long an agent that starts or resumes waits to learn whether another agent acts for the studio.
 	admissionTimeout = time.Minute
+	// A gap of minSuspensionDuration between two polls may have ended the session. The agent notices that within resumeDelay.
+	minSuspensionDuration, resumeDelay = 5 * time.Second, 20 * time.Second
 	// directoryTimeout bounds the check of a schedule's directory.
 	directoryTimeout = 30 * time.Second
 	// maxBackupDuration is far above the time for a large studio's backup to a network share.
@@ -41,6 +43,7 @@ const (
 
 var (
 	errSuperseded  = errors.New("a later change of the schedule has interrupted it")
+	errUnconfirmed = errors.New("the studio's standby may have taken over")
 	errNotAdmitted = errors.New("this home may be a copy of another, so its first backup waits until it has connected to the coordinator; " +
 		"to write one now, run `sketchmix studio backup-schedule --keep NUMBER`")
 )
@@ -57,6 +60,10 @@ type Scheduler struct {
 	WriteArchive func(io.Writer, *records.Store) error
 	// GetAdmission, if set, reports whether the coordinator admits this agent, and whether it admits another instead.
 	GetAdmission func() (isAdmitted, isFenced bool)
+	// ConfirmLease, if set, fails unless the studio's standby had not taken over before the call.
+	ConfirmLease func(context.Context) error
+	// FlushStore, if set, moves the store's earlier writes from its log, whose loss goes unnoticed, to its tables.
+	FlushStore func() error
 
 	// mutex is held during an operation: a backup or a change of the schedule. Its holder waits for a directory only until it is cancelled.
 	mutex sync.Mutex
@@ -66,6 +73,8 @@ type Scheduler struct {
 	failure atomic.Pointer[string]
 	// dueTime is when this process found the next backup due, or nil.
 	dueTime atomic.Pointer[time.Time]
+	// isUnconfirmed is set while the latest call of ConfirmLease has failed.
+	isUnconfirmed atomic.Bool
 }
 
 // readStatus returns the owner's schedule with its latest backup.
@@ -91,6 +100,8 @@ func (s *Scheduler) GetStatus() *apiv1.BackupStatus {
 		cause := "the next one has not ended, so check its disk"
 		if _, isFenced := s.getAdmission(); isFenced {
 			cause = "this home writes none while another agent acts for the studio"
+		} else if s.isUnconfirmed.Load() {
+			cause = "this home writes none while " + errUnconfirmed.Error()
 		}
 		problems = append(problems, fmt.Sprintf("the latest scheduled backup is from %s; %s",
 			time.UnixMilli(status.GetLatestUnixMs()).Format(time.DateTime), cause))
@@ -122,6 +133,17 @@ func (s *Scheduler) getAdmission() (isAdmitted, isFenced bool) {
 		return true, false
 	}
 	return s.GetAdmission()
+}
+
+func (s *Scheduler) confirmLease(ctx context.Context) error {
+	if s.ConfirmLease == nil {
+		return nil
+	}
+	err := s.ConfirmLease(ctx)
+	if s.isUnconfirmed.Store(err != nil); err != nil {
+		return fmt.Errorf("%w: %w", errUnconfirmed, err)
+	}
+	return nil
 }
 
 // runOperation calls run with the mutex. It first cancels the current operation if preempts is set, and otherwise skips run if there is one.
@@ -212,14 +234,20 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	var failureTime time.Time // guarded by the mutex
-	for startTime := time.Now(); ctx.Err() == nil; _ = clock.Sleep(ctx, pollInterval) {
+	var resumeTime time.Time
+	for startTime, pollTime := time.Now(), time.Now(); ctx.Err() == nil; _ = clock.Sleep(ctx, pollInterval) {
+		isAdmitted, isFenced := s.getAdmission()
+		now := time.Now()
+		if now.Sub(pollTime.Round(0)) >= minSuspensionDuration { // The monotonic clock stops while the machine sleeps.
+			startTime, resumeTime = now, now
+		}
+		pollTime = now
 		if _, isDue := s.findDueBackup(); !isDue {
 			s.dueTime.Store(nil)
 			continue
 		}
 		s.dueTime.CompareAndSwap(nil, new(time.Now()))
-		isAdmitted, isFenced := s.getAdmission()
-		if isFenced || !isAdmitted && time.Since(startTime) < admissionTimeout {
+		if isFenced || time.Since(resumeTime) < resumeDelay || !isAdmitted && time.Since(startTime) < admissionTimeout {
 			continue
 		}
 		writers.Go(func() {
@@ -228,7 +256,8 @@ func (s *Scheduler) Run(ctx context.Context) error {
 				if !isDue || time.Since(failureTime) < min(retryInterval, getInterval(status)) {
 					return nil
 				}
-				if err := s.writeBackupLocked(ctx, status.GetSchedule(), isAdmitted, resultKey); err != nil && ctx.Err() == nil {
+				err := s.writeBackupLocked(ctx, status.GetSchedule(), isAdmitted, resultKey)
+				if err != nil && ctx.Err() == nil && !errors.Is(err, errUnconfirmed) { // The next poll confirms the lease again.
 					failureTime = time.Now()
 					s.recordFailure("the scheduled backup has failed", err)
 				}
@@ -250,9 +279,13 @@ func (s *Scheduler) recordFailure(summary string, err error) {
 
 // writeBackupLocked stores the schedule and its result under each of keys, unless it returns an error.
 func (s *Scheduler) writeBackupLocked(ctx context.Context, schedule *apiv1.BackupSchedule, mayBeginSeries bool, keys ...string) error {
+	now := time.Now() // It precedes the confirmation, so each backup of a successor has a later name.
+	if err := s.confirmLease(ctx); err != nil {
+		return err
+	}
 	var files series
+	var isNew bool
 	err := accessDirectory(ctx, func() (err error) {
-		var isNew bool
 		if files, isNew, err = openSeries(s.Home, s.getSubdirectory(schedule), schedule.GetRecipient()); errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%s is missing; mount its disk, or create that directory on a new one", files.directory)
 		} else if err == nil && isNew && !mayBeginSeries {
@@ -262,8 +295,9 @@ func (s *Scheduler) writeBackupLocked(ctx context.Context, schedule *apiv1.Backu
 	})
 	if err != nil {
 		return err
+	} else if isNew {
+		_ = files.storeID(s.Home) // After a failure, this backup is the last of its series.
 	}
-	now := time.Now()
 	stem := files.formatStem(now)
 	status := &apiv1.BackupStatus{Schedule: schedule, LatestPath: stem + formatSuffix(nil), LatestUnixMs: now.UnixMilli()}
 	putStatus := func(batch *records.Batch) error {
@@ -293,9 +327,14 @@ func (s *Scheduler) writeBackupLocked(ctx context.Context, schedule *apiv1.Backu
 	}
 	s.failure.Store(nil)
 	s.dueTime.Store(nil)
-	err = accessDirectory(ctx, func() error {
-		return files.removeExpiredBackups(ctx, filepath.Base(status.GetLatestPath()), int(schedule.GetKeptCount()))
-	})
+	if s.FlushStore != nil {
+		err = s.FlushStore()
+	}
+	if err == nil && files.hasStoredID(s.Home) { // Otherwise the store was rebuilt, and this backup may lack records of the earlier ones.
+		err = accessDirectory(ctx, func() error {
+			return files.removeExpiredBackups(ctx, filepath.Base(status.GetLatestPath()), int(schedule.GetKeptCount()))
+		})
+	}
 	if err != nil && ctx.Err() == nil {
 		s.recordFailure("an expired backup cannot be deleted", err)
 	}
@@ -322,7 +361,7 @@ func (s *Scheduler) writeEncryptedFile(
 	encrypted, err := age.Encrypt(writer, scheduleRecipient{schedule})
 	if err == nil {
 		if err = s.WriteArchive(encrypted, snapshot); err == nil || errors.As(err, &omissions) {
-			err = encrypted.Close()
+			err = cmp.Or(encrypted.Close(), s.confirmLease(ctx)) // The machine may have slept during the backup.
 		}
 	}
 	_ = writer.CloseWithError(err)

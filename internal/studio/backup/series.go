@@ -36,13 +36,27 @@ func getSeriesPath(home string) string {
 	return filepath.Join(store.GetDirectory(home), "backup-series")
 }
 
+// getSeriesIDPath returns a file beside that of getSeriesPath, which is written only before a series' first backup. So a rebuild of the
+// store ends the series even during a backup.
+func getSeriesIDPath(home string) string { return getSeriesPath(home) + "-id" }
+
+func (s series) storeID(home string) error {
+	return cmp.Or(atomicfile.CreateDirectory(store.GetDirectory(home), 0o700), atomicfile.WriteFile(getSeriesIDPath(home), []byte(s.id)))
+}
+
+func (s series) hasStoredID(home string) bool {
+	content, err := os.ReadFile(getSeriesIDPath(home))
+	return err == nil && string(content) == s.id
+}
+
 // openSeries begins a new series if home has none, or if a copy of home has continued it.
 func openSeries(home, directory, recipient string) (opened series, isNew bool, err error) {
 	content, _ := os.ReadFile(getSeriesPath(home)) // A new series deletes nothing.
 	id, latestTime, isValid := strings.Cut(string(content), " ")
 	opened = series{directory, fmt.Sprintf("%.4x", sha256.Sum256([]byte(recipient))), id}
 	names, err := opened.listNames("", ".age")
-	if isNew = !isValid || len(names) > 0 && names[len(names)-1][len(opened.keyDigest)+1:][:len(timeLayout)] > latestTime; isNew {
+	hasLaterBackup := len(names) > 0 && names[len(names)-1][len(opened.keyDigest)+1:][:len(timeLayout)] > latestTime
+	if isNew = !isValid || !opened.hasStoredID(home) || hasLaterBackup; isNew {
 		opened.id = strings.ToLower(rand.Text()[:8])
 	}
 	return opened, isNew, err

@@ -80,6 +80,11 @@ func (l *Log) OpenHook(command string, home, otherHome []byte) (*Hook, error) {
 	}
 	if command == "" && otherHome != nil && !state.GetIsDisabled() && !bytes.Equal(state.GetHome(), home) {
 		l.logger.Warn("this home has no --hook, so the events wait until the studio's other home is the agent again")
+		if len(state.GetHome()) == 0 { // It names no home yet, so otherHome decides whether the studio has a hook.
+			state = cmp.Or(state, &storepb.HookState{})
+			state.Home = otherHome
+			return &Hook{log: l}, l.store.PutHookState(state)
+		}
 		return &Hook{log: l}, nil
 	}
 	position := state.GetPosition()

@@ -23,3 +23,22 @@ func TestOnlyItsOwnHomeDisablesAHook(t *testing.T) {
 		require.Equal(t, test.isKept, returned.lastSequence == first.lastSequence, name)
 	}
 }
+
+func TestHookStateWithoutAHomeEndsOnceNeitherHomeHasAHook(t *testing.T) {
+	laptop, desk := []byte("laptop"), []byte("desk")
+	for deskCommand, isKept := range map[string]bool{"": false, "true": true} {
+		agent := openTestAgent(t, "a", t.TempDir())
+		first, err := agent.log.OpenHook("true", nil, nil)
+		require.NoError(t, err)
+		agent.appendProblems(1, "pending")
+		for range 2 {
+			_, err = agent.log.OpenHook("", laptop, desk)
+			require.NoError(t, err)
+		}
+		_, err = agent.log.OpenHook(deskCommand, desk, laptop)
+		require.NoError(t, err)
+		later, err := agent.log.OpenHook("true", laptop, desk)
+		require.NoError(t, err)
+		require.Equal(t, isKept, later.lastSequence == first.lastSequence)
+	}
+}

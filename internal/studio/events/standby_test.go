@@ -19,11 +19,11 @@ func TestOnlyALongAbsenceOfTheStandbyCausesOnePairOfEvents(t *testing.T) {
 	absent := &apiv1.StandbyStatus{}
 	for range 20 {
 		require.Empty(t, observeStandby(0, absent))
-		require.Empty(t, observeStandby(minOutageDuration-1, absent))
+		require.Empty(t, observeStandby(time.Minute-1, absent))
 		var expected []string
 		if random.IntN(3) > 0 {
-			expected = []string{kindStandbyInSync}
-			require.Equal(t, []string{kindStandbyOutOfSync}, observeStandby(1, absent))
+			expected = []string{"standby_in_sync"}
+			require.Equal(t, []string{"standby_out_of_sync"}, observeStandby(1, absent))
 		}
 		if random.IntN(2) == 0 {
 			agent.cutPower()

@@ -125,7 +125,7 @@ func Listen(config Config) (_ *Server, err error) {
 		bodyBudget:  semaphore.NewWeighted(maxDrawRequestBytes), generatorSlots: semaphore.NewWeighted(generatorSlotCount),
 	}
 	server.backups = &backup.Scheduler{Home: config.Home, Studio: config.Studio, Records: config.Records, WriteArchive: server.writeArchive,
-		GetAdmission: server.getAdmission}
+		GetAdmission: server.getAdmission, ConfirmLease: config.Standby.Confirm, FlushStore: server.store.FlushLog}
 	if server.accounts, err = openAccounts(config.Home, config.Records, config.Gateway.tokens); err != nil {
 		return nil, err
 	}

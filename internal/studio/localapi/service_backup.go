@@ -36,8 +36,11 @@ func (s *Server) writeArchive(output io.Writer, snapshot *records.Store) error {
 	return err
 }
 
+// getAdmission also admits the home of a studio that has left, for which no agent can connect, unless a restore has created it.
 func (s *Server) getAdmission() (isAdmitted, isFenced bool) {
-	return s.mixes.GetSessionStatus().IsConnected, s.mixes.IsFenced() || s.mixes.IsTentativelyFenced()
+	session := s.mixes.GetSessionStatus()
+	isAdmitted = session.IsConnected || session.IsRemoved && !backup.HasOnlyRestoredState(s.config.Home)
+	return isAdmitted, s.mixes.IsFenced() || s.mixes.IsTentativelyFenced()
 }
 
 type backupWriter struct {

@@ -75,6 +75,8 @@ type Config struct {
 	// Dial is nil for direct connections to the coordinator.
 	Dial   client.DialFunc
 	Logger *slog.Logger
+	// MarkComplete, if set, precedes each write of a lease with which HasBeenComplete holds.
+	MarkComplete func() error
 }
 
 // Home is one home's part in the lease. It outlasts the agents and followers of its process, and is safe for concurrent use. The methods
@@ -140,7 +142,14 @@ func Inspect(config Config) (*Home, error) {
 		file = leaseFile{}
 	}
 	home := newHome(config.Credentials.GetIdentity().KeyFingerprint, directoryID, file, newCoordinator(config.Credentials, config.Dial))
-	home.config, home.writeFile = config, func(next leaseFile) error { return jsonfile.WriteFile(path, next) }
+	home.config, home.writeFile = config, func(next leaseFile) error {
+		if config.MarkComplete != nil && next.hasBeenComplete(directoryID) {
+			if err := config.MarkComplete(); err != nil {
+				return err
+			}
+		}
+		return jsonfile.WriteFile(path, next)
+	}
 	home.probeDisk = func() error { return probeDisk(config.Home) }
 	if readErr != nil && !errors.Is(readErr, fs.ErrNotExist) { // The home must not take itself for a lone agent.
 		if _, err := home.updateLease(context.Background(), decideNothing); err != nil {
@@ -223,9 +232,10 @@ func (h *Home) runExclusively(ctx context.Context, run func() error) error {
 func (h *Home) HasStandby() bool { return h.getFile().Lease.HasStandby() }
 
 // HasBeenComplete reports whether the lease has ever listed this directory as having every confirmed write.
-func (h *Home) HasBeenComplete() bool {
-	file := h.getFile()
-	return file.DirectoryID == h.directoryID && !file.CompleteTime.IsZero()
+func (h *Home) HasBeenComplete() bool { return h.getFile().hasBeenComplete(h.directoryID) }
+
+func (f leaseFile) hasBeenComplete(directoryID uint64) bool {
+	return f.DirectoryID == directoryID && !f.CompleteTime.IsZero()
 }
 
 // IsRegistered is HasStandby without a Home. It writes nothing, and is false if the stored lease is unreadable.

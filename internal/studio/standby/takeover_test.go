@@ -140,15 +140,24 @@ func TestOnlyALongAbsenceIsOutOfSyncForAMinute(t *testing.T) {
 		home := getLocked(s, func() *Home { return laptop.home })
 		for _, duration := range []time.Duration{10 * time.Second, 10 * time.Minute} {
 			desk.stop(false)
+			const pollInterval = 50 * time.Millisecond
 			var outOfSyncDuration time.Duration
-			for elapsed := time.Duration(0); elapsed < duration+2*time.Minute; elapsed += time.Second {
+			intervalCount, wasSynchronized := 0, true
+			for elapsed := time.Duration(0); elapsed < duration+2*time.Minute; elapsed += pollInterval {
 				if elapsed == duration {
 					desk.startProcess()
 				}
-				if time.Sleep(time.Second); !home.GetStatus().GetIsSynchronized() {
-					outOfSyncDuration += time.Second
+				time.Sleep(pollInterval)
+				isSynchronized := home.GetStatus().GetIsSynchronized()
+				if !isSynchronized {
+					outOfSyncDuration += pollInterval
+					if wasSynchronized {
+						intervalCount++
+					}
 				}
+				wasSynchronized = isSynchronized
 			}
+			require.Equal(s.t, 1, intervalCount, "each further interval could cause another pair of events")
 			require.Equal(s.t, duration > time.Minute, outOfSyncDuration >= time.Minute)
 			require.True(s.t, home.GetStatus().GetIsSynchronized())
 		}

@@ -14,3 +14,6 @@ func (d *database) ExportRecords(visit func(key, value []byte) error) error {
 func (d *database) ImportRecord(key, value []byte) error {
 	return d.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return d.setIndexedValue(d.pebble, batch, key, value) })
 }
+
+// FlushLog moves every earlier write to a table file. The loss of a table causes a rebuild, whereas that of a log cannot be detected.
+func (d *database) FlushLog() error { return d.useDatabase((*pebble.DB).Flush) }
