@@ -211,7 +211,7 @@ func (p *Publisher) runStep(ctx context.Context, current *policy.Policy, bases [
 	p.publishStatus(next)
 	p.publishSettlement(in, next, bases)
 	p.waitForBases(ctx, next.missingBases)
-	refreshed, refreshedMixes := p.findConfirmation(current)
+	refreshed, refreshedMixes := p.findConfirmation(current, in.isDiscarded)
 	endorsedPins := listEndorsedPins(current, p.listing.successions)
 	switch {
 	case len(next.withdrawnStyles) > 0:

@@ -71,7 +71,7 @@ func (p *Publisher) startRefresh(ctx context.Context, studio string, spec *apiv1
 }
 
 // findConfirmation returns a listed standing deposit, and the refreshes that have yet to learn that it has their pairs.
-func (p *Publisher) findConfirmation(current *policy.Policy) (_ *apiv1.Deposit, numbers []uint64) {
+func (p *Publisher) findConfirmation(current *policy.Policy, isDiscarded func(*apiv1.Deposit) bool) (_ *apiv1.Deposit, numbers []uint64) {
 	isListed := map[string]bool{}
 	for _, deposit := range p.listing.deposits {
 		isListed[string(deposit.GetDigest())] = true
@@ -82,7 +82,7 @@ func (p *Publisher) findConfirmation(current *policy.Policy) (_ *apiv1.Deposit, 
 		}
 		for number, followed := range p.refreshes {
 			isConfirmed := followed.confirmedSession == current.Session && isListed[string(followed.confirmedDigest)]
-			hasPairs := followed.revisions[deposit.GetStyleRevision()] || followed.isUnreadable
+			hasPairs := followed.revisions[deposit.GetStyleRevision()] && !isDiscarded(deposit) || followed.isUnreadable
 			if followed.needsConfirmation && !isConfirmed && followed.target == getSlot(deposit) && hasPairs {
 				numbers = append(numbers, number)
 			}
