@@ -14,25 +14,29 @@ const maxLostArea = 60
 type attempt struct {
 	parts      sketchParts
 	isFaithful bool
-	lostArea   float64
-	// loss exceeds 1 if the ink is distorted or lostArea exceeds maxLostArea.
+	// wrongArea counts only the marks on tones, which other regions can correct.
+	lostArea, wrongArea float64
+	// loss exceeds 1 if the ink is distorted, or if lostArea or wrongArea exceeds its maximum.
 	loss float64
 }
 
 // traceFaithfully returns the most editable parts that show ink, which is part of a sketch of the given size: strokes with fills and
-// washes, or else strokes on all tones, or else only tones.
+// washes, or else strokes on all tones, or else tones within the outline, or else only tones.
 func traceFaithfully(ink plane.Plane, size int) sketchParts {
 	// Without strokes, a drawing is hard to edit. So only a loss of a whole feature leads to that.
-	const maxLostAreaWithStrokes = 8 * maxLostArea
+	const maxLostAreaWithStrokes, maxWrongAreaWithLines = 8 * maxLostArea, 2 * maxWrongArea
 	const maxLossShare = 0.7 // A smaller gain is not worth the further shapes.
+	marks := newMarkReference(ink)
 	runAttempt := func(keepsTones bool) attempt {
 		parts := traceParts(ink, keepsTones)
-		rendered, distortion := parts.chooseLines(ink)
-		var lostArea float64
+		rendered, distortion := parts.chooseLines(ink, marks)
+		var lostArea, wrongArea float64
 		if !parts.isGrainy { // Grain has every tone, and another attempt would turn it into strokes.
 			lostArea = measureLostArea(rendered, ink)
+			_, wrongArea = marks.measureWrongAreas(rendered)
 		}
-		return attempt{parts, isFaithful(rendered, ink, parts.isOmitted, size), lostArea, max(distortion, lostArea/maxLostArea)}
+		loss := max(distortion, lostArea/maxLostArea, wrongArea/maxWrongArea)
+		return attempt{parts, isFaithful(rendered, ink, parts.isOmitted, size), lostArea, wrongArea, loss}
 	}
 	best := runAttempt(false)
 	if size > minTracedSize && (!best.isFaithful || best.loss > 1) { // In a smaller sketch, no region is wider than a stroke.
@@ -42,6 +46,9 @@ func traceFaithfully(ink plane.Plane, size int) sketchParts {
 	}
 	if !best.isFaithful || best.lostArea > maxLostAreaWithStrokes {
 		return sketchParts{shading: traceAllTones(ink)}
+	}
+	if best.wrongArea > maxWrongAreaWithLines {
+		return traceOutlinedTones(ink, best.parts.outline)
 	}
 	return best.parts
 }
@@ -74,18 +81,22 @@ func measureCoreArea(mask plane.Plane, radius int) float64 {
 	return float64(erodePlane(mask, radius).ComputeMean()) * float64(len(mask.Values))
 }
 
-// chooseLines keeps the lines with few pens unless they distort ink and the measured lines are closer, as where a blend has dark
-// and faint lines side by side. It returns the rendering of its choice, and the result of computeDistortion for it.
-func (p *sketchParts) chooseLines(ink plane.Plane) (rendered plane.Plane, distortion float64) {
-	rendered = rasterizePlane(p.buildDrawing(0), ink)
-	distortion = computeDistortion(rendered, ink)
-	if distortion <= 1 || p.measuredLines == nil {
+// chooseLines keeps the lines with few pens unless they distort ink or marks and the measured lines are closer, as where a blend has
+// dark and faint lines side by side. It returns the rendering of its choice, and the result of computeDistortion for it.
+func (p *sketchParts) chooseLines(ink plane.Plane, marks *markReference) (rendered plane.Plane, distortion float64) {
+	renderParts := func(parts sketchParts) (_ plane.Plane, distortion, loss float64) {
+		rendered := rasterizePlane(parts.buildDrawing(0), ink)
+		wrongArea, _ := marks.measureWrongAreas(rendered)
+		distortion = computeDistortion(rendered, ink)
+		return rendered, distortion, max(distortion, wrongArea/maxWrongArea)
+	}
+	rendered, distortion, loss := renderParts(*p)
+	if loss <= 1 || p.measuredLines == nil {
 		return rendered, distortion
 	}
 	measured := *p
 	measured.lines = p.measuredLines
-	candidate := rasterizePlane(measured.buildDrawing(0), ink)
-	if measuredDistortion := computeDistortion(candidate, ink); measuredDistortion < distortion {
+	if candidate, measuredDistortion, measuredLoss := renderParts(measured); measuredLoss < loss {
 		*p, rendered, distortion = measured, candidate, measuredDistortion
 	}
 	return rendered, distortion

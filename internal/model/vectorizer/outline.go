@@ -24,7 +24,8 @@ type section struct {
 	peak, width float64
 }
 
-func measureSection(ink plane.Plane, point, normal curve.Point) section {
+// measureSection ends the line where the ink falls below maxInnerShare of its peak.
+func measureSection(ink plane.Plane, point, normal curve.Point, maxInnerShare float64) section {
 	const step, startDepth, maxEdgeDepth, minPeak = 0.33, -2.0, 1.5, 0.12
 	var values []float64
 	getDepth := func(index float64) float64 { return startDepth + index*step }
@@ -34,12 +35,11 @@ func measureSection(ink plane.Plane, point, normal curve.Point) section {
 		}
 		return values[index]
 	}
-	// The line ends where the ink has fallen well below its maximum so far.
 	result, peakIndex, end := section{edge: point, normal: normal}, 0, 1
 	for ; getDepth(float64(end)) < maxPenWidth; end++ {
 		if value := getValue(end); value > getValue(peakIndex) {
 			peakIndex = end
-		} else if peak := getValue(peakIndex); peak > minPeak && value < 0.78*peak {
+		} else if peak := getValue(peakIndex); peak > minPeak && value < maxInnerShare*peak {
 			break
 		}
 		if getDepth(float64(end)) > maxEdgeDepth && getValue(peakIndex) < minPeak {
@@ -71,8 +71,10 @@ func measureSection(ink plane.Plane, point, normal curve.Point) section {
 	return result
 }
 
-// traceOutline returns the lines along the silhouette, and their typical width, which is 0 if there are none.
-func traceOutline(ink, silhouette plane.Plane) (lines []line, penWidth float64) {
+// traceOutline returns the lines along the silhouette, and their typical width, which is 0 if there are none. If keepsTones is set, it
+// also finds a line that is only a little darker than the tone inside it.
+func traceOutline(ink, silhouette plane.Plane, keepsTones bool) (lines []line, penWidth float64) {
+	const maxInnerShare, maxInnerShareOnDarkTones = 0.78, 0.92
 	var borders [][]section
 	var widths, peaks []float64
 	sectionCount := 0
@@ -81,7 +83,11 @@ func traceOutline(ink, silhouette plane.Plane) (lines []line, penWidth float64) 
 		sections := make([]section, len(border)-1)
 		for i := range sections {
 			tangent := border.ComputeTangent(i, 3)
-			if sections[i] = measureSection(ink, border[i], curve.Point{X: -tangent.Y, Y: tangent.X}); sections[i].width > 0 {
+			normal := curve.Point{X: -tangent.Y, Y: tangent.X}
+			if sections[i] = measureSection(ink, border[i], normal, maxInnerShare); keepsTones && sections[i].width == 0 {
+				sections[i] = measureSection(ink, border[i], normal, maxInnerShareOnDarkTones)
+			}
+			if sections[i].width > 0 {
 				widths, peaks = append(widths, sections[i].width), append(peaks, sections[i].peak)
 			}
 		}

@@ -86,6 +86,31 @@ func traceAllTones(ink plane.Plane) []curve.Shape {
 	return curve.Drawing{{Shapes: shapes}}.Transform(1.0/scale, curve.Point{})[0].Shapes
 }
 
+// selectLevels returns the fewest ascending inks that are close to the visible tones.
+func selectLevels(tones plane.Plane) []float32 {
+	const maxLevelCount, maxRMSError = 12, 0.04
+	var values histogram
+	for index, floor := range erodePlane(tones, 3).Values {
+		if floor > minToneInk {
+			values.addValue(tones.Values[index])
+		}
+	}
+	for count := 2; ; count++ {
+		if levels, rmsError := values.clusterValues(count); rmsError <= maxRMSError || count == maxLevelCount {
+			return values.prependFaintLevel(levels)
+		}
+	}
+}
+
+// traceOutlinedTones traces all that is inside outline as tones.
+func traceOutlinedTones(ink plane.Plane, outline []*stroke) sketchParts {
+	const scale, outlineRadius = 2, 3
+	inside := multiplyPlanes(removeStrokes(ink, openPlane(ink, outlineRadius), outline), limitToOutline(findSilhouette(ink), outline))
+	tones := enlargeSharply(inside.Blur(0.5), scale, 2)
+	shapes := traceEditableTones(tones, selectLevels(tones), fillOptions{minArea: 12, fit: curve.FitOptions{Tolerance: 1, SmoothingCount: 2, CornerCount: 4}})
+	return sketchParts{shading: curve.Drawing{{Shapes: shapes}}.Transform(1.0/scale, curve.Point{})[0].Shapes, outline: outline}
+}
+
 // removeStrokes replaces the ink under strokes and their blurred edges with tones.
 func removeStrokes(ink, tones plane.Plane, strokes []*stroke) plane.Plane {
 	const edgeWidth = 1.5

@@ -50,6 +50,19 @@ func (l line) splitByWeight() []line {
 	return append(l.slice(0, bestIndex+1).splitByWeight(), l.slice(bestIndex, count).splitByWeight()...)
 }
 
+// splitByBackground splits l where it crosses the edge of a tone. A stroke is opaque, so one ink would be wrong on either side.
+func (l line) splitByBackground() (parts []line) {
+	const minSampleCount, minStep = 4, 0.12
+	start := 0
+	for index := minSampleCount; index < len(l.samples)-minSampleCount; index++ {
+		getStep := func(center int) float64 { return math.Abs(l.samples[center+2].background - l.samples[center-2].background) }
+		if step := getStep(index); index-start >= minSampleCount && step > minStep && step >= getStep(index-1) && step > getStep(index+1) {
+			parts, start = append(parts, l.slice(start, index+1)), index
+		}
+	}
+	return append(parts, l.slice(start, len(l.samples)))
+}
+
 // convertToStroke chooses the width that conserves the ink of l. It returns nil if l has no ink.
 func (l line) convertToStroke() *stroke {
 	var mass, radius float64
@@ -77,7 +90,11 @@ func (l line) convertToStroke() *stroke {
 func convertToStrokes(lines []line) (strokes []*stroke) {
 	for _, whole := range lines {
 		length := whole.points.ComputeLength()
-		for _, part := range whole.splitByWeight() {
+		var parts []line
+		for _, part := range whole.splitByBackground() {
+			parts = append(parts, part.splitByWeight()...)
+		}
+		for _, part := range parts {
 			if converted := part.convertToStroke(); converted != nil {
 				converted.lineLength = length
 				strokes = append(strokes, converted)

@@ -55,11 +55,11 @@ type sketchParts struct {
 	isGrainy  bool
 }
 
-// traceParts passes keepsTones to findRegions.
+// traceParts passes keepsTones to traceOutline and findRegions.
 func traceParts(original plane.Plane, keepsTones bool) (parts sketchParts) {
 	ink := removeCheckerboard(original)
 	silhouette := findSilhouette(ink)
-	outline, penWidth := traceOutline(ink, silhouette)
+	outline, penWidth := traceOutline(ink, silhouette, keepsTones)
 	parts.outline = assignPens(convertToStrokes(outline), outlineWidthRatio)
 	wide := findRegions(ink, rasterizePlane(widenStrokes(parts.outline, 0.5), ink), penWidth, keepsTones)
 	parts.fills, parts.isOmitted, parts.isGrainy = wide.traceSolids(ink), wide.isOmitted, wide.isGrainy

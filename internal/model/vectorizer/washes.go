@@ -60,7 +60,7 @@ func (h *histogram) clusterValues(levelCount int) (levels []float32, rmsError fl
 	}
 	var squaredError, total float32
 	for range iterationCount {
-		var sums, weights [maxWashCount]float32
+		sums, weights := make([]float32, levelCount), make([]float32, levelCount)
 		squaredError, total = 0, 0
 		for bin, count := range h {
 			value := float32(bin) / math.MaxUint8
