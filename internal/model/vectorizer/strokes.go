@@ -53,9 +53,11 @@ func (l line) splitByWeight() []line {
 // splitByBackground splits l where it crosses the edge of a tone. A stroke is opaque, so one ink would be wrong on either side.
 func (l line) splitByBackground() (parts []line) {
 	const minSampleCount, minStep = 4, 0.12
+	getStep := func(center int) float64 {
+		return math.Abs(l.samples[center+2].background - l.samples[center-2].background)
+	}
 	start := 0
 	for index := minSampleCount; index < len(l.samples)-minSampleCount; index++ {
-		getStep := func(center int) float64 { return math.Abs(l.samples[center+2].background - l.samples[center-2].background) }
 		if step := getStep(index); index-start >= minSampleCount && step > minStep && step >= getStep(index-1) && step > getStep(index+1) {
 			parts, start = append(parts, l.slice(start, index+1)), index
 		}
