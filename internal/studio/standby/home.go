@@ -55,6 +55,8 @@ type leaseFile struct {
 	HasPeerCopies   bool   `json:"has_peer_copies,omitempty"`
 	// RemovedKeys are those of the studio's former other homes.
 	RemovedKeys [][]byte `json:"removed_keys,omitempty"`
+	// UnrecordedCounter is the last counter that release 2f407166, which kept no RemovedKeys, has stored, or 0. It is nil only in that release's files.
+	UnrecordedCounter *uint64 `json:"unrecorded_counter,omitempty"`
 	// CompleteTime is when this home was last known to have every confirmed write. It only informs the owner, and is zero until the
 	// home has seen itself listed as synchronized.
 	CompleteTime time.Time `json:"complete_time,omitzero"`
@@ -165,6 +167,7 @@ func newHome(keyFingerprint []byte, directoryID uint64, file leaseFile, cluster 
 		file = leaseFile{FormatVersion: leaseFormatVersion, KeyFingerprint: keyFingerprint}
 	}
 	file.DirectoryID = cmp.Or(file.DirectoryID, directoryID)
+	file.UnrecordedCounter = cmp.Or(file.UnrecordedCounter, new(max(file.Lease.GetCounter(), file.Report.GetCounter())))
 	if file.Invitation != nil && file.Invitation.DirectoryID != directoryID {
 		file.Invitation = nil // The original may have removed it.
 	}

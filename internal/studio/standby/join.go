@@ -130,6 +130,7 @@ func storeJoinResponse(home string, keyFingerprint []byte, response *apiv1.JoinS
 		jsonfile.WriteFile(getLeasePath(home), leaseFile{
 			FormatVersion: leaseFormatVersion, KeyFingerprint: keyFingerprint, Lease: lease, Report: &apiv1.LeaseReport{Counter: lease.Counter},
 			HolderDirectoryID: holder.GetDirectoryId(), WorkerListenAddress: workerAddress, LANListenAddress: lanAddress,
+			UnrecordedCounter: new(uint64),
 		}))
 }
 

@@ -2,6 +2,7 @@ package standby
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -58,4 +59,88 @@ func TestAgentActsAfterItsSuccessorHasFailedWithoutAWrite(t *testing.T) {
 		}
 		knownbug.ExpectFailure(s.t, "failed-successor", violation)
 	})
+}
+
+// replaceStandby removes the standby of the agent m, and returns a synchronized new one.
+func (m *machine) replaceStandby() *machine {
+	require.NoError(m.t, m.home.RemoveStandby(m.t.Context(), m.home.GetPeer().Name))
+	lease, err := m.home.updateLease(m.t.Context(), func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
+		return &apiv1.UpdateLeaseRequest{
+			Action: apiv1.LeaseAction_LEASE_ACTION_ADD_STANDBY, Instance: lease.Instance,
+			Standby: &apiv1.StudioHome{Name: "replacement", KeyFingerprint: []byte("replacement")},
+		}
+	})
+	require.NoError(m.t, err)
+	added := getLocked(m.simulation, m.copyDirectoryLocked)
+	added.key = []byte("replacement")
+	added.file = leaseFile{KeyFingerprint: added.key, Lease: lease, Report: &apiv1.LeaseReport{Counter: lease.Counter}, HolderDirectoryID: m.directoryID}
+	added.startProcess()
+	m.waitUntil(time.Minute, "the replacement is in sync", func() bool { return m.lease.IsSynchronized })
+	return added
+}
+
+func TestStandbyThatThePreviousReleaseHasReplacedStaysRemoved(t *testing.T) {
+	for variant := range uint64(16) {
+		isSuccessor, isFromRoster, isRemovedFirst, hasLaterRemoval := variant&1 != 0, variant&2 != 0, variant&4 != 0, variant&8 != 0
+		t.Run(fmt.Sprint(variant), func(t *testing.T) {
+			runSimulation(t, variant, func(s *simulation, remaining, removed *machine) {
+				earlier := s.getLease()
+				if isFromRoster {
+					earlier = newRosterLease(remaining, removed)
+				}
+				if isSuccessor {
+					remaining.stop(true)
+					remaining, removed = removed, remaining
+					remaining.waitForOwnWrite()
+					s.healMachines()
+				}
+				removed.stop(false)
+				added := remaining.replaceStandby()
+				remaining.stop(false)
+				added.stop(false)
+				remaining.file.RemovedKeys, remaining.file.UnrecordedCounter = nil, nil // as stored by 2f407166
+				if hasLaterRemoval {
+					remaining.file.RemovedKeys = [][]byte{[]byte("another key")}
+				}
+				s.runLocked(func() { s.restoreLeaseLocked(earlier) })
+				if isRemovedFirst {
+					for port := range 20 { // Each address raises the counter of the restored lease.
+						removed.workerAddresses = []string{fmt.Sprint("removed:", port)}
+						removed.startProcess()
+						time.Sleep(followerPollInterval)
+						removed.stop(false)
+					}
+				}
+				remaining.startProcess()
+				s.waitUntil(time.Minute, "the replacement is repeated", added.isEnrolledLocked)
+				s.healMachines()
+				require.False(s.t, getLocked(s, removed.isEnrolledLocked))
+			})
+		})
+	}
+}
+
+func TestOutdatedHomeOfThePreviousReleaseKeepsALaterStandby(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		t.Run(fmt.Sprint(isCopy), func(t *testing.T) {
+			runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+				outdated := getLocked(s, laptop.copyDirectoryLocked)
+				added := laptop.replaceStandby()
+				laptop.stop(false)
+				added.stop(false)
+				outdated.file.UnrecordedCounter = nil
+				earlier := s.getLease()
+				if isCopy { // A backup from between the removal and the addition.
+					outdated.file.Lease, earlier = &apiv1.AgentLease{Counter: outdated.file.Lease.Counter + 1}, newRosterLease(laptop, added)
+				} else {
+					outdated.file.DirectoryID = outdated.directoryID
+				}
+				s.runLocked(func() { s.restoreLeaseLocked(earlier) })
+				outdated.startProcess()
+				time.Sleep(time.Minute)
+				require.True(s.t, getLocked(s, added.isEnrolledLocked))
+				require.False(s.t, getLocked(s, desk.isEnrolledLocked))
+			})
+		})
+	}
 }

@@ -14,23 +14,40 @@ import (
 // promotionCounterGap exceeds the number of updates that a promoted home can have missed.
 const promotionCounterGap = 1 << 32
 
-// hasRemovedKey reports whether the home knows that keyFingerprint has left the lease. Release 2f407166 stored no RemovedKeys, and
-// left a lease without homes.
-func (f leaseFile) hasRemovedKey(keyFingerprint []byte, generation uint64) bool {
-	if len(f.RemovedKeys) == 0 {
-		return !f.Lease.HasStandby() && f.Lease.GetCounter() > 0 && f.Lease.Generation != generation
-	}
+// hasRemovedKey reports whether keyFingerprint is in RemovedKeys.
+func (f leaseFile) hasRemovedKey(keyFingerprint []byte) bool {
 	return slices.ContainsFunc(f.RemovedKeys, func(removed []byte) bool { return bytes.Equal(removed, keyFingerprint) })
+}
+
+// hasUnrecordedRemoval reports whether lease, in which this home has index, names a peer that release 2f407166 has removed. A peer that the
+// file does not know precedes UnrecordedCounter, or was added by a copy of this home. If no counter decides that, only an original assumes the former.
+func (f leaseFile) hasUnrecordedRemoval(lease *apiv1.AgentLease, index int, isOriginal bool) bool {
+	own, peer := lease.Homes[index], lease.Homes[1-index]
+	if lease.Generation == f.Lease.GetGeneration() || f.Lease.FindHome(peer.KeyFingerprint) >= 0 {
+		return false
+	}
+	counter := own.Report.GetCounter()
+	switch {
+	case peer.Report != nil: // The peer raises lease.Counter with each update, but not the counter of its report.
+		counter = max(counter, peer.Report.Counter)
+	case lease.AwaitsReports && peer.Name != "":
+		counter = max(counter, lease.Counter)
+	case !isOriginal || !lease.AwaitsReports && int(lease.HolderIndex) == index: // A roster has no names and no counter, and a promotion skips counters.
+		return false
+	}
+	return counter < *f.UnrecordedCounter
 }
 
 // lacksStoredChange reports whether lease has lost a change of the studio's homes. A copy repeats no addition, because its original
 // may have removed that standby since.
 func (h *Home) lacksStoredChange(lease *apiv1.AgentLease) bool {
 	file := h.getFile()
+	isOriginal := file.DirectoryID == h.directoryID
 	if index := lease.FindHome(h.keyFingerprint); index >= 0 {
-		return (lease.AwaitsReports || lease.LacksReports) && file.hasRemovedKey(lease.Homes[1-index].KeyFingerprint, lease.Generation)
+		return (lease.AwaitsReports || lease.LacksReports) &&
+			(file.hasRemovedKey(lease.Homes[1-index].KeyFingerprint) || file.hasUnrecordedRemoval(lease, index, isOriginal))
 	}
-	return file.Lease.HasStandby() && lease.Generation != file.Lease.Generation && file.DirectoryID == h.directoryID
+	return file.Lease.HasStandby() && lease.Generation != file.Lease.Generation && isOriginal
 }
 
 // repeatStoredChange requires exchange. It returns the first lease that has the stored homes.

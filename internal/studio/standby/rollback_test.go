@@ -57,7 +57,7 @@ func TestRemovedHomeStaysRemovedAfterARollback(t *testing.T) {
 				}
 				require.NoError(s.t, remaining.home.RemoveStandby(s.t.Context(), remaining.home.GetPeer().Name))
 				if seed%3 == 0 {
-					s.runLocked(func() { remaining.file.RemovedKeys = nil }) // as stored by 2f407166
+					s.runLocked(func() { remaining.file.RemovedKeys, remaining.file.UnrecordedCounter = nil, nil }) // as stored by 2f407166
 				}
 				remaining.stop(false)
 				s.runLocked(func() { s.confirmed = nil; s.restoreLeaseLocked(earlier[s.random.IntN(len(earlier))]) })
