@@ -44,6 +44,7 @@ uncommitted, they followed its later widenings, and committed, they made it stal
 
 A scan is inserted only if it adds or deletes pairs of shared styles, and leaves each with the digest that the coordinator has. Inserting every scan of a stale home would complete the recovery in
 another home, but the complete home would then seem current although it lacks a hold or a private pair, and could share that pair. A scan's deletions are reported before its additions, so one with both is committed too.
+The first version passed its unit test and failed on real processes, where a new pair first waits for its decoding in a record of its own. That record is now inserted too.
 
 ## The property test
 

@@ -8,12 +8,19 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
+	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
 
 func TestRecoveryInACopyLeavesTheCompleteHomeCurrent(t *testing.T) {
 	t.Parallel()
-	deletePair, addPair := func(home *Log) { home.deletePair('x') }, func(home *Log) { requireNoError(home.admitPairs('z')) }
+	deletePair := func(home *Log) { home.deletePair('x') }
+	addPair := func(home *Log) {
+		waiting := buildAssignment(membershippb.Status_STATUS_WAITING, 'z').GetAssignments() // A scan does not repeat an unchanged style.
+		requireNoError(home.Restrict(&policypb.Record{Membership: &membershippb.Change{Assignments: waiting}}))
+		requireNoError(home.admitPairs('z'))
+	}
 	for name, test := range map[string]struct{ decide, scan func(*Log) }{
 		"narrowing":   {decide: func(home *Log) { requireNoError(home.shareWith()) }},
 		"hold":        {decide: func(home *Log) { requireNoError(home.Restrict(policy.BuildHold(true))) }},

@@ -74,6 +74,9 @@ func (p *Policy) isRepeatedScan(record *policypb.Record, before, after *membersh
 	isNew := func(style *membershippb.Style) bool { return style.GetIsEnded() || !isShared(style.GetName()) }
 	return !slices.ContainsFunc(change.GetStyles(), isNew) && !slices.ContainsFunc(change.GetAssignments(), func(assignment *membershippb.Assignment) bool {
 		style := assignment.GetStyleId()[:max(0, strings.LastIndex(assignment.GetStyleId(), "#"))]
+		if assignment.GetStatus() == membershippb.Status_STATUS_WAITING && before.ComputeDigest(style) == after.ComputeDigest(style) {
+			return IsPrivate(p.Sharing, style) // A new pair waits for its decoding, and so precedes its admission.
+		}
 		return assignment.GetStatus() == membershippb.Status_STATUS_HELD || !isShared(style)
 	})
 }
