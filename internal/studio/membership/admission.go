@@ -54,7 +54,7 @@ func (a *admission) judgeSketches(sketches []*scannedSketch) (verdicts []Verdict
 	}
 	copyHolds, otherCounts := map[string][]Verdict{}, map[string]int{}
 	for _, sketch := range a.style.sketches {
-		verdict, directory := verdictsByPair[sketch.pairIndexes[0]], path.Dir(sketch.Path)
+		verdict, directory := verdictsByPair[sketch.pairIndexes[0]], foldDirectory(sketch.Path)
 		if verdict.Reason == pb.Reason_REASON_RESEMBLANCE {
 			copyHolds[directory] = append(copyHolds[directory], newVerdict(Held, pb.Reason_REASON_HELD_DIRECTORY, verdict.OtherStyleID, sketch.Path))
 		} else if verdict.Outcome >= Admitted {
@@ -62,8 +62,8 @@ func (a *admission) judgeSketches(sketches []*scannedSketch) (verdicts []Verdict
 		}
 	}
 	for index, sketch := range sketches {
-		holds := copyHolds[path.Dir(sketch.Path)]
-		if len(holds) >= minCopyCount && len(holds) > otherCounts[path.Dir(sketch.Path)] && verdicts[index].Outcome == Assigned &&
+		holds := copyHolds[foldDirectory(sketch.Path)]
+		if len(holds) >= minCopyCount && len(holds) > otherCounts[foldDirectory(sketch.Path)] && verdicts[index].Outcome == Assigned &&
 			a.style.sharing.IsShared() && !a.isCommanded(sketch) {
 			verdicts[index] = holds[0]
 		}
@@ -112,7 +112,7 @@ func (a *admission) judgePath(sketch *scannedSketch) Verdict {
 			return verdict
 		}
 	}
-	if hold, isFound := a.directories.findHold(path.Dir(sketch.Path), a.isAddition(a.style, sketch)); isFound {
+	if hold, isFound := a.directories.findHold(foldDirectory(sketch.Path), a.isAddition(a.style, sketch)); isFound {
 		return hold
 	}
 	if a.style.sharing.IsShared() {
@@ -145,7 +145,7 @@ func (a *admission) judgeAddition(sketch *scannedSketch) Verdict {
 	switch {
 	case a.isAddition(a.style, sketch) && a.state.holdsAdditions:
 		return Verdict{Outcome: Held, Reason: pb.Reason_REASON_POLICY}
-	case a.isAddition(a.style, sketch) && a.delaysNewDirectories && !a.directories.isAccepted[path.Dir(sketch.Path)] && !hasWaited:
+	case a.isAddition(a.style, sketch) && a.delaysNewDirectories && !a.directories.isAccepted[foldDirectory(sketch.Path)] && !hasWaited:
 		return Verdict{Reason: pb.Reason_REASON_NEW_DIRECTORY}
 	}
 	return Verdict{Outcome: Assigned}

@@ -134,6 +134,40 @@ func TestHoldOutlastsStyleCommandsRenamesAndNeighbors(t *testing.T) {
 			s.runScan()
 			s.movePairs(targetPath, privateTargetPath)
 		}, privateTargetPath, "held OTHER_STYLE"},
+		"private copy of a sketch that was overwritten during a pause": {func(s *studio) {
+			s.copyPairs(publicPath, privateTargetPath)
+			s.runScan()
+			s.addPairs(publicPath)
+			s.isPaused = true
+			s.runScan()
+			s.copyPairs(privateTargetPath, targetPath)
+			s.runScan()
+			s.isPaused = false
+		}, targetPath, "held OTHER_STYLE"},
+		"renamed sketch with a private copy, whose name is reused during a pause": {func(s *studio) {
+			s.copyPairs(publicPath, privateTargetPath)
+			s.runScan()
+			s.movePairs(publicPath, targetPath)
+			s.addPairs(publicPath)
+			s.isPaused = true
+			s.runScan()
+			s.isPaused = false
+		}, targetPath, "used"},
+		"two copies of a held photo": {func(s *studio) {
+			s.copyPairs(publicPath, targetPath, s.takePhoto(secretPath))
+			s.copyPairs(targetPath, "photos/main/second.png")
+		}, targetPath, "held SAME_PHOTO"},
+		"addition beside a held pair after a change of the directory's case": {func(s *studio) {
+			s.movePairs(secretPath, "photos/main/secret.png")
+			s.runScan()
+			s.movePairs("photos/main", "photos/Main")
+			s.addPairs("photos/Main/new.png")
+		}, "photos/Main/new.png", "used"},
+		"held directory in another case": {func(s *studio) {
+			s.holdPrivateDirectory()
+			s.addPairs("photos/Main/ANNA/new.png")
+			s.movePairs("photos/2026/anna", "photos/main/anna")
+		}, "photos/Main/ANNA/new.png", "held HELD_DIRECTORY"},
 		"enclosing style of a held photo": {func(s *studio) {
 			s.copyPairs(publicPath, targetPath, s.takePhoto(secretPath))
 			s.addSharedStyle("season", "photos/main")

@@ -19,6 +19,11 @@ func (d *decider) judgeKnownSketch(style *scannedStyle, sketch *scannedSketch) (
 		return newHold(hold), true
 	}
 	if isInUse(own) {
+		if d.wasOverwritten(own, style, sketch) {
+			if origin := d.findNarrowerOrigin(style, sketch.key); origin != nil {
+				return newHold(origin), true
+			}
+		}
 		return assigned, true
 	}
 	if d.hasWidenedSinceTaken(style, sketch.key) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	pb "github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 )
 
@@ -16,6 +17,8 @@ type pathIndex struct {
 	presentPairs map[string]presentPair
 	// recordedPairs has the assigned or held sketch that was at a path last.
 	recordedPairs map[string]*pb.Assignment
+	// isWaiting is the set of the paths at which the previous scan left a waiting pair.
+	isWaiting map[string]bool
 }
 
 type presentPair struct {
@@ -27,7 +30,7 @@ func (d *decider) getPathIndex() *pathIndex {
 	if d.pathIndex != nil {
 		return d.pathIndex
 	}
-	d.pathIndex = &pathIndex{map[string]presentPair{}, map[string]*pb.Assignment{}}
+	d.pathIndex = &pathIndex{map[string]presentPair{}, map[string]*pb.Assignment{}, map[string]bool{}}
 	for styleID, style := range d.stylesByID {
 		for index := range style.Pairs {
 			d.pathIndex.presentPairs[foldPath(style.Pairs[index].Path)] = presentPair{&style.Pairs[index], styleID}
@@ -41,6 +44,8 @@ func (d *decider) getPathIndex() *pathIndex {
 				isLater := other == nil || (other.GetIsAbsent() && (!assignment.GetIsAbsent() || assignment.GetChangeTimeNs() >= other.GetChangeTimeNs()))
 				if isLater && assignment.GetStatus() != statusWaiting {
 					d.pathIndex.recordedPairs[name] = assignment
+				} else if assignment.GetStatus() == statusWaiting && !assignment.GetIsAbsent() {
+					d.pathIndex.isWaiting[name] = true
 				}
 			}
 		}
@@ -58,6 +63,19 @@ func findLocationAt(assignment *pb.Assignment, photoPath string) *pb.Location {
 	return nil
 }
 
+// wasOverwritten reports whether sketch appears at new paths only, after an earlier scan has found other files at all locations of own.
+// own is still in use then, because those files awaited their decoding.
+func (d *decider) wasOverwritten(own *pb.Assignment, style *scannedStyle, sketch *scannedSketch) bool {
+	isAtLocation := func(index int) bool { return findLocationAt(own, style.Pairs[index].Path) != nil }
+	return findLocationAt(own, sketch.Path) == nil && !slices.ContainsFunc(sketch.pairIndexes, isAtLocation) &&
+		!slices.ContainsFunc(own.GetLocations(), func(location *pb.Location) bool {
+			return !d.getPathIndex().isWaiting[foldPath(location.GetPhotoPath())]
+		})
+}
+
+// foldDirectory returns the directory of photoPath in the form in which directories are compared.
+func foldDirectory(photoPath string) string { return dataset.FoldName(path.Dir(photoPath)) }
+
 // isRelocated computes Location.IsRelocated for a pair with the sketch of key. An edit keeps the value of its path. A migrated
 // location has no path, so its pair belongs to the directory in which its style finds it first.
 func (d *decider) isRelocated(style *scannedStyle, key sketchKey, pair *Pair) bool {
@@ -70,7 +88,7 @@ func (d *decider) isRelocated(style *scannedStyle, key sketchKey, pair *Pair) bo
 			if location.GetPhotoPath() == "" {
 				return assignment.GetStyleId() == style.id
 			}
-			return !location.GetIsRelocated() && path.Dir(location.GetPhotoPath()) == path.Dir(pair.Path)
+			return !location.GetIsRelocated() && foldDirectory(location.GetPhotoPath()) == foldDirectory(pair.Path)
 		}) {
 			return false
 		}
@@ -82,7 +100,8 @@ func (d *decider) isRelocated(style *scannedStyle, key sketchKey, pair *Pair) bo
 	return !edited.GetIsAbsent() && findLocationAt(edited, pair.Path).GetIsRelocated()
 }
 
-// directoryIndex describes the directories of one style's photos. A moved or copied pair of the style changes none of its values.
+// directoryIndex describes the directories of one style's photos, by the result of foldDirectory. A moved or copied pair of the style
+// changes none of its values.
 type directoryIndex struct {
 	// isAccepted is the set of those in which the style has ever admitted a new drawing, or the owner has released a pair.
 	isAccepted map[string]bool
@@ -106,7 +125,7 @@ func (d *decider) indexDirectories(style *scannedStyle) *directoryIndex {
 			continue
 		}
 		for _, location := range assignment.GetLocations() {
-			directory := path.Dir(location.GetPhotoPath())
+			directory := foldDirectory(location.GetPhotoPath())
 			index.isAccepted[directory] = index.isAccepted[directory] || !location.GetIsRelocated() || assignment.GetIsReleased()
 			if location.GetIsRelocated() || assignment.GetIsReleased() || assignment.GetIsAbsent() {
 				continue
@@ -124,7 +143,7 @@ func (d *decider) indexDirectories(style *scannedStyle) *directoryIndex {
 		for _, pairIndex := range sketch.pairIndexes {
 			photoPath := style.Pairs[pairIndex].Path
 			hold := directoryHold{newVerdict(Held, pb.Reason_REASON_HELD_DIRECTORY, verdict.OtherStyleID, photoPath), last != nil && !d.isScanned(last)}
-			directory := path.Dir(photoPath)
+			directory := foldDirectory(photoPath)
 			if !hasOwnPair[directory] && !index.directHolds[directory].isMoved {
 				index.directHolds[directory] = hold
 			}

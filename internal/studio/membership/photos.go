@@ -78,9 +78,9 @@ func (a *admission) decidePhotos(sketch *scannedSketch, isKnown bool) {
 	style, own := a.style, a.state.findAssignment(sketch.key, a.style.id)
 	coveredIndexes, otherIndexes := a.splitByPhoto(style, sketch, isKnown)
 	var admittedIndexes []int
-	for _, index := range otherIndexes {
-		if a.decidePhoto(index) {
-			admittedIndexes = append(admittedIndexes, index)
+	for _, photo := range groupByPhoto(style, otherIndexes) {
+		if a.decidePhoto(photo) {
+			admittedIndexes = append(admittedIndexes, photo.pairIndexes...)
 		}
 	}
 	if len(coveredIndexes) == 0 && len(admittedIndexes) == 0 {
@@ -99,17 +99,27 @@ func (a *admission) decidePhotos(sketch *scannedSketch, isKnown bool) {
 	}
 }
 
-// decidePhoto reports whether the pair at index is admitted, and otherwise records its verdict.
-func (a *admission) decidePhoto(index int) (isAdmitted bool) {
-	pair := a.style.Pairs[index]
-	if !pair.isDecoded() {
-		return false
+// groupByPhoto returns the decoded pairs of pairIndexes under the results of computePhotoKey.
+func groupByPhoto(style *scannedStyle, pairIndexes []int) (photos []*scannedSketch) {
+	photosByKey := map[sketchKey]*scannedSketch{}
+	for _, index := range pairIndexes {
+		pair := style.Pairs[index]
+		if !pair.isDecoded() {
+			continue
+		}
+		key := computePhotoKey(&pair)
+		if photosByKey[key] == nil {
+			pair.SketchDigest, pair.Signature = string(key), nil
+			photosByKey[key] = &scannedSketch{key: key, Pair: &pair}
+			photos = append(photos, photosByKey[key])
+		}
+		photosByKey[key].pairIndexes = append(photosByKey[key].pairIndexes, index)
 	}
-	pair.SketchDigest, pair.Signature = string(computePhotoKey(&pair)), nil
-	photo := &scannedSketch{sketchKey(pair.SketchDigest), &pair, []int{index}}
-	if earlier := a.style.sketchesByKey[photo.key]; earlier != nil {
-		photo.pairIndexes = append(earlier.pairIndexes, index)
-	}
+	return photos
+}
+
+// decidePhoto reports whether the pairs of photo are admitted, and otherwise records their verdict.
+func (a *admission) decidePhoto(photo *scannedSketch) (isAdmitted bool) {
 	verdict, isKnown := a.judgeKnownSketch(a.style, photo)
 	if !isKnown {
 		verdict = a.judgeSketch(photo)
