@@ -21,6 +21,8 @@ const (
 	// minBackdropBorderShare of it is darker than minBackdropDarkness.
 	maxBlankBorderShare, maxBlankDarkness       = 0.02, 15
 	minBackdropBorderShare, minBackdropDarkness = 0.1, 24
+	// From minScanPaperShare of blank pixels on, a dark border is a shadow on a scan and no backdrop.
+	minScanPaperShare, maxPaperDarkness = 0.5, 8
 	// minDirectoryPairCount is the number of pairs from which a directory is judged as a whole.
 	minDirectoryPairCount = 4
 
@@ -44,8 +46,19 @@ func (p *loadedPair) checkSides(options LoadOptions) {
 	p.looksSwapped = share >= minOutlineShare && (sketch == nil || cleanup.MeasureOutlineShare(dataset.InvertPixels(sketch.Pixels), options.Size) < share/2)
 	if !p.looksSwapped && sketch != nil && share >= minTonedOutlineShare && options.Size >= minBackdropImageSize {
 		p.looksSwapped = measureBorderShare(dataset.InvertPixels(luminances), options.Size, maxBlankDarkness) <= maxBlankBorderShare &&
-			measureBorderShare(sketch.Pixels, options.Size, minBackdropDarkness) > minBackdropBorderShare
+			measureBorderShare(sketch.Pixels, options.Size, minBackdropDarkness) > minBackdropBorderShare && measurePaperShare(sketch.Pixels) < minScanPaperShare
 	}
+}
+
+// measurePaperShare returns the share of darknesses that are at most maxPaperDarkness.
+func measurePaperShare(darknesses []uint8) float64 {
+	paperCount := 0
+	for _, darkness := range darknesses {
+		if darkness <= maxPaperDarkness {
+			paperCount++
+		}
+	}
+	return float64(paperCount) / float64(len(darknesses))
 }
 
 // measureBorderShare returns the share of the outermost of size×size darknesses that exceed threshold.

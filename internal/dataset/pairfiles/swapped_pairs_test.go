@@ -150,10 +150,10 @@ func TestSwappedTonedSketchIsSkippedBesideAPhotoWithABackdrop(t *testing.T) {
 		}
 		return color.White
 	})
-	garment := drawGarment(235, color.Gray{25}, createFill(235))
+	garment := drawGarment(235, color.Gray{25}, createFill(200))
 	photo := datasettest.DrawGray(96, 128, func(x, y int) uint8 {
 		luminance, _, _, _ := garment.At(x, y).RGBA()
-		if (y > 112 || y < 12) && (x+y)%16 < 9 {
+		if luminance>>8 == 235 && (x+y)%16 < 9 {
 			return 150
 		}
 		return uint8(luminance >> 8)
@@ -164,6 +164,29 @@ func TestSwappedTonedSketchIsSkippedBesideAPhotoWithABackdrop(t *testing.T) {
 	index := importStyle(t, scanListing(t, directory).Styles[0], 128)
 	require.Len(t, index.Entries, 1)
 	require.Equal(t, []Problem{newProblem("photos/swapped0.png", errSwappedPair)}, index.Problems)
+}
+
+// A dark band on the garment passes for a part of an outline, and the shadow on the scan for a backdrop.
+func TestCutOutPhotoIsUsedBesideAShadowedScan(t *testing.T) {
+	t.Parallel()
+	photo, drawing := drawGarment(255, color.Black, func(_, y int) color.Color {
+		if y > 85 {
+			return color.Black
+		}
+		return color.Gray{240}
+	}), drawGarment(255, color.Black, createFill(255))
+	sketch := datasettest.DrawGray(96, 128, func(x, y int) uint8 {
+		luminance, _, _, _ := drawing.At(x, y).RGBA()
+		if y+x/4 < 50 {
+			return uint8(luminance >> 8 * 2 / 3)
+		}
+		return uint8(luminance >> 8)
+	})
+	directory := t.TempDir()
+	writeCopies(t, directory, "photos/correct", "sketches/correct", 1, photo, sketch)
+	index := importStyle(t, scanListing(t, directory).Styles[0], 128)
+	require.Empty(t, index.Problems)
+	require.Len(t, index.Entries, 1)
 }
 
 func TestKnownBugSwappedPipedGarmentIsUsed(t *testing.T) {
