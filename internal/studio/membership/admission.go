@@ -75,6 +75,9 @@ func (a *admission) judgeSketches(sketches []*scannedSketch) (verdicts []Verdict
 func (a *admission) judgeSketch(sketch *scannedSketch) Verdict {
 	switch {
 	case !a.style.sharing.IsShared():
+		if hold := a.findEditedHold(a.style, sketch); hold != nil {
+			return newHold(hold)
+		}
 	case !sketch.isDecoded():
 		return Verdict{Reason: pb.Reason_REASON_NOT_DECODED, IsDeferred: a.canDefer(sketch)}
 	case a.blocker.Reason != pb.Reason_REASON_UNSPECIFIED:

@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,7 +25,7 @@ func Decide(state *State, scan *Scan) *Decision {
 			LostContentIDs: map[string][]uint64{},
 		},
 	}
-	d.state = &d.builder.state
+	d.state, d.isNewlyDecoded, d.getVanishedHolds = &d.builder.state, map[sketchKey]bool{}, sync.OnceValue(d.indexVanishedHolds)
 	styles := d.identifySketches()
 	d.identifyStyles(styles)
 	d.previousAssignments = maps.Clone(d.state.assignments)
@@ -64,6 +65,9 @@ type decider struct {
 	previousAssignments map[sketchKey][]*pb.Assignment
 	// identifiedHolds has the holds of the pairs that entered a style undecoded, and that this scan has found to be held sketches.
 	identifiedHolds map[assignmentKey]*pb.Assignment
+	// isNewlyDecoded is the set of the sketches that the log had only under a content ID before this scan.
+	isNewlyDecoded   map[sketchKey]bool
+	getVanishedHolds func() *vanishedHolds
 	// pathIndex is nil until getPathIndex is called.
 	pathIndex *pathIndex
 }

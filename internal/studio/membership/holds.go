@@ -13,7 +13,7 @@ type assignmentKey struct {
 	styleID string
 }
 
-// findOpenHold returns the hold that keeps a sketch out of style, or nil. It reads neither the scan's command nor any sharing, so a
+// findOpenHold returns the hold that keeps a sketch out of style, its origin, or nil. No command and no sharing changes whether there is one, so a
 // hold follows its pair into a private style too, which the owner may share later.
 func (d *decider) findOpenHold(style *scannedStyle, key sketchKey) *pb.Assignment {
 	own := d.state.findAssignment(key, style.id)
@@ -27,8 +27,14 @@ func (d *decider) findOpenHold(style *scannedStyle, key sketchKey) *pb.Assignmen
 	// If a used pair with the sketch has left its style in this scan, and the held one has not, the sketch in style is the used pair.
 	isUsedPair := slices.ContainsFunc(assignments, func(other *pb.Assignment) bool { return isInUse(other) && hasLeft(other) })
 	for index, hold := range slices.Backward(assignments) {
-		if isHoldAgainst(hold, style.id) && (hasLeft(hold) || (!isUsedPair && !isSuperseded(assignments, index))) {
+		if !isHoldAgainst(hold, style.id) || (!hasLeft(hold) && (isUsedPair || isSuperseded(assignments, index))) {
+			continue
+		}
+		// A style that the sketch has entered after the hold began replaces the hold's origin.
+		if last := d.findLastAssignment(key); slices.Index(assignments, last) < index {
 			return hold
+		} else if last != own {
+			return last
 		}
 	}
 	// An addition that still waits for a comparison has no hold of the policy yet. A shared style applies the policy itself.
@@ -55,6 +61,7 @@ func isSuperseded(assignments []*pb.Assignment, index int) bool {
 // style takes a pair without its pixels, and a held one that was saved again has another content ID.
 func (d *decider) identifyHolds(pair *Pair) {
 	key := sketchKey(pair.SketchDigest)
+	d.isNewlyDecoded[key] = d.isNewlyDecoded[key] || d.state.assignments[key] == nil
 	for _, undecoded := range d.state.assignments[sketchKey(EncodeContentID(pair.ContentID))] {
 		styleID := undecoded.GetStyleId()
 		if !isInUse(undecoded) || isInUse(d.state.findAssignment(key, styleID)) {

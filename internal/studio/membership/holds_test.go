@@ -7,10 +7,12 @@ import (
 	"path"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 // holdPrivateDirectory moves the photos of the private style anna to photos/2026/anna.
@@ -168,6 +170,22 @@ func TestHoldOutlastsStyleCommandsRenamesAndNeighbors(t *testing.T) {
 			s.addPairs("photos/Main/ANNA/new.png")
 			s.movePairs("photos/2026/anna", "photos/main/anna")
 		}, "photos/Main/ANNA/new.png", "held HELD_DIRECTORY"},
+		"addition beside a stray copy in a renamed shared directory": {func(s *studio) {
+			s.movePairs("photos/main", "photos/2026/coats")
+			s.runScan()
+			s.copyPairs(secretPath, "photos/2026/coats/secret.png")
+			s.addPairs("photos/2026/coats/new.png")
+		}, "photos/2026/coats/new.png", "used"},
+		"shared directory that is merged into a held one": {func(s *studio) {
+			s.holdPrivateDirectory()
+			s.movePairs("photos/main", "photos/2026/anna")
+			s.addPairs(newPath)
+		}, newPath, "held HELD_DIRECTORY"},
+		"shared directory that is moved below a held one": {func(s *studio) {
+			s.holdPrivateDirectory()
+			s.movePairs("photos/main", "photos/2026/anna/main")
+			s.addPairs("photos/2026/anna/fitting/new.png")
+		}, "photos/2026/anna/fitting/new.png", "held HELD_DIRECTORY"},
 		"enclosing style of a held photo": {func(s *studio) {
 			s.copyPairs(publicPath, targetPath, s.takePhoto(secretPath))
 			s.addSharedStyle("season", "photos/main")
@@ -213,6 +231,71 @@ func TestHoldOutlastsStyleCommandsRenamesAndNeighbors(t *testing.T) {
 			test.changeFiles(s)
 			s.requireVerdict(t, test.photoPath, test.expected)
 		})
+	}
+}
+
+func TestHoldFollowsAnEditedPairIntoAPrivateStyle(t *testing.T) {
+	const movedPath = "styles/maria/photos/renamed.png"
+	for name, test := range map[string]struct {
+		changes             []func(*testPair)
+		delay               time.Duration
+		photoPath, expected string
+	}{
+		"same photo":           {[]func(*testPair){redrawSketch}, 0, movedPath, "held OTHER_STYLE"},
+		"resembling sketch":    {[]func(*testPair){editSketch, replacePhoto}, 0, movedPath, "held OTHER_STYLE"},
+		"unrelated pair":       {[]func(*testPair){redrawSketch, replacePhoto}, 0, movedPath, "used"},
+		"later tracing":        {[]func(*testPair){redrawSketch}, 2 * maxMoveDuration, movedPath, "used"},
+		"return to its origin": {[]func(*testPair){editSketch}, 0, privateTargetPath, "used"},
+	} {
+		for _, decodedFirst := range []string{"both files", "no file", "the sketch"} {
+			t.Run(name+"/"+decodedFirst, func(t *testing.T) {
+				s := startStudio()
+				s.movePairs(secretPath, targetPath)
+				s.runScan()
+				pair := s.files[targetPath]
+				if s.deletePairs(targetPath); test.delay > 0 {
+					s.runScan()
+					s.now = s.now.Add(test.delay)
+				}
+				s.files[test.photoPath], s.isPaused = pair, decodedFirst != "both files"
+				s.movePairs(test.photoPath, test.photoPath, test.changes...)
+				s.runScan()
+				if decodedFirst == "the sketch" {
+					s.isPaused = false
+					s.runScan(func(scan *Scan) {
+						for _, style := range scan.Styles {
+							for index := range style.Pairs {
+								style.Pairs[index].PhotoDigest = ""
+							}
+						}
+					})
+				}
+				s.sharing["maria"], s.isPaused, s.now = sharedWithAll, false, s.now.Add(fileNameRetention)
+				s.requireVerdict(t, test.photoPath, test.expected)
+			})
+		}
+	}
+}
+
+// The copy in the style open is held on account of the default style, from which the owner then withdraws the original.
+func TestEarlierHoldDoesNotUndoAWithdrawal(t *testing.T) {
+	const openPath = "styles/open/photos/copy.png"
+	for _, sharing := range []*apiv1.Sharing{{}, {Studios: []string{"milan"}}} {
+		s := startStudio()
+		s.sharing[""], s.sharing["open"], s.sharing["anna"] = &apiv1.Sharing{Studios: []string{"milan", "lagos"}}, sharedWithAll, sharing
+		s.copyPairs(publicPath, openPath)
+		s.requireVerdict(t, openPath, "held OTHER_STYLE")
+		s.movePairs(publicPath, privateTargetPath)
+		s.releasePair(privateTargetPath) // The held copy holds it in any shared style.
+		s.requireVerdict(t, privateTargetPath, "used")
+		s.copyPairs(privateTargetPath, "photos/client/copy.png")
+		s.runScan()
+		s.movePairs(privateTargetPath, "styles/open/photos/moved.png")
+		s.runScan()
+		s.movePairs("styles/open/photos/moved.png", privateTargetPath)
+		s.requireVerdict(t, privateTargetPath, "used")
+		s.movePairs(privateTargetPath, publicPath)
+		s.requireVerdict(t, publicPath, "held OTHER_STYLE")
 	}
 }
 
@@ -369,4 +452,20 @@ func TestMigratedPairsOwnTheirDirectory(t *testing.T) {
 		s.requireVerdict(t, targetPath, "used")
 		s.requireVerdict(t, "photos/main/secret.png", "held OTHER_STYLE")
 	}
+}
+
+func TestKnownBugEditedCopyOfAHeldPairEntersAPrivateStyle(t *testing.T) {
+	const copyPath = "styles/maria/photos/copy.png"
+	s := startStudio()
+	s.movePairs(secretPath, targetPath)
+	s.runScan()
+	s.copyPairs(targetPath, copyPath, editSketch)
+	s.runScan()
+	s.sharing["maria"] = sharedWithAll
+	s.requireVerdict(t, targetPath, "held OTHER_STYLE")
+	var violation error
+	if s.isUsed(copyPath) {
+		violation = fmt.Errorf("%s is shared without a release", copyPath)
+	}
+	knownbug.ExpectFailure(t, "held-copy-edited", violation)
 }

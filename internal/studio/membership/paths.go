@@ -19,6 +19,8 @@ type pathIndex struct {
 	recordedPairs map[string]*pb.Assignment
 	// isWaiting is the set of the paths at which the previous scan left a waiting pair.
 	isWaiting map[string]bool
+	// hasPair is the set of the directories that have a pair. hadDescendant is that of those which had one at any depth before the scan.
+	hasPair, hadDescendant map[string]bool
 }
 
 type presentPair struct {
@@ -30,16 +32,20 @@ func (d *decider) getPathIndex() *pathIndex {
 	if d.pathIndex != nil {
 		return d.pathIndex
 	}
-	d.pathIndex = &pathIndex{map[string]presentPair{}, map[string]*pb.Assignment{}, map[string]bool{}}
+	d.pathIndex = &pathIndex{map[string]presentPair{}, map[string]*pb.Assignment{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
 	for styleID, style := range d.stylesByID {
 		for index := range style.Pairs {
-			d.pathIndex.presentPairs[foldPath(style.Pairs[index].Path)] = presentPair{&style.Pairs[index], styleID}
+			name := foldPath(style.Pairs[index].Path)
+			d.pathIndex.presentPairs[name], d.pathIndex.hasPair[path.Dir(name)] = presentPair{&style.Pairs[index], styleID}, true
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(d.previousAssignments)) {
 		for _, assignment := range d.previousAssignments[key] {
 			for _, location := range assignment.GetLocations() {
 				name := foldPath(location.GetPhotoPath())
+				for directory := path.Dir(name); !assignment.GetIsAbsent() && !d.pathIndex.hadDescendant[directory]; directory = path.Dir(directory) {
+					d.pathIndex.hadDescendant[directory] = true
+				}
 				other := d.pathIndex.recordedPairs[name]
 				isLater := other == nil || (other.GetIsAbsent() && (!assignment.GetIsAbsent() || assignment.GetChangeTimeNs() >= other.GetChangeTimeNs()))
 				if isLater && assignment.GetStatus() != statusWaiting {
@@ -76,7 +82,16 @@ func (d *decider) wasOverwritten(own *pb.Assignment, style *scannedStyle, sketch
 // foldDirectory returns the directory of photoPath in the form in which directories are compared.
 func foldDirectory(photoPath string) string { return dataset.FoldName(path.Dir(photoPath)) }
 
-// isRelocated computes Location.IsRelocated for a pair with the sketch of key. An edit keeps the value of its path. A migrated
+// isRenamed reports whether the directory source has lost all pairs, and target is new, as are its parents that do not contain source.
+func (i *pathIndex) isRenamed(source, target string) bool {
+	isNew := !i.hadDescendant[target]
+	for ; isNew && target != path.Dir(target) && !strings.HasPrefix(source, target+"/"); target = path.Dir(target) {
+		isNew = !i.hadDescendant[target]
+	}
+	return isNew && !i.hasPair[source]
+}
+
+// isRelocated computes Location.IsRelocated for a pair with the sketch of key. An edit, and a rename of its directory, keep the value. A migrated
 // location has no path, so its pair belongs to the directory in which its style finds it first.
 func (d *decider) isRelocated(style *scannedStyle, key sketchKey, pair *Pair) bool {
 	isKnown := false
@@ -88,7 +103,9 @@ func (d *decider) isRelocated(style *scannedStyle, key sketchKey, pair *Pair) bo
 			if location.GetPhotoPath() == "" {
 				return assignment.GetStyleId() == style.id
 			}
-			return !location.GetIsRelocated() && foldDirectory(location.GetPhotoPath()) == foldDirectory(pair.Path)
+			source, target := foldDirectory(location.GetPhotoPath()), foldDirectory(pair.Path)
+			isOwn := assignment.GetStyleId() == style.id && !assignment.GetIsAbsent() && !assignment.GetIsReleased()
+			return !location.GetIsRelocated() && (source == target || (isOwn && d.getPathIndex().isRenamed(source, target)))
 		}) {
 			return false
 		}
