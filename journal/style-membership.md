@@ -39,10 +39,15 @@ recipients, which a private style skips and a removed style ignored. The generat
   style end a hold was rejected, because a rename of `styles/NAME` looks the same.
 - **One case is ambiguous:** a private original is renamed while its copy is held elsewhere. The pair that has left its style in that scan is taken for the one that appears.
 - **A directory belongs to a style only through a drawing that was admitted there.** Reading the state before the scan was not enough, because the next scan finds the copy
-  recorded. So a location stores `is_relocated`. After the rename of a shared directory, its next drawings wait for an hour once, and one held pair in it holds them.
+  recorded. So a location stores `is_relocated`. At first a rename counted too, and on real processes one stray copy among 80 renamed pairs held every addition.
+  A directory now keeps its drawings if all its pairs leave it for a new one. One that is merged into a held directory, or moved below one, does not.
 - **First pairs are those of the studio's first scan,** and a waiting assignment stores `is_addition`. Both fields are optional: without them, older records mean what they meant.
 - **2,500 longer sequences found two more cases:** `style add` took an addition that still waited under the policy, and a pair that its style had never used
   returned to it past a copy in a private style.
+- **The same 2,500 sequences of 40 steps then failed three times,** and each time the product was wrong and the oracle right: [an overwritten sketch](bugs/overwritten-sketch-returns-in-a-pause.md),
+  [an earlier hold](bugs/earlier-hold-undoes-withdrawal.md), and [two copies of a held photo](bugs/held-photo-copies-never-settle.md).
+- **A private style compares new pairs only with holds that disappeared within an hour.** Comparing with all of them would hold a designer's own tracing of any held photo,
+  so an edited copy of a pair that stays held is a known issue.
 - **A wrong guess:** that the check for a renamed definition around a held pair had become redundant. Without it, the rename counted as the pair's return.
 
 `TestNoStyleCommandOrFileChangeEndsAHold` runs 400 sequences against an oracle that only remembers where each drawing was made. On 2f407166 it fails in the first
