@@ -21,7 +21,7 @@ type attempt struct {
 }
 
 // traceFaithfully returns the most editable parts that show ink, which is part of a sketch of the given size: strokes with fills and
-// washes, or else strokes on all tones, or else tones within the outline, or else only tones.
+// washes, or else strokes on all tones, or else flat tones within the outline, or else only tones.
 func traceFaithfully(ink plane.Plane, size int) sketchParts {
 	// Without strokes, a drawing is hard to edit. So only a loss of a whole feature leads to that.
 	const maxLostAreaWithStrokes, maxWrongAreaWithLines = 8 * maxLostArea, 2 * maxWrongArea
@@ -40,7 +40,9 @@ func traceFaithfully(ink plane.Plane, size int) sketchParts {
 	}
 	best := runAttempt(false)
 	if size > minTracedSize && (!best.isFaithful || best.loss > 1) { // In a smaller sketch, no region is wider than a stroke.
-		if second := runAttempt(true); second.isFaithful && (!best.isFaithful || second.loss < max(1, maxLossShare*best.loss)) {
+		second := runAttempt(true)
+		isCloser := second.loss < max(1, maxLossShare*best.loss) && second.lostArea <= max(best.lostArea, maxLostAreaWithStrokes)
+		if second.isFaithful && (!best.isFaithful || isCloser) {
 			best = second
 		}
 	}
@@ -48,7 +50,13 @@ func traceFaithfully(ink plane.Plane, size int) sketchParts {
 		return sketchParts{shading: traceAllTones(ink)}
 	}
 	if best.wrongArea > maxWrongAreaWithLines {
-		return traceOutlinedTones(ink, best.parts.outline)
+		// Many fine lines would become soft shapes that no editor can handle, so the tones must be flat and much closer.
+		flat := sketchParts{shading: traceFlatTones(ink, best.parts.outline), outline: best.parts.outline}
+		if len(flat.shading) > 0 {
+			if _, wrongArea := marks.measureWrongAreas(rasterizePlane(flat.buildDrawing(0), ink)); wrongArea <= maxWrongArea {
+				return flat
+			}
+		}
 	}
 	return best.parts
 }

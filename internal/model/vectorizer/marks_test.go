@@ -2,6 +2,7 @@ package vectorizer
 
 import (
 	"image"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,4 +57,14 @@ func TestDarkGrayKeepsItsBlackOutline(t *testing.T) {
 		require.Equal(t, OutlineLayer, outline.Name, "ink %d", ink)
 		require.Greater(t, outline.Shapes[0].Ink, ink+20, "ink %d", ink)
 	}
+}
+
+func TestSeamsOnAMottledGradientStayStrokes(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(5, 6))
+	specks := plane.Generate(testSize, testSize, func(int, int) float32 { return plane.ConvertBool(random.IntN(40) == 0) }).Blur(0.6)
+	drawing := Vectorize(buildTonedSkirt(100, func(x, y int) uint8 {
+		return quantizeInk(0.05 + float64(y)/300 + float64(0.5*specks.Values[y*testSize+x]+0.35*plane.ConvertBool(x%20 < 2)))
+	}), testSize, 0)
+	require.Contains(t, listLayerNames(drawing), LineLayer)
 }

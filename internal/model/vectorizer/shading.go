@@ -86,29 +86,30 @@ func traceAllTones(ink plane.Plane) []curve.Shape {
 	return curve.Drawing{{Shapes: shapes}}.Transform(1.0/scale, curve.Point{})[0].Shapes
 }
 
-// selectLevels returns the fewest ascending inks that are close to the visible tones.
+// selectLevels returns the fewest ascending inks that are close to the visible tones, or nil if they are no few flat ones.
 func selectLevels(tones plane.Plane) []float32 {
-	const maxLevelCount, maxRMSError = 12, 0.04
+	const maxLevelCount, maxRMSError = 5, 0.04
 	var values histogram
 	for index, floor := range erodePlane(tones, 3).Values {
 		if floor > minToneInk {
 			values.addValue(tones.Values[index])
 		}
 	}
-	for count := 2; ; count++ {
-		if levels, rmsError := values.clusterValues(count); rmsError <= maxRMSError || count == maxLevelCount {
+	for count := 2; count <= maxLevelCount; count++ {
+		if levels, rmsError := values.clusterValues(count); rmsError <= maxRMSError {
 			return values.prependFaintLevel(levels)
 		}
 	}
+	return nil
 }
 
-// traceOutlinedTones traces all that is inside outline as tones.
-func traceOutlinedTones(ink plane.Plane, outline []*stroke) sketchParts {
+// traceFlatTones traces all that is inside outline as a few flat tones. It returns no shape if those cannot show ink.
+func traceFlatTones(ink plane.Plane, outline []*stroke) []curve.Shape {
 	const scale, outlineRadius = 2, 3
 	inside := multiplyPlanes(removeStrokes(ink, openPlane(ink, outlineRadius), outline), limitToOutline(findSilhouette(ink), outline))
 	tones := enlargeSharply(inside.Blur(0.5), scale, 2)
-	shapes := traceEditableTones(tones, selectLevels(tones), fillOptions{minArea: 12, fit: curve.FitOptions{Tolerance: 1, SmoothingCount: 2, CornerCount: 4}})
-	return sketchParts{shading: curve.Drawing{{Shapes: shapes}}.Transform(1.0/scale, curve.Point{})[0].Shapes, outline: outline}
+	options := fillOptions{minArea: 12, fit: curve.FitOptions{Tolerance: 1, SmoothingCount: 2, CornerCount: 4}}
+	return curve.Drawing{{Shapes: traceEditableTones(tones, selectLevels(tones), options)}}.Transform(1.0/scale, curve.Point{})[0].Shapes
 }
 
 // removeStrokes replaces the ink under strokes and their blurred edges with tones.
