@@ -144,6 +144,33 @@ The last row has the best tones by this measure, and turns marker and brush stro
 The second set has 93.0% and misses the target of 95%. Of its 15 failures, 13 are in the F-score, and those inspected in the first set have gray lines or a wash at its threshold. Marker texture still becomes black,
 a mottled gray among dense lines becomes strokes, and diagonal dashes can still merge. Tracing the second set took 46 to 63 ms instead of 40 to 41, in three alternating runs on a loaded machine.
 
+## Checking the marks
+
+The check of the tones passed scribbles for gray bands, and a dark gray without its outline. In a sketch with a gray area, `marks.go` now counts the pixels that are 0.13 outside
+the raster's range within 2 pixels, or where the raster is 0.08 darker than the drawing nearby. Above 80, the lines get their measured inks. Above 80 on the tones, there is a second attempt,
+which also finds an outline that is only 8% darker than its inside. Above 160, up to five flat tones replace the lines if they pass the same count.
+
+| Tried | Result |
+|---|---|
+| Count on every dark area | Marker strokes became an airbrush |
+| A third attempt with a smaller opening | The bands stayed blurred, with 245 to 269 wrong pixels instead of 254 to 314 |
+| A separate pen per background | No gain: the hatch on the paper varies in itself |
+| The lower threshold for every outline of the second attempt | A pencil sketch had 3,200 nodes instead of 1,900 |
+| 12 equal levels for the tones | 2,700 to 5,100 nodes. With k-means levels, 1,200 to 2,100 |
+| Up to 12 k-means levels, unchecked | 39 of the 60 freehand sketches below passed |
+
+A sketch is wrong if over 100 pixels are 0.15 outside the raster's nearby range. All four sets served for tuning. They are new, because the earlier ones were not kept, and the check's three filters ran on NumPy.
+
+| Set | Count | Pass the check: before, after | Wrong | With `shading` |
+|---|---|---|---|---|
+| Hatch, stripes, fills and their blends | 50 | 50, 50 | 16, 5 | 4, 7 |
+| An outline with 70 to 100% of a black fill | 30 | 30, 30 | 0, 0 | 2, 2 |
+| Procedural sketches of 14 styles | 56 | 54, 54 | 15, 15 | 8, 8 |
+| Four trained freehand styles and their blends | 60 | 55, 54 | 34, 20 | 29, 32 |
+
+The sketch that no longer passes has too many nodes, and 25 wrong pixels instead of 1,712. Lines on paper are not checked, because pens darken them on purpose.
+Tracing the last set took 130 to 151 ms instead of 67 to 76, in three alternating runs on a loaded machine.
+
 ## Speed
 
 The first Go version took 24 to 38 ms, with the filters on the vector kernels of `nn/kernel`, and radii measured only at the skeleton.
