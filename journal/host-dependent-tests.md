@@ -27,3 +27,11 @@ detector and stopped with SIGSTOP for 0.8 to 2 s, about every 5 s, on 32 cores w
   of 120 seeds, and with the full training all 14 runs were. My first guess, memorization, was wrong: the judged pairs are held out. By reading, their photos are
   warped onto their sketches, which gives the position of the ink away.
 - `TestAgentsWorkThroughHTTPSProxyAndAfterSleep` failed only because the SIGCONT of this method also woke an agent that the test had stopped.
+
+**Left.** With the race detector at nice 10 and a load of 140 to 180, processes stood still for over 2 s at a time, and seven tests failed, all within the same three
+minutes. Four exceeded the 2 minutes of a fixture: `TestRefreshOfAMixWithoutWeightsReturnsToEqualShares`, `TestHolderKeepsAWithdrawalWhileOffline`,
+`TestOwnerSeesDataProblemsSplitsAStyleAndBlendsItsParts` and `TestPagesSetAndFollowTerms`. The causes of the others were not examined:
+`TestFailingWorkerChangesNoImportOrTraining` (the worker got no task), `TestOutlineEditorKeepsACorrectionThatWasSavedMeanwhile` and
+`TestSharingFormKeepsItsStyleWhileThatIsAbsent`.
+
+The property tests also passed once with `RAPID_SEED=20270110`.
