@@ -112,6 +112,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [A demo that draws real photos](demo-on-real-photos.md)
 - [The slowest features outside training](feature-times.md)
 - [What the fixes since 178d49d cost](cost-of-the-fixes.md)
+- [What the fixes of consent and limits cost the peak](cost-of-the-consent-fixes.md)
 
 ## Checks and reviews
 
