@@ -55,6 +55,8 @@ type inputs struct {
 	policy   *policy.Policy
 	isPaused bool
 	styles   styleLibrary
+	// rotationCount is the number of rotations of the studio's own keyring.
+	rotationCount int
 	// uncheckedStyles have a pair that cannot be checked, and their deposits have not been ended since.
 	uncheckedStyles []string
 	// bases is by standing slot.
@@ -89,6 +91,8 @@ type task struct {
 	// usesGroupKey is set for an upload that every studio may open. groupKey is nil if it needs a new one.
 	usesGroupKey bool
 	groupKey     []byte
+	// rotationCount is that of the inputs under which groupKey was selected.
+	rotationCount int
 	// isAwaited is set if a mix that is not blocked waits for the task.
 	isAwaited bool
 }
@@ -193,7 +197,7 @@ func (in inputs) selectSlot(spec *apiv1.MixSpec) (_ slot, isAllowed bool) {
 
 // addSlot adds the next step toward a deposit of the newest base in target, with all its keys. needs holds the mixes that wait for it.
 func (p *plan) addSlot(in inputs, target slot, needs []*apiv1.MixSpec) {
-	next := task{slot: target, content: policy.Upload{Style: target.Style}}
+	next := task{slot: target, content: policy.Upload{Style: target.Style}, rotationCount: in.rotationCount}
 	next.isAwaited = slices.ContainsFunc(needs, func(spec *apiv1.MixSpec) bool { return !in.isBlocked[spec.GetNumber()] })
 	if target.Mix != 0 {
 		next.content.Mix = needs[0]
@@ -226,11 +230,11 @@ func (p *plan) addSlot(in inputs, target slot, needs []*apiv1.MixSpec) {
 }
 
 // findGroupKey returns the group key of a listed deposit that this home has sealed, or nil. It must have no holder whose key the
-// coordinator has ended or the owner has replaced.
+// coordinator has ended or the owner has replaced, and must not precede the removal of a home.
 func (in inputs) findGroupKey() []byte {
 	for _, deposit := range in.listed {
 		if stored := in.records[getSlot(deposit)]; deposit.GetHeader().GetGroupKeyId() != 0 && in.findSources(deposit) != nil &&
-			!deposit.GetIsGroupKeyRetired() && stored.ReplacedPinCount == in.policy.ReplacedPinCount {
+			!deposit.GetIsGroupKeyRetired() && stored.ReplacedPinCount == in.policy.ReplacedPinCount && stored.RotationCount == in.rotationCount {
 			return stored.Key
 		}
 	}

@@ -163,6 +163,7 @@ func TestGroupKeyServesOnlyTrustedHolders(t *testing.T) {
 		"another key": {func(f *planFixture) { f.listed[0].Digest = []byte("of another home") }, newGroupKey},
 		"own key set": {func(f *planFixture) { f.listed[0].Header.GroupKeyId = 0 }, newGroupKey},
 		"list":        {func(f *planFixture) { f.setSharing(&apiv1.Sharing{Studios: []string{"a"}}) }, nil},
+		"rotated":     {func(f *planFixture) { f.rotationCount = 1 }, newGroupKey},
 		"replaced pin": {func(f *planFixture) {
 			pin := &policypb.KeyPin{Studio: "a", Key: newHeadKey("other"), PreviousKey: newHeadKey("a")}
 			f.decisions = append(f.decisions, &policypb.Record{Pins: []*policypb.KeyPin{pin}})

@@ -296,6 +296,7 @@ func (p *Publisher) collectInputs(current *policy.Policy, bases []*styles.Base, 
 		policy: current, isPaused: p.config.Compute.GetLimits().GetIsPaused(), styles: library, bases: map[slot]baseState{},
 		listed: p.listing.deposits, headKeys: p.listing.headKeys, records: p.records, isDeferred: map[slot]bool{},
 		keySets: p.listing.keySets, keyValidity: p.listing.keyValidity, uncheckedStyles: p.listUncheckedStyles(),
+		rotationCount: p.config.Keyring.CountRotations(),
 	}
 	for _, base := range bases {
 		if !p.config.Compute.UsesDeposits(base.Model) {

@@ -17,6 +17,8 @@ type record struct {
 	Sources []*apiv1.PairSource `json:"sources"`
 	// ReplacedPinCount is that of the policy under which it was sealed.
 	ReplacedPinCount int `json:"replaced_pin_count,omitempty"`
+	// RotationCount is that of the task. The home that a later rotation has removed may have Key.
+	RotationCount int `json:"rotation_count,omitempty"`
 }
 
 var recordTable = records.NewTable[record]("deposits")

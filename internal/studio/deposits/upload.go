@@ -32,7 +32,7 @@ type sealedDeposit struct {
 // isFor reports whether d, which may be nil, is what sealing next would give, apart from its random values. stored is the slot's record.
 func (d *sealedDeposit) isFor(current *policy.Policy, next task, stored record) bool {
 	return d != nil && d.task.slot == next.slot && bytes.Equal(d.digest, stored.Digest) && stored.ReplacedPinCount == current.ReplacedPinCount &&
-		slices.EqualFunc(stored.Sources, next.content.Sources, isEqualSource) &&
+		slices.EqualFunc(stored.Sources, next.content.Sources, isEqualSource) && stored.RotationCount == next.rotationCount &&
 		d.task.usesGroupKey == next.usesGroupKey && bytes.Equal(d.task.groupKey, next.groupKey)
 }
 
@@ -102,7 +102,9 @@ func (p *Publisher) sealDeposit(current *policy.Policy, next task, deposit train
 	if err != nil {
 		return nil, nil, err
 	}
-	sealed := record{Slot: next.slot, Key: next.groupKey, Sources: next.content.Sources, ReplacedPinCount: current.ReplacedPinCount}
+	sealed := record{
+		Slot: next.slot, Key: next.groupKey, Sources: next.content.Sources, ReplacedPinCount: current.ReplacedPinCount, RotationCount: next.rotationCount,
+	}
 	if sealed.Key == nil {
 		sealed.Key = sealing.GenerateAccessKey()
 	}

@@ -34,6 +34,9 @@ func (k *Keyring) RotateKey(removedHome []byte) (hasRotated bool, err error) {
 	return true, k.storeFileLocked(next)
 }
 
+// CountRotations returns the number of replacements of the current key.
+func (k *Keyring) CountRotations() int { return len(k.state.Load().file.Rotations) }
+
 // SelectHeadKey returns the key of the studio's requests and profile at the cluster's featureLevel, which is 0 if it is unknown, and the
 // latest endorsements that lead to it. Below level 5 no partner would receive them, so the first key stays.
 func (k *Keyring) SelectHeadKey(featureLevel uint32) ([]byte, []*apiv1.HeadKeyEndorsement) {

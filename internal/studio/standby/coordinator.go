@@ -175,6 +175,9 @@ func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 		if peer := file.getPeer(); peer != nil && lease.FindHome(peer.KeyFingerprint) < 0 &&
 			lease.Generation == file.Lease.Generation && lease.Counter > 0 {
 			file.RemovedKeys = append(slices.Clip(file.RemovedKeys), peer.KeyFingerprint)
+			if !isOwnUpdate && file.DirectoryID != h.directoryID {
+				file.ForeignRemovedKeys = append(slices.Clip(file.ForeignRemovedKeys), peer.KeyFingerprint)
+			}
 		}
 		file.Lease, file.CandidateID = stored, candidateID
 		if peer := file.getPeer(); peer == nil {

@@ -1,17 +1,24 @@
 package standby
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 )
 
-// rotateKeys covers every stored removal, so a crash between a removal and its rotation only delays the latter.
+// rotateKeys covers every stored removal of this home's own, so a crash between a removal and its rotation only delays the latter.
+// A second rotation for another directory's removal would fork the chain of keys that partners follow.
 func (h *Home) rotateKeys(current *term) error {
 	if current.RotateKeys == nil {
 		return nil
 	}
-	for _, removedKey := range h.getFile().RemovedKeys {
+	file := h.getFile()
+	for _, removedKey := range file.RemovedKeys {
+		if slices.ContainsFunc(file.ForeignRemovedKeys, func(foreign []byte) bool { return bytes.Equal(foreign, removedKey) }) {
+			continue
+		}
 		if err := current.RotateKeys(removedKey); err != nil {
 			return fmt.Errorf("replace the keys that a removed home has: %w", err)
 		}
