@@ -53,7 +53,11 @@ func formatRequestedBlend(mix *apiv1.LocalMix) string {
 // printMixSummary prints a mix on one line.
 func printMixSummary(output io.Writer, mix *apiv1.LocalMix) error {
 	request := mix.GetMix().GetSpec().GetRequest()
-	summary := fmt.Sprintf("%s (%s; %s): %s", request.GetId(), formatRequestedBlend(mix), request.GetModel(), mix.GetExplanation())
+	details := request.GetModel()
+	if blend := formatRequestedBlend(mix); blend != "" { // A home without an agent reports no blend.
+		details = blend + "; " + details
+	}
+	summary := fmt.Sprintf("%s (%s): %s", request.GetId(), details, mix.GetExplanation())
 	_, err := fmt.Fprintln(output, replaceControlCharacters(summary))
 	return err
 }

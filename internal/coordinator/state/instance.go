@@ -54,7 +54,7 @@ func (m *Machine) checkInstance(command *statepb.Command) error {
 	if err := m.checkKey(command); err != nil {
 		return err
 	}
-	if caller := m.studios[command.Studio]; command.Instance == 0 && (caller == nil || !caller.Lease.HasStandby() || !needsLease(command)) {
+	if caller := m.studios[command.Studio]; command.Instance == 0 && (caller == nil || !caller.Lease.HasStandby() || !m.needsLease(command)) {
 		return nil
 	}
 	if acting := m.GetInstance(command.Studio); acting != 0 && acting != command.Instance {

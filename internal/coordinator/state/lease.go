@@ -68,7 +68,11 @@ func (s *studio) getActingKey() []byte {
 }
 
 // needsLease is false for the commands that either home may send without an agent: a restriction, and an update of the lease.
-func needsLease(command *statepb.Command) bool {
+// From feature level 5, a veto is such a restriction.
+func (m *Machine) needsLease(command *statepb.Command) bool {
+	if dropped := command.GetDropMembers().GetStudios(); len(dropped) == 1 && dropped[0] == command.Studio && m.HasLevel5() {
+		return false
+	}
 	commit := command.GetCommitDecisions()
 	return command.GetUpdateLease() == nil && command.GetRemoveStudio() == nil && (commit == nil || commit.IsWidening)
 }

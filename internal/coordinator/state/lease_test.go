@@ -244,3 +244,13 @@ func TestLeaseRefusesAMalformedKeyAndAWrappingCounter(t *testing.T) {
 		f.requireRefused(f.newUpdate(f.laptop, 1, apiv1.LeaseAction_LEASE_ACTION_ADD_STANDBY), leaseInvalid)
 	}
 }
+
+func TestVetoNeedsNoLeaseFromLevel5(t *testing.T) {
+	f := newLeaseFixture(t)
+	f.requireApplied(newCreate("mix", "b", "a"))
+	f.requireRefused(newDrop("a", 1, "a"), instanceFenced)
+	f.requireApplied(newRaiseLevel(5))
+	f.requireRefused(newDrop("a", 1, "b"), instanceFenced)
+	f.requireRefused(newDrop("a", 1, "a", "b"), instanceFenced)
+	require.False(t, f.requireApplied(newDrop("a", 1, "a")).Mix.Status.Members[1].IsActive())
+}
