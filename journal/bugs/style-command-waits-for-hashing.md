@@ -6,6 +6,6 @@ Found by an independent tester (a model).
 - **Cause.** A scan held the decisions' lock for the whole hashing, and each command began with a complete scan.
 - **Fix.** A scan passes the lock on after each 10 s of hashing. For a command's own scans, a file without a hash is unreadable, for which membership already has rules.
   Only writing the definition was rejected, because the log would lack the lines that it has taken from other styles.
-- **Cost.** A command during a hashing records the absence of renamed pairs that have no hash yet. `style release` is refused until the hashing ends. A `style add` that
+- **Cost.** `style release` is refused until the hashing ends. A `style add` that
   holds single photos of a private list needs their hashes: it writes its definition at once, and then waits, and so do later commands.
 - **Test.** `TestLongHashingDelaysNoRestrictingCommand`.

@@ -365,9 +365,9 @@ func (d *decider) isScanned(assignment *pb.Assignment) bool {
 	return style != nil && style.sketchesByKey[sketchKey(assignment.GetSketch())] != nil
 }
 
-// recordAbsences marks the assignments that the scan did not find, unless their files may only be unreadable or half-written.
+// recordAbsences marks the assignments that the scan did not find, unless their files may only be unreadable, half-written or unhashed.
 func (d *decider) recordAbsences() {
-	missing := map[sketchKey][]*pb.Assignment{}
+	missing, isUnhashed := map[sketchKey][]*pb.Assignment{}, d.listUnhashedStyles()
 	for key, assignments := range d.state.assignments {
 		for _, assignment := range assignments {
 			if !assignment.GetIsAbsent() && !d.isScanned(assignment) {
@@ -377,7 +377,7 @@ func (d *decider) recordAbsences() {
 	}
 	for _, key := range slices.Sorted(maps.Keys(missing)) {
 		for _, assignment := range missing[key] {
-			if !d.mayBePresent(assignment) {
+			if mayBeRenamed := isUnhashed[assignment.GetStyleId()] && !d.isReassigned(assignment); !mayBeRenamed && !d.mayBePresent(assignment) {
 				d.recordAbsence(assignment)
 			}
 		}

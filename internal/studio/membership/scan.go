@@ -18,6 +18,8 @@ type Scan struct {
 	// UnreadablePaths is the set of the files and directories of photos that could not be listed, as results of dataset.FoldName. Their pairs are not deleted.
 	UnreadablePaths map[string]bool
 	Command         Command
+	// IsPartial is set if the files that await a long hashing count as unreadable.
+	IsPartial bool
 }
 
 // Style holds the pairs whose paths propose one style.

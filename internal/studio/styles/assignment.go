@@ -76,6 +76,7 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 	listing, identified := found.listing, found.omitPairs(s.trackPairs(found, locations))
 	scan := buildScan(listing, identified)
 	scan.Sharing, scan.OnlineOnlyStyles, scan.Command = base.Sharing, base.ListOnlineOnlyStyles(), command.Command
+	scan.IsPartial = found.isPartial
 	for index, style := range identified {
 		s.measureNewStyle(style.Name, style.Style)
 		current := s.getView()
