@@ -35,3 +35,10 @@ minutes. Four exceeded the 2 minutes of a fixture: `TestRefreshOfAMixWithoutWeig
 `TestSharingFormKeepsItsStyleWhileThatIsAbsent`.
 
 The property tests also passed once with `RAPID_SEED=20270110`.
+
+On a virtual machine that lost 40 to 65% of its time to its host, 37 tests failed with the race detector: 17 in `studio`, 13 in `studio/web`, 6 in `studio/terms`, and
+`TestDownloadsDoNotBlockEventsWhileTheUplinkIsCongested`. Most exceeded a timeout, one of them that of a loopback dial. These look like races of the tests, and are not fixed:
+
+- That test of the server blocks every later write of the studio, so a new dial after a stall never completes.
+- `TestPromotedStandbyAcceptsNoRevokedToken` had its promotion refused, and `TestStandbyWithALostStateDoesNotTakeOver` failed its last assertion.
+- `openEditorWithStroke` found no open editor after its click, in both starved runs.
