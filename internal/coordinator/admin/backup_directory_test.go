@@ -18,7 +18,8 @@ func waitForRosterOrWarning(t *testing.T, cluster *coordinatortest.Cluster, dire
 	coordinatortest.WaitUntil(t, "the node has written its roster or warns", func() bool {
 		warnings = strings.Join(cluster.Admin.GetClusterStatus(coordinatortest.NewContext(t)).Warnings, "\n")
 		_, err := os.Stat(filepath.Join(directory, "node-1.roster"))
-		return err == nil || strings.Contains(warnings, "cannot write its backup")
+		isStarting := strings.Contains(warnings, "no node can serve") // The status can predate the roster.
+		return !isStarting && (err == nil || strings.Contains(warnings, "cannot write its backup"))
 	})
 	return warnings
 }
