@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
 // The planes, in the order of their channels. Each is a value from -1 to 1, stored as a byte from 0 to 255.
@@ -37,10 +38,13 @@ func AppendPlanes(prepared []uint8, size int) []uint8 {
 	for index := range mask.Values {
 		mask.Values[index] = float32(prepared[index*channelCount] >> 7)
 	}
-	planes, extended := plane.EncodeBytes(ComputePlanes(mask)...), make([]uint8, 0, size*size*(channelCount+PlaneCount))
+	planes, extended := plane.EncodeBytes(ComputePlanes(mask)...), make([]uint8, size*size*(channelCount+PlaneCount))
 	for index := range mask.Values {
-		extended = append(extended, prepared[index*channelCount:][:channelCount]...)
-		extended = append(extended, planes[index*PlaneCount:][:PlaneCount]...)
+		pixel := extended[index*(channelCount+PlaneCount):]
+		for channel, value := range prepared[index*channelCount:][:channelCount] {
+			pixel[channel] = value
+		}
+		*(*[PlaneCount]uint8)(pixel[channelCount:]) = [PlaneCount]uint8(planes[index*PlaneCount:])
 	}
 	return extended
 }
@@ -77,15 +81,11 @@ func ComputePositions(mask plane.Plane) []plane.Plane {
 		copy(planes[BoxX].GetRow(y), boxX)
 		boxY := rows.locatePixel(y)
 		wave := float32(1 - 4*math.Abs(math.Remainder(float64(boxY)*periodCount/2-0.25, 1)))
-		for x, share := range mask.GetRow(y) {
-			index := y*mask.Width + x
-			planes[BoxY].Values[index] = boxYGain * boxY
-			planes[WaveY].Values[index] = share * wave
-		}
-	}
-	for _, signed := range planes {
-		for index, value := range signed.Values {
-			signed.Values[index] = (1 + value) / 2
+		kernel.ApplyFlat(kernel.Combine, kernel.Constants{0, 0, boxYGain * boxY}, planes[BoxY].GetRow(y), mask.GetRow(y), mask.GetRow(y))
+		kernel.ApplyFlat(kernel.Scale, kernel.Constants{wave}, planes[WaveY].GetRow(y), mask.GetRow(y))
+		for _, signed := range planes {
+			row := signed.GetRow(y)
+			kernel.ApplyFlat(kernel.Combine, kernel.Constants{0.5, 0, 0.5}, row, row, row)
 		}
 	}
 	return planes

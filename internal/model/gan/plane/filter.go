@@ -93,19 +93,21 @@ func (p Plane) enlargeColumns(height int) Plane {
 
 // shrinkAndTranspose averages the rows of p into rowCount rows, and returns them as columns.
 func (p Plane) shrinkAndTranspose(rowCount int) Plane {
-	result, sums := New(rowCount, p.Width), make([]float32, p.Width)
+	const blockLength = kernel.LaneCount // The rows that are transposed together
+	result, buffer := New(rowCount, p.Width), New(p.Width, blockLength+1)
+	terms := buffer.GetRow(blockLength)
 	for row := range rowCount {
-		start, end := row*p.Height, (row+1)*p.Height // in units of 1/rowCount source rows
+		sums, start, end := buffer.GetRow(row%blockLength), row*p.Height, (row+1)*p.Height // in units of 1/rowCount source rows
+		clear(sums)
 		for y := start / rowCount; y*rowCount < end; y++ {
 			weight := float32(min(end, (y+1)*rowCount)-max(start, y*rowCount)) / float32(p.Height)
-			for x, value := range p.GetRow(y) {
-				sums[x] += weight * value
-			}
+			// A fused multiply-add would round differently, and change the pixels of stored generators.
+			kernel.ApplyFlat(kernel.Scale, kernel.Constants{weight}, terms, p.GetRow(y))
+			kernel.ApplyFlat(kernel.Add, kernel.Constants{}, sums, terms)
 		}
-		for x, sum := range sums {
-			result.Values[x*rowCount+row] = sum
+		if count := row%blockLength + 1; count == blockLength || row == rowCount-1 {
+			kernel.Transpose(result.Values[row+1-count:], buffer.Values, count, p.Width, rowCount)
 		}
-		clear(sums)
 	}
 	return result
 }
@@ -121,44 +123,6 @@ func (p Plane) SampleBilinear(x, y float32) float32 {
 	return upper + y*(lower-upper)
 }
 
-// Remap returns channels sampled at (sourceX, sourceY) with Catmull-Rom interpolation, which blurs less than bilinear
-// interpolation. Border pixels are replicated.
-func Remap(channels []Plane, sourceX, sourceY Plane) []Plane {
-	results := MapChannels(channels, func(Plane) Plane { return New(sourceX.Width, sourceX.Height) })
-	width, height := channels[0].Width, channels[0].Height
-	var columns, rows cubicTaps
-	for index := range sourceX.Values {
-		columns.setPosition(sourceX.Values[index], width)
-		rows.setPosition(sourceY.Values[index], height)
-		for channel := range channels {
-			var sum float32
-			for tap := range rows.indices {
-				row := channels[channel].Values[rows.indices[tap]*width:]
-				sum += rows.weights[tap] * (columns.weights[0]*row[columns.indices[0]] +
-					columns.weights[1]*row[columns.indices[1]] + columns.weights[2]*row[columns.indices[2]] +
-					columns.weights[3]*row[columns.indices[3]])
-			}
-			results[channel].Values[index] = sum
-		}
-	}
-	return results
-}
-
-type cubicTaps struct {
-	indices [4]int
-	weights [4]float32
-}
-
-func (c *cubicTaps) setPosition(position float32, length int) {
-	position = Clamp(position, 0, float32(length-1))
-	index := int(position)
-	t := position - float32(index)
-	c.indices[0], c.indices[1] = max(index-1, 0), index
-	c.indices[2], c.indices[3] = min(index+1, length-1), min(index+2, length-1)
-	c.weights[0], c.weights[1] = t*(t*(1-0.5*t)-0.5), 1+t*t*(1.5*t-2.5)
-	c.weights[2], c.weights[3] = t*(0.5+t*(2-1.5*t)), t*t*(0.5*t-0.5)
-}
-
 // ComputeGradient returns the central differences of p at pixel (x, y).
 func (p Plane) ComputeGradient(x, y int) (slopeX, slopeY float32) {
 	row := y * p.Width
@@ -168,12 +132,25 @@ func (p Plane) ComputeGradient(x, y int) (slopeX, slopeY float32) {
 
 // ComputeEdges returns the norm of the central differences over both axes and all channels.
 func ComputeEdges(channels ...Plane) Plane {
-	return Generate(channels[0].Width, channels[0].Height, func(x, y int) float32 {
-		var sum float32
-		for index := range channels {
-			slopeX, slopeY := channels[index].ComputeGradient(x, y)
-			sum += slopeX*slopeX + slopeY*slopeY
+	result := New(channels[0].Width, channels[0].Height)
+	buffer := New(result.Width+2, 3)
+	padded, slopesX, slopesY := buffer.GetRow(0), buffer.GetRow(1)[:result.Width], buffer.GetRow(2)[:result.Width]
+	squareSlopes := func(squares, next, previous []float32) {
+		kernel.ApplyFlat(kernel.Combine, kernel.Constants{0.5, -0.5}, squares, next, previous)
+		kernel.ApplyFlat(kernel.Multiply, kernel.Constants{}, squares, squares, squares)
+	}
+	for y := range result.Height {
+		sums := result.GetRow(y)
+		for _, channel := range channels {
+			copy(padded[1:], channel.GetRow(y))
+			padded[0], padded[result.Width+1] = padded[1], padded[result.Width]
+			squareSlopes(slopesX, padded[2:], padded)
+			squareSlopes(slopesY, channel.GetRow(min(y+1, result.Height-1)), channel.GetRow(max(y-1, 0)))
+			kernel.ApplyFlat(kernel.AddScaledSum, kernel.Constants{1}, sums, slopesX, slopesY)
 		}
-		return float32(math.Sqrt(float64(sum)))
-	})
+		for x, sum := range sums {
+			sums[x] = float32(math.Sqrt(float64(sum)))
+		}
+	}
+	return result
 }

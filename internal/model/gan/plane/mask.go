@@ -39,22 +39,43 @@ func (p Plane) FindBounds() (bounds image.Rectangle) {
 }
 
 // Invert returns 1 minus each pixel.
-func (p Plane) Invert() Plane { return p.MapValues(func(value float32) float32 { return 1 - value }) }
+func (p Plane) Invert() Plane { return p.applyAffine(-1, 1) }
+
+func (p Plane) applyAffine(scale, shift float32) Plane {
+	result := New(p.Width, p.Height)
+	kernel.ApplyFlat(kernel.Combine, kernel.Constants{scale, 0, shift}, result.Values, p.Values, result.Values)
+	return result
+}
 
 // Dilate returns the mask of the pixels within radius of the mask p.
 func (p Plane) Dilate(radius float32) Plane {
-	return p.ComputeDistances().MapValues(func(distance float32) float32 { return ConvertBool(distance <= radius) })
+	// The disc is a stack of horizontal segments. From its top to its center, widened holds p under the segment of each row.
+	result, widened, halfWidth := New(p.Width, p.Height), slices.Clone(p.Values), 0
+	addMask := func(destination, source kernel.Operand, rowCount, columnCount int) {
+		kernel.Apply(kernel.Maximum, kernel.Extent{BlockCount: 1, RowCount: rowCount, ColumnCount: columnCount}, kernel.Constants{}, destination, destination, source)
+	}
+	viewRows := func(values []float32, offset int) kernel.Operand {
+		return kernel.Operand{Values: values[offset:], RowStride: p.Width}
+	}
+	for y := min(int(radius), p.Height-1); y >= 0; y-- {
+		for x := halfWidth + 1; x < p.Width && float32(math.Sqrt(float64(x*x+y*y))) <= radius; x++ {
+			addMask(viewRows(widened, 0), viewRows(p.Values, x), p.Height, p.Width-x)
+			addMask(viewRows(widened, x), viewRows(p.Values, 0), p.Height, p.Width-x)
+			halfWidth = x
+		}
+		addMask(viewRows(result.Values, 0), viewRows(widened, y*p.Width), p.Height-y, p.Width)
+		addMask(viewRows(result.Values, y*p.Width), viewRows(widened, 0), p.Height-y, p.Width)
+	}
+	return result
 }
 
 // Erode returns the mask of the pixels that are farther than radius from the complement of the mask p.
-func (p Plane) Erode(radius float32) Plane { return p.Invert().ComputeDistances().SelectAbove(radius) }
+func (p Plane) Erode(radius float32) Plane { return p.Invert().Dilate(radius).Invert() }
 
 // ComputeDistances returns each pixel's Euclidean distance to the mask p: at least Width + Height if the mask is empty.
 func (p Plane) ComputeDistances() Plane {
-	result, limit := New(p.Width, p.Height), float32(p.Width+p.Height)
-	for index, value := range p.Values {
-		result.Values[index] = (1 - value) * limit
-	}
+	limit := float32(p.Width + p.Height)
+	result := p.applyAffine(-limit, limit)
 	steps, ones := make([]float32, p.Width), slices.Repeat([]float32{1}, p.Width)
 	limitRow := func(y, neighborY int) {
 		kernel.ApplyFlat(kernel.Combine, kernel.Constants{1, 1}, steps, result.GetRow(neighborY), ones)

@@ -53,11 +53,13 @@ func EncodeBytes(planes ...Plane) []uint8 {
 	pixels := make([]uint8, len(planes)*len(planes[0].Values))
 	for channel, source := range planes {
 		for index, value := range source.Values {
-			pixels[index*len(planes)+channel] = uint8(min(max(int64(255*value+0.5), 0), 255))
+			pixels[index*len(planes)+channel] = roundToByte(255 * value)
 		}
 	}
 	return pixels
 }
+
+func roundToByte(value float32) uint8 { return uint8(min(max(int64(value+0.5), 0), 255)) }
 
 // Clamp limits value to [low, high]. NaN becomes low.
 func Clamp(value, low, high float32) float32 {
@@ -98,7 +100,9 @@ func (p Plane) CombineValues(other Plane, combine func(value, otherValue float32
 
 // MultiplyValues returns the pixelwise product of p and other.
 func (p Plane) MultiplyValues(other Plane) Plane {
-	return p.CombineValues(other, func(value, otherValue float32) float32 { return value * otherValue })
+	result := New(p.Width, p.Height)
+	kernel.ApplyFlat(kernel.Multiply, kernel.Constants{}, result.Values, p.Values, other.Values)
+	return result
 }
 
 // ComputeMean returns the mean of all pixels.

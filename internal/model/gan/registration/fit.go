@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/nn"
+	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
 // shearPenalty multiplies the squared off-diagonal affine coefficients: people rescale a garment, but rarely rotate it.
@@ -22,70 +24,76 @@ type stage struct {
 
 // objective is the correlation of a warped source with a target.
 type objective struct {
-	grid           grid
-	source, target plane.Plane // target has mean 0 and norm 1
-	warped         plane.Plane
+	grid grid
+	// cells holds the bilinear function between each pixel of the source and the next ones. The source has a margin of 1 pixel that
+	// repeats its border, so a position beyond the border has no slope across it.
+	cells          []bilinearCell
+	target, warped plane.Plane // target has mean 0 and norm 1
 	// fields holds each pixel's source position, until sampleSource replaces it with the source's slope there.
 	fields [2]plane.Plane
 }
 
+// bilinearCell is the function value + x*slopeX + y*slopeY + x*y*twist.
+type bilinearCell struct{ value, slopeX, slopeY, twist float32 }
+
 func newObjective(source, target plane.Plane, size int, sigma float64) *objective {
 	o := &objective{
-		grid: newGrid(size), source: source.Resize(size, size).Blur(sigma), target: target.Resize(size, size).Blur(sigma),
+		grid: newGrid(size, 1), cells: make([]bilinearCell, 0, (size+1)*(size+1)), target: target.Resize(size, size).Blur(sigma),
 		warped: plane.New(size, size), fields: [2]plane.Plane{plane.New(size, size), plane.New(size, size)},
 	}
-	standardizeValues(o.target)
+	source = source.Resize(size, size).Blur(sigma)
+	for y := -1; y < size; y++ {
+		upper, lower := source.GetRow(max(y, 0)), source.GetRow(min(y+1, size-1))
+		for x := -1; x < size; x++ {
+			left, right := max(x, 0), min(x+1, size-1)
+			slopeX := upper[right] - upper[left]
+			o.cells = append(o.cells, bilinearCell{upper[left], slopeX, lower[left] - upper[left], lower[right] - lower[left] - slopeX})
+		}
+	}
+	standardizeValues(o.target.Values)
 	return o
 }
 
-// standardizeValues gives image mean 0 and norm 1, and returns the factor by which it scaled the values.
-func standardizeValues(image plane.Plane) float32 {
-	mean, squareSum := image.ComputeMean(), float32(1e-8)
-	for _, value := range image.Values {
-		squareSum += (value - mean) * (value - mean)
-	}
-	scale := 1 / float32(math.Sqrt(float64(squareSum)))
-	for index, value := range image.Values {
-		image.Values[index] = (value - mean) * scale
-	}
+// standardizeValues gives values mean 0 and norm 1, and returns the factor by which it scaled them.
+func standardizeValues(values []float32) float32 {
+	var sum [1]float32
+	nn.AddChannelSums(sum[:], values)
+	kernel.ApplyFlat(kernel.Combine, kernel.Constants{1, 0, -sum[0] / float32(len(values))}, values, values, values)
+	scale := 1 / float32(math.Sqrt(float64(nn.ComputeDotProduct(values, values)+1e-8)))
+	kernel.ApplyFlat(kernel.Scale, kernel.Constants{scale}, values, values)
 	return scale
 }
 
 func (o *objective) sampleSource() {
-	size, source, fieldX, fieldY := o.source.Width, o.source.Values, o.fields[0].Values, o.fields[1].Values
-	limit := float32(size) - 1.001
-	for index := range o.warped.Values {
-		x, y := plane.Clamp(fieldX[index], 0, limit), plane.Clamp(fieldY[index], 0, limit)
-		isInside := x == fieldX[index] && y == fieldY[index]
-		left, top := int(x), int(y)
-		x, y = x-float32(left), y-float32(top)
-		corners := source[top*size+left:][:size+2]
-		upperSlope, lowerSlope := corners[1]-corners[0], corners[size+1]-corners[size]
-		upper, lower := corners[0]+x*upperSlope, corners[size]+x*lowerSlope
-		o.warped.Values[index] = upper + y*(lower-upper)
-		fieldX[index], fieldY[index] = 0, 0
-		if isInside {
-			fieldX[index], fieldY[index] = upperSlope+y*(lowerSlope-upperSlope), lower-upper
-		}
+	size, warped, cells := o.warped.Width, o.warped.Values, o.cells
+	fieldX, fieldY := o.fields[0].Values[:len(warped)], o.fields[1].Values[:len(warped)]
+	for _, field := range o.fields {
+		kernel.ApplyFlat(kernel.Clamp, kernel.Constants{0, float32(size)}, field.Values, field.Values)
+	}
+	for index := range warped {
+		left, top := int(fieldX[index]), int(fieldY[index])
+		x, y, cell := fieldX[index]-float32(left), fieldY[index]-float32(top), &cells[top*(size+1)+left]
+		slopeX := cell.slopeX + y*cell.twist
+		warped[index], fieldX[index], fieldY[index] = cell.value+y*cell.slopeY+x*slopeX, slopeX, cell.slopeY+x*cell.twist
 	}
 }
 
 // computeCorrelation returns the correlation under warp, and its gradient with respect to the control points' positions.
 func (o *objective) computeCorrelation(warp *Warp) (correlation float32, gradient nodeValues) {
-	nodes := warp.locateNodes(o.source.Width)
+	nodes, warped := warp.locateNodes(o.warped.Width), o.warped.Values
 	for axis := range nodes {
+		for node, position := range nodes[axis] {
+			nodes[axis][node] = position + 1 // the margin
+		}
 		o.grid.interpolateNodes(o.fields[axis], &nodes[axis])
 	}
 	o.sampleSource()
-	scale := standardizeValues(o.warped) * float32(o.source.Width) / 2
-	for index, value := range o.warped.Values {
-		correlation += value * o.target.Values[index]
-	}
-	for index, value := range o.warped.Values {
-		o.warped.Values[index] = scale * (o.target.Values[index] - correlation*value)
-	}
-	for axis := range gradient {
-		o.grid.accumulateNodes(&gradient[axis], o.fields[axis], o.warped)
+	scale := standardizeValues(warped) * float32(o.warped.Width) / 2
+	correlation = nn.ComputeDotProduct(warped, o.target.Values)
+	nn.CombineValues(warped, o.target.Values, scale, warped, -scale*correlation)
+	for axis, slopes := range o.fields {
+		kernel.ApplyFlat(kernel.Multiply, kernel.Constants{}, slopes.Values, slopes.Values, warped)
+		o.grid.accumulateNodes(&gradient[axis], slopes)
 	}
 	return correlation, gradient
 }
@@ -125,16 +133,15 @@ func (s stage) fitWarp(warp *Warp, source, target plane.Plane) (correlation floa
 		meanCorrection += (1 - meanDecay) * (1 - meanCorrection)
 		squareCorrection += (1 - squareDecay) * (1 - squareCorrection)
 		decay := (1 - float32(step)/float32(s.stepCount)) / meanCorrection
+		decay *= float32(math.Sqrt(float64(squareCorrection)))
 		for axis := range warp {
-			for index, gradient := range s.computeAscent(warp, axis, &nodeGradients) {
-				mean, square, rate := &means[axis][index], &squares[axis][index], s.gridRate
-				if index < affineCount {
-					rate = s.affineRate
-				}
-				*mean += (1 - meanDecay) * (gradient - *mean)
-				*square += (1 - squareDecay) * (gradient*gradient + 1e-16 - *square)
-				warp[axis][index] += rate * decay * *mean / float32(math.Sqrt(float64(*square/squareCorrection)))
+			ascent := s.computeAscent(warp, axis, &nodeGradients)
+			applyAdam := func(rate float32, start, end int) {
+				kernel.ApplyFlat(kernel.Adam, kernel.Constants{1 - meanDecay, 1 - squareDecay, -rate * decay, 1e-16},
+					warp[axis][start:end], means[axis][start:], squares[axis][start:], ascent[start:])
 			}
+			applyAdam(s.affineRate, 0, affineCount)
+			applyAdam(s.gridRate, affineCount, len(ascent))
 		}
 	}
 	return correlation

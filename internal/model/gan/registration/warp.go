@@ -2,7 +2,10 @@
 // journal/teacher.md has the measurements behind the constants.
 package registration
 
-import "github.com/sketchmix/sketchmix/internal/model/gan/plane"
+import (
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/nn"
+)
 
 // gridSize is the number of control points on each axis.
 const gridSize = 17
@@ -41,12 +44,15 @@ func (w *Warp) locateNodes(size int) (nodes nodeValues) {
 type grid struct {
 	cells     []int
 	fractions []float32
+	// lines is a buffer with one row of pixels for each row of control points, so that the passes over all pixels are vectorized.
+	lines plane.Plane
 }
 
-func newGrid(size int) grid {
-	g := grid{make([]int, size), make([]float32, size)}
-	for index := range size {
-		position := (float32(index) + 0.5) / float32(size) * (gridSize - 1)
+// newGrid returns the grid of those rows and columns of a size×size image whose index is a multiple of stride.
+func newGrid(size, stride int) grid {
+	g := grid{make([]int, size/stride), make([]float32, size/stride), plane.New(size/stride, gridSize)}
+	for index := range g.cells {
+		position := (float32(index*stride) + 0.5) / float32(size) * (gridSize - 1)
 		g.cells[index] = int(position)
 		g.fractions[index] = position - float32(g.cells[index])
 	}
@@ -55,37 +61,29 @@ func newGrid(size int) grid {
 
 // interpolateNodes writes the bilinear interpolation of nodes to destination.
 func (g grid) interpolateNodes(destination plane.Plane, nodes *[gridSize * gridSize]float32) {
-	for y, cellY := range g.cells {
-		var line [gridSize]float32
-		for x := range line {
-			upper := nodes[cellY*gridSize+x]
-			line[x] = upper + g.fractions[y]*(nodes[(cellY+1)*gridSize+x]-upper)
-		}
-		row := destination.GetRow(y)
+	for nodeY := range gridSize {
+		row, line := nodes[nodeY*gridSize:][:gridSize], g.lines.GetRow(nodeY)
 		for x, cell := range g.cells {
-			row[x] = line[cell] + g.fractions[x]*(line[cell+1]-line[cell])
+			line[x] = row[cell] + g.fractions[x]*(row[cell+1]-row[cell])
 		}
+	}
+	for y, cell := range g.cells {
+		nn.CombineValues(destination.GetRow(y), g.lines.GetRow(cell), 1-g.fractions[y], g.lines.GetRow(cell+1), g.fractions[y])
 	}
 }
 
-// accumulateNodes is the transpose of interpolateNodes, applied to the product of source and weights.
-func (g grid) accumulateNodes(nodes *[gridSize * gridSize]float32, source, weights plane.Plane) {
-	for y, cellY := range g.cells {
-		var line [gridSize]float32
-		row, weightRow := source.GetRow(y), weights.GetRow(y)
-		for x := 0; x < len(row); {
-			var sum, nextSum float32
-			cell := g.cells[x]
-			for ; x < len(row) && g.cells[x] == cell; x++ {
-				value := row[x] * weightRow[x]
-				sum, nextSum = sum+value, nextSum+value*g.fractions[x]
-			}
-			line[cell] += sum - nextSum
-			line[cell+1] += nextSum
-		}
-		for x, value := range line {
-			nodes[cellY*gridSize+x] += (1 - g.fractions[y]) * value
-			nodes[(cellY+1)*gridSize+x] += g.fractions[y] * value
+// accumulateNodes is the transpose of interpolateNodes.
+func (g grid) accumulateNodes(nodes *[gridSize * gridSize]float32, source plane.Plane) {
+	clear(g.lines.Values)
+	for y, cell := range g.cells {
+		nn.AddScaledValues(g.lines.GetRow(cell), source.GetRow(y), 1-g.fractions[y])
+		nn.AddScaledValues(g.lines.GetRow(cell+1), source.GetRow(y), g.fractions[y])
+	}
+	for x, cell := range g.cells {
+		for nodeY := range gridSize {
+			value := g.lines.Values[nodeY*g.lines.Width+x]
+			nodes[nodeY*gridSize+cell] += (1 - g.fractions[x]) * value
+			nodes[nodeY*gridSize+cell+1] += g.fractions[x] * value
 		}
 	}
 }
@@ -95,19 +93,27 @@ func (w *Warp) Apply(channels ...plane.Plane) []plane.Plane {
 	if *w == NewIdentity() {
 		return channels
 	}
-	return w.ApplyWithStride(1, channels...)
+	sourceX, sourceY := w.locatePixels(channels[0].Width, 1)
+	return plane.Remap(channels, sourceX, sourceY)
 }
 
-// ApplyWithStride returns only those rows and columns of the result of Apply whose index is a multiple of stride.
+// ApplyToInk is Apply for a sketch of size×size bytes.
+func (w *Warp) ApplyToInk(ink []uint8, size int) []uint8 {
+	sourceX, sourceY := w.locatePixels(size, 1)
+	return plane.RemapInk(ink, size, sourceX, sourceY)
+}
+
+// ApplyWithStride is Apply for smooth channels. It returns only the rows and columns whose index is a multiple of stride.
 func (w *Warp) ApplyWithStride(stride int, channels ...plane.Plane) []plane.Plane {
-	size := channels[0].Width
-	nodes, g := w.locateNodes(size), newGrid(size)
-	for index := range size / stride {
-		g.cells[index], g.fractions[index] = g.cells[index*stride], g.fractions[index*stride]
-	}
-	g = grid{g.cells[:size/stride], g.fractions[:size/stride]}
-	sourceX, sourceY := plane.New(size/stride, size/stride), plane.New(size/stride, size/stride)
+	sourceX, sourceY := w.locatePixels(channels[0].Width, stride)
+	return plane.RemapBilinear(channels, sourceX, sourceY)
+}
+
+// locatePixels returns the source position of each pixel of newGrid.
+func (w *Warp) locatePixels(size, stride int) (sourceX, sourceY plane.Plane) {
+	nodes, g := w.locateNodes(size), newGrid(size, stride)
+	sourceX, sourceY = plane.New(size/stride, size/stride), plane.New(size/stride, size/stride)
 	g.interpolateNodes(sourceX, &nodes[0])
 	g.interpolateNodes(sourceY, &nodes[1])
-	return plane.Remap(channels, sourceX, sourceY)
+	return sourceX, sourceY
 }
