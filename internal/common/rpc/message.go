@@ -69,6 +69,9 @@ func WriteMessage(writer io.Writer, message Message) error {
 type MessageReader struct {
 	source          *bufio.Reader
 	maxMessageBytes int
+	// prefix and prefixErr are the results of peekPrefix.
+	prefix    []byte
+	prefixErr error
 }
 
 // NewMessageReader returns a reader that refuses a message above maxMessageBytes at its prefix.
@@ -76,10 +79,26 @@ func NewMessageReader(body io.Reader, maxMessageBytes int) *MessageReader {
 	return &MessageReader{source: bufio.NewReaderSize(body, readAheadBytes), maxMessageBytes: maxMessageBytes}
 }
 
+// PeekMessageSize waits for the next prefix, and returns the size of the buffer that ReadMessage will take. That is 0 if it will fail first.
+func (r *MessageReader) PeekMessageSize() (sizeBytes int) {
+	if prefix, err := r.peekPrefix(); err == nil {
+		sizeBytes, _ = decodeSize(prefix, r.maxMessageBytes)
+	}
+	return sizeBytes
+}
+
+// peekPrefix repeats its first error, which bufio.Reader reports only once.
+func (r *MessageReader) peekPrefix() ([]byte, error) {
+	if r.prefixErr == nil {
+		r.prefix, r.prefixErr = r.source.Peek(prefixBytes)
+	}
+	return r.prefix, r.prefixErr
+}
+
 // ReadMessage returns the result of visit, whose argument is valid only during the call. Otherwise it returns io.EOF
 // after the last message, or a Connect error.
 func (r *MessageReader) ReadMessage(visit func(encoded []byte) error) error {
-	prefix, err := r.source.Peek(prefixBytes)
+	prefix, err := r.peekPrefix()
 	switch {
 	case len(prefix) == 0 && errors.Is(err, io.EOF):
 		return io.EOF

@@ -26,19 +26,20 @@ const (
 	maxRateDelay = overloadRetryMs * time.Millisecond
 )
 
-// callRates limits the kinds separately, so that a studio's reads or uploads cannot delay its own withdrawal.
+// callRates limits the kinds separately, so that a studio's reads, uploads or requests for mixes cannot delay its own withdrawal.
 type callRates struct {
-	reads, sessions *readRate
-	commands        *costRate
-	uploads         *uploadRate
+	reads, sessions          *readRate
+	commands, consentChanges *costRate
+	uploads                  *uploadRate
 }
 
 func newCallRates() *callRates {
 	return &callRates{
-		reads:    &readRate{costRate: newCostRate("reads", readBurstBytes)},
-		sessions: &readRate{costRate: newCostRate("new sessions", readBurstBytes)},
-		commands: newCostRate("commands", writeBurstBytes),
-		uploads:  &uploadRate{costRate: newCostRate("uploads that add no delta to a round", writeBurstBytes)},
+		reads:          &readRate{costRate: newCostRate("reads", readBurstBytes)},
+		sessions:       &readRate{costRate: newCostRate("new sessions", readBurstBytes)},
+		commands:       newCostRate("commands", writeBurstBytes),
+		consentChanges: newCostRate("changes of its consent", writeBurstBytes),
+		uploads:        &uploadRate{costRate: newCostRate("uploads that add no delta to a round", writeBurstBytes)},
 	}
 }
 

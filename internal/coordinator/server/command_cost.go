@@ -14,6 +14,8 @@ const (
 	visitedMixCostBytes = 20
 	// listBytesPerCostByte does the same for the lists of deposits that a command decodes and writes.
 	listBytesPerCostByte = 16
+	// consentBytesPerCostByte does the same for the members' consents, which a request for a mix searches.
+	consentBytesPerCostByte = 8
 	// maxStateCostBytes lets the largest command fit into a burst.
 	maxStateCostBytes = writeBurstBytes / 2
 )
@@ -22,8 +24,8 @@ func isConsentChange(command *statepb.Command) bool {
 	return command.GetCommitDecisions() != nil || command.GetSetSharing() != nil
 }
 
-// estimateStateCost returns what command costs beyond its own size, because Apply visits the studio's stored consent, its live mixes or
-// lists of deposits.
+// estimateStateCost returns what command costs beyond its own size, because Apply visits the studio's stored consent, its live mixes,
+// lists of deposits, or the consents of a cohort.
 func (s *Server) estimateStateCost(studioID string, command *statepb.Command) (costBytes int) {
 	pause, deposit := command.GetPauseMixes(), command.GetUpload().GetHeader().GetDeposit()
 	isStandingDeposit := deposit != nil && deposit.GetMix() == 0
@@ -31,7 +33,7 @@ func (s *Server) estimateStateCost(studioID string, command *statepb.Command) (c
 	mixNumber := cmp.Or(command.GetRecordDelivery().GetMix(), command.GetCompleteMix().GetMix())
 	readsDeposits := mixNumber != 0 || deposit != nil || isConsentChange(command) || command.GetAddDepositKeys() != nil
 	created := command.GetCreateMix()
-	if !visitsMixes && !readsDeposits && !created.GetUsesDeposits() {
+	if !visitsMixes && !readsDeposits && created == nil {
 		return 0
 	}
 	_ = s.stateMachine.View(func(machine *state.Machine, store kv.Reader) error { // It fails only until the state is loaded.
@@ -46,7 +48,10 @@ func (s *Server) estimateStateCost(studioID string, command *statepb.Command) (c
 			costBytes += machine.MeasureDepositLists(store, studioID, mixNumber) / listBytesPerCostByte
 		}
 		for _, share := range created.GetCohort()[:min(len(created.GetCohort()), apiv1.MaxCohortSize)] {
-			costBytes += machine.MeasureDepositLists(store, share.GetStudio(), 0) / listBytesPerCostByte
+			costBytes += machine.MeasureSharing(share.GetStudio()) / consentBytesPerCostByte
+			if created.GetUsesDeposits() {
+				costBytes += machine.MeasureDepositLists(store, share.GetStudio(), 0) / listBytesPerCostByte
+			}
 		}
 		if isConsentChange(command) {
 			costBytes += machine.MeasureSharing(studioID)

@@ -59,12 +59,12 @@ func (s *Server) Register(mux *http.ServeMux) {
 		defer admitted.connection.callCount.Add(-1)
 		request = request.WithContext(context.WithValue(ctx, callKey{}, admitted))
 		admitted.writer = writer
-		reservation, err := s.limitBody(admitted, request)
+		release, err := s.limitBody(admitted, request)
+		defer release()
 		if err != nil {
 			_ = errorWriter.Write(writer, request, s.encodeError(ctx, err))
 			return
 		}
-		defer reservation.removeUser()
 		handler.ServeHTTP(writer, request)
 		if admitted.onFinish != nil {
 			admitted.onFinish()
@@ -73,23 +73,33 @@ func (s *Server) Register(mux *http.ServeMux) {
 }
 
 // limitBody bounds the size and the memory of each message. It reads a request that is a single message, within the body
-// timeout, and returns its reservation.
-func (s *Server) limitBody(admitted *call, request *http.Request) (*messageReservation, error) {
+// timeout. The caller calls release when the call ends, also after an error.
+func (s *Server) limitBody(admitted *call, request *http.Request) (release func(), err error) {
+	memory, contentType := &callMemory{ctx: request.Context(), studio: admitted.studio, shared: s.sharedMessageBytes}, request.Header.Get("Content-Type")
+	counted := &countedBody{ReadCloser: request.Body, memory: memory}
 	switch request.URL.Path {
 	case apiv1connect.CoordinatorServiceOpenSessionProcedure, apiv1connect.CoordinatorServiceUploadDeltaProcedure:
-		admitted.memory = &streamMemory{ctx: request.Context(), studio: admitted.studio}
-		if request.Header.Get("Content-Type") == rpc.StreamContentType {
+		if admitted.memory = memory; contentType == rpc.StreamContentType {
 			admitted.reader = rpc.NewMessageReader(request.Body, apiv1.MaxRequestBytes)
 		} else {
-			request.Body = rpc.NewEnvelopeReader(request.Body, apiv1.MaxRequestBytes, admitted.memory.reserveMessage)
+			request.Body = rpc.NewEnvelopeReader(counted, apiv1.MaxRequestBytes, func(sizeBytes int) error {
+				return memory.reserveDecoding(sizeBytes, maxDecodingFactor*sizeBytes)
+			})
 		}
-		return nil, nil //nolint:nilnil // A stream reserves each message itself.
+		return func() {}, nil // A stream releases each message itself.
 	}
 	_ = http.NewResponseController(admitted.writer).SetReadDeadline(time.Now().Add(s.bodyTimeout))
-	limited := http.MaxBytesReader(admitted.writer, request.Body, apiv1.MaxRequestBytes)
+	limited := http.MaxBytesReader(admitted.writer, counted, apiv1.MaxRequestBytes)
 	body, _ := io.ReadAll(limited) // limited repeats its error to the Connect library, which selects the status code.
+	if counted.err != nil {
+		return memory.releaseMessage, counted.err
+	}
 	request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), limited))
-	return admitted.studio.reserveMessage(request.Context(), len(body))
+	decodedBytes := maxDecodingFactor * len(body)
+	if contentType == "application/proto" {
+		decodedBytes = estimateDecodedBytes(body, findRequestDescriptor(request.URL.Path), 0)
+	}
+	return memory.releaseMessage, memory.reserveDecoding(len(body), decodedBytes)
 }
 
 // admitCall authenticates the caller and registers the call, which cancel ends.

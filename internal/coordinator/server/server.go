@@ -74,6 +74,8 @@ type Server struct {
 	validationSlots, proposedBodyBytes *semaphore.Weighted
 	// downloadReadSlots bounds the responses that have been read but are not yet counted in downloadPool.
 	downloadReadSlots *semaphore.Weighted
+	// sharedMessageBytes is the memory of all studios' messages beyond guaranteedMessageBytes each.
+	sharedMessageBytes *semaphore.Weighted
 
 	// lastApplied is when a proposal of this node was last applied, in nanoseconds since startTime; 0 before the first.
 	lastApplied atomic.Int64
@@ -104,6 +106,8 @@ func New(config Config) *Server {
 		validationSlots:   semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		proposedBodyBytes: semaphore.NewWeighted(maxProposedBodyBytes),
 		downloadReadSlots: semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxDownloadReadCount))),
+
+		sharedMessageBytes: semaphore.NewWeighted(maxSharedMessageBytes),
 	}
 	server.metrics = newMetrics(config.Registerer, server)
 	return server

@@ -49,14 +49,16 @@ func serveRead[Response any](
 // proposeAdmitted counts command against the studio's small uploads, so that a flood of calls cannot fill the log's queue.
 func (s *service) proposeAdmitted(ctx context.Context, command *statepb.Command) (state.Result, error) {
 	caller, costBytes := getCall(ctx).studio, proto.Size(command)+requestOverheadBytes
+	commandRate := caller.rates.commands
 	if isConsentChange(command) {
+		commandRate = caller.rates.consentChanges
 		// One change at a time knows the size of the stored consent, and each must name its predecessor anyway.
 		if err := caller.consentSlot.Acquire(ctx, 1); err != nil {
 			return state.Result{}, err
 		}
 		defer caller.consentSlot.Release(1)
 	}
-	if refusal := caller.rates.commands.admitCost(ctx, max(costBytes+s.estimateStateCost(caller.id, command), callCostBytes)); refusal != nil {
+	if refusal := commandRate.admitCost(ctx, max(costBytes+s.estimateStateCost(caller.id, command), callCostBytes)); refusal != nil {
 		return state.Result{}, refusal
 	}
 	if refusal := s.inlinePool.reserveBytes(caller, costBytes); refusal != nil {

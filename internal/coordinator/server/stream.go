@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/rpc"
@@ -18,7 +19,7 @@ type bidiStream[Request, Response any] struct {
 	// reader is nil unless the call has rpc.StreamContentType.
 	reader *rpc.MessageReader
 	writer http.ResponseWriter
-	memory *streamMemory
+	memory *callMemory
 }
 
 func newBidiStream[Request, Response any](
@@ -39,11 +40,15 @@ func (s *bidiStream[Request, Response]) receiveMessage(visit func(*Request) erro
 		}
 		return visit(message)
 	}
+	if err := s.memory.reserveBytes(s.reader.PeekMessageSize()); err != nil {
+		return err
+	}
 	return s.reader.ReadMessage(func(encoded []byte) error {
-		if err := s.memory.reserveMessage(len(encoded)); err != nil {
+		message := new(Request)
+		decodedBytes := estimateDecodedBytes(encoded, any(message).(proto.Message).ProtoReflect().Descriptor(), 0)
+		if err := s.memory.reserveDecoding(len(encoded), decodedBytes); err != nil {
 			return err
 		}
-		message := new(Request)
 		if err := any(message).(interface{ UnmarshalVTUnsafe([]byte) error }).UnmarshalVTUnsafe(encoded); err != nil {
 			return newInvalidRefusal("a message of %d bytes does not decode: %v", len(encoded), err)
 		}

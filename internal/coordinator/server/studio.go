@@ -45,7 +45,7 @@ type call struct {
 	// reader is set for a bidirectional call with rpc.StreamContentType.
 	reader *rpc.MessageReader
 	// memory is set for every bidirectional call.
-	memory *streamMemory
+	memory *callMemory
 	// cancel ends the call with the given Connect error.
 	cancel context.CancelCauseFunc
 	// onFinish, if the handler sets it, is called after the response was written.
@@ -70,8 +70,9 @@ type offerWatch struct {
 // studio is this node's state for one enrolled studio. Its methods never block, so Apply may call them.
 type studio struct {
 	id string
-	// decodedBytes bounds the messages in use; see reserveMessage.
-	decodedBytes *semaphore.Weighted
+	// decodedBytes and messageAccount bound the messages in use; see callMemory.
+	decodedBytes   *semaphore.Weighted
+	messageAccount messageAccount
 	// consentSlot admits one change of the consent at a time; see proposeAdmitted.
 	consentSlot *semaphore.Weighted
 	// wasHeard is set by any message and cleared by each presence report.

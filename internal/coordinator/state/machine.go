@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -41,6 +42,10 @@ type studio struct {
 	creditStartDay uint32
 	// depositListBytes is the size of the stored list of deposits. Apply does not read it.
 	depositListBytes int
+	// styleProfiles caches the stored profile for readStyleProfile, or is nil. Only Apply uses it.
+	styleProfiles map[string]*apiv1.StyleProfile
+	// sharingSize caches the result of MeasureSharing.
+	sharingSize atomic.Pointer[sharingSize]
 }
 
 // mixEntry is a MixRecord with its references resolved.

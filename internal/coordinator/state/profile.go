@@ -91,6 +91,7 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 	} else {
 		t.writeRecord(profileKey, profile)
 	}
+	owner.styleProfiles = nil
 	t.rekeyedStudios = append(t.rekeyedStudios, owner.Studio.Id) // Its head_key may have changed.
 	t.advanceDepositMixes(owner)
 	return nil
@@ -111,16 +112,21 @@ func hasOnlyHeadKey(profile *apiv1.StudioProfile) bool {
 	return len(profile.GetHeadKey()) > 0 && proto.Equal(profile, &apiv1.StudioProfile{HeadKey: profile.HeadKey})
 }
 
-// readStyleProfile returns nil for a style that its studio has not published.
+// readStyleProfile returns nil for a style that its studio has not published. The result has no description, and must not be modified.
 func (t *transaction) readStyleProfile(share *apiv1.Share) *apiv1.StyleProfile {
-	profile, err := readRecord[apiv1.StudioProfile](t.batch, newKey(profilePrefix).addName(share.Studio))
-	t.recordError(err)
-	for _, style := range profile.GetStyles() {
-		if style.Style == share.Style {
-			return style
+	owner := t.studios[share.Studio]
+	if owner == nil {
+		return nil
+	}
+	if owner.styleProfiles == nil {
+		profile, err := readRecord[apiv1.StudioProfile](t.batch, newKey(profilePrefix).addName(share.Studio))
+		t.recordError(err)
+		owner.styleProfiles = map[string]*apiv1.StyleProfile{}
+		for _, style := range slices.Backward(profile.GetStyles()) {
+			style.Description, owner.styleProfiles[style.Style] = "", style
 		}
 	}
-	return nil
+	return owner.styleProfiles[share.Style]
 }
 
 // markProfileRestored records that the studio may have published other revisions after the backup. A studio that has never joined

@@ -236,10 +236,22 @@ func (m *Machine) CountLiveMixes(studioID string) int {
 
 // MeasureSharing returns the encoded size of a studio's consent.
 func (m *Machine) MeasureSharing(studioID string) int {
-	if found := m.studios[studioID]; found != nil {
-		return found.Studio.Sharing.SizeVT()
+	found := m.studios[studioID]
+	if found == nil {
+		return 0
 	}
-	return 0
+	cached := found.sharingSize.Load()
+	if cached == nil || cached.sharing != found.Studio.Sharing {
+		cached = &sharingSize{found.Studio.Sharing, found.Studio.Sharing.SizeVT()}
+		found.sharingSize.Store(cached)
+	}
+	return cached.sizeBytes
+}
+
+// sharingSize is the encoded size of a stored consent, which is replaced and never modified.
+type sharingSize struct {
+	sharing   *apiv1.Sharing
+	sizeBytes int
 }
 
 // ListStudios returns every studio that has been invited, by ID.

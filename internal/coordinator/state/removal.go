@@ -47,6 +47,7 @@ func (t *transaction) removeStudio(studioID string, removal *statepb.RemoveStudi
 		return t.eraseStudioAtLevel1(removed, result)
 	}
 	t.batch.Delete(newKey(profilePrefix).addName(studioID))
+	removed.styleProfiles = nil
 	holders, err := readHolderIDs(t.batch, studioID)
 	t.recordError(err)
 	removed.StyleHolders, result.StyleHolders = holders, holders
