@@ -33,6 +33,6 @@ A blend at 256 pixels takes 5.3 to 6.9 ms instead of 1.0 to 4.3, in two alternat
 
 - Where a marker's seams merge with its outline, about 12 pixels of that outline are cross-faded, and so have gray edges.
 - The pieces of a fill between dense white lines are too narrow to count, and stay dark.
-- The models of 128 pixels and less keep their pixels. Their loop gain is at most 2, and their ink follows the shares in the same test, but they do not exclude fills.
-  At 128 pixels a fill so keeps a light halo inside its outline (fill-halo). Scaling the lengths of `fills.go` should remove it, and would change those pixels.
+- Stored generators of 128 pixels and less keep their pixels. Their loop gain is at most 2, and their ink follows the shares in the same test.
+  New ones of 128 pixels exclude fills too ([fill-halo](bugs/fill-halo.md)).
 - Halving the transport's scale for dense seams, as in [blend-score.md](blend-score.md), was not adopted.

@@ -70,7 +70,9 @@ def test_blend_of_thin_and_thick_lines_equals_that_of_go(samples: Path, model: s
     size = PHOTO_SHAPES[model][0]
     lines = torch.from_numpy(np.fromfile(samples / f"{model}.lines", np.uint8).reshape(2, size, size))
     expected = np.fromfile(samples / f"{model}.lines-blend", np.uint8).reshape(size, size).astype(int)
-    blended = plane.encode_bytes(blend.transport_ink(plane.decode_bytes(lines), torch.tensor([0.5, 0.5]), int(model[-1]))).numpy()
+    blend_version = load_generator(samples / f"{model}.safetensors").blend_version
+    ink = blend.transport_ink(plane.decode_bytes(lines), torch.tensor([0.5, 0.5]), int(model[-1]), blend_version)
+    blended = plane.encode_bytes(ink).numpy()
     assert np.abs(lines.numpy().mean(0) - expected).max() > 50
     assert np.abs(blended - expected).max() <= 2
 

@@ -155,16 +155,23 @@ func (s *Sketches) blendInks(weights []float32) []uint8 {
 		}
 		return plane.EncodeBytes(blend.MatchFeatures(layers, s.guide, minGuide, network.NewSketchFilters(config.ToneWindow)))
 	}
-	return plane.EncodeBytes(config.TransportInk(layers))
+	return plane.EncodeBytes(config.transportInk(layers, s.generator.header.BlendVersion))
 }
 
-// TransportInk is blend.TransportInk with the settings of the model.
+// TransportInk is blend.TransportInk with the settings of a new generator of the model.
 func (c *Config) TransportInk(layers []blend.Layer) plane.Plane {
-	var detailWeight float32
-	if c.HasDeposits && c.ImageSize >= 256 { // The stored generators of the smaller models keep their pixels.
-		detailWeight = 0.5 // More makes thick lines jagged. See journal/blend-score.md.
+	return c.transportInk(layers, latestBlendVersion)
+}
+
+func (c *Config) transportInk(layers []blend.Layer, blendVersion int) plane.Plane {
+	options := blend.TransportOptions{
+		StrokeScale:   max(1, c.ImageSize/64), // A pen line is about one 64th of a drawing's width.
+		ExcludesFills: c.ImageSize >= 256 || c.isColor() && blendVersion > 0,
 	}
-	return blend.TransportInk(layers, max(1, c.ImageSize/64), detailWeight) // A pen line is about one 64th of a drawing's width.
+	if c.HasDeposits && c.ImageSize >= 256 { // The stored generators of the smaller models keep their pixels.
+		options.DetailWeight = 0.5 // More makes thick lines jagged. See journal/blend-score.md.
+	}
+	return blend.TransportInk(layers, options)
 }
 
 // Draw returns one sketch (ink) per photo. Both are concatenated square images of GetImageSize pixels.

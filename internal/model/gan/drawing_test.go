@@ -55,14 +55,37 @@ func TestSeedsMoveAPhotoSlightly(t *testing.T) {
 	require.InDelta(t, 0.97, plane.ComputeOverlap(square, plane.DecodeBytes(first, size)[0].SelectAbove(0.5)), 0.025)
 }
 
+// blendAfterLoading stores and loads a generator with header, and returns its even blend of two inks.
+func blendAfterLoading(t *testing.T, header generatorHeader, first, second plane.Plane) []uint8 {
+	t.Helper()
+	generator, err := allocateGenerator(header.replaceMembers([]member{{Label: "a", Weight: 1}, {Label: "b", Weight: 1}}))
+	require.NoError(t, err)
+	encoded, err := generator.encodeGenerator()
+	require.NoError(t, err)
+	generator, err = LoadGenerator(encoded)
+	require.NoError(t, err)
+	blended, err := (&Sketches{generator: generator, inks: [][]uint8{plane.EncodeBytes(first), plane.EncodeBytes(second)}}).Blend(nil)
+	require.NoError(t, err)
+	return blended
+}
+
 func TestStoredGeneratorsBelow256PixelsKeepTheirBlends(t *testing.T) {
 	for _, modelName := range []string{"sketch32-v2", "sketch32-v3", "sketch128-v2", "sketch128-v3"} {
-		config, _ := GetConfig(modelName)
+		size, _ := GetImageSize(modelName)
 		var layers []blend.Layer
 		for _, width := range []int{1, 3} {
-			ink := plane.Generate(config.ImageSize, config.ImageSize, func(x, _ int) float32 { return plane.ConvertBool(x%7 < width) })
+			ink := plane.Generate(size, size, func(x, y int) float32 { return plane.ConvertBool(x%7 < width || width > 1 && y < size/2) })
 			layers = append(layers, blend.Layer{Ink: ink, Weight: 0.5})
 		}
-		require.True(t, slices.Equal(blend.TransportInk(layers, max(1, config.ImageSize/64), 0).Values, config.TransportInk(layers).Values), modelName)
+		expected := plane.EncodeBytes(blend.TransportInk(layers, blend.TransportOptions{StrokeScale: max(1, size/64)}))
+		require.True(t, slices.Equal(expected, blendAfterLoading(t, generatorHeader{Model: modelName}, layers[0].Ink, layers[1].Ink)), modelName)
 	}
+}
+
+func TestNewGeneratorBlendsAFillWithoutAHaloAt128Pixels(t *testing.T) {
+	const size = 128
+	fill := plane.Generate(size, size, func(x, y int) float32 { return plane.ConvertBool(min(x, y) >= 20 && max(x, y) < 108) })
+	outline := fill.MultiplyValues(fill.Erode(1).Invert())
+	blended := blendAfterLoading(t, generatorHeader{Model: "sketch128-v3", BlendVersion: latestBlendVersion}, outline, fill)
+	require.InDeltaSlice(t, slices.Repeat([]uint8{128}, 86), blended[size/2*size+21:][:86], 2)
 }

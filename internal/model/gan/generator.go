@@ -18,6 +18,8 @@ const (
 	maxMemberCount = 256
 	// metadataKey holds a generatorHeader in the metadata of an exported generator.
 	metadataKey = "sketchmix_generator"
+	// latestBlendVersion is the BlendVersion of a new generator.
+	latestBlendVersion = 1
 )
 
 // member is a style with its share of the requested blend.
@@ -35,6 +37,13 @@ type member struct {
 type generatorHeader struct {
 	Model   string   `json:"model"`
 	Members []member `json:"members"`
+	// BlendVersion keeps the pixels of a stored generator. From 1, the blends at 128 pixels exclude fills from the ink transport.
+	BlendVersion int `json:"blend_version,omitempty"`
+}
+
+func (h generatorHeader) replaceMembers(members []member) generatorHeader {
+	h.Members = members
+	return h
 }
 
 func (h generatorHeader) listLabels() (labels []string) {
@@ -96,7 +105,7 @@ func newEmptyGenerator(header generatorHeader, valueCount int) (*Generator, erro
 		return nil, err
 	}
 	for memberCount := initialMemberCount; ; memberCount *= 2 {
-		generator, err := allocateGenerator(generatorHeader{header.Model, header.Members[:min(memberCount, len(header.Members))]})
+		generator, err := allocateGenerator(header.replaceMembers(header.Members[:min(memberCount, len(header.Members))]))
 		if err != nil || memberCount >= len(header.Members) {
 			return generator, err
 		}
@@ -211,5 +220,5 @@ func (g *Generator) ReplaceStyle(index int, other *Generator) *Generator {
 	styles := *g.styles
 	styles.members, styles.drawers = slices.Clone(styles.members), slices.Clone(styles.drawers)
 	styles.members[index], styles.drawers[index] = other.styles.members[index], other.styles.drawers[index]
-	return &Generator{header: generatorHeader{Model: g.header.Model, Members: styles.members}, styles: &styles}
+	return &Generator{header: g.header.replaceMembers(styles.members), styles: &styles}
 }

@@ -31,7 +31,7 @@ func isOwnStyle(index int, style *apiv1.MemberStyle) bool {
 func (t *trainer) buildGenerator(
 	ctx context.Context, task *apiv1.GeneratorTask, reportProgress func(*apiv1.GeneratorResult), getPartner partnerSource,
 ) (*apiv1.GeneratorResult, error) {
-	members, header := task.GetMembers(), generatorHeader{Model: t.config.Name}
+	members, header := task.GetMembers(), generatorHeader{Model: t.config.Name, BlendVersion: latestBlendVersion}
 	for index, style := range members {
 		isTeacher := isOwnStyle(index, style)
 		header.Members = append(header.Members, member{Label: style.GetLabel(), Weight: style.GetWeight(), IsTeacher: isTeacher})

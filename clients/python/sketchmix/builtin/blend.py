@@ -43,30 +43,37 @@ def erode_planes(planes: Tensor, radius: int) -> Tensor:
     return -dilate_planes(-planes, radius)
 
 
-def measure_fills(inks: Tensor, reaches: Tensor, spreads: Tensor) -> Tensor:
-    """Returns the ink of the darkest region at each pixel that is wider than a pen. The lengths are for 256 pixels."""
+def measure_fills(inks: Tensor, reaches: Tensor, spreads: Tensor, stroke_scale: int) -> Tensor:
+    """Returns the ink of the darkest region at each pixel that is wider than a pen."""
+    line_radius, core_radius, spread_radius, outline_depth, growth_radius = (
+        (length * stroke_scale + 2) // 4 for length in (2, 3, 4, 10, 12)
+    )
     is_inked = (inks.amax(0, keepdim=True) > 0.25).float()
     is_enclosed = torch.ones_like(is_inked)
     for axis in (1, 2):
         is_enclosed *= is_inked.cummax(axis).values * is_inked.flip(axis).cummax(axis).values.flip(axis)
-    eroded = erode_planes(reaches * blur_with_zero_border(inks, 0.8), 2)
-    cores = erode_planes(eroded, 1).minimum(erode_planes(is_enclosed, 10).maximum(erode_planes(spreads[None], 4)))
-    opened = dilate_planes(eroded, 2)
-    for _ in range(12):
+    eroded = erode_planes(reaches * blur_with_zero_border(inks, 0.2 * stroke_scale), line_radius)
+    limits = erode_planes(is_enclosed, outline_depth).maximum(erode_planes(spreads[None], spread_radius))
+    cores = erode_planes(eroded, core_radius - line_radius).minimum(limits)
+    opened = dilate_planes(eroded, line_radius)
+    for _ in range(growth_radius):
         cores = dilate_planes(cores, 1).minimum(opened)
-    return dilate_planes(cores.amax(0, keepdim=True), 2)[0]
+    return dilate_planes(cores.amax(0, keepdim=True), line_radius)[0]
 
 
-def transport_ink(inks: Tensor, weights: Tensor, model_version: int = 2) -> Tensor:
-    """Moves the cross-fade's ink toward darker neighbors, so that a thin and a thick line become one medium line."""
+def transport_ink(inks: Tensor, weights: Tensor, model_version: int = 2, blend_version: int = 0) -> Tensor:
+    """Moves the cross-fade's ink toward darker neighbors, so that a thin and a thick line become one medium line.
+
+    Fills are cross-faded from 256 pixels, or from 128 if blend_version is 1. The default keeps the pixels of stored generators.
+    """
     stroke_scale, mean = max(1, inks.shape[-1] // 64), compute_weighted_mean(inks, weights)
     reaches = (weights / 0.2).clamp(max=1)[:, None, None]
     limits = mean + reaches * (inks - mean)
     low = limits.amin(0)
     spreads = (limits.amax(0).minimum(weights @ inks.amax((1, 2))) - low).relu()
     capacities = spreads * ((dilate_planes(spreads[None], 1)[0] - 0.65) / 0.2).clamp(0, 1)
-    if stroke_scale >= 4:
-        capacities *= ((0.65 - measure_fills(inks, reaches, spreads)) / 0.15).clamp(0, 1)
+    if stroke_scale >= (2 if blend_version > 0 else 4):
+        capacities *= ((0.65 - measure_fills(inks, reaches, spreads, stroke_scale)) / 0.15).clamp(0, 1)
     coverages = (mean - low) / (spreads + 1e-4)
 
     def sum_neighbors(values: Tensor) -> Tensor:

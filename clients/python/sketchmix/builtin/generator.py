@@ -37,6 +37,8 @@ class Generator:
     """The number at the end of the model's name."""
     proportions: dict[str, list[float]] = field(default_factory=dict)
     """The terms of those of the exporting studio's styles that change a garment's shape."""
+    blend_version: int = 0
+    """From 1, the blends at 128 pixels exclude fills from the ink transport."""
 
     def draw_sketch(
         self, photo: Images, weights: dict[str, float] | None = None, seed: int | None = None, *, is_aligned: bool = True
@@ -60,7 +62,7 @@ class Generator:
             min_guide = EXTERIOR_GUIDE if self.model_version >= 3 else 0
             ink = blend.match_features(inks, shares, plane.decode_bytes(self.prepare_photo(photo)[0]), min_guide)
         else:
-            ink = blend.transport_ink(inks, shares, self.model_version)
+            ink = blend.transport_ink(inks, shares, self.model_version, self.blend_version)
         if not is_aligned:
             terms = [self.proportions.get(label, [0] * len(proportion.TERM_BOUNDS)) for label in labels]
             ink = proportion.apply_proportions(
@@ -104,6 +106,5 @@ def load_generator(path: str | Path) -> Generator:
     weights = {member["studio"]: member["weight"] for member in header["members"]}
     seed = int(metadata.get("sketchmix_seed", 0))
     proportions = {member["studio"]: member["proportions"] for member in header["members"] if "proportions" in member}
-    return Generator(
-        safetensors.torch.load_file(path), PHOTO_SHAPES[header["model"]], weights, seed, int(header["model"][-1]), proportions
-    )
+    tensors, model = safetensors.torch.load_file(path), header["model"]
+    return Generator(tensors, PHOTO_SHAPES[model], weights, seed, int(model[-1]), proportions, header.get("blend_version", 0))

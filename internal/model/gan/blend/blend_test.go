@@ -20,7 +20,7 @@ func drawLine(size, width int, ink float32) Layer {
 func TestThinAndThickPenGiveOneMediumLine(t *testing.T) {
 	for _, scale := range []int{1, 2, 4} {
 		size := 64 * scale
-		row := TransportInk([]Layer{drawLine(size, scale, 1), drawLine(size, 5*scale, 1)}, scale, 0.5).GetRow(size / 2)
+		row := TransportInk([]Layer{drawLine(size, scale, 1), drawLine(size, 5*scale, 1)}, TransportOptions{scale, 0.5, scale > 1}).GetRow(size / 2)
 		var totalError float32
 		for x, expected := range drawLine(size, 3*scale, 1).Ink.GetRow(0) {
 			totalError += max(row[x]-expected, expected-row[x])
@@ -36,14 +36,14 @@ func TestDenseSeamsStayApart(t *testing.T) {
 			return plane.ConvertBool(x >= first && x < first+seamCount*period && max(2*((x-first)%period)-5, 5-2*((x-first)%period)) < width)
 		})}
 	}
-	row := TransportInk([]Layer{drawSeams(2), drawSeams(6)}, 4, 0.5).GetRow(size / 2)
+	row := TransportInk([]Layer{drawSeams(2), drawSeams(6)}, TransportOptions{4, 0.5, true}).GetRow(size / 2)
 	gapInk := (row[first+period-1] + row[first+period] + row[first+2*period-1] + row[first+2*period]) / 4
 	require.Less(t, gapInk, float32(0.5), "it is 0.8 with a detailWeight of 0")
 }
 
 func TestGrayInkIsCrossFaded(t *testing.T) {
 	layers := []Layer{drawLine(32, 2, 0.4), drawLine(32, 12, 0.5)}
-	require.Equal(t, CrossFade(layers), TransportInk(layers, 1, 0))
+	require.Equal(t, CrossFade(layers), TransportInk(layers, TransportOptions{StrokeScale: 1}))
 }
 
 func TestMatchingFeaturesRestoresTheContrastOfStipple(t *testing.T) {

@@ -9,23 +9,20 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
-// The lengths of this file are in pixels at fillStrokeScale. journal/blends-with-fills.md has the measurements.
-const (
-	// fillStrokeScale is the least strokeScale at which fills are excluded from the transport. Smaller models keep their pixels.
-	fillStrokeScale = 4
-	// A fill's share of the transport falls from 1 at minFillInk to 0 at fullFillInk.
-	minFillInk, fullFillInk = 0.5, 0.65
-)
+// A fill's share of the transport falls from 1 at minFillInk to 0 at fullFillInk. journal/blends-with-fills.md has the measurements.
+const minFillInk, fullFillInk = 0.5, 0.65
 
 // measureFills returns the ink of the darkest fill at each pixel: a region of one layer that is wider than a pen. A fill has no
 // darker neighbors toward which its ink could move, so the transport would amplify its noise into blotches. spreads is the result
 // of computeInkRanges.
-func measureFills(tape *nn.Tape, layers []Layer, spreads plane.Plane) plane.Plane {
+func measureFills(tape *nn.Tape, layers []Layer, spreads plane.Plane, strokeScale int) plane.Plane {
+	// The lengths are in pixels at a strokeScale of 4.
+	scaleLength := func(length int) int { return (length*strokeScale + 2) / 4 }
 	// A fill has a core that survives an erosion by coreRadius. A thick outline has one too, so within outlineDepth of the garment's
 	// border the layers must also differ throughout spreadRadius.
-	const noiseSigma, coreRadius, outlineDepth, spreadRadius = 0.8, 3, 10, 4
+	noiseSigma, coreRadius, outlineDepth, spreadRadius := 0.2*float64(strokeScale), scaleLength(3), scaleLength(10), scaleLength(4)
 	// The core grows by up to growthRadius into tips and corners, but not into lines that an opening by lineRadius removes.
-	const growthRadius, lineRadius, edgeRadius = 12, 2, 2
+	growthRadius, lineRadius, edgeRadius := scaleLength(12), scaleLength(2), scaleLength(2)
 	limits := reduceSquares(kernel.Minimum, selectEnclosedPixels(layers), outlineDepth)
 	combinePlanes(kernel.Maximum, limits, reduceSquares(kernel.Minimum, spreads, spreadRadius))
 	fills := plane.New(spreads.Width, spreads.Height)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
@@ -71,7 +70,7 @@ func TestInkOfEachStyleFollowsItsShare(t *testing.T) {
 					end, _ := layers[1].Ink.ComputeWeightedMoments(area)
 					for _, share := range []float32{0.05, 0.2, 0.35, 0.5, 0.65, 0.8, 0.95} {
 						layers[0].Weight, layers[1].Weight = 1-share, share
-						actual, _ := TransportInk(layers, max(1, size/64), 0.5).ComputeWeightedMoments(area)
+						actual, _ := TransportInk(layers, TransportOptions{max(1, size/64), 0.5, size >= 128}).ComputeWeightedMoments(area)
 						tolerance := 3.5/float64(size) + 0.08*math.Abs(float64(end-start)) // Ink moves a few pixels across the border of area.
 						require.InDelta(t, start+share*(end-start), actual, tolerance, "share %g", share)
 					}
@@ -83,29 +82,20 @@ func TestInkOfEachStyleFollowsItsShare(t *testing.T) {
 
 func TestBlendOfFlatTonesHasNoBlotchOrHalo(t *testing.T) {
 	styles := slices.DeleteFunc(listTestStyles(), func(style testStyle) bool { return !style.isFlat })
-	for index, first := range styles {
-		for _, second := range styles[index+1:] {
-			random := rand.New(rand.NewPCG(3, 4))
-			layers := []Layer{{Ink: first.drawSketch(largestSize, random)}, {Ink: second.drawSketch(largestSize, random)}}
-			for _, share := range []float32{0.1, 0.25, 0.5, 0.75, 0.9} {
-				layers[0].Weight, layers[1].Weight = 1-share, share
-				errors := TransportInk(layers, 4, 0.5).CombineValues(CrossFade(layers), func(actual, expected float32) float32 {
-					return max(actual-expected, expected-actual)
-				})
-				require.Less(t, slices.Max(errors.Values), float32(0.05), "%s and %g of %s", first.name, share, second.name)
+	for _, size := range []int{128, largestSize} {
+		for index, first := range styles {
+			for _, second := range styles[index+1:] {
+				random := rand.New(rand.NewPCG(3, 4))
+				layers := []Layer{{Ink: first.drawSketch(size, random)}, {Ink: second.drawSketch(size, random)}}
+				for _, share := range []float32{0.1, 0.25, 0.5, 0.75, 0.9} {
+					layers[0].Weight, layers[1].Weight = 1-share, share
+					blended := TransportInk(layers, TransportOptions{size / 64, 0.5, true})
+					errors := blended.CombineValues(CrossFade(layers), func(actual, expected float32) float32 {
+						return max(actual-expected, expected-actual)
+					})
+					require.Less(t, slices.Max(errors.Values), float32(0.05), "%s and %g of %s at size %d", first.name, share, second.name, size)
+				}
 			}
 		}
 	}
-}
-
-func TestBlendWithAFillHasNoHaloAt128Pixels(t *testing.T) {
-	const size, share = 128, 0.2
-	styles, random := listTestStyles(), rand.New(rand.NewPCG(3, 4))
-	layers := []Layer{{Ink: styles[0].drawSketch(size, random), Weight: 1 - share}, {Ink: styles[1].drawSketch(size, random), Weight: share}}
-	x, y := testGarment.Min.X/2+4, size/2
-	var violation error
-	if actual, expected := TransportInk(layers, 2, 0).GetPixel(x, y), CrossFade(layers).GetPixel(x, y); actual < expected/2 {
-		violation = fmt.Errorf("the ink inside the outline is %.2f, expected %.2f", actual, expected)
-	}
-	knownbug.ExpectFailure(t, "fill-halo", violation)
 }

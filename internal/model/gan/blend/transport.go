@@ -16,18 +16,28 @@ type movablePixels struct {
 	capacities, coverages []float32
 }
 
+// TransportOptions configures TransportInk.
+type TransportOptions struct {
+	// StrokeScale is the width of a thin line in pixels, at least 1.
+	StrokeScale int
+	// DetailWeight is that of the nearest neighbors, which keep dense lines from merging.
+	DetailWeight float32
+	// ExcludesFills cross-fades the dark regions that are wider than a pen. It needs a StrokeScale of at least 2.
+	ExcludesFills bool
+}
+
 // TransportInk moves each pixel of the cross-fade toward the layers' minimum or maximum, and conserves the local sum of
-// ink. Pixels with darker neighbors gain ink first, so a thin and a thick line become one medium line. strokeScale is the
-// width of a thin line in pixels, at least 1. detailWeight is that of the nearest neighbors, which keep dense lines from merging.
-func TransportInk(layers []Layer, strokeScale int, detailWeight float32) plane.Plane {
+// ink. Pixels with darker neighbors gain ink first, so a thin and a thick line become one medium line.
+func TransportInk(layers []Layer, options TransportOptions) plane.Plane {
 	// Ink moves about transportSigma line widths.
 	const transportSigma, neighborSigma, detailSigma, neighborGain = 2.5, 0.6, 0.19, 20
+	strokeScale := options.StrokeScale
 	thresholdRate, stepCount := planSolver(strokeScale)
 	tape := nn.AcquireTape()
 	defer nn.ReleaseTape(tape)
 	mean, taps, scale := CrossFade(layers), nn.NewGaussianTaps(transportSigma), float32(strokeScale)
 	// Local sums are smooth, so they are computed for cells of one line width.
-	pixels, cells := findMovablePixels(tape, layers, mean, strokeScale), plane.New(mean.Width/strokeScale, mean.Height/strokeScale)
+	pixels, cells := findMovablePixels(tape, layers, mean, options), plane.New(mean.Width/strokeScale, mean.Height/strokeScale)
 	sumNeighbors := func(values []float32) []float32 {
 		clear(cells.Values)
 		for i, cell := range pixels.cells {
@@ -47,7 +57,7 @@ func TransportInk(layers []Layer, strokeScale int, detailWeight float32) plane.P
 	priorities, changes := allocateValues(tape, len(pixels.cells)), allocateValues(tape, len(pixels.cells))
 	thresholds := make([]float32, len(cells.Values))
 	darkness := tape.Blur(wrapPlane(tape, mean), nn.NewGaussianTaps(float64(neighborSigma*scale))).Values
-	nn.AddScaledValues(darkness, tape.Blur(wrapPlane(tape, mean), nn.NewGaussianTaps(float64(detailSigma*scale))).Values, detailWeight)
+	nn.AddScaledValues(darkness, tape.Blur(wrapPlane(tape, mean), nn.NewGaussianTaps(float64(detailSigma*scale))).Values, options.DetailWeight)
 	for i, index := range pixels.indexes {
 		priorities[i] = darkness[index]
 	}
@@ -87,7 +97,7 @@ func allocateValues(tape *nn.Tape, count int) []float32 {
 
 // findMovablePixels omits the regions in which the layers differ by less than two thirds of full ink, such as gray washes
 // and pencil lines, and the fills. The cross-fade is right for those.
-func findMovablePixels(tape *nn.Tape, layers []Layer, mean plane.Plane, cellSize int) movablePixels {
+func findMovablePixels(tape *nn.Tape, layers []Layer, mean plane.Plane, options TransportOptions) movablePixels {
 	const minSpread, fullSpread = 0.65, 0.85
 	count := len(mean.Values)
 	low, spreads := computeInkRanges(tape, layers, mean)
@@ -95,14 +105,14 @@ func findMovablePixels(tape *nn.Tape, layers []Layer, mean plane.Plane, cellSize
 	spreadPlane := plane.Plane{Width: mean.Width, Height: mean.Height, Values: spreads}
 	spreadPlane.ReduceNeighborhoods(kernel.Maximum, localSpreads)
 	fills := plane.New(mean.Width, mean.Height)
-	if cellSize >= fillStrokeScale {
-		fills = measureFills(tape, layers, spreadPlane)
+	if options.ExcludesFills {
+		fills = measureFills(tape, layers, spreadPlane, options.StrokeScale)
 	}
 	pixels := movablePixels{capacities: allocateValues(tape, count)[:0], coverages: allocateValues(tape, count)[:0]}
 	for index, localSpread := range localSpreads {
 		if spread := spreads[index]; localSpread > minSpread && spread > 0 && fills.Values[index] < fullFillInk {
 			strokeShare := min((fullFillInk-fills.Values[index])/(fullFillInk-minFillInk), 1)
-			index, width, cellSize := int32(index), int32(mean.Width), int32(cellSize)
+			index, width, cellSize := int32(index), int32(mean.Width), int32(options.StrokeScale)
 			pixels.indexes = append(pixels.indexes, index)
 			pixels.cells = append(pixels.cells, index/width/cellSize*(width/cellSize)+index%width/cellSize)
 			pixels.capacities = append(pixels.capacities, strokeShare*spread*min((localSpread-minSpread)/(fullSpread-minSpread), 1))
