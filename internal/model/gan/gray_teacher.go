@@ -10,6 +10,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model/gan/groups"
 	"github.com/sketchmix/sketchmix/internal/model/gan/network"
 	"github.com/sketchmix/sketchmix/internal/model/gan/outline"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/gan/registration"
 	"github.com/sketchmix/sketchmix/internal/model/gan/teacher"
 	"github.com/sketchmix/sketchmix/internal/model/nn"
 	"github.com/sketchmix/sketchmix/internal/model/training"
@@ -36,9 +38,8 @@ func (p *pretraining) samplePairs(maxCount int) *dataset.Pairs {
 	return p.pairs.SelectPairs(indexes)
 }
 
-// prepareRealPairs returns selected with the photos registered and prepared.
-func (p *pretraining) prepareRealPairs(ctx context.Context, selected *dataset.Pairs) (*sampleSet, error) {
-	pairs := teacher.AlignPairs(selected)
+// prepareRealPairs returns pairs with the photos prepared.
+func (p *pretraining) prepareRealPairs(ctx context.Context, pairs *dataset.Pairs) (*sampleSet, error) {
 	reals, source, seed := p.newSampleSet(pairs.GetCount(), p.ImageSize), newPhotoSource(pairs, p.preparer), p.random.Uint64()
 	return reals, training.RunParallel(ctx, pairs.GetCount(), func(ctx context.Context, index int) error {
 		copy(reals.getPhoto(index), source.preparePhoto(pairs.GetPhoto(index), rand.New(rand.NewPCG(seed, uint64(index)))))
@@ -111,7 +112,8 @@ func (p *pretraining) fitGrayTeacher(ctx context.Context, selected *dataset.Pair
 		}
 	}
 	p.preparer, p.teacher = grayPreparer{}, generator
-	reals, err := p.prepareRealPairs(ctx, selected)
+	aligned := teacher.AlignPairs(selected)
+	reals, err := p.prepareRealPairs(ctx, aligned)
 	if err != nil {
 		return err
 	}
@@ -141,12 +143,31 @@ func (p *pretraining) fitGrayTeacher(ctx context.Context, selected *dataset.Pair
 	if err != nil {
 		return err
 	}
-	if p.Fit = p.measureTeacherFit(generator, reals, reals.countHeldOut()); !p.HasDeposits {
+	if p.Fit = p.measureTeacherFit(generator, reals, reals.countHeldOut()); aligned != selected {
+		p.Fit.Error = max(p.Fit.Error, p.measureUnregisteredError(selected))
+	}
+	if !p.HasDeposits {
 		return nil
 	}
 	typical, err := p.listTypicalSamples(ctx, generator, reals)
 	p.pairs = selected.SelectPairs(typical) // They supply the photos of the samples.
 	return err
+}
+
+// measureUnregisteredError judges the teacher on photos of pairs as they were taken. A photo that is warped onto its
+// sketch shows where that sketch has its ink, even if the sketch is unrelated to the garment.
+func (p *pretraining) measureUnregisteredError(pairs *dataset.Pairs) float64 {
+	const maxCount = 32 // The teacher has seen none of them unwarped, so they need not be held out.
+	count := min(maxCount, pairs.GetCount())
+	samples := p.newSampleSet(count, p.ImageSize)
+	for index := range count {
+		copy(samples.getPhoto(index), p.preparer.Prepare(pairs.GetPhoto(index)))
+		mask := plane.DecodeBytes(samples.getPhoto(index), p.ImageSize)[outline.DepthChannel].SelectAbove(0.5)
+		ink := plane.DecodeBytes(pairs.GetSketch(index), p.ImageSize)[0]
+		warp := registration.MatchMoments(registration.FindRegion(ink), mask)
+		copy(samples.getSketch(index), plane.EncodeBytes(warp.Apply(ink)...))
+	}
+	return p.measureTeacherFit(p.teacher, samples, count).Error
 }
 
 // initializeHatches starts a noise plane as straight lines for each hatch of the real sketches. From noise, a plane forms patches
