@@ -142,6 +142,7 @@ func TestRestoreKeepsTheCommitPointOfTheRoster(t *testing.T) {
 }
 
 func TestCommitPointStaysSmallForTenYears(t *testing.T) {
+	t.Parallel()
 	f := newLevel4Fixture(t, 2, 1)
 	var ids []uint64
 	var known, oldCopy *apiv1.CommittedLog

@@ -56,6 +56,7 @@ func TestCreditsCountEachUseOnceOnItsDay(t *testing.T) {
 }
 
 func TestCreditsAreSummedAcrossPages(t *testing.T) {
+	t.Parallel()
 	f := newDepositFixture(t)
 	f.requireApplied(&statepb.Command{Operation: &statepb.Command_UpdateSettings{UpdateSettings: &apiv1.Settings{ReceiptRetentionMs: 3000 * testDayMs}}})
 	f.setDay(3000)

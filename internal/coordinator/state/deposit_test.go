@@ -250,9 +250,8 @@ func runDepositWorkload(t *rapid.T) *fixture {
 }
 
 func checkAllWorkloads(t *testing.T, checkProperty func(*rapid.T, *fixture)) {
-	t.Parallel()
 	checkWorkloads(t, checkProperty)
-	rapid.Check(t, func(t *rapid.T) { checkProperty(t, runDepositWorkload(t)) })
+	checkInParallel(t, "deposits", func(t *rapid.T) { checkProperty(t, runDepositWorkload(t)) })
 }
 
 func (f *fixture) countDepositKeys() (count int) {

@@ -1,13 +1,17 @@
 package state_test
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -46,6 +50,7 @@ type fixture struct {
 	results              []state.Result
 	mixCount, purgeCount int
 	stateHashes          []*statepb.StateHash
+	replicaChecks        *errgroup.Group
 }
 
 type purgeCounter struct {
@@ -216,23 +221,32 @@ func (f *fixture) reloadMachine() {
 	require.NoError(f.t, err)
 }
 
-// replayOnReplica returns the store of a node that restarts and then applies command.
-func (f *fixture) replayOnReplica(command *statepb.Command) kv.Memory {
-	store := maps.Clone(f.store)
-	machine, err := state.Load(store)
-	require.NoError(f.t, err)
-	_, _, err = machine.Apply(store, []*statepb.Command{command.CloneVT()})
-	require.NoError(f.t, err)
-	return store
+// startReplicaCheck requires that a node that restarts with store, and then applies command, stores the same bytes as the fixture has
+// now. Loading a large state takes far longer than a command, so the checks run on all cores and end with the test.
+func (f *fixture) startReplicaCheck(t *testing.T, store kv.Memory, command *statepb.Command) {
+	if f.replicaChecks == nil {
+		f.replicaChecks = new(errgroup.Group)
+		f.replicaChecks.SetLimit(runtime.GOMAXPROCS(0))
+		t.Cleanup(func() { require.NoError(t, f.replicaChecks.Wait()) })
+	}
+	expectedStore, command := maps.Clone(f.store), command.CloneVT()
+	f.replicaChecks.Go(func() error {
+		machine, err := state.Load(store)
+		if err == nil {
+			_, _, err = machine.Apply(store, []*statepb.Command{command.CloneVT()})
+		}
+		if err == nil && !maps.EqualFunc(expectedStore, store, bytes.Equal) {
+			assert.Equal(t, expectedStore, store, "the replicas differ after %v", command)
+		}
+		return err
+	})
 }
 
 // applyCommand also requires that a restarted replica stores the same bytes, as it must from level 3 on. Property tests
 // replay their whole logs instead, and benchmarks and presence reports are left out for speed.
 func (f *fixture) applyCommand(command *statepb.Command) state.Result {
-	_, isExampleTest := f.t.(*testing.T)
-	if isExampleTest && f.machine.HasLevel3() && command.GetPresence() == nil {
-		replica := f.replayOnReplica(command)
-		defer func() { require.Equal(f.t, replica, f.store, "the replicas differ after %v", command) }()
+	if t, isExampleTest := f.t.(*testing.T); isExampleTest && f.machine.HasLevel3() && command.GetPresence() == nil {
+		defer f.startReplicaCheck(t, maps.Clone(f.store), command)
 	}
 	results, changes, err := f.machine.Apply(purgeCounter{f.store, &f.purgeCount}, []*statepb.Command{command.CloneVT()})
 	f.stateHashes = append(f.stateHashes, changes.StateHashes...)

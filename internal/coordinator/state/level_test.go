@@ -32,6 +32,7 @@ func TestLevel2LogsReplayBitForBit(t *testing.T) { requireReplayedLogs(t, "testd
 func TestLevel4LogsReplayBitForBit(t *testing.T) { requireReplayedLogs(t, "testdata/level-4-logs.gz") }
 
 func requireReplayedLogs(t *testing.T, path string) {
+	t.Parallel()
 	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()

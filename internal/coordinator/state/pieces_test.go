@@ -11,6 +11,7 @@ import (
 )
 
 func TestPiecesOfAModelApplyInOrderAndLeaveNothingBehind(t *testing.T) {
+	t.Parallel()
 	f, registered := newFixture(t, 1, 1), newTestModel(t, 1, 1)
 	f.requireApplied(newRaiseLevel(3))
 	registered.Manifest.Name = "pieces"

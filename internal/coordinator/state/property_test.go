@@ -148,9 +148,17 @@ func runLateWorkload(t *rapid.T, level uint32) *fixture {
 
 // checkWorkloads checks a property after each kind of random workload.
 func checkWorkloads(t *testing.T, checkProperty func(*rapid.T, *fixture)) {
-	rapid.Check(t, func(t *rapid.T) { checkProperty(t, runRandomWorkload(t, apiv1.MaxFeatureLevel)) })
-	rapid.Check(t, func(t *rapid.T) { checkProperty(t, runSkippingWorkload(t)) })
-	rapid.Check(t, func(t *rapid.T) { checkProperty(t, runLateWorkload(t, apiv1.MaxFeatureLevel)) })
+	t.Parallel()
+	checkInParallel(t, "random", func(t *rapid.T) { checkProperty(t, runRandomWorkload(t, apiv1.MaxFeatureLevel)) })
+	checkInParallel(t, "skipping", func(t *rapid.T) { checkProperty(t, runSkippingWorkload(t)) })
+	checkInParallel(t, "late", func(t *rapid.T) { checkProperty(t, runLateWorkload(t, apiv1.MaxFeatureLevel)) })
+}
+
+func checkInParallel(t *testing.T, name string, checkProperty func(*rapid.T)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		rapid.Check(t, checkProperty)
+	})
 }
 
 // deliverExpectedDeltas does what cooperating agents would do for the mix's open round.
@@ -224,6 +232,7 @@ func TestEveryMixEndsWithValidReceipts(t *testing.T) {
 }
 
 func TestLimitOfRunningMixesHoldsAfterEveryCommand(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		f := &fixture{t: t, store: kv.Memory{}}
 		f.reloadMachine()

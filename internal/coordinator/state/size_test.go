@@ -69,6 +69,7 @@ func prepareSimultaneousRounds(t *testing.T, level uint32, mixCount int) (f *fix
 }
 
 func TestOneCommandCommitsABoundedNumberOfWeights(t *testing.T) {
+	t.Parallel()
 	f, mixes := prepareSimultaneousRounds(t, 3, 10)
 	f.requireApplied(newSetSharing("d", &apiv1.Sharing{}))
 	for _, expectedCount := range []uint32{4, 8, 10} {

@@ -40,6 +40,8 @@ type cacheHeader struct {
 // A photo's differences have no repetitions, and a sketch is mostly paper.
 var photoCompressors, sketchCompressors = newCompressorPool(flate.HuffmanOnly), newCompressorPool(flate.BestSpeed)
 
+var decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+
 func newCompressorPool(level int) *sync.Pool {
 	return &sync.Pool{New: func() any {
 		compressor, _ := flate.NewWriter(nil, level) // The level is valid.
@@ -98,7 +100,10 @@ func (c *Cache) ReadImage(request Request, key VersionKey) *Image {
 		return nil
 	}
 	pixels := make([]uint8, request.countPixelBytes())
-	if _, err := io.ReadFull(flate.NewReader(bytes.NewReader(content[start:end])), pixels); err != nil {
+	decompressor := decompressors.Get().(io.Reader)
+	defer decompressors.Put(decompressor)
+	_ = decompressor.(flate.Resetter).Reset(bytes.NewReader(content[start:end]), nil) // It always returns nil.
+	if _, err := io.ReadFull(decompressor, pixels); err != nil {
 		return nil
 	}
 	if request.IsColor {
@@ -122,17 +127,27 @@ func (c *Cache) WriteImage(request Request, key VersionKey, loaded *Image) {
 		pixels, compressors = subtractPredictions(pixels, request.Size), photoCompressors
 	}
 	header, _ := binary.Append(nil, binary.LittleEndian, cacheHeader{loaded.Digest, uint32(loaded.Width), uint32(loaded.Height), loaded.PixelDigest})
-	buffer, compressor := bytes.NewBuffer(header), compressors.Get().(*flate.Writer)
-	defer compressors.Put(compressor)
-	compressor.Reset(buffer)
-	_, _ = compressor.Write(pixels) // Writing to a buffer cannot fail.
-	_ = compressor.Close()
-	content := buffer.Bytes()
+	content := appendDeflateStream(header, pixels, compressors)
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	if (c.retainedKeys == nil || c.retainedKeys[key]) && os.MkdirAll(c.directory, 0o700) == nil {
 		_ = os.WriteFile(c.GetPath(request, key), binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), 0o600)
 	}
+}
+
+// appendDeflateStream does not compress pixels that fit into one block of the file system anyway.
+func appendDeflateStream(content, pixels []byte, compressors *sync.Pool) []byte {
+	const maxStoredBytes, finalStoredBlock = 4000, 1
+	if len(pixels) <= maxStoredBytes {
+		content = binary.LittleEndian.AppendUint16(append(content, finalStoredBlock), uint16(len(pixels)))
+		return append(binary.LittleEndian.AppendUint16(content, ^uint16(len(pixels))), pixels...)
+	}
+	buffer, compressor := bytes.NewBuffer(content), compressors.Get().(*flate.Writer)
+	defer compressors.Put(compressor)
+	compressor.Reset(buffer)
+	_, _ = compressor.Write(pixels) // Writing to a buffer cannot fail.
+	_ = compressor.Close()
+	return buffer.Bytes()
 }
 
 // subtractPredictions returns the planes of green, red minus green and blue minus green, each less the gradient of a pixel's left and upper

@@ -161,7 +161,8 @@ type Image struct {
 
 // HashContent returns Image.digest.
 func HashContent(content *io.SectionReader, part decoding.Part) (uint64, error) {
-	digest := sha256.New()
-	_, err := io.Copy(digest, io.NewSectionReader(content, 0, content.Size()))
+	const maxBufferBytes = 32 << 10
+	digest, buffer := sha256.New(), make([]byte, min(content.Size()+1, maxBufferBytes))
+	_, err := io.CopyBuffer(digest, io.NewSectionReader(content, 0, content.Size()), buffer)
 	return binary.LittleEndian.Uint64(digest.Sum(nil)) + uint64(part), err
 }

@@ -11,6 +11,7 @@ import (
 )
 
 func TestUnreadableDirectoryPausesItsStyleUntilFixedOrRemoved(t *testing.T) {
+	t.Parallel()
 	for _, side := range []string{"photos", "sketches"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writeDirectory(".", "season", "linked")
@@ -38,6 +39,7 @@ func TestUnreadableDirectoryPausesItsStyleUntilFixedOrRemoved(t *testing.T) {
 }
 
 func TestUndersizedStyleHasANewRevisionAndNoStoredBase(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		revision, basePath := f.GetLatestRevision(""), f.state.config.getBasePath("", smallModel, baseExtension)
@@ -51,6 +53,7 @@ func TestUndersizedStyleHasANewRevisionAndNoStoredBase(t *testing.T) {
 }
 
 func TestAbsentDefaultStyleIsMissingUntilItReturns(t *testing.T) {
+	t.Parallel()
 	for _, isPaused := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writePairs("styles/anna", pairCount)
@@ -71,6 +74,7 @@ func TestAbsentDefaultStyleIsMissingUntilItReturns(t *testing.T) {
 }
 
 func TestDefaultStyleWhosePairsHaveMovedIsNotMissing(t *testing.T) {
+	t.Parallel()
 	for name, prepareLibrary := range map[string]func(*fixture){
 		"before the first scan": func(*fixture) {},
 		"during a pause": func(f *fixture) {
@@ -98,6 +102,7 @@ func TestDefaultStyleWhosePairsHaveMovedIsNotMissing(t *testing.T) {
 }
 
 func TestDefaultStyleThatShrankBeforeItsAbsenceIsMissing(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writePairs("styles/anna", pairCount)
 		f.restartLibrary()

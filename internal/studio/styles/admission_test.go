@@ -21,6 +21,7 @@ func (f *fixture) rewriteFile(source, target string, change func([]byte) []byte)
 }
 
 func TestPrivatePairWithOtherMetadataIsHeld(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithClient()
 		for _, side := range []string{"photos", "sketches"} {
@@ -32,6 +33,7 @@ func TestPrivatePairWithOtherMetadataIsHeld(t *testing.T) {
 }
 
 func TestOlderHomeAdmitsNoPair(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "main", "public")
 		f.restartLibrary()
@@ -48,6 +50,7 @@ func TestOlderHomeAdmitsNoPair(t *testing.T) {
 }
 
 func TestOfflineFirstImportTrainsButUploadsNothing(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.setOffline(true)
 		f.restartLibrary()
@@ -60,6 +63,7 @@ func TestOfflineFirstImportTrainsButUploadsNothing(t *testing.T) {
 }
 
 func TestHalfWrittenFileIsNotDeleted(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"sketches/000003.png", "photos/000003.png"} {
 		for _, writtenPercent := range []int{0, 50, 90} {
 			t.Run(fmt.Sprint(path.Dir(name), writtenPercent), func(t *testing.T) {
@@ -87,6 +91,7 @@ func TestHalfWrittenFileIsNotDeleted(t *testing.T) {
 }
 
 func TestFailedImportOfEarlierFilesDelaysNoImport(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const name = "sketches/000003.png"
 		f.restartLibrary()
@@ -105,6 +110,7 @@ func TestFailedImportOfEarlierFilesDelaysNoImport(t *testing.T) {
 }
 
 func TestHalfWrittenNewPairIsNamedAndUsedOnceComplete(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"sketches/new-0.png", "photos/new-0.png"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.restartLibrary()
@@ -122,6 +128,7 @@ func TestHalfWrittenNewPairIsNamedAndUsedOnceComplete(t *testing.T) {
 }
 
 func TestHalfWrittenHeldPairStaysHeld(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"sketches/main/secret-0.png", "photos/main/secret-0.png"} {
 		runWithFixture(t, func(_ *testing.T, f *fixture) {
 			f.startWithClient()
@@ -136,6 +143,7 @@ func TestHalfWrittenHeldPairStaysHeld(t *testing.T) {
 }
 
 func TestOnlyTheImportsThatAMixNeedsAreAwaited(t *testing.T) {
+	t.Parallel()
 	for awaitedName, expected := range map[string][]bool{"anna": {false, true, false}, "": {true, true, true}} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writePairs("styles/anna", smallPairCount)
@@ -152,6 +160,7 @@ func TestOnlyTheImportsThatAMixNeedsAreAwaited(t *testing.T) {
 }
 
 func TestAdditionDuringTheFirstImportGivesNoEmptyRevision(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.beforeWork.Store(new(func() { f.writeDirectory(".", "", "late") }))
 		f.restartLibrary()

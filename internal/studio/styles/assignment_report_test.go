@@ -8,6 +8,7 @@ import (
 )
 
 func TestSuggestedReleaseIsQuotedForTheShell(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithClient()
 		f.renamePair("client", "$sale")
@@ -17,6 +18,7 @@ func TestSuggestedReleaseIsQuotedForTheShell(t *testing.T) {
 }
 
 func TestUnmatchedLineOfAnInvalidDefinitionNamesItsFile(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		f.writeDefinition("read me.txt", "Notes on our styles")
@@ -27,6 +29,7 @@ func TestUnmatchedLineOfAnInvalidDefinitionNamesItsFile(t *testing.T) {
 }
 
 func TestNoSuggestedReleaseCoversOtherHeldPairs(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithClient()
 		f.renamePair("client", "confidential")

@@ -7,6 +7,7 @@ import (
 )
 
 func TestCopyOfPrivatePairsDoesNotEnterTheStyleThatTheyEmptied(t *testing.T) {
+	t.Parallel()
 	for _, isDefinition := range []bool{true, false} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writeDirectory(".", "work/client", "secret")
@@ -31,6 +32,7 @@ func TestCopyOfPrivatePairsDoesNotEnterTheStyleThatTheyEmptied(t *testing.T) {
 }
 
 func TestUnassignedPairsStayOutOfTheStyleOfTheUnmatchedLine(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.writeDirectory(".", "work/main", "public")
 		f.writeDirectory(".", "work/client/released", "released")
@@ -51,6 +53,7 @@ func TestUnassignedPairsStayOutOfTheStyleOfTheUnmatchedLine(t *testing.T) {
 }
 
 func TestNestedStyleRegainsItsPairsIfTheOuterLineIsCorrectedFirst(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.writeDirectory(".", "2026/internal", "secret")
 		f.writeDirectory(".", "2026/public", "public")
@@ -68,6 +71,7 @@ func TestNestedStyleRegainsItsPairsIfTheOuterLineIsCorrectedFirst(t *testing.T) 
 }
 
 func TestCorrectedLineRegainsOnlyThePairsThatHaveNotMovedAgain(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		for _, seed := range []string{"spring", "summer", "withdrawn"} {
 			f.writeDirectory(".", "work/"+seed, seed)
@@ -88,6 +92,7 @@ func TestCorrectedLineRegainsOnlyThePairsThatHaveNotMovedAgain(t *testing.T) {
 }
 
 func TestUnassignedPairsOfAReplacedDirectoryAreHeld(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "work/main", "public")
 		f.writeDirectory(".", "work/client/released", "released")

@@ -15,6 +15,7 @@ import (
 )
 
 func TestUncompressedStoredBaseIsReused(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		config := f.state.config
@@ -32,6 +33,7 @@ func TestUncompressedStoredBaseIsReused(t *testing.T) {
 }
 
 func TestEvictedBaseIsReadOrTrainedAgain(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		f.state.loadedBases = lru.NewCache[string, *LoadedBase](0)
@@ -45,6 +47,7 @@ func TestEvictedBaseIsReadOrTrainedAgain(t *testing.T) {
 }
 
 func TestBaseThatCannotBeStoredStaysInMemory(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.setPretrainHook(func(context.Context, func(*apiv1.PretrainProgress)) error {
 			return os.MkdirAll(f.state.config.getBasePath("", smallModel, baseExtension), 0o700)

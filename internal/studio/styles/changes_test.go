@@ -15,6 +15,7 @@ import (
 )
 
 func TestRenamedPrivateDirectoryStaysOutOfTheEnclosingStyle(t *testing.T) {
+	t.Parallel()
 	for _, enclosingStyle := range []string{pairfiles.DefaultStyle, "archive"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writePairs("incoming", pairCount+1)
@@ -54,6 +55,7 @@ func TestRenamedPrivateDirectoryStaysOutOfTheEnclosingStyle(t *testing.T) {
 }
 
 func TestUploadCheckSeesADeletionBeforeThePeriodicScan(t *testing.T) {
+	t.Parallel()
 	for _, deletedPath := range []string{"styles/anna/photos/000003.png", "styles/anna", "sketches/000003.png"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writePairs("styles/anna", pairCount)
@@ -83,6 +85,7 @@ func (f *fixture) defineClientStyle() {
 }
 
 func TestDeletedDefinitionStaysInForceUntilTheStyleIsRemoved(t *testing.T) {
+	t.Parallel()
 	for _, deletedPath := range []string{"styles/client.txt", "styles"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.defineClientStyle()
@@ -101,6 +104,7 @@ func TestDeletedDefinitionStaysInForceUntilTheStyleIsRemoved(t *testing.T) {
 }
 
 func TestDefinitionEndsWhenAnotherHasAllItsLines(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.defineClientStyle()
 		f.renameFile("styles/client.txt", "styles/renamed.txt")
@@ -115,6 +119,7 @@ func TestDefinitionEndsWhenAnotherHasAllItsLines(t *testing.T) {
 }
 
 func TestUploadIsAbortedWhenItsPairsChange(t *testing.T) {
+	t.Parallel()
 	for name, changeFile := range map[string]func(f *fixture, path string) error{
 		"deleted":     func(_ *fixture, path string) error { return os.Remove(path) },
 		"overwritten": (*fixture).overwriteSketch,
@@ -143,6 +148,7 @@ func TestUploadIsAbortedWhenItsPairsChange(t *testing.T) {
 }
 
 func TestOneTimeTrainingIsAwaitedWhileAMixNeedsItAsAParent(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writePairs("styles/anna", pairCount)
 		defer f.blockPretraining()()
@@ -160,6 +166,7 @@ func TestOneTimeTrainingIsAwaitedWhileAMixNeedsItAsAParent(t *testing.T) {
 }
 
 func TestRemovedLineStaysPrivateUntilItsStyleIsRemoved(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.defineClientStyle()
 		f.writeDefinition("client.txt", "client/000000.png")
@@ -176,6 +183,7 @@ func TestRemovedLineStaysPrivateUntilItsStyleIsRemoved(t *testing.T) {
 }
 
 func TestCorrectedOrWidenedLineLeavesNoStyle(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.defineClientStyle()
 		for _, side := range []string{"photos", "sketches"} {
@@ -191,6 +199,7 @@ func TestCorrectedOrWidenedLineLeavesNoStyle(t *testing.T) {
 }
 
 func TestOverwrittenFileIsSeenBeforeTheNextCheckIsDue(t *testing.T) {
+	t.Parallel()
 	for _, isLink := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			path := filepath.Join(f.directory, "sketches/000003.png")

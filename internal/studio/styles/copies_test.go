@@ -52,6 +52,7 @@ func (f *fixture) requireUnchanged(expectedBase *Base, commitToken uint64) {
 }
 
 func TestDifferentCopyDecidesNothing(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(f *fixture, other *otherHome){
 		"missing": func(f *fixture, other *otherHome) { require.NoError(f.t, os.RemoveAll(other.directory)) },
 		"partial": func(f *fixture, other *otherHome) { removeFirstPair(f.t, other.directory) },
@@ -81,6 +82,7 @@ func TestDifferentCopyDecidesNothing(t *testing.T) {
 }
 
 func TestEqualCopyCountsUntilTheOtherHomeChangesItsOwn(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		other, base, token := f.copyHome(), f.FindBase(smallModel, ""), f.decisions.GetPolicy().Point.GetToken()
@@ -99,6 +101,7 @@ func TestEqualCopyCountsUntilTheOtherHomeChangesItsOwn(t *testing.T) {
 }
 
 func TestStyleServesWhileAnEqualCopyIsImported(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		other, base, token := f.copyHome(), f.FindBase(smallModel, ""), f.decisions.GetPolicy().Point.GetToken()
@@ -113,6 +116,7 @@ func TestStyleServesWhileAnEqualCopyIsImported(t *testing.T) {
 }
 
 func TestSuccessorUsesNoBaseOfAWithdrawnPair(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		other, base := f.copyHome(), f.FindBase(smallModel, "")
@@ -129,6 +133,7 @@ func TestSuccessorUsesNoBaseOfAWithdrawnPair(t *testing.T) {
 }
 
 func TestOwnerCanAdoptADifferentCopy(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		other, base := f.copyHome(), f.FindBase(smallModel, "")
@@ -145,6 +150,7 @@ func TestOwnerCanAdoptADifferentCopy(t *testing.T) {
 }
 
 func TestMergedDeletionOfACutOffAgentStays(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		other, base, cutOff := f.copyHome(), f.FindBase(smallModel, ""), f.records.CopyToMemory()

@@ -7,6 +7,7 @@ import (
 )
 
 func TestNewStyleTakesThePhotosThatAnotherListsBelowItsDirectory(t *testing.T) {
+	t.Parallel()
 	for _, isShared := range []bool{true, false} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writeDirectory(".", "archive", "public")
@@ -35,6 +36,7 @@ func TestNewStyleTakesThePhotosThatAnotherListsBelowItsDirectory(t *testing.T) {
 }
 
 func TestRemovedStyleReturnsItsPairsToTheDefinitionThatHadThem(t *testing.T) {
+	t.Parallel()
 	for _, lines := range [][]string{{"client"}, {"main", "client"}} {
 		for _, isRenamed := range []bool{false, true} {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -63,6 +65,7 @@ func TestRemovedStyleReturnsItsPairsToTheDefinitionThatHadThem(t *testing.T) {
 }
 
 func TestStyleAroundAnUnmatchedLineKeepsPairsAndTakesNoNewOnes(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithClient()
 		f.writeDefinition("client.txt", "client", "deleted")
@@ -79,6 +82,7 @@ func TestStyleAroundAnUnmatchedLineKeepsPairsAndTakesNoNewOnes(t *testing.T) {
 }
 
 func TestNewStyleHoldsPhotosOfConflictingOrInvalidDefinitions(t *testing.T) {
+	t.Parallel()
 	for _, fileNames := range [][]string{{"first.txt", "second.txt"}, {"bad name!.txt"}} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writeDirectory(".", "client", "public")
@@ -96,6 +100,7 @@ func TestNewStyleHoldsPhotosOfConflictingOrInvalidDefinitions(t *testing.T) {
 }
 
 func TestRemovedStyleReturnsNoLineToANamesakeOfItsOrigin(t *testing.T) {
+	t.Parallel()
 	for _, newName := range []string{"client", "Client"} {
 		for _, creation := range []string{"command", "scanned file", "unscanned file", "command after removal"} {
 			t.Run(newName+"/"+creation, func(t *testing.T) {
@@ -133,6 +138,7 @@ func TestRemovedStyleReturnsNoLineToANamesakeOfItsOrigin(t *testing.T) {
 }
 
 func TestRemovedStyleKeepsTheLinesOfAnInvalidDefinitionPrivate(t *testing.T) {
+	t.Parallel()
 	for name, hasConflict := range map[string]bool{"only definition": false, "conflicting definition": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestFollowChangesSeesADeletionBeforeTheNextScan(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		sources := f.FindBase(smallModel, "").Sources

@@ -22,6 +22,7 @@ func (f *fixture) replaceFiles(side, subdirectory, extension string) {
 }
 
 func TestHeldPairWhosePhotoIsConvertedStaysHeld(t *testing.T) {
+	t.Parallel()
 	for _, extension := range []string{".jpg", ".PNG"} {
 		runWithFixture(t, func(_ *testing.T, f *fixture) {
 			f.startWithClient()
@@ -35,6 +36,7 @@ func TestHeldPairWhosePhotoIsConvertedStaysHeld(t *testing.T) {
 }
 
 func TestPairThatIsEditedInTwoDefinitionsStaysPrivate(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithClient()
 		f.writeDirectory(".", "client", "next")
@@ -51,6 +53,7 @@ func TestPairThatIsEditedInTwoDefinitionsStaysPrivate(t *testing.T) {
 }
 
 func TestSharedStyleRegainsThePairsThatAnotherDefinitionListedToo(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.startWithClient()
 		f.shareStyles("client")
@@ -62,6 +65,7 @@ func TestSharedStyleRegainsThePairsThatAnotherDefinitionListedToo(t *testing.T) 
 }
 
 func TestCheckImportedSeesPairsThatWereAddedDuringAPause(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		require.NoError(t, f.CheckImported(t.Context(), ""))
@@ -75,6 +79,7 @@ func TestCheckImportedSeesPairsThatWereAddedDuringAPause(t *testing.T) {
 }
 
 func TestNewPairsOfTwoDefinitionsStayOutOfTheDefaultStyle(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "main", "public")
 		f.writeDirectory(".", "client", "secret")
@@ -92,6 +97,7 @@ func TestNewPairsOfTwoDefinitionsStayOutOfTheDefaultStyle(t *testing.T) {
 }
 
 func TestWaitForUpdateCoversPairsThatNoScanHasSeen(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		previous := f.getBaseText(smallModel, "")
@@ -102,6 +108,7 @@ func TestWaitForUpdateCoversPairsThatNoScanHasSeen(t *testing.T) {
 }
 
 func TestWaitForUpdateCoversAStoredBaseThatIsNotLoaded(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		_, err := f.WaitForBase(t.Context(), largeModel, "")
@@ -122,6 +129,7 @@ func TestWaitForUpdateCoversAStoredBaseThatIsNotLoaded(t *testing.T) {
 }
 
 func TestPrivateSketchWithAnotherPhotoFileIsHeld(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.startWithClient()
 		f.writeDirectory(".", "main", "secret")

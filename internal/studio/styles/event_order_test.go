@@ -29,6 +29,7 @@ func (f *fixture) isReportedFirst(kind string, addPairs func()) bool {
 }
 
 func TestHoldIsReportedBeforeItIsStored(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithClient()
 		require.True(t, f.isReportedFirst(eventPairsHeld, func() {
@@ -40,6 +41,7 @@ func TestHoldIsReportedBeforeItIsStored(t *testing.T) {
 }
 
 func TestKnownBugAdmissionIsStoredBeforeItsEvent(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithClient()
 		var violation error

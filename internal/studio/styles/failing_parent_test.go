@@ -11,6 +11,7 @@ import (
 )
 
 func TestFailingImportOfAParentDelaysNoOtherStyle(t *testing.T) {
+	t.Parallel()
 	for name, breakImport := range map[string]func(*fixture){
 		"unreadable directory": func(f *fixture) {
 			f.renameFile("server", "unmounted")

@@ -107,7 +107,29 @@ func (f *fixture) writePairs(subdirectory string, count int) {
 		_, _ = random.Read(pairs.GetPhoto(index))
 		_, _ = random.Read(pairs.GetSketch(index)[5:11])
 	}
-	require.NoError(f.t, dataset.WritePairs(filepath.Join(f.directory, subdirectory), pairs))
+	for side, getPixels := range map[string]func(index int) []uint8{
+		dataset.PhotosDirectory:   pairs.GetPhoto,
+		dataset.SketchesDirectory: func(index int) []uint8 { return dataset.InvertPixels(pairs.GetSketch(index)) },
+	} {
+		directory := filepath.Join(f.directory, subdirectory, side)
+		require.NoError(f.t, os.MkdirAll(directory, 0o750))
+		for index := range count {
+			require.NoError(f.t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%06d.png", index)), f.encodeImage(getPixels(index)), 0o600))
+		}
+	}
+}
+
+// encodedImages holds a PNG file by its pixels. The race detector empties the pool of compressors, and each new one costs milliseconds.
+var encodedImages sync.Map
+
+func (f *fixture) encodeImage(pixels []uint8) []byte {
+	if encoded, isFound := encodedImages.Load(string(pixels)); isFound {
+		return encoded.([]byte)
+	}
+	var encoded bytes.Buffer
+	require.NoError(f.t, dataset.WritePhoto(&encoded, pixels, smallSize))
+	encodedImages.Store(string(pixels), encoded.Bytes())
+	return encoded.Bytes()
 }
 
 func (f *fixture) pretrainBase(

@@ -28,6 +28,7 @@ func (f *fixture) followOnce(other *otherHome) {
 }
 
 func TestPairThatAnEqualCopyHasLostIsDeleted(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		other, base := f.copyHome(), f.FindBase(smallModel, "")
@@ -40,6 +41,7 @@ func TestPairThatAnEqualCopyHasLostIsDeleted(t *testing.T) {
 }
 
 func TestLaggingCopyEndsADepositOnlyForAPairThatItHad(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		other := f.copyHome()
@@ -60,6 +62,7 @@ func TestLaggingCopyEndsADepositOnlyForAPairThatItHad(t *testing.T) {
 }
 
 func TestPairThatALaggingCopyHasLostStaysOutOfTheOtherHome(t *testing.T) {
+	t.Parallel()
 	for _, hasReturned := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.restartLibrary()
@@ -88,6 +91,7 @@ func TestPairThatALaggingCopyHasLostStaysOutOfTheOtherHome(t *testing.T) {
 }
 
 func TestCopyThatMissedARevertedChangeIsLagging(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		removeFirstPair(t, f.directory)
 		f.restartLibrary()
@@ -106,6 +110,7 @@ func TestCopyThatMissedARevertedChangeIsLagging(t *testing.T) {
 }
 
 func TestCopyWithAnEqualMiddleDiffers(t *testing.T) {
+	t.Parallel()
 	for _, isEarlierRelease := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			sketchPath := filepath.Join(f.directory, "sketches/000003.png")
@@ -132,6 +137,7 @@ func TestCopyWithAnEqualMiddleDiffers(t *testing.T) {
 }
 
 func TestStandbyKeepsNoDecodedImages(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		other := f.copyHome()
@@ -147,6 +153,7 @@ func TestStandbyKeepsNoDecodedImages(t *testing.T) {
 }
 
 func TestVanishedStyleIsRecordedOnlyUnderAConfirmedLease(t *testing.T) {
+	t.Parallel()
 	for _, keepsDirectories := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writePairs("styles/anna", pairCount)
@@ -178,6 +185,7 @@ func TestVanishedStyleIsRecordedOnlyUnderAConfirmedLease(t *testing.T) {
 }
 
 func TestSuccessorsCopyRevivesNoPairThatACutOffAgentHasWithdrawn(t *testing.T) {
+	t.Parallel()
 	for name, withdrawPair := range map[string]func(*fixture){
 		"deleted": func(f *fixture) { removeFirstPair(f.t, f.directory) },
 		"edited": func(f *fixture) {

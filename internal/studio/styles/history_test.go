@@ -12,6 +12,7 @@ import (
 )
 
 func TestMergedHistoriesKeepThePairsOfEveryRevision(t *testing.T) {
+	t.Parallel()
 	store := records.NewInMemory()
 	addRevision := func(parent *history, ids ...uint64) *history {
 		var entries []pairfiles.Entry

@@ -85,6 +85,7 @@ func (f *fixture) startWithClient() {
 }
 
 func TestHeldPairsAreListedUntilTheyAreReleased(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithClient()
 		f.renamePair("client", "client-2026")
@@ -108,6 +109,7 @@ func TestHeldPairsAreListedUntilTheyAreReleased(t *testing.T) {
 }
 
 func TestPairsThatWereMadePrivateDuringAPauseStayPrivate(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.writeDirectory(".", "client", "secret")
 		f.restartLibrary()
@@ -123,6 +125,7 @@ func TestPairsThatWereMadePrivateDuringAPauseStayPrivate(t *testing.T) {
 }
 
 func TestCorrectedLineOfTheEnclosingStyleTakesNoNestedPair(t *testing.T) {
+	t.Parallel()
 	for _, sharedNames := range [][]string{{"season"}, nil} {
 		runWithFixture(t, func(_ *testing.T, f *fixture) {
 			f.writeDirectory(".", "2026/catalog", "public")
@@ -140,6 +143,7 @@ func TestCorrectedLineOfTheEnclosingStyleTakesNoNestedPair(t *testing.T) {
 }
 
 func TestStyleWithNoneOfItsEarlierPairsIsPrivate(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []string{"first", "second"} {
 		for _, isAbsenceSeen := range []bool{true, false} {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -159,6 +163,7 @@ func TestStyleWithNoneOfItsEarlierPairsIsPrivate(t *testing.T) {
 }
 
 func TestPairsMoveWithoutAReleaseToANewOrLessSharedStyle(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.writeDirectory("styles/anna", "", "first")
 		f.writeDirectory(".", "main", "second")
@@ -174,6 +179,7 @@ func TestPairsMoveWithoutAReleaseToANewOrLessSharedStyle(t *testing.T) {
 }
 
 func TestRemovedLineInsideAnotherDefinitionFormsAPrivateStyle(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.writeDirectory(".", "2026/catalog", "public")
 		f.writeDirectory(".", "2026/catalog/client", "secret")
@@ -188,6 +194,7 @@ func TestRemovedLineInsideAnotherDefinitionFormsAPrivateStyle(t *testing.T) {
 }
 
 func TestDeletedDefinitionWithAnInvalidNameReleasesNoPair(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.startWithClient()
 		f.writeDirectory(".", "other", "other")
@@ -201,6 +208,7 @@ func TestDeletedDefinitionWithAnInvalidNameReleasesNoPair(t *testing.T) {
 }
 
 func TestPairsThatWereMovedToAPrivateStyleDoNotReturnAtItsRename(t *testing.T) {
+	t.Parallel()
 	for _, isSharedLater := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writeDirectory(".", "work/main", "public")
@@ -226,6 +234,7 @@ func TestPairsThatWereMovedToAPrivateStyleDoNotReturnAtItsRename(t *testing.T) {
 }
 
 func TestPairsOfAPrivateStyleAroundAnUnmatchedLineStayPrivate(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "main", "public")
 		f.writeDirectory(".", "client/current", "secret")
@@ -246,6 +255,7 @@ func TestPairsOfAPrivateStyleAroundAnUnmatchedLineStayPrivate(t *testing.T) {
 }
 
 func TestStyleThatReturnsWithItsPairsStaysShared(t *testing.T) {
+	t.Parallel()
 	for _, temporaryPath := range []string{"styles/anna-old", "../unmounted"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writeDirectory("styles/anna", "", "first")
@@ -261,6 +271,7 @@ func TestStyleThatReturnsWithItsPairsStaysShared(t *testing.T) {
 }
 
 func TestHeldCopyThatReturnsEditedStaysHeld(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.startWithClient()
 		f.writeDirectory(".", "copy", "secret")
@@ -275,6 +286,7 @@ func TestHeldCopyThatReturnsEditedStaysHeld(t *testing.T) {
 
 // A pair that a scan has found only in the private style is private from then on, wherever it was before.
 func TestPairsThatBecamePrivateNeverReturnToASharedStyle(t *testing.T) {
+	t.Parallel()
 	const sequenceCount, stepCount = 8, 14
 	for seed := range uint64(sequenceCount) {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -334,6 +346,7 @@ func TestPairsThatBecamePrivateNeverReturnToASharedStyle(t *testing.T) {
 
 // Without a release, a removal or new sharing, no sequence of changes may put a pair of a private style in a shared one.
 func TestPrivatePairsNeverEnterASharedStyle(t *testing.T) {
+	t.Parallel()
 	const sequenceCount, stepCount = 8, 25
 	roots := []string{".", "styles/open", "styles/closed"}
 	subdirectories := []string{"a", "a/x", "b", "b/x", "c", "styles"}
@@ -405,6 +418,7 @@ func TestPrivatePairsNeverEnterASharedStyle(t *testing.T) {
 }
 
 func TestRemovedStyleReturnsItsPairsBesideAnUnmatchedLine(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "flats", "flats")
 		f.writeDirectory(".", "coats", "coats")

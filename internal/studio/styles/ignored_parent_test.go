@@ -7,6 +7,7 @@ import (
 )
 
 func TestModelThatIgnoresParentsTrainsAStoredChildAgainAlone(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writePairs("styles/flats", pairCount)
 		f.restartLibrary()

@@ -23,6 +23,7 @@ func (f *fixture) writeLargePairs() {
 }
 
 func TestEmptyDirectoriesLeaveTheImageSizeUnchanged(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeLargePairs()
 		f.restartLibrary()
@@ -53,6 +54,7 @@ func (s outageSnapshot) Import(ctx context.Context, options pairfiles.LoadOption
 }
 
 func TestOutageDuringTheFirstMeasurementDoesNotSelectTheModel(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeLargePairs()
 		f.restartLibrary()

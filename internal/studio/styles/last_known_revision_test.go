@@ -8,6 +8,7 @@ import (
 )
 
 func TestLastKnownRevisionOutlastsAnUnmountedDataSet(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		expected := f.GetRevision("")

@@ -14,6 +14,7 @@ import (
 )
 
 func TestScanWithoutALeaseRecordsOnlyDeletions(t *testing.T) {
+	t.Parallel()
 	for name, changePairs := range map[string]func(*fixture){
 		"new style": func(f *fixture) { f.writePairs("styles/ben", pairCount) },
 		"moved pair": func(f *fixture) {

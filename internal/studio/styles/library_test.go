@@ -19,6 +19,7 @@ import (
 )
 
 func TestModelsTrainAtStartOrOnDemandAndSurviveARestart(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for range 2 {
 			f.restartLibrary()
@@ -38,6 +39,7 @@ func TestModelsTrainAtStartOrOnDemandAndSurviveARestart(t *testing.T) {
 }
 
 func TestInterruptedTrainingResumesUnlessPairsWereDeleted(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.blockPretraining()
 		f.restartLibrary()
@@ -54,6 +56,7 @@ func TestInterruptedTrainingResumesUnlessPairsWereDeleted(t *testing.T) {
 }
 
 func TestProgressGivesTheRemainingTime(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.setPretrainHook(func(ctx context.Context, reportProgress func(*apiv1.PretrainProgress)) error {
 			for step := 500; clock.Sleep(ctx, 100*time.Millisecond) == nil; step++ {
@@ -70,6 +73,7 @@ func TestProgressGivesTheRemainingTime(t *testing.T) {
 }
 
 func TestAddedPairsUpdateTheBaseWhileThePreviousOneServes(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		first, unblock := f.FindBase(smallModel, ""), f.blockPretraining()
@@ -86,6 +90,7 @@ func TestAddedPairsUpdateTheBaseWhileThePreviousOneServes(t *testing.T) {
 }
 
 func TestNothingLearnedFromADeletedPairIsUsedByItsStyleOrAChild(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writePairs("styles/anna", pairCount)
 		f.restartLibrary()
@@ -113,6 +118,7 @@ func TestNothingLearnedFromADeletedPairIsUsedByItsStyleOrAChild(t *testing.T) {
 }
 
 func TestAbsentFilesPauseTrainingAndCostNoRetraining(t *testing.T) {
+	t.Parallel()
 	for _, isMountPointLeft := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.restartLibrary()
@@ -138,6 +144,7 @@ func TestAbsentFilesPauseTrainingAndCostNoRetraining(t *testing.T) {
 }
 
 func TestExternalTrainerNeverReceivesPartOfTheDataSet(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		f.renameFile("sketches/000003.png", "unmounted.png")
@@ -152,6 +159,7 @@ func TestExternalTrainerNeverReceivesPartOfTheDataSet(t *testing.T) {
 }
 
 func TestFailedTrainingIsReportedAndRetried(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.setPretrainHook(func(context.Context, func(*apiv1.PretrainProgress)) error { return errors.New("out of memory") })
 		f.restartLibrary()
@@ -164,6 +172,7 @@ func TestFailedTrainingIsReportedAndRetried(t *testing.T) {
 }
 
 func TestStyleInheritsOnlyWhileItsParentIsSharedAsWidely(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for index := range 3 {
 			f.writePairs(fmt.Sprint("styles/hand-", index), pairCount+index)
@@ -188,6 +197,7 @@ func TestStyleInheritsOnlyWhileItsParentIsSharedAsWidely(t *testing.T) {
 }
 
 func TestCanInherit(t *testing.T) {
+	t.Parallel()
 	all, two := &apiv1.Sharing{IsSharedWithAll: true}, &apiv1.Sharing{Studios: []string{"a", "b"}}
 	one := &apiv1.Sharing{Studios: []string{"a"}}
 	approved := &apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true}
@@ -207,6 +217,7 @@ func TestCanInherit(t *testing.T) {
 }
 
 func TestRevisionIsIntactExactlyIfItsPairsAreInTheLatest(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		// Each bit of a set is one pair.
 		content, setsByRevision := &history{}, map[uint64]uint8{}

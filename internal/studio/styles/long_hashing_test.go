@@ -40,6 +40,7 @@ func runWithLongHashing(t *testing.T, test func(t *testing.T, f *fixture, startH
 }
 
 func TestLongHashingDelaysNoRestrictingCommand(t *testing.T) {
+	t.Parallel()
 	runWithLongHashing(t, func(t *testing.T, f *fixture, startHashing func()) {
 		sources := f.FindBase(smallModel, "").Sources
 		startHashing()
@@ -57,6 +58,7 @@ func TestLongHashingDelaysNoRestrictingCommand(t *testing.T) {
 }
 
 func TestDeletionEndsAnUploadThatAwaitsALongHashing(t *testing.T) {
+	t.Parallel()
 	for _, isStarted := range []bool{true, false} {
 		runWithLongHashing(t, func(t *testing.T, f *fixture, startHashing func()) {
 			deletePair := func() {

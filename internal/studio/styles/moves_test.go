@@ -36,6 +36,7 @@ func newRestriction(restricted *apiv1.Sharing) func(*fixture, string) {
 var requireApproval = newRestriction(&apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true})
 
 func TestMoveEscapesNoRestrictionOfAStyle(t *testing.T) {
+	t.Parallel()
 	for name, restrict := range map[string]func(*fixture, string){
 		"offline use": forbidOfflineUse,
 		"approval":    requireApproval,
@@ -56,6 +57,7 @@ func TestMoveEscapesNoRestrictionOfAStyle(t *testing.T) {
 }
 
 func TestMoveBetweenStylesWithoutOfflineUseIsNotHeld(t *testing.T) {
+	t.Parallel()
 	for name, restrict := range map[string]func(*fixture, string){"offline use": forbidOfflineUse, "approval": requireApproval} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(_ *testing.T, f *fixture) {

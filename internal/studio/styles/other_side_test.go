@@ -7,6 +7,7 @@ import (
 )
 
 func TestRemovedStyleReturnsTheLinesOfTheOtherSide(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "client", "secret")
 		f.writeDefinition("client.txt", "sketches/client")

@@ -29,6 +29,7 @@ func (f *fixture) renamePair(oldName, newName string) {
 }
 
 func TestReaderKeepsItsRevisionUntilAPairIsDeleted(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		first := f.readPage(0)
@@ -50,6 +51,7 @@ func TestReaderKeepsItsRevisionUntilAPairIsDeleted(t *testing.T) {
 }
 
 func TestReaderReceivesNoPairThatTheRevisionLacks(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		// Averaged to smallSize, the stripes are dark paper. At their own size, they are black lines on white.
 		sketch := image.NewGray(image.Rect(0, 0, 16, 16))
@@ -76,6 +78,7 @@ func TestReaderReceivesNoPairThatTheRevisionLacks(t *testing.T) {
 }
 
 func TestTrackedSourcesCoverAPairThatWasAddedAndDeleted(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		listSources := f.TrackRevisions("")
@@ -91,6 +94,7 @@ func TestTrackedSourcesCoverAPairThatWasAddedAndDeleted(t *testing.T) {
 }
 
 func TestReaderOfAnAbsentStyleFailsWithoutWaiting(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writePairs("styles/flats", pairCount)
 		f.restartLibrary()

@@ -7,6 +7,7 @@ import (
 )
 
 func TestPausedLibraryDescribesItsStylesAsBeforeARestartOrARename(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		describeStyle := func() []any {
 			samples, err := f.ReadSamplePairs(t.Context(), "", 0, 6)

@@ -34,6 +34,7 @@ func (f *fixture) editAndMovePairs(sides ...string) uint64 {
 }
 
 func TestUsesFollowAMovedPairWithOneEditedFile(t *testing.T) {
+	t.Parallel()
 	for _, side := range []string{"photos", "sketches"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			revision := f.editAndMovePairs(side)
@@ -44,6 +45,7 @@ func TestUsesFollowAMovedPairWithOneEditedFile(t *testing.T) {
 }
 
 func TestOnlyACommonSketchLinksPairsOfTwoStyles(t *testing.T) {
+	t.Parallel()
 	const deletedID, otherID, photoDigest, sketchDigest, otherDigest = 1, 2, 10, 11, 12
 	for otherDigests, expected := range map[[2]uint64]bool{{photoDigest, otherDigest}: false, {otherDigest, sketchDigest}: true} {
 		links := findPredecessors(map[string]*history{
@@ -55,6 +57,7 @@ func TestOnlyACommonSketchLinksPairsOfTwoStyles(t *testing.T) {
 }
 
 func TestKnownBugUsesMissAMovedPairWhoseFilesAreBothReplaced(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		revision := f.editAndMovePairs("photos", "sketches")
 		var violation error

@@ -91,6 +91,7 @@ func TestDepositServesOnlyWhileItsPairsCanBeChecked(t *testing.T) {
 }
 
 func TestPlaceholderPausesItsStyle(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.renameFile("photos/000002.png", "photos/000002.jpg")
 		f.restartLibrary()
@@ -106,6 +107,7 @@ func TestPlaceholderPausesItsStyle(t *testing.T) {
 }
 
 func TestEditedPrivateCopyWithAnEqualMiddleIsHeld(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		padFile(t, filepath.Join(f.directory, "sketches/000003.png"))
 		f.writeDirectory("styles/client", ".", "secret")
@@ -127,6 +129,7 @@ func TestEditedPrivateCopyWithAnEqualMiddleIsHeld(t *testing.T) {
 }
 
 func TestHashingOfNewFilesHidesNoDeletion(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		var isSlow atomic.Bool
 		var roundCount atomic.Int64
@@ -200,6 +203,7 @@ func TestUnmountedFileSystemIsNoDeletion(t *testing.T) {
 }
 
 func TestUnmountedFileSystemHidesNoOtherDeletionAndExpires(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writePairs("styles/anna", pairCount)
 		unmount := f.mountDirectory("sketches")
@@ -217,6 +221,7 @@ func TestUnmountedFileSystemHidesNoOtherDeletionAndExpires(t *testing.T) {
 }
 
 func TestVanishedStyleReturnsWithoutTrainingWithinTheRetention(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writePairs("styles/anna", pairCount)
 		f.restartLibrary()
@@ -238,6 +243,7 @@ func TestVanishedStyleReturnsWithoutTrainingWithinTheRetention(t *testing.T) {
 }
 
 func TestBlockedFileSystemIsReported(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		var isBlocked atomic.Bool
 		resumed := make(chan struct{})

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRenamedSidesAndCorrectedLinesKeepEveryStyle(t *testing.T) {
+	t.Parallel()
 	for _, hasNewMetadata := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasNewMetadata=", hasNewMetadata), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -54,6 +55,7 @@ func TestRenamedSidesAndCorrectedLinesKeepEveryStyle(t *testing.T) {
 }
 
 func TestCorrectedPhotoSideKeepsTheSharing(t *testing.T) {
+	t.Parallel()
 	for name, correctSides := range map[string]func(*fixture){
 		"declaration": func(f *fixture) { f.declarePhotoSide("anna=B") },
 		"rename": func(f *fixture) {

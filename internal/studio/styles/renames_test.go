@@ -15,6 +15,7 @@ import (
 )
 
 func TestRenameEndsNoWaitForAnUpdate(t *testing.T) {
+	t.Parallel()
 	for name, isScanned := range map[string]bool{"before the import": true, "during the loading of the pairs": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -53,6 +54,7 @@ func TestRenameEndsNoWaitForAnUpdate(t *testing.T) {
 }
 
 func TestRenamedAndTouchedFilesEndNoUpload(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		sources := f.FindBase(smallModel, "").Sources

@@ -23,7 +23,6 @@ const samplePairCount, archivePairCount, additionCount = 66, 200, 40
 
 // runWithArchive provides a default style of which training reads a third. The library is not started.
 func runWithArchive(t *testing.T, test func(*testing.T, *fixture)) {
-	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.samplePairCount = samplePairCount
 		f.writePairs(".", archivePairCount)
@@ -56,6 +55,7 @@ func (f *fixture) resavePair(photoPath, newPhotoPath string) {
 }
 
 func TestOnlyTheSampleIsDecoded(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		status := f.ListStyles()[0]
@@ -81,6 +81,7 @@ func TestOnlyTheSampleIsDecoded(t *testing.T) {
 }
 
 func TestDeletionTrainsOnlyWhatReadThePair(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		for _, name := range []string{"anna", "bea"} {
 			f.writePairs("styles/"+name, archivePairCount)
@@ -111,6 +112,7 @@ func TestDeletionTrainsOnlyWhatReadThePair(t *testing.T) {
 }
 
 func TestDeletingAnAssignedSparePairWithdrawsNothing(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		f.shareStyles()
 		f.restartLibrary()
@@ -125,6 +127,7 @@ func TestDeletingAnAssignedSparePairWithdrawsNothing(t *testing.T) {
 }
 
 func TestAdditionCostsOnlyIfItEntersTheSample(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		first, updateCount := f.FindBase(smallModel, ""), 0
@@ -161,6 +164,7 @@ func TestAdditionCostsOnlyIfItEntersTheSample(t *testing.T) {
 }
 
 func TestUploadWaitsForEveryPrivateSketch(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		sources := f.FindBase(smallModel, "").Sources
@@ -187,6 +191,7 @@ func TestUploadWaitsForEveryPrivateSketch(t *testing.T) {
 }
 
 func TestSpareCopyOfAPrivateSketchIsHeld(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		f.writePairs("styles/client", archivePairCount)
 		for index := range 20 {
@@ -204,6 +209,7 @@ func TestSpareCopyOfAPrivateSketchIsHeld(t *testing.T) {
 }
 
 func TestDeferredPairsAreNoAdditions(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		require.NoError(t, f.SetHoldsAdditions(t.Context(), "owner", true))
@@ -215,6 +221,7 @@ func TestDeferredPairsAreNoAdditions(t *testing.T) {
 }
 
 func TestDeletedDeferredPairIsHeldElsewhere(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		f.writePairs("styles/anna", pairCount)
 		f.shareStyles("", "anna")
@@ -230,6 +237,7 @@ func TestDeletedDeferredPairIsHeldElsewhere(t *testing.T) {
 }
 
 func TestSampleGrowsIfMostSketchesRepeat(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		for index := pairCount; index < archivePairCount; index++ {
 			require.NoError(t, f.overwriteSketch(filepath.Join(f.directory, fmt.Sprintf("sketches/%06d.png", index))))
@@ -241,6 +249,7 @@ func TestSampleGrowsIfMostSketchesRepeat(t *testing.T) {
 }
 
 func TestRevisionOfAnEarlierReleaseIsNotDecodedAgain(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		f.samplePairCount = archivePairCount
 		f.restartLibrary()
@@ -279,6 +288,7 @@ func TestRevisionOfAnEarlierReleaseIsNotDecodedAgain(t *testing.T) {
 }
 
 func TestHomeWithoutCachesNoticesAnEdit(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		readPaths, _ := f.listPhotos("", ".")
@@ -294,6 +304,7 @@ func TestHomeWithoutCachesNoticesAnEdit(t *testing.T) {
 }
 
 func TestWaitingStyleShowsTheTimeLeftForAll(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		f.writePairs("styles/anna", pairCount)
 		f.shareStyles("", "anna")
@@ -306,6 +317,7 @@ func TestWaitingStyleShowsTheTimeLeftForAll(t *testing.T) {
 }
 
 func TestTrainingRestartsFromAParentThatIsSharedLater(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		f.writePairs("styles/anna", archivePairCount)
 		f.shareStyles()
@@ -328,6 +340,7 @@ func TestTrainingRestartsFromAParentThatIsSharedLater(t *testing.T) {
 
 // Both styles are shared with all. If no slot is idle, the pair is deleted before its fingerprint.
 func TestDeletedSparePairIsHeldElsewhereUnderAnotherName(t *testing.T) {
+	t.Parallel()
 	for expected, hasIdleSlot := range map[string]bool{"is from style (default)": true, "before it was fingerprinted": false} {
 		t.Run(expected, func(t *testing.T) {
 			runWithArchive(t, func(t *testing.T, f *fixture) {

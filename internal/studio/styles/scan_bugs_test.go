@@ -16,6 +16,7 @@ import (
 
 // Each Btrfs subvolume has a device number of its own, and its deletion needs no unmount.
 func TestKnownBugDeletedSubvolumeKeepsItsDeposit(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.mountDirectory(".")
 		f.restartLibrary()
@@ -30,6 +31,7 @@ func TestKnownBugDeletedSubvolumeKeepsItsDeposit(t *testing.T) {
 }
 
 func TestKnownBugStyleWithHeldPhotosWaitsForALongHashing(t *testing.T) {
+	t.Parallel()
 	runWithLongHashing(t, func(t *testing.T, f *fixture, startHashing func()) {
 		f.writeDirectory(".", "client", "draft")
 		f.writeDefinition("private.txt", "client/marked-0.png", "client/marked-1.png", "client/marked-2.png")
@@ -46,6 +48,7 @@ func TestKnownBugStyleWithHeldPhotosWaitsForALongHashing(t *testing.T) {
 }
 
 func TestKnownBugTouchedUnwatchedFileAbortsAnUpload(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		sources, _ := f.startWithUnwatchedFile()
 		violation := f.RunWhileValid(t.Context(), "", sources, func(ctx context.Context) error {
@@ -60,6 +63,7 @@ func TestKnownBugTouchedUnwatchedFileAbortsAnUpload(t *testing.T) {
 
 // A mix is marked outdated if its style has another revision or unimported pairs.
 func TestKnownBugChangeIsUnreportedUntilItsImport(t *testing.T) {
+	t.Parallel()
 	for name, changePairs := range map[string]func(*fixture){
 		"edit": func(f *fixture) {
 			require.NoError(f.t, f.overwriteSketch(filepath.Join(f.directory, "sketches/000003.png")))

@@ -61,6 +61,7 @@ func (f *fixture) startWithPix2pixLayout(swappedCount int) {
 }
 
 func TestLayoutIsUsedOnceItsPhotoSideIsDeclared(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithPix2pixLayout(0)
 		require.Zero(t, f.ListStyles()[0].PairCount)
@@ -76,6 +77,7 @@ func TestLayoutIsUsedOnceItsPhotoSideIsDeclared(t *testing.T) {
 }
 
 func TestSwappedPairIsSkippedUntilItIsReleased(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithPix2pixLayout(1)
 		status := f.declarePhotoSide("B")
@@ -87,6 +89,7 @@ func TestSwappedPairIsSkippedUntilItIsReleased(t *testing.T) {
 }
 
 func TestSampleOfAPendingImportHasNoSkippedPair(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithPix2pixLayout(2)
 		f.declarePhotoSide("B")
@@ -124,6 +127,7 @@ func (f *fixture) writeDrawing(photoPath, sketchPath string, seed uint64, extraI
 }
 
 func TestChangedCopyOfAnUndeclaredPrivatePairIsHeld(t *testing.T) {
+	t.Parallel()
 	for _, sides := range [][2]string{{"A", "B"}, {"B", "A"}} {
 		for name, copyPair := range map[string]func(f *fixture){
 			"metadata": func(f *fixture) {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestNewPrivateSketchesEndNoUploadInProgress(t *testing.T) {
+	t.Parallel()
 	runWithArchive(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		sources := f.FindBase(smallModel, "").Sources

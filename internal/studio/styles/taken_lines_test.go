@@ -9,6 +9,7 @@ import (
 )
 
 func TestRemovedStyleReturnsNoLineToAReplacedDefinition(t *testing.T) {
+	t.Parallel()
 	for _, replacement := range []string{"renamed file", "deleted file"} {
 		t.Run(replacement, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -38,6 +39,7 @@ func TestRemovedStyleReturnsNoLineToAReplacedDefinition(t *testing.T) {
 }
 
 func TestRemovedStylesRebuildTheirOriginInEitherOrder(t *testing.T) {
+	t.Parallel()
 	for _, removedNames := range [][]string{{"first", "second"}, {"second", "first"}} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writeDirectory(".", "nda", "secret")
@@ -64,6 +66,7 @@ func (f *fixture) takeAndReturnUnscannedLine() {
 }
 
 func TestRemovedStyleReturnsALineTakenFromAnUnscannedDefinition(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.writeDirectory(".", "nda", "secret")
 		f.writeDirectory(".", "archive", "other")
@@ -75,6 +78,7 @@ func TestRemovedStyleReturnsALineTakenFromAnUnscannedDefinition(t *testing.T) {
 }
 
 func TestRemovedStyleReturnsALineOfAnUnscannedDefinition(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "nda", "secret")
 		f.writeDirectory(".", "archive", "other")
@@ -107,6 +111,7 @@ func (f *fixture) replaceTrialStyle() {
 }
 
 func TestRemovedStyleHoldsNoPairsThatItsOriginNeverHad(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		earlierName string
 		sharedLines []string
@@ -121,6 +126,7 @@ func TestRemovedStyleHoldsNoPairsThatItsOriginNeverHad(t *testing.T) {
 }
 
 func TestRemovedStyleHoldsPairsThatWereMovedOutOfATakenLine(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.defineTrialStyle()
 		f.renamePair("nda/secret-0.png", "catalog/new/secret-0.png")
@@ -131,6 +137,7 @@ func TestRemovedStyleHoldsPairsThatWereMovedOutOfATakenLine(t *testing.T) {
 }
 
 func TestRemovedStyleHoldsOnlyPairsOfItsPrivateOrigin(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.defineTrialStyle()
 		f.renamePair("nda", "nda-2026")
@@ -143,6 +150,7 @@ func TestRemovedStyleHoldsOnlyPairsOfItsPrivateOrigin(t *testing.T) {
 }
 
 func TestRemovedStyleReturnsPairsAddedToItsOtherLines(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.defineTrialStyle()
 		f.writeDirectory(".", "catalog/new", "added")
@@ -168,6 +176,7 @@ func (f *fixture) renameArchiveOfClientStyle() {
 }
 
 func TestRemovedStyleReturnsALineToAnOriginWithCorrectedLines(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.takeLineOfClientStyle()
 		f.renameArchiveOfClientStyle()
@@ -177,6 +186,7 @@ func TestRemovedStyleReturnsALineToAnOriginWithCorrectedLines(t *testing.T) {
 }
 
 func TestRemovedStyleReturnsALineToAnOriginThatLostAnother(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.takeLineOfClientStyle()
 		f.writeDefinition("client.txt", "archive", "catalog")
@@ -187,6 +197,7 @@ func TestRemovedStyleReturnsALineToAnOriginThatLostAnother(t *testing.T) {
 }
 
 func TestRemovedStyleReturnsALineToAnEditedSharedOrigin(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.takeLineOfClientStyle()
 		f.renameArchiveOfClientStyle()
@@ -200,6 +211,7 @@ func TestRemovedStyleReturnsALineToAnEditedSharedOrigin(t *testing.T) {
 }
 
 func TestLineOfAnUnscannedInvalidFirstDefinitionStaysPrivate(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "nda", "secret")
 		f.restartLibrary()
@@ -226,6 +238,7 @@ func (f *fixture) holdPhotosOfClientStyle(keptLines ...string) {
 }
 
 func TestRemovedStyleReturnsNoHeldPairToAReplacement(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ keptLines, newLines []string }{
 		"most pairs of its origin":  {[]string{"archive"}, []string{"archive/public"}},
 		"one line of its origin":    {[]string{"archive/public", "archive/old"}, []string{"archive/public"}},
@@ -250,6 +263,7 @@ func TestRemovedStyleReturnsNoHeldPairToAReplacement(t *testing.T) {
 }
 
 func TestRemovedStyleReturnsNoLineToAPrivateReplacement(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.takeLineOfClientStyle()
 		f.renameFile("styles/client.txt", "styles/client-2025.txt")
@@ -260,6 +274,7 @@ func TestRemovedStyleReturnsNoLineToAPrivateReplacement(t *testing.T) {
 }
 
 func TestRemovedStyleReturnsHeldPairsToAnOriginThatLostALine(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.holdPhotosOfClientStyle("archive/public", "archive/old")
 		require.NoError(t, f.DefineStyle(t.Context(), "owner", "final", []string{"archive/public"}))
@@ -269,6 +284,7 @@ func TestRemovedStyleReturnsHeldPairsToAnOriginThatLostALine(t *testing.T) {
 }
 
 func TestRemovedStyleHoldsPairsOfAnEditedUnscannedLine(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "work/nda", "secret")
 		f.writeDirectory(".", "catalog", "public")

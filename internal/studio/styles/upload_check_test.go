@@ -22,6 +22,7 @@ func (f *fixture) startWithUnwatchedFile() (sources []*apiv1.PairSource, overwri
 }
 
 func TestUploadEndsAtTheFirstCheckAfterAnUnwatchedFileHasChanged(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		sources, overwriteFile := f.startWithUnwatchedFile()
 		// The pending scan must not delay the abort, as it would on a slow file system.
@@ -37,6 +38,7 @@ func TestUploadEndsAtTheFirstCheckAfterAnUnwatchedFileHasChanged(t *testing.T) {
 }
 
 func TestUploadOfUnwatchedFilesIsCheckedAgainAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		sources, overwriteFile := f.startWithUnwatchedFile()
 		f.setOffline(true)
@@ -55,6 +57,7 @@ func TestUploadOfUnwatchedFilesIsCheckedAgainAfterAnOutage(t *testing.T) {
 }
 
 func TestUploadCheckSeesAReplacedLinkOutsideTheDataSet(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writePairs("other", pairCount)
 		linkPath, outside := filepath.Join(t.TempDir(), "current"), t.TempDir()
@@ -70,6 +73,7 @@ func TestUploadCheckSeesAReplacedLinkOutsideTheDataSet(t *testing.T) {
 }
 
 func TestUploadCheckSeesANewDefinitionAtOnce(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		sources := f.FindBase(smallModel, "").Sources

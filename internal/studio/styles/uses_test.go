@@ -14,6 +14,7 @@ func (f *fixture) listRevisions(paths ...string) map[string][]uint64 {
 }
 
 func TestUsesFollowAPairToAnotherStyleAlsoBeforeItsImport(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "client", "secret")
 		f.writeDirectory("styles/anna", "", "other")
@@ -40,6 +41,7 @@ func TestUsesFollowAPairToAnotherStyleAlsoBeforeItsImport(t *testing.T) {
 }
 
 func TestSuccessorsAreTheStylesThatHaveARevisionsPairsNow(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		revision := f.GetRevision("")
@@ -56,6 +58,7 @@ func TestSuccessorsAreTheStylesThatHaveARevisionsPairsNow(t *testing.T) {
 }
 
 func TestUsesFollowAPairThatWasEditedAndThenMoved(t *testing.T) {
+	t.Parallel()
 	for _, isDefinedWithEdit := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.writeDirectory(".", "client", "secret")
@@ -82,6 +85,7 @@ func TestUsesFollowAPairThatWasEditedAndThenMoved(t *testing.T) {
 }
 
 func TestPairIsNoEditOfOneThatHasMovedFromItsPath(t *testing.T) {
+	t.Parallel()
 	moved := &history{changes: []Change{
 		{Added: map[uint64][]string{1: {"a"}}}, {Added: map[uint64][]string{1: {"b"}, 2: {"a"}}}, {Removed: []uint64{1}},
 	}}
@@ -89,6 +93,7 @@ func TestPairIsNoEditOfOneThatHasMovedFromItsPath(t *testing.T) {
 }
 
 func TestRevisionOfAnEditedAndMovedPairIsUncertain(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.removeFiles(".")
 		f.writeDirectory(".", "first", "secret")
@@ -117,6 +122,7 @@ func TestRevisionOfAnEditedAndMovedPairIsUncertain(t *testing.T) {
 }
 
 func TestExpectedSuccessorsCoverStylesThatAwaitTheirFirstImport(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "client", "secret")
 		f.writeDirectory(".", "moved", "other")
@@ -147,6 +153,7 @@ func TestExpectedSuccessorsCoverStylesThatAwaitTheirFirstImport(t *testing.T) {
 }
 
 func TestStylesAndSuccessorsSurviveARestartWithoutTheData(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "client", "secret")
 		f.writeDirectory(".", "season", "other")
