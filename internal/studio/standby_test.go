@@ -112,6 +112,16 @@ func (h *testHome) inspectLease() (*standby.Home, standby.Summary) {
 	return home, home.Summarize(h.ctx)
 }
 
+// waitForExpiredLease requires that both homes are stopped. An agent tries to release its lease for only 2 s, and then leaves it to expire.
+func (h *testHome) waitForExpiredLease() (*standby.Home, standby.Summary) {
+	home, summary := h.inspectLease()
+	coordinatortest.WaitUntil(h.t, "the lease has expired", func() bool {
+		summary = home.Summarize(h.ctx)
+		return summary.ReadErr == nil && summary.Lease.GetIsExpired()
+	})
+	return home, summary
+}
+
 func TestStandbyFinishesTheMixOfAStoppedAgent(t *testing.T) {
 	_, studios := enrollStudios(t, 2)
 	rounds := studios[1].blockRounds(1)
@@ -181,7 +191,7 @@ func TestPromotedStandbyRemovesTheLostHome(t *testing.T) {
 	laptop.waitForAgent("the standby is out of sync", func(status *apiv1.AgentStatus) bool { return !status.GetStandby().GetIsSynchronized() })
 	laptop.stopAgent()
 
-	home, summary := desk.inspectLease()
+	home, summary := desk.waitForExpiredLease()
 	require.False(t, summary.IsComplete)
 	require.NoError(t, home.Promote(desk.ctx, summary.Lease))
 	desk.startRoles()
@@ -233,7 +243,7 @@ func TestPromotedStandbyAcceptsNoRevokedToken(t *testing.T) {
 	callAgent(laptop.testStudio, laptop.api.RemoveAccount, &apiv1.Account{Name: "anna"})
 	laptop.waitForAgent("the removal is confirmed", func(status *apiv1.AgentStatus) bool { return !status.GetHasUnconfirmedRestriction() })
 	laptop.stopAgent()
-	home, summary := desk.inspectLease()
+	home, summary := desk.waitForExpiredLease()
 	require.NoError(t, home.Promote(desk.ctx, summary.Lease))
 
 	comparison := newBarrier()
@@ -318,9 +328,9 @@ func TestStandbyWithALostStateDoesNotTakeOver(t *testing.T) {
 	laptop, desk := startHomes(studios[0])
 	desk.stopAgent()
 	laptop.stopAgent()
-	_, before := desk.inspectLease()
+	_, before := desk.waitForExpiredLease()
 	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(desk.config.Home)))
-	_, after := desk.inspectLease()
+	_, after := desk.waitForExpiredLease()
 	require.False(t, before.IsCopy)
 	require.False(t, after.IsComplete)
 	require.True(t, after.IsCopy || !before.IsComplete)

@@ -6,9 +6,11 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,6 +25,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model/training"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
@@ -30,6 +33,42 @@ import (
 type onboardingStudio struct {
 	*testStudio
 	pairs *dataset.Pairs
+	// returnTimers is paused from writePairs to the end of requireTraining. Otherwise a host that delays a worker's next poll by
+	// 0.5 s would rightly move that worker's tasks to the agent.
+	returnTimers pausableTimers
+}
+
+// pausableTimers starts timers that do not run while it is paused.
+type pausableTimers struct {
+	mutex sync.Mutex // guards the map
+	// durations holds the paused timers. It is nil unless they are paused.
+	durations map[*time.Timer]time.Duration
+}
+
+func (p *pausableTimers) startTimer(duration time.Duration, onExpiry func()) *time.Timer {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.durations == nil {
+		return time.AfterFunc(duration, onExpiry)
+	}
+	timer := time.AfterFunc(math.MaxInt64, onExpiry)
+	p.durations[timer] = duration
+	return timer
+}
+
+func (p *pausableTimers) setPaused(isPaused bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !isPaused {
+		for timer, duration := range p.durations {
+			if timer.Stop() {
+				timer.Reset(duration)
+			}
+		}
+		p.durations = nil
+	} else if p.durations == nil {
+		p.durations = map[*time.Timer]time.Duration{}
+	}
 }
 
 func describePairs(pairs *dataset.Pairs) string {
@@ -60,7 +99,8 @@ func startOnboardingStudio(t *testing.T) *onboardingStudio {
 	startStudiosWithWorkerPort(t, func(started *testStudio) {
 		studio.testStudio = started
 		studio.config.Data, studio.config.DataDirectory = nil, filepath.Join(t.TempDir(), "pairs")
-		studio.config.ConfigureCompute, studio.config.SlotCount = nil, 1
+		studio.config.ConfigureCompute = func(config *compute.Config) { config.StartReturnTimer = studio.returnTimers.startTimer }
+		studio.config.SlotCount = 1
 		setPretrain(&studio.config.Models[0], "agent", nil)
 		studio.writePairs(dataset.MinPairCount)
 	})
@@ -69,6 +109,7 @@ func startOnboardingStudio(t *testing.T) *onboardingStudio {
 
 func (s *onboardingStudio) writePairs(pairCount int) {
 	if s.api != nil { // A pause makes the files one revision.
+		s.returnTimers.setPaused(true)
 		s.agent.compute.SetSuspended(true)
 		defer s.agent.compute.SetSuspended(false)
 		defer func() { require.NoError(s.t, s.agent.compute.Styles.WaitForNewScan(coordinatortest.NewContext(s.t))) }()
@@ -90,6 +131,7 @@ func (s *onboardingStudio) requireTraining(expectedMachine string) {
 		}
 		return isTrained
 	})
+	s.returnTimers.setPaused(false)
 	require.Equal(s.t, expectedMachine, string(machine))
 }
 

@@ -40,13 +40,27 @@ func editCertificate(t *testing.T, cluster *coordinatortest.Cluster, name string
 	require.NoError(t, os.WriteFile(path, append(pem.EncodeToMemory(block), remainder...), 0o600))
 }
 
+// nodeStatusTimeout is that of package admin.
+const nodeStatusTimeout = 4 * time.Second
+
+// assertRenewalIsAdvised judges the first results that took less than nodeStatusTimeout, after which a node rightly counts as lost.
 func assertRenewalIsAdvised(t *testing.T, adminClient *admin.Client) {
 	ctx := coordinatortest.NewContext(t)
-	status := adminClient.GetClusterStatus(ctx)
+	var status *admin.ClusterStatus
+	coordinatortest.WaitUntil(t, "no request for a node's status times out", func() bool {
+		startTime := time.Now()
+		status = adminClient.GetClusterStatus(ctx)
+		return time.Since(startTime) < nodeStatusTimeout
+	})
 	assert.False(t, status.IsHealthy())
 	assert.Contains(t, status.Warnings[0], "cluster renew")
 	assert.NotContains(t, strings.Join(status.Warnings, "\n"), "cluster recover")
-	_, err := adminClient.PlanRecovery(ctx)
+	var err error
+	coordinatortest.WaitUntil(t, "no request for a node's log times out", func() bool {
+		startTime := time.Now()
+		_, err = adminClient.PlanRecovery(ctx)
+		return time.Since(startTime) < nodeStatusTimeout
+	})
 	assert.ErrorContains(t, err, "cluster renew")
 }
 

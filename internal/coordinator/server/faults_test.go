@@ -143,7 +143,10 @@ func TestBacklogOnSlowUplinkDoesNotExceedTheHelloTimeout(t *testing.T) {
 }
 
 func TestDownloadsDoNotBlockEventsWhileTheUplinkIsCongested(t *testing.T) {
-	t.Parallel()
+	runOnSimulatedClock(t, cancelMixBehindBlockedDownload)
+}
+
+func cancelMixBehindBlockedDownload(t *testing.T) {
 	cluster, mix := startMix(t, 1, 3, 300_000)
 	other := cluster.createMix(mix.layout, 0, mix.cohort[0], mix.cohort[2])
 	congested := mix.cohort[2]

@@ -91,6 +91,8 @@ func interruptMigration(t *testing.T, home, owner string, mustKill func() bool) 
 	child.Env = append(os.Environ(), migratedHomeVariable+"="+home, migratedOwnerVariable+"="+owner)
 	require.NoError(t, child.Start())
 	defer func() { _ = child.Wait() }() // It reports the signal, or that Wait4 has reaped the process.
+	watchChanges, closeWatcher := newChangeWatcher(t, home, child.Process.Pid)
+	defer closeWatcher()
 	for previousHash := ""; ; {
 		var status syscall.WaitStatus
 		_, err := syscall.Wait4(child.Process.Pid, &status, syscall.WUNTRACED, nil)
@@ -105,6 +107,7 @@ func interruptMigration(t *testing.T, home, owner string, mustKill func() bool) 
 				return
 			}
 		}
+		watchChanges()
 		require.NoError(t, child.Process.Signal(syscall.SIGCONT))
 		for start := time.Now(); time.Since(start) < 100*time.Microsecond; { // time.Sleep would take a millisecond.
 			runtime.Gosched()

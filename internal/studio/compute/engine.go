@@ -63,6 +63,8 @@ type Config struct {
 	WrapRunner func(executor.Runner) executor.Runner
 	// SharesSlots makes workers run the tasks of the agent's slots instead of adding their own.
 	SharesSlots bool
+	// StartReturnTimer, if set, replaces that of lease.Broker.
+	StartReturnTimer func(time.Duration, func()) *time.Timer
 
 	Records  *records.Store
 	Group    *lifecycle.Group
@@ -130,6 +132,9 @@ func Open(config Config) (*Engine, error) {
 		engine.runOnThread = config.WrapRunner(engine.runOnThread)
 	}
 	engine.broker = lease.NewBroker(engine.addLeaseSlots, shutdown)
+	if config.StartReturnTimer != nil {
+		engine.broker.StartReturnTimer = config.StartReturnTimer
+	}
 	for _, open := range []func() error{engine.openStyles, engine.openLimits, engine.openExternalModels, engine.openWorkerPort} {
 		if err := open(); err != nil {
 			return engine, err

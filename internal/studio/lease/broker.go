@@ -59,6 +59,9 @@ type holderState struct {
 
 // Broker is safe for concurrent use.
 type Broker struct {
+	// StartReturnTimer starts the timers of returnTimeout. It is time.AfterFunc, unless a test replaces it before any other call.
+	StartReturnTimer func(time.Duration, func()) *time.Timer
+
 	addSlots func(queue string, count int)
 	shutdown <-chan struct{}
 
@@ -74,7 +77,7 @@ type Broker struct {
 // NewBroker returns a broker that reports each change of a queue's slot count to addSlots. Closing shutdown ends all leases.
 func NewBroker(addSlots func(queue string, count int), shutdown <-chan struct{}) *Broker {
 	return &Broker{
-		addSlots: addSlots, shutdown: shutdown, waitingCounts: map[string]int{},
+		StartReturnTimer: time.AfterFunc, addSlots: addSlots, shutdown: shutdown, waitingCounts: map[string]int{},
 		offers: map[string]chan *lease{}, leases: map[string]*lease{}, holders: map[Holder]*holderState{},
 	}
 }
@@ -203,7 +206,7 @@ func (b *Broker) removeSlot(holder Holder, isReturning bool) {
 	b.mutex.Lock()
 	state := b.getHolderStateLocked(holder)
 	if isReturning {
-		state.returnTimers = append(state.returnTimers, time.AfterFunc(returnTimeout, func() { b.removeSlot(holder, false) }))
+		state.returnTimers = append(state.returnTimers, b.StartReturnTimer(returnTimeout, func() { b.removeSlot(holder, false) }))
 		b.mutex.Unlock()
 		return
 	}

@@ -19,11 +19,7 @@ import (
 )
 
 func startTwoDepositors(t *testing.T) (cluster *coordinatortest.Cluster, paris, lagos *testStudio) {
-	return startDepositorsWith(t, gan.ListTestModels())
-}
-
-// startDepositorsWith uses the first of models that has deposits.
-func startDepositorsWith(t *testing.T, models []studio.Model) (cluster *coordinatortest.Cluster, paris, lagos *testStudio) {
+	models := gan.ListTestModels()
 	model := models[slices.IndexFunc(models, studio.Model.UsesDeposits)]
 	cluster = coordinatortest.StartCluster(t, 1, model.Definition)
 	return cluster, enrollTrainingStudio(t, cluster, "paris", 0, model).startAgent(), enrollTrainingStudio(t, cluster, "lagos", 1, model).startAgent()
@@ -90,7 +86,7 @@ func TestTermsBindLaterMixesAlsoOffline(t *testing.T) {
 func TestPagesSetAndFollowTerms(t *testing.T) {
 	t.Parallel()
 	page := browsertest.OpenPage(t)
-	_, paris, lagos := startDepositorsWith(t, gan.ListModels()) // The verdict of a shortened training varies.
+	_, paris, lagos := startTwoDepositors(t)
 	lagos.shareUnder(false, nil)
 	page.Navigate(lagos.getOwnerLink())
 	page.Click("a", "Our styles")
@@ -109,7 +105,13 @@ func TestPagesSetAndFollowTerms(t *testing.T) {
 	page.Click(".partner", terms)
 	page.WaitUntil(formatShareCheck("70 30"))
 	page.Click("button", "Start mixing")
-	page.WaitForText(".mix-view .state", "Ready")
+	page.WaitForText(".mix-view .state", "")
+	paris.RequireFinalState("#1", apiv1.MixState_MIX_STATE_COMPLETE)
+	expectedState := "Ready"
+	if studiotest.CallMethod(t, paris.GetMix, &apiv1.MixSelector{Mix: "#1"}).GetQualityProblem() != "" { // The training is shortened.
+		expectedState = "Poor result"
+	}
+	page.WaitForText(".mix-view .state", expectedState)
 	page.WaitForText(".terms", terms)
 	page.WaitForCount("button", "Export generator", 0)
 	page.TypeInto("[aria-label='Percentage of lagos']", "31"+kb.Enter)

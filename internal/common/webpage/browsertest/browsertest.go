@@ -66,8 +66,21 @@ func OpenPage(t *testing.T) *Page {
 	return page
 }
 
+// countEvaluation precedes each evaluation. It makes the timer that removes a toast after 7 s also wait for 50 further evaluations,
+// so that a test sees the toast however long the host delays it.
+const countEvaluation = `if (!globalThis.evaluationCount) {
+	const startTimer = setTimeout;
+	globalThis.setTimeout = (callback, delayMs, ...rest) => {
+		if (delayMs !== 7000) return startTimer(callback, delayMs, ...rest);
+		const [dueTime, dueCount] = [performance.now() + delayMs, evaluationCount + 50];
+		const timer = setInterval(() => performance.now() >= dueTime && evaluationCount >= dueCount && (clearInterval(timer), callback()), 100);
+		return timer;
+	};
+}
+globalThis.evaluationCount = (globalThis.evaluationCount ?? 0) + 1;`
+
 func tryEvaluate[T any](page *Page, expression string) (value T, err error) {
-	encoded, err := page.driver.evaluateString("(async () => JSON.stringify((await (" + expression + ")) ?? null))()")
+	encoded, err := page.driver.evaluateString(countEvaluation + "(async () => JSON.stringify((await (" + expression + ")) ?? null))()")
 	if err == nil {
 		err = json.Unmarshal([]byte(encoded), &value)
 	}
