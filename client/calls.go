@@ -21,18 +21,30 @@ type unaryMethod[Request, Response any] = func(service, context.Context, *connec
 
 func callUnary[Request, Response any](
 	ctx context.Context, client *Client, method unaryMethod[Request, Response], request *Request,
-) (*Response, error) {
+) (message *Response, err error) {
+	err = callWithEpoch(ctx, client, request, func(ctx context.Context, conn *connection, attempt *connect.Request[Request]) error {
+		response, err := method(conn.service, ctx, attempt)
+		if err == nil {
+			message = response.Msg
+		}
+		return err
+	})
+	return message, err
+}
+
+// callWithEpoch is callWithFailover for a request that may be a command.
+func callWithEpoch[Request any](
+	ctx context.Context, client *Client, request *Request, send func(context.Context, *connection, *connect.Request[Request]) error,
+) error {
 	if err := client.prepareCommand(ctx, request); err != nil {
-		return nil, err
+		return err
 	}
-	var message *Response
-	err := client.callWithFailover(ctx, func(ctx context.Context, conn *connection) error {
+	return client.callWithFailover(ctx, func(ctx context.Context, conn *connection) error {
 		attempt, epoch := connect.NewRequest(request), client.epoch.Load()
 		attempt.Header().Set(apiv1.EpochHeader, fmt.Sprintf("%x,%x", client.token, epoch))
-		response, err := method(conn.service, ctx, attempt)
+		err := send(ctx, conn, attempt)
 		switch {
 		case err == nil:
-			message = response.Msg
 		case connect.CodeOf(err) == connect.CodeUnimplemented:
 			return apiv1.NewLevelRefusal()
 		case isCommitPossible(err):
@@ -40,7 +52,6 @@ func callUnary[Request, Response any](
 		}
 		return err
 	})
-	return message, err
 }
 
 // isCommitPossible reports whether an attempt that failed with err may still be applied. A node also ends a call in

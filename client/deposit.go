@@ -58,9 +58,17 @@ func (c *Client) GetDeposit(ctx context.Context, mix uint64, memberIndex int) (*
 func (c *Client) UseDeposit(ctx context.Context, request *apiv1.GetDepositRequest) (*apiv1.GetDepositResponse, error) {
 	requestTime := time.Now()
 	response, err := callUnary(ctx, c, service.GetDeposit, request)
+	if err == nil {
+		err = c.acceptDeposit(request, response, requestTime)
+	}
 	if err != nil {
 		return nil, err
 	}
+	return response, nil
+}
+
+// acceptDeposit records a delivery, and verifies its digest.
+func (c *Client) acceptDeposit(request *apiv1.GetDepositRequest, response *apiv1.GetDepositResponse, requestTime time.Time) error {
 	digest := request.GetHeldDigest()
 	if len(digest) == 0 || len(response.GetDelta()) > 0 {
 		digest = model.Digest(slices.Concat(response.GetDelta(), response.GetSealedHead()))
@@ -69,10 +77,10 @@ func (c *Client) UseDeposit(ctx context.Context, request *apiv1.GetDepositReques
 		observer.ObserveDeposit(request, digest, requestTime)
 	}
 	if expected := response.GetDeposit().GetDigest(); !bytes.Equal(digest, expected) {
-		return nil, fmt.Errorf("the deposit of member %d of mix %d has digest %x, expected %x",
+		return fmt.Errorf("the deposit of member %d of mix %d has digest %x, expected %x",
 			request.GetMemberIndex(), request.GetMix(), digest, expected)
 	}
-	return response, nil
+	return nil
 }
 
 // ListEndedOrigins returns those of the studio's mixes whose generators no later mix may reuse.

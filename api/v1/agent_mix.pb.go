@@ -212,9 +212,11 @@ type CreateLocalMixRequest struct {
 	// Absent selects the account's default style, and empty the studio's.
 	Style *string `protobuf:"bytes,6,opt,name=style,proto3,oneof" json:"style,omitempty"`
 	// Number of averaged rounds, at most that of the model. 0 selects the model's.
-	RoundCount    uint32 `protobuf:"varint,7,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RoundCount uint32 `protobuf:"varint,7,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	// CreateMix also refuses the partners' styles that PlanMix refuses.
+	ChecksPartnerStyles bool `protobuf:"varint,8,opt,name=checks_partner_styles,json=checksPartnerStyles,proto3" json:"checks_partner_styles,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CreateLocalMixRequest) Reset() {
@@ -294,6 +296,13 @@ func (x *CreateLocalMixRequest) GetRoundCount() uint32 {
 		return x.RoundCount
 	}
 	return 0
+}
+
+func (x *CreateLocalMixRequest) GetChecksPartnerStyles() bool {
+	if x != nil {
+		return x.ChecksPartnerStyles
+	}
+	return false
 }
 
 // MixPlan is what CreateMix would do with a request.
@@ -1908,7 +1917,7 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x16api/v1/agent_mix.proto\x12\fsketchmix.v1\x1a\x1dapi/v1/agent_correction.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/terms.proto\"G\n" +
 	"\vMixSelector\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\tR\x03mix\x12&\n" +
-	"\x0faccepts_new_key\x18\x02 \x01(\bR\racceptsNewKey\"\xf0\x01\n" +
+	"\x0faccepts_new_key\x18\x02 \x01(\bR\racceptsNewKey\"\xa4\x02\n" +
 	"\x15CreateLocalMixRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1917,7 +1926,8 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\fbudget_bytes\x18\x05 \x01(\rR\vbudgetBytes\x12\x19\n" +
 	"\x05style\x18\x06 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x1f\n" +
 	"\vround_count\x18\a \x01(\rR\n" +
-	"roundCountB\b\n" +
+	"roundCount\x122\n" +
+	"\x15checks_partner_styles\x18\b \x01(\bR\x13checksPartnerStylesB\b\n" +
 	"\x06_style\"\xcf\x01\n" +
 	"\aMixPlan\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x124\n" +

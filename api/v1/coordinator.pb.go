@@ -1406,6 +1406,141 @@ func (x *CreateMixRequest) GetRequest() *MixRequest {
 	return nil
 }
 
+type StartMixRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request *MixRequest            `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// If it is not 0, the caller has planned the request for this image size without the catalogue. The node then creates the mix only if
+	// no partner's entry could change that plan: the style is listed under that name, has a revision, is usable, has no smaller image size
+	// and no maximum share, and the agent makes deposits.
+	AssumedImageSize uint32 `protobuf:"varint,2,opt,name=assumed_image_size,json=assumedImageSize,proto3" json:"assumed_image_size,omitempty"`
+	// At most one for each member. The node sets their mix.
+	Deposits      []*GetDepositRequest `protobuf:"bytes,3,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartMixRequest) Reset() {
+	*x = StartMixRequest{}
+	mi := &file_api_v1_coordinator_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartMixRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartMixRequest) ProtoMessage() {}
+
+func (x *StartMixRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_coordinator_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartMixRequest.ProtoReflect.Descriptor instead.
+func (*StartMixRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *StartMixRequest) GetRequest() *MixRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *StartMixRequest) GetAssumedImageSize() uint32 {
+	if x != nil {
+		return x.AssumedImageSize
+	}
+	return 0
+}
+
+func (x *StartMixRequest) GetDeposits() []*GetDepositRequest {
+	if x != nil {
+		return x.Deposits
+	}
+	return nil
+}
+
+// StartMixResponse is first the mix or the catalogue. If the mix has its version, the answers to StartMixRequest.deposits follow in their
+// order. The node omits one that it refuses or has no capacity for, so the caller asks for the rest with GetDeposit.
+type StartMixResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mix   *Mix                   `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
+	// The partners' entries, if one contradicts assumed_image_size. This call has then created no mix.
+	Catalog       *ListPartnersResponse `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	MemberIndex   uint32                `protobuf:"varint,3,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
+	Deposit       *GetDepositResponse   `protobuf:"bytes,4,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartMixResponse) Reset() {
+	*x = StartMixResponse{}
+	mi := &file_api_v1_coordinator_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartMixResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartMixResponse) ProtoMessage() {}
+
+func (x *StartMixResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_coordinator_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartMixResponse.ProtoReflect.Descriptor instead.
+func (*StartMixResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *StartMixResponse) GetMix() *Mix {
+	if x != nil {
+		return x.Mix
+	}
+	return nil
+}
+
+func (x *StartMixResponse) GetCatalog() *ListPartnersResponse {
+	if x != nil {
+		return x.Catalog
+	}
+	return nil
+}
+
+func (x *StartMixResponse) GetMemberIndex() uint32 {
+	if x != nil {
+		return x.MemberIndex
+	}
+	return 0
+}
+
+func (x *StartMixResponse) GetDeposit() *GetDepositResponse {
+	if x != nil {
+		return x.Deposit
+	}
+	return nil
+}
+
 type MixReference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Mix           uint64                 `protobuf:"varint,1,opt,name=mix,proto3" json:"mix,omitempty"`
@@ -1415,7 +1550,7 @@ type MixReference struct {
 
 func (x *MixReference) Reset() {
 	*x = MixReference{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[20]
+	mi := &file_api_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1562,7 @@ func (x *MixReference) String() string {
 func (*MixReference) ProtoMessage() {}
 
 func (x *MixReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[20]
+	mi := &file_api_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1575,7 @@ func (x *MixReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixReference.ProtoReflect.Descriptor instead.
 func (*MixReference) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MixReference) GetMix() uint64 {
@@ -1459,7 +1594,7 @@ type MixResponse struct {
 
 func (x *MixResponse) Reset() {
 	*x = MixResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[21]
+	mi := &file_api_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1606,7 @@ func (x *MixResponse) String() string {
 func (*MixResponse) ProtoMessage() {}
 
 func (x *MixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[21]
+	mi := &file_api_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1619,7 @@ func (x *MixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixResponse.ProtoReflect.Descriptor instead.
 func (*MixResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MixResponse) GetMix() *Mix {
@@ -1506,7 +1641,7 @@ type ListMixesRequest struct {
 
 func (x *ListMixesRequest) Reset() {
 	*x = ListMixesRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[22]
+	mi := &file_api_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1653,7 @@ func (x *ListMixesRequest) String() string {
 func (*ListMixesRequest) ProtoMessage() {}
 
 func (x *ListMixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[22]
+	mi := &file_api_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1666,7 @@ func (x *ListMixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMixesRequest.ProtoReflect.Descriptor instead.
 func (*ListMixesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListMixesRequest) GetAfterMix() uint64 {
@@ -1573,7 +1708,7 @@ type ListMixesResponse struct {
 
 func (x *ListMixesResponse) Reset() {
 	*x = ListMixesResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[23]
+	mi := &file_api_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1720,7 @@ func (x *ListMixesResponse) String() string {
 func (*ListMixesResponse) ProtoMessage() {}
 
 func (x *ListMixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[23]
+	mi := &file_api_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1733,7 @@ func (x *ListMixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMixesResponse.ProtoReflect.Descriptor instead.
 func (*ListMixesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListMixesResponse) GetMixes() []*Mix {
@@ -1648,7 +1783,7 @@ type DropMembersRequest struct {
 
 func (x *DropMembersRequest) Reset() {
 	*x = DropMembersRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[24]
+	mi := &file_api_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1795,7 @@ func (x *DropMembersRequest) String() string {
 func (*DropMembersRequest) ProtoMessage() {}
 
 func (x *DropMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[24]
+	mi := &file_api_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1808,7 @@ func (x *DropMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropMembersRequest.ProtoReflect.Descriptor instead.
 func (*DropMembersRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DropMembersRequest) GetMix() uint64 {
@@ -1717,7 +1852,7 @@ type CompleteMixRequest struct {
 
 func (x *CompleteMixRequest) Reset() {
 	*x = CompleteMixRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[25]
+	mi := &file_api_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1864,7 @@ func (x *CompleteMixRequest) String() string {
 func (*CompleteMixRequest) ProtoMessage() {}
 
 func (x *CompleteMixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[25]
+	mi := &file_api_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1877,7 @@ func (x *CompleteMixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMixRequest.ProtoReflect.Descriptor instead.
 func (*CompleteMixRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CompleteMixRequest) GetMix() uint64 {
@@ -1795,7 +1930,7 @@ type GetSharingRequest struct {
 
 func (x *GetSharingRequest) Reset() {
 	*x = GetSharingRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[26]
+	mi := &file_api_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1942,7 @@ func (x *GetSharingRequest) String() string {
 func (*GetSharingRequest) ProtoMessage() {}
 
 func (x *GetSharingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[26]
+	mi := &file_api_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1955,7 @@ func (x *GetSharingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSharingRequest.ProtoReflect.Descriptor instead.
 func (*GetSharingRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 // GetSharingResponse is the caller's consent.
@@ -1838,7 +1973,7 @@ type GetSharingResponse struct {
 
 func (x *GetSharingResponse) Reset() {
 	*x = GetSharingResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[27]
+	mi := &file_api_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1985,7 @@ func (x *GetSharingResponse) String() string {
 func (*GetSharingResponse) ProtoMessage() {}
 
 func (x *GetSharingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[27]
+	mi := &file_api_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1998,7 @@ func (x *GetSharingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSharingResponse.ProtoReflect.Descriptor instead.
 func (*GetSharingResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetSharingResponse) GetSharing() *Sharing {
@@ -1908,7 +2043,7 @@ type SetSharingRequest struct {
 
 func (x *SetSharingRequest) Reset() {
 	*x = SetSharingRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[28]
+	mi := &file_api_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2055,7 @@ func (x *SetSharingRequest) String() string {
 func (*SetSharingRequest) ProtoMessage() {}
 
 func (x *SetSharingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[28]
+	mi := &file_api_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2068,7 @@ func (x *SetSharingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSharingRequest.ProtoReflect.Descriptor instead.
 func (*SetSharingRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetSharingRequest) GetSharing() *Sharing {
@@ -1965,7 +2100,7 @@ type SetSharingResponse struct {
 
 func (x *SetSharingResponse) Reset() {
 	*x = SetSharingResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[29]
+	mi := &file_api_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2112,7 @@ func (x *SetSharingResponse) String() string {
 func (*SetSharingResponse) ProtoMessage() {}
 
 func (x *SetSharingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[29]
+	mi := &file_api_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2125,7 @@ func (x *SetSharingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSharingResponse.ProtoReflect.Descriptor instead.
 func (*SetSharingResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 type SetProfileRequest struct {
@@ -2002,7 +2137,7 @@ type SetProfileRequest struct {
 
 func (x *SetProfileRequest) Reset() {
 	*x = SetProfileRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[30]
+	mi := &file_api_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2149,7 @@ func (x *SetProfileRequest) String() string {
 func (*SetProfileRequest) ProtoMessage() {}
 
 func (x *SetProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[30]
+	mi := &file_api_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2162,7 @@ func (x *SetProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProfileRequest.ProtoReflect.Descriptor instead.
 func (*SetProfileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetProfileRequest) GetProfile() *StudioProfile {
@@ -2045,7 +2180,7 @@ type SetProfileResponse struct {
 
 func (x *SetProfileResponse) Reset() {
 	*x = SetProfileResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[31]
+	mi := &file_api_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2192,7 @@ func (x *SetProfileResponse) String() string {
 func (*SetProfileResponse) ProtoMessage() {}
 
 func (x *SetProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[31]
+	mi := &file_api_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2205,7 @@ func (x *SetProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProfileResponse.ProtoReflect.Descriptor instead.
 func (*SetProfileResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 // PauseMixesRequest makes the caller absent from the mixes until it resumes them or delivers to them.
@@ -2086,7 +2221,7 @@ type PauseMixesRequest struct {
 
 func (x *PauseMixesRequest) Reset() {
 	*x = PauseMixesRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[32]
+	mi := &file_api_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2233,7 @@ func (x *PauseMixesRequest) String() string {
 func (*PauseMixesRequest) ProtoMessage() {}
 
 func (x *PauseMixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[32]
+	mi := &file_api_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2246,7 @@ func (x *PauseMixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMixesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMixesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PauseMixesRequest) GetMixes() []uint64 {
@@ -2136,7 +2271,7 @@ type PauseMixesResponse struct {
 
 func (x *PauseMixesResponse) Reset() {
 	*x = PauseMixesResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[33]
+	mi := &file_api_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2283,7 @@ func (x *PauseMixesResponse) String() string {
 func (*PauseMixesResponse) ProtoMessage() {}
 
 func (x *PauseMixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[33]
+	mi := &file_api_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2296,7 @@ func (x *PauseMixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMixesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMixesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 // With lists_only_named, the response omits the partners that are not in studios. Release 88e3997 lists all.
@@ -2176,7 +2311,7 @@ type ListPartnersRequest struct {
 
 func (x *ListPartnersRequest) Reset() {
 	*x = ListPartnersRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[34]
+	mi := &file_api_v1_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2323,7 @@ func (x *ListPartnersRequest) String() string {
 func (*ListPartnersRequest) ProtoMessage() {}
 
 func (x *ListPartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[34]
+	mi := &file_api_v1_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2336,7 @@ func (x *ListPartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartnersRequest.ProtoReflect.Descriptor instead.
 func (*ListPartnersRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPartnersRequest) GetListsOnlyNamed() bool {
@@ -2245,7 +2380,7 @@ type Partner struct {
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[35]
+	mi := &file_api_v1_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2392,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[35]
+	mi := &file_api_v1_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2405,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Partner) GetStudio() string {
@@ -2339,7 +2474,7 @@ type ListPartnersResponse struct {
 
 func (x *ListPartnersResponse) Reset() {
 	*x = ListPartnersResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[36]
+	mi := &file_api_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2486,7 @@ func (x *ListPartnersResponse) String() string {
 func (*ListPartnersResponse) ProtoMessage() {}
 
 func (x *ListPartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[36]
+	mi := &file_api_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2499,7 @@ func (x *ListPartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartnersResponse.ProtoReflect.Descriptor instead.
 func (*ListPartnersResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListPartnersResponse) GetPartners() []*Partner {
@@ -2410,7 +2545,7 @@ type ReportAgentResponse struct {
 
 func (x *ReportAgentResponse) Reset() {
 	*x = ReportAgentResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[37]
+	mi := &file_api_v1_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2557,7 @@ func (x *ReportAgentResponse) String() string {
 func (*ReportAgentResponse) ProtoMessage() {}
 
 func (x *ReportAgentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[37]
+	mi := &file_api_v1_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2570,7 @@ func (x *ReportAgentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAgentResponse.ProtoReflect.Descriptor instead.
 func (*ReportAgentResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 type LeaveRequest struct {
@@ -2446,7 +2581,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[38]
+	mi := &file_api_v1_coordinator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2593,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[38]
+	mi := &file_api_v1_coordinator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2606,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{40}
 }
 
 type LeaveResponse struct {
@@ -2484,7 +2619,7 @@ type LeaveResponse struct {
 
 func (x *LeaveResponse) Reset() {
 	*x = LeaveResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[39]
+	mi := &file_api_v1_coordinator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2631,7 @@ func (x *LeaveResponse) String() string {
 func (*LeaveResponse) ProtoMessage() {}
 
 func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[39]
+	mi := &file_api_v1_coordinator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2644,7 @@ func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
 func (*LeaveResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LeaveResponse) GetStyleHolders() []string {
@@ -2635,7 +2770,16 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x05model\x18\x01 \x01(\v2\x13.sketchmix.v1.ModelR\x05model\x12)\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x13.sketchmix.v1.ChunkR\x05chunk\"F\n" +
 	"\x10CreateMixRequest\x122\n" +
-	"\arequest\x18\x01 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\" \n" +
+	"\arequest\x18\x01 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\"\xb0\x01\n" +
+	"\x0fStartMixRequest\x122\n" +
+	"\arequest\x18\x01 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\x12,\n" +
+	"\x12assumed_image_size\x18\x02 \x01(\rR\x10assumedImageSize\x12;\n" +
+	"\bdeposits\x18\x03 \x03(\v2\x1f.sketchmix.v1.GetDepositRequestR\bdeposits\"\xd4\x01\n" +
+	"\x10StartMixResponse\x12#\n" +
+	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12<\n" +
+	"\acatalog\x18\x02 \x01(\v2\".sketchmix.v1.ListPartnersResponseR\acatalog\x12!\n" +
+	"\fmember_index\x18\x03 \x01(\rR\vmemberIndex\x12:\n" +
+	"\adeposit\x18\x04 \x01(\v2 .sketchmix.v1.GetDepositResponseR\adeposit\" \n" +
 	"\fMixReference\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\"2\n" +
 	"\vMixResponse\x12#\n" +
@@ -2707,13 +2851,14 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x13ReportAgentResponse\"\x0e\n" +
 	"\fLeaveRequest\"4\n" +
 	"\rLeaveResponse\x12#\n" +
-	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\xb8\x13\n" +
+	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\x85\x14\n" +
 	"\x12CoordinatorService\x12N\n" +
 	"\vOpenSession\x12\x1c.sketchmix.v1.SessionRequest\x1a\x1d.sketchmix.v1.SessionResponse(\x010\x01\x12V\n" +
 	"\vUploadDelta\x12 .sketchmix.v1.UploadDeltaRequest\x1a!.sketchmix.v1.UploadDeltaResponse(\x010\x01\x12T\n" +
 	"\vGetVersions\x12 .sketchmix.v1.GetVersionsRequest\x1a!.sketchmix.v1.GetVersionsResponse0\x01\x12I\n" +
 	"\bGetModel\x12\x1d.sketchmix.v1.GetModelRequest\x1a\x1e.sketchmix.v1.GetModelResponse\x12F\n" +
-	"\tCreateMix\x12\x1e.sketchmix.v1.CreateMixRequest\x1a\x19.sketchmix.v1.MixResponse\x12?\n" +
+	"\tCreateMix\x12\x1e.sketchmix.v1.CreateMixRequest\x1a\x19.sketchmix.v1.MixResponse\x12K\n" +
+	"\bStartMix\x12\x1d.sketchmix.v1.StartMixRequest\x1a\x1e.sketchmix.v1.StartMixResponse0\x01\x12?\n" +
 	"\x06GetMix\x12\x1a.sketchmix.v1.MixReference\x1a\x19.sketchmix.v1.MixResponse\x12L\n" +
 	"\tListMixes\x12\x1e.sketchmix.v1.ListMixesRequest\x1a\x1f.sketchmix.v1.ListMixesResponse\x12B\n" +
 	"\tCancelMix\x12\x1a.sketchmix.v1.MixReference\x1a\x19.sketchmix.v1.MixResponse\x12B\n" +
@@ -2759,7 +2904,7 @@ func file_api_v1_coordinator_proto_rawDescGZIP() []byte {
 	return file_api_v1_coordinator_proto_rawDescData
 }
 
-var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_api_v1_coordinator_proto_goTypes = []any{
 	(*SessionRequest)(nil),             // 0: sketchmix.v1.SessionRequest
 	(*Hello)(nil),                      // 1: sketchmix.v1.Hello
@@ -2781,61 +2926,63 @@ var file_api_v1_coordinator_proto_goTypes = []any{
 	(*GetModelRequest)(nil),            // 17: sketchmix.v1.GetModelRequest
 	(*GetModelResponse)(nil),           // 18: sketchmix.v1.GetModelResponse
 	(*CreateMixRequest)(nil),           // 19: sketchmix.v1.CreateMixRequest
-	(*MixReference)(nil),               // 20: sketchmix.v1.MixReference
-	(*MixResponse)(nil),                // 21: sketchmix.v1.MixResponse
-	(*ListMixesRequest)(nil),           // 22: sketchmix.v1.ListMixesRequest
-	(*ListMixesResponse)(nil),          // 23: sketchmix.v1.ListMixesResponse
-	(*DropMembersRequest)(nil),         // 24: sketchmix.v1.DropMembersRequest
-	(*CompleteMixRequest)(nil),         // 25: sketchmix.v1.CompleteMixRequest
-	(*GetSharingRequest)(nil),          // 26: sketchmix.v1.GetSharingRequest
-	(*GetSharingResponse)(nil),         // 27: sketchmix.v1.GetSharingResponse
-	(*SetSharingRequest)(nil),          // 28: sketchmix.v1.SetSharingRequest
-	(*SetSharingResponse)(nil),         // 29: sketchmix.v1.SetSharingResponse
-	(*SetProfileRequest)(nil),          // 30: sketchmix.v1.SetProfileRequest
-	(*SetProfileResponse)(nil),         // 31: sketchmix.v1.SetProfileResponse
-	(*PauseMixesRequest)(nil),          // 32: sketchmix.v1.PauseMixesRequest
-	(*PauseMixesResponse)(nil),         // 33: sketchmix.v1.PauseMixesResponse
-	(*ListPartnersRequest)(nil),        // 34: sketchmix.v1.ListPartnersRequest
-	(*Partner)(nil),                    // 35: sketchmix.v1.Partner
-	(*ListPartnersResponse)(nil),       // 36: sketchmix.v1.ListPartnersResponse
-	(*ReportAgentResponse)(nil),        // 37: sketchmix.v1.ReportAgentResponse
-	(*LeaveRequest)(nil),               // 38: sketchmix.v1.LeaveRequest
-	(*LeaveResponse)(nil),              // 39: sketchmix.v1.LeaveResponse
-	(*DepositHeader)(nil),              // 40: sketchmix.v1.DepositHeader
-	(*Refusal)(nil),                    // 41: sketchmix.v1.Refusal
-	(*MixSpec)(nil),                    // 42: sketchmix.v1.MixSpec
-	(*MixStatus)(nil),                  // 43: sketchmix.v1.MixStatus
-	(*Version)(nil),                    // 44: sketchmix.v1.Version
-	(*Checkpoint)(nil),                 // 45: sketchmix.v1.Checkpoint
-	(*Model)(nil),                      // 46: sketchmix.v1.Model
-	(*MixRequest)(nil),                 // 47: sketchmix.v1.MixRequest
-	(*Mix)(nil),                        // 48: sketchmix.v1.Mix
-	(*HeldStyle)(nil),                  // 49: sketchmix.v1.HeldStyle
-	(*Sharing)(nil),                    // 50: sketchmix.v1.Sharing
-	(*StudioProfile)(nil),              // 51: sketchmix.v1.StudioProfile
-	(*StudioPage)(nil),                 // 52: sketchmix.v1.StudioPage
-	(*GetCommitPointRequest)(nil),      // 53: sketchmix.v1.GetCommitPointRequest
-	(*CommitDecisionsRequest)(nil),     // 54: sketchmix.v1.CommitDecisionsRequest
-	(*GetLeaseRequest)(nil),            // 55: sketchmix.v1.GetLeaseRequest
-	(*UpdateLeaseRequest)(nil),         // 56: sketchmix.v1.UpdateLeaseRequest
-	(*AddDepositKeysRequest)(nil),      // 57: sketchmix.v1.AddDepositKeysRequest
-	(*ListDepositsRequest)(nil),        // 58: sketchmix.v1.ListDepositsRequest
-	(*GetDepositRequest)(nil),          // 59: sketchmix.v1.GetDepositRequest
-	(*CheckOriginsRequest)(nil),        // 60: sketchmix.v1.CheckOriginsRequest
-	(*AgentReport)(nil),                // 61: sketchmix.v1.AgentReport
-	(*ReportUseRequest)(nil),           // 62: sketchmix.v1.ReportUseRequest
-	(*ListCreditsRequest)(nil),         // 63: sketchmix.v1.ListCreditsRequest
-	(*ListRevokedHoldersRequest)(nil),  // 64: sketchmix.v1.ListRevokedHoldersRequest
-	(*CommitPoint)(nil),                // 65: sketchmix.v1.CommitPoint
-	(*AgentLease)(nil),                 // 66: sketchmix.v1.AgentLease
-	(*AddDepositKeysResponse)(nil),     // 67: sketchmix.v1.AddDepositKeysResponse
-	(*ListDepositsResponse)(nil),       // 68: sketchmix.v1.ListDepositsResponse
-	(*GetDepositResponse)(nil),         // 69: sketchmix.v1.GetDepositResponse
-	(*CheckOriginsResponse)(nil),       // 70: sketchmix.v1.CheckOriginsResponse
-	(*ReportUseResponse)(nil),          // 71: sketchmix.v1.ReportUseResponse
-	(*GetReportedUseResponse)(nil),     // 72: sketchmix.v1.GetReportedUseResponse
-	(*ListCreditsResponse)(nil),        // 73: sketchmix.v1.ListCreditsResponse
-	(*ListRevokedHoldersResponse)(nil), // 74: sketchmix.v1.ListRevokedHoldersResponse
+	(*StartMixRequest)(nil),            // 20: sketchmix.v1.StartMixRequest
+	(*StartMixResponse)(nil),           // 21: sketchmix.v1.StartMixResponse
+	(*MixReference)(nil),               // 22: sketchmix.v1.MixReference
+	(*MixResponse)(nil),                // 23: sketchmix.v1.MixResponse
+	(*ListMixesRequest)(nil),           // 24: sketchmix.v1.ListMixesRequest
+	(*ListMixesResponse)(nil),          // 25: sketchmix.v1.ListMixesResponse
+	(*DropMembersRequest)(nil),         // 26: sketchmix.v1.DropMembersRequest
+	(*CompleteMixRequest)(nil),         // 27: sketchmix.v1.CompleteMixRequest
+	(*GetSharingRequest)(nil),          // 28: sketchmix.v1.GetSharingRequest
+	(*GetSharingResponse)(nil),         // 29: sketchmix.v1.GetSharingResponse
+	(*SetSharingRequest)(nil),          // 30: sketchmix.v1.SetSharingRequest
+	(*SetSharingResponse)(nil),         // 31: sketchmix.v1.SetSharingResponse
+	(*SetProfileRequest)(nil),          // 32: sketchmix.v1.SetProfileRequest
+	(*SetProfileResponse)(nil),         // 33: sketchmix.v1.SetProfileResponse
+	(*PauseMixesRequest)(nil),          // 34: sketchmix.v1.PauseMixesRequest
+	(*PauseMixesResponse)(nil),         // 35: sketchmix.v1.PauseMixesResponse
+	(*ListPartnersRequest)(nil),        // 36: sketchmix.v1.ListPartnersRequest
+	(*Partner)(nil),                    // 37: sketchmix.v1.Partner
+	(*ListPartnersResponse)(nil),       // 38: sketchmix.v1.ListPartnersResponse
+	(*ReportAgentResponse)(nil),        // 39: sketchmix.v1.ReportAgentResponse
+	(*LeaveRequest)(nil),               // 40: sketchmix.v1.LeaveRequest
+	(*LeaveResponse)(nil),              // 41: sketchmix.v1.LeaveResponse
+	(*DepositHeader)(nil),              // 42: sketchmix.v1.DepositHeader
+	(*Refusal)(nil),                    // 43: sketchmix.v1.Refusal
+	(*MixSpec)(nil),                    // 44: sketchmix.v1.MixSpec
+	(*MixStatus)(nil),                  // 45: sketchmix.v1.MixStatus
+	(*Version)(nil),                    // 46: sketchmix.v1.Version
+	(*Checkpoint)(nil),                 // 47: sketchmix.v1.Checkpoint
+	(*Model)(nil),                      // 48: sketchmix.v1.Model
+	(*MixRequest)(nil),                 // 49: sketchmix.v1.MixRequest
+	(*GetDepositRequest)(nil),          // 50: sketchmix.v1.GetDepositRequest
+	(*Mix)(nil),                        // 51: sketchmix.v1.Mix
+	(*GetDepositResponse)(nil),         // 52: sketchmix.v1.GetDepositResponse
+	(*HeldStyle)(nil),                  // 53: sketchmix.v1.HeldStyle
+	(*Sharing)(nil),                    // 54: sketchmix.v1.Sharing
+	(*StudioProfile)(nil),              // 55: sketchmix.v1.StudioProfile
+	(*StudioPage)(nil),                 // 56: sketchmix.v1.StudioPage
+	(*GetCommitPointRequest)(nil),      // 57: sketchmix.v1.GetCommitPointRequest
+	(*CommitDecisionsRequest)(nil),     // 58: sketchmix.v1.CommitDecisionsRequest
+	(*GetLeaseRequest)(nil),            // 59: sketchmix.v1.GetLeaseRequest
+	(*UpdateLeaseRequest)(nil),         // 60: sketchmix.v1.UpdateLeaseRequest
+	(*AddDepositKeysRequest)(nil),      // 61: sketchmix.v1.AddDepositKeysRequest
+	(*ListDepositsRequest)(nil),        // 62: sketchmix.v1.ListDepositsRequest
+	(*CheckOriginsRequest)(nil),        // 63: sketchmix.v1.CheckOriginsRequest
+	(*AgentReport)(nil),                // 64: sketchmix.v1.AgentReport
+	(*ReportUseRequest)(nil),           // 65: sketchmix.v1.ReportUseRequest
+	(*ListCreditsRequest)(nil),         // 66: sketchmix.v1.ListCreditsRequest
+	(*ListRevokedHoldersRequest)(nil),  // 67: sketchmix.v1.ListRevokedHoldersRequest
+	(*CommitPoint)(nil),                // 68: sketchmix.v1.CommitPoint
+	(*AgentLease)(nil),                 // 69: sketchmix.v1.AgentLease
+	(*AddDepositKeysResponse)(nil),     // 70: sketchmix.v1.AddDepositKeysResponse
+	(*ListDepositsResponse)(nil),       // 71: sketchmix.v1.ListDepositsResponse
+	(*CheckOriginsResponse)(nil),       // 72: sketchmix.v1.CheckOriginsResponse
+	(*ReportUseResponse)(nil),          // 73: sketchmix.v1.ReportUseResponse
+	(*GetReportedUseResponse)(nil),     // 74: sketchmix.v1.GetReportedUseResponse
+	(*ListCreditsResponse)(nil),        // 75: sketchmix.v1.ListCreditsResponse
+	(*ListRevokedHoldersResponse)(nil), // 76: sketchmix.v1.ListRevokedHoldersResponse
 }
 var file_api_v1_coordinator_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.SessionRequest.hello:type_name -> sketchmix.v1.Hello
@@ -2843,105 +2990,112 @@ var file_api_v1_coordinator_proto_depIdxs = []int32{
 	6,  // 2: sketchmix.v1.SessionRequest.skips:type_name -> sketchmix.v1.Skip
 	3,  // 3: sketchmix.v1.Hello.known_mixes:type_name -> sketchmix.v1.VersionReference
 	2,  // 4: sketchmix.v1.Hello.held_mixes:type_name -> sketchmix.v1.HeldMixes
-	40, // 5: sketchmix.v1.DeltaHeader.deposit:type_name -> sketchmix.v1.DepositHeader
+	42, // 5: sketchmix.v1.DeltaHeader.deposit:type_name -> sketchmix.v1.DepositHeader
 	4,  // 6: sketchmix.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
 	8,  // 7: sketchmix.v1.SessionResponse.replies:type_name -> sketchmix.v1.Reply
 	9,  // 8: sketchmix.v1.SessionResponse.events:type_name -> sketchmix.v1.MixEvent
-	41, // 9: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
-	42, // 10: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
-	43, // 11: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
-	44, // 12: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
+	43, // 9: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
+	44, // 10: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
+	45, // 11: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
+	46, // 12: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
 	11, // 13: sketchmix.v1.UploadDeltaRequest.offer:type_name -> sketchmix.v1.Offer
 	4,  // 14: sketchmix.v1.Offer.header:type_name -> sketchmix.v1.DeltaHeader
-	41, // 15: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
+	43, // 15: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
 	3,  // 16: sketchmix.v1.GetVersionsRequest.after:type_name -> sketchmix.v1.VersionReference
 	14, // 17: sketchmix.v1.GetVersionsRequest.resume:type_name -> sketchmix.v1.ChunkPosition
 	14, // 18: sketchmix.v1.Chunk.position:type_name -> sketchmix.v1.ChunkPosition
-	45, // 19: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
-	44, // 20: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
+	47, // 19: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
+	46, // 20: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
 	15, // 21: sketchmix.v1.GetVersionsResponse.chunk:type_name -> sketchmix.v1.Chunk
 	14, // 22: sketchmix.v1.GetModelRequest.resume:type_name -> sketchmix.v1.ChunkPosition
-	46, // 23: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
+	48, // 23: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
 	15, // 24: sketchmix.v1.GetModelResponse.chunk:type_name -> sketchmix.v1.Chunk
-	47, // 25: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
-	48, // 26: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
-	48, // 27: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
-	49, // 28: sketchmix.v1.ListMixesResponse.held_styles:type_name -> sketchmix.v1.HeldStyle
-	50, // 29: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
-	50, // 30: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
-	51, // 31: sketchmix.v1.SetProfileRequest.profile:type_name -> sketchmix.v1.StudioProfile
-	52, // 32: sketchmix.v1.ListPartnersRequest.page:type_name -> sketchmix.v1.StudioPage
-	51, // 33: sketchmix.v1.Partner.profile:type_name -> sketchmix.v1.StudioProfile
-	35, // 34: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
-	50, // 35: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
-	51, // 36: sketchmix.v1.ListPartnersResponse.profile:type_name -> sketchmix.v1.StudioProfile
-	0,  // 37: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
-	10, // 38: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
-	13, // 39: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
-	17, // 40: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
-	19, // 41: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
-	20, // 42: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
-	22, // 43: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	20, // 44: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
-	20, // 45: sketchmix.v1.CoordinatorService.DeleteMix:input_type -> sketchmix.v1.MixReference
-	24, // 46: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
-	20, // 47: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
-	25, // 48: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
-	26, // 49: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
-	28, // 50: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	53, // 51: sketchmix.v1.CoordinatorService.GetCommitPoint:input_type -> sketchmix.v1.GetCommitPointRequest
-	54, // 52: sketchmix.v1.CoordinatorService.CommitDecisions:input_type -> sketchmix.v1.CommitDecisionsRequest
-	55, // 53: sketchmix.v1.CoordinatorService.GetLease:input_type -> sketchmix.v1.GetLeaseRequest
-	56, // 54: sketchmix.v1.CoordinatorService.UpdateLease:input_type -> sketchmix.v1.UpdateLeaseRequest
-	57, // 55: sketchmix.v1.CoordinatorService.AddDepositKeys:input_type -> sketchmix.v1.AddDepositKeysRequest
-	58, // 56: sketchmix.v1.CoordinatorService.ListDeposits:input_type -> sketchmix.v1.ListDepositsRequest
-	59, // 57: sketchmix.v1.CoordinatorService.GetDeposit:input_type -> sketchmix.v1.GetDepositRequest
-	60, // 58: sketchmix.v1.CoordinatorService.CheckOrigins:input_type -> sketchmix.v1.CheckOriginsRequest
-	61, // 59: sketchmix.v1.CoordinatorService.ReportAgent:input_type -> sketchmix.v1.AgentReport
-	62, // 60: sketchmix.v1.CoordinatorService.ReportUse:input_type -> sketchmix.v1.ReportUseRequest
-	62, // 61: sketchmix.v1.CoordinatorService.GetReportedUse:input_type -> sketchmix.v1.ReportUseRequest
-	63, // 62: sketchmix.v1.CoordinatorService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
-	64, // 63: sketchmix.v1.CoordinatorService.ListRevokedHolders:input_type -> sketchmix.v1.ListRevokedHoldersRequest
-	30, // 64: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
-	32, // 65: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
-	34, // 66: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	38, // 67: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	7,  // 68: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
-	12, // 69: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
-	16, // 70: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
-	18, // 71: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
-	21, // 72: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
-	21, // 73: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
-	23, // 74: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	21, // 75: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
-	21, // 76: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
-	21, // 77: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
-	21, // 78: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
-	21, // 79: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
-	27, // 80: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
-	29, // 81: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
-	65, // 82: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
-	65, // 83: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
-	66, // 84: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
-	66, // 85: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
-	67, // 86: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
-	68, // 87: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
-	69, // 88: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
-	70, // 89: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
-	37, // 90: sketchmix.v1.CoordinatorService.ReportAgent:output_type -> sketchmix.v1.ReportAgentResponse
-	71, // 91: sketchmix.v1.CoordinatorService.ReportUse:output_type -> sketchmix.v1.ReportUseResponse
-	72, // 92: sketchmix.v1.CoordinatorService.GetReportedUse:output_type -> sketchmix.v1.GetReportedUseResponse
-	73, // 93: sketchmix.v1.CoordinatorService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
-	74, // 94: sketchmix.v1.CoordinatorService.ListRevokedHolders:output_type -> sketchmix.v1.ListRevokedHoldersResponse
-	31, // 95: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
-	33, // 96: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
-	36, // 97: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	39, // 98: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	68, // [68:99] is the sub-list for method output_type
-	37, // [37:68] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	49, // 25: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
+	49, // 26: sketchmix.v1.StartMixRequest.request:type_name -> sketchmix.v1.MixRequest
+	50, // 27: sketchmix.v1.StartMixRequest.deposits:type_name -> sketchmix.v1.GetDepositRequest
+	51, // 28: sketchmix.v1.StartMixResponse.mix:type_name -> sketchmix.v1.Mix
+	38, // 29: sketchmix.v1.StartMixResponse.catalog:type_name -> sketchmix.v1.ListPartnersResponse
+	52, // 30: sketchmix.v1.StartMixResponse.deposit:type_name -> sketchmix.v1.GetDepositResponse
+	51, // 31: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
+	51, // 32: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
+	53, // 33: sketchmix.v1.ListMixesResponse.held_styles:type_name -> sketchmix.v1.HeldStyle
+	54, // 34: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
+	54, // 35: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
+	55, // 36: sketchmix.v1.SetProfileRequest.profile:type_name -> sketchmix.v1.StudioProfile
+	56, // 37: sketchmix.v1.ListPartnersRequest.page:type_name -> sketchmix.v1.StudioPage
+	55, // 38: sketchmix.v1.Partner.profile:type_name -> sketchmix.v1.StudioProfile
+	37, // 39: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
+	54, // 40: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
+	55, // 41: sketchmix.v1.ListPartnersResponse.profile:type_name -> sketchmix.v1.StudioProfile
+	0,  // 42: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
+	10, // 43: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
+	13, // 44: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
+	17, // 45: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
+	19, // 46: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
+	20, // 47: sketchmix.v1.CoordinatorService.StartMix:input_type -> sketchmix.v1.StartMixRequest
+	22, // 48: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
+	24, // 49: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	22, // 50: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
+	22, // 51: sketchmix.v1.CoordinatorService.DeleteMix:input_type -> sketchmix.v1.MixReference
+	26, // 52: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
+	22, // 53: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
+	27, // 54: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
+	28, // 55: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
+	30, // 56: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
+	57, // 57: sketchmix.v1.CoordinatorService.GetCommitPoint:input_type -> sketchmix.v1.GetCommitPointRequest
+	58, // 58: sketchmix.v1.CoordinatorService.CommitDecisions:input_type -> sketchmix.v1.CommitDecisionsRequest
+	59, // 59: sketchmix.v1.CoordinatorService.GetLease:input_type -> sketchmix.v1.GetLeaseRequest
+	60, // 60: sketchmix.v1.CoordinatorService.UpdateLease:input_type -> sketchmix.v1.UpdateLeaseRequest
+	61, // 61: sketchmix.v1.CoordinatorService.AddDepositKeys:input_type -> sketchmix.v1.AddDepositKeysRequest
+	62, // 62: sketchmix.v1.CoordinatorService.ListDeposits:input_type -> sketchmix.v1.ListDepositsRequest
+	50, // 63: sketchmix.v1.CoordinatorService.GetDeposit:input_type -> sketchmix.v1.GetDepositRequest
+	63, // 64: sketchmix.v1.CoordinatorService.CheckOrigins:input_type -> sketchmix.v1.CheckOriginsRequest
+	64, // 65: sketchmix.v1.CoordinatorService.ReportAgent:input_type -> sketchmix.v1.AgentReport
+	65, // 66: sketchmix.v1.CoordinatorService.ReportUse:input_type -> sketchmix.v1.ReportUseRequest
+	65, // 67: sketchmix.v1.CoordinatorService.GetReportedUse:input_type -> sketchmix.v1.ReportUseRequest
+	66, // 68: sketchmix.v1.CoordinatorService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
+	67, // 69: sketchmix.v1.CoordinatorService.ListRevokedHolders:input_type -> sketchmix.v1.ListRevokedHoldersRequest
+	32, // 70: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
+	34, // 71: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
+	36, // 72: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	40, // 73: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	7,  // 74: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
+	12, // 75: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
+	16, // 76: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
+	18, // 77: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
+	23, // 78: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
+	21, // 79: sketchmix.v1.CoordinatorService.StartMix:output_type -> sketchmix.v1.StartMixResponse
+	23, // 80: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
+	25, // 81: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	23, // 82: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
+	23, // 83: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
+	23, // 84: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
+	23, // 85: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
+	23, // 86: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
+	29, // 87: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
+	31, // 88: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
+	68, // 89: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
+	68, // 90: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
+	69, // 91: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
+	69, // 92: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
+	70, // 93: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
+	71, // 94: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
+	52, // 95: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
+	72, // 96: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
+	39, // 97: sketchmix.v1.CoordinatorService.ReportAgent:output_type -> sketchmix.v1.ReportAgentResponse
+	73, // 98: sketchmix.v1.CoordinatorService.ReportUse:output_type -> sketchmix.v1.ReportUseResponse
+	74, // 99: sketchmix.v1.CoordinatorService.GetReportedUse:output_type -> sketchmix.v1.GetReportedUseResponse
+	75, // 100: sketchmix.v1.CoordinatorService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
+	76, // 101: sketchmix.v1.CoordinatorService.ListRevokedHolders:output_type -> sketchmix.v1.ListRevokedHoldersResponse
+	33, // 102: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
+	35, // 103: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
+	38, // 104: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	41, // 105: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	74, // [74:106] is the sub-list for method output_type
+	42, // [42:74] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_coordinator_proto_init() }
@@ -2959,16 +3113,16 @@ func file_api_v1_coordinator_proto_init() {
 	file_api_v1_refusal_proto_init()
 	file_api_v1_studio_proto_init()
 	file_api_v1_coordinator_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_v1_coordinator_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_v1_coordinator_proto_msgTypes[25].OneofWrappers = []any{}
-	file_api_v1_coordinator_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_v1_coordinator_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_v1_coordinator_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_v1_coordinator_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_coordinator_proto_rawDesc), len(file_api_v1_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -78,10 +78,7 @@ func newMixCreateCommand() *cobra.Command {
 		if request.Weights, err = weights.buildCohort(own); err != nil {
 			return err
 		}
-		request.Id, request.Style = options.selectID(), &own.Style
-		if _, err := call.agent.PlanMix(call.ctx, connect.NewRequest(request)); err != nil { // It also checks the catalogue.
-			return err
-		}
+		request.Id, request.Style, request.ChecksPartnerStyles = options.selectID(), &own.Style, true
 		response, err := call.agent.CreateMix(call.ctx, connect.NewRequest(request))
 		return options.printNewMix(call, response, err)
 	})

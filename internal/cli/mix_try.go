@@ -89,11 +89,8 @@ func requestTrial(call agentCall, ownStyle *string) (*apiv1.LocalMix, error) {
 	}
 	partner.Style, _ = apiv1.MatchName(names, partner.GetStyle())
 	request := &apiv1.CreateLocalMixRequest{
-		Name: fmt.Sprintf("Trial of %.39s", apiv1.FormatLabel(partner)), Style: &own.Style,
+		Name: fmt.Sprintf("Trial of %.39s", apiv1.FormatLabel(partner)), Style: &own.Style, ChecksPartnerStyles: true,
 		Weights: listTrialWeights(own, partner, min(maxTrialWeight, termsByName[partner.GetStyle()].GetMaxShare())),
-	}
-	if _, err := call.agent.PlanMix(call.ctx, connect.NewRequest(request)); err != nil {
-		return nil, err
 	}
 	response, err := call.agent.CreateMix(call.ctx, connect.NewRequest(request))
 	if err != nil {

@@ -48,6 +48,9 @@ const (
 	// CoordinatorServiceCreateMixProcedure is the fully-qualified name of the CoordinatorService's
 	// CreateMix RPC.
 	CoordinatorServiceCreateMixProcedure = "/sketchmix.v1.CoordinatorService/CreateMix"
+	// CoordinatorServiceStartMixProcedure is the fully-qualified name of the CoordinatorService's
+	// StartMix RPC.
+	CoordinatorServiceStartMixProcedure = "/sketchmix.v1.CoordinatorService/StartMix"
 	// CoordinatorServiceGetMixProcedure is the fully-qualified name of the CoordinatorService's GetMix
 	// RPC.
 	CoordinatorServiceGetMixProcedure = "/sketchmix.v1.CoordinatorService/GetMix"
@@ -138,6 +141,8 @@ type CoordinatorServiceClient interface {
 	GetVersions(context.Context, *connect.Request[v1.GetVersionsRequest]) (*connect.ServerStreamForClient[v1.GetVersionsResponse], error)
 	GetModel(context.Context, *connect.Request[v1.GetModelRequest]) (*connect.Response[v1.GetModelResponse], error)
 	CreateMix(context.Context, *connect.Request[v1.CreateMixRequest]) (*connect.Response[v1.MixResponse], error)
+	// StartMix is ListPartners, CreateMix and GetDeposit for a mix of deposits, in one round trip. Feature level 5.
+	StartMix(context.Context, *connect.Request[v1.StartMixRequest]) (*connect.ServerStreamForClient[v1.StartMixResponse], error)
 	GetMix(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.MixResponse], error)
 	// ListMixes pages through the mixes that include the caller, oldest first.
 	ListMixes(context.Context, *connect.Request[v1.ListMixesRequest]) (*connect.Response[v1.ListMixesResponse], error)
@@ -224,6 +229,12 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			httpClient,
 			baseURL+CoordinatorServiceCreateMixProcedure,
 			connect.WithSchema(coordinatorServiceMethods.ByName("CreateMix")),
+			connect.WithClientOptions(opts...),
+		),
+		startMix: connect.NewClient[v1.StartMixRequest, v1.StartMixResponse](
+			httpClient,
+			baseURL+CoordinatorServiceStartMixProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("StartMix")),
 			connect.WithClientOptions(opts...),
 		),
 		getMix: connect.NewClient[v1.MixReference, v1.MixResponse](
@@ -392,6 +403,7 @@ type coordinatorServiceClient struct {
 	getVersions        *connect.Client[v1.GetVersionsRequest, v1.GetVersionsResponse]
 	getModel           *connect.Client[v1.GetModelRequest, v1.GetModelResponse]
 	createMix          *connect.Client[v1.CreateMixRequest, v1.MixResponse]
+	startMix           *connect.Client[v1.StartMixRequest, v1.StartMixResponse]
 	getMix             *connect.Client[v1.MixReference, v1.MixResponse]
 	listMixes          *connect.Client[v1.ListMixesRequest, v1.ListMixesResponse]
 	cancelMix          *connect.Client[v1.MixReference, v1.MixResponse]
@@ -443,6 +455,11 @@ func (c *coordinatorServiceClient) GetModel(ctx context.Context, req *connect.Re
 // CreateMix calls sketchmix.v1.CoordinatorService.CreateMix.
 func (c *coordinatorServiceClient) CreateMix(ctx context.Context, req *connect.Request[v1.CreateMixRequest]) (*connect.Response[v1.MixResponse], error) {
 	return c.createMix.CallUnary(ctx, req)
+}
+
+// StartMix calls sketchmix.v1.CoordinatorService.StartMix.
+func (c *coordinatorServiceClient) StartMix(ctx context.Context, req *connect.Request[v1.StartMixRequest]) (*connect.ServerStreamForClient[v1.StartMixResponse], error) {
+	return c.startMix.CallServerStream(ctx, req)
 }
 
 // GetMix calls sketchmix.v1.CoordinatorService.GetMix.
@@ -585,6 +602,8 @@ type CoordinatorServiceHandler interface {
 	GetVersions(context.Context, *connect.Request[v1.GetVersionsRequest], *connect.ServerStream[v1.GetVersionsResponse]) error
 	GetModel(context.Context, *connect.Request[v1.GetModelRequest]) (*connect.Response[v1.GetModelResponse], error)
 	CreateMix(context.Context, *connect.Request[v1.CreateMixRequest]) (*connect.Response[v1.MixResponse], error)
+	// StartMix is ListPartners, CreateMix and GetDeposit for a mix of deposits, in one round trip. Feature level 5.
+	StartMix(context.Context, *connect.Request[v1.StartMixRequest], *connect.ServerStream[v1.StartMixResponse]) error
 	GetMix(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.MixResponse], error)
 	// ListMixes pages through the mixes that include the caller, oldest first.
 	ListMixes(context.Context, *connect.Request[v1.ListMixesRequest]) (*connect.Response[v1.ListMixesResponse], error)
@@ -667,6 +686,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		CoordinatorServiceCreateMixProcedure,
 		svc.CreateMix,
 		connect.WithSchema(coordinatorServiceMethods.ByName("CreateMix")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceStartMixHandler := connect.NewServerStreamHandler(
+		CoordinatorServiceStartMixProcedure,
+		svc.StartMix,
+		connect.WithSchema(coordinatorServiceMethods.ByName("StartMix")),
 		connect.WithHandlerOptions(opts...),
 	)
 	coordinatorServiceGetMixHandler := connect.NewUnaryHandler(
@@ -837,6 +862,8 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceGetModelHandler.ServeHTTP(w, r)
 		case CoordinatorServiceCreateMixProcedure:
 			coordinatorServiceCreateMixHandler.ServeHTTP(w, r)
+		case CoordinatorServiceStartMixProcedure:
+			coordinatorServiceStartMixHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetMixProcedure:
 			coordinatorServiceGetMixHandler.ServeHTTP(w, r)
 		case CoordinatorServiceListMixesProcedure:
@@ -916,6 +943,10 @@ func (UnimplementedCoordinatorServiceHandler) GetModel(context.Context, *connect
 
 func (UnimplementedCoordinatorServiceHandler) CreateMix(context.Context, *connect.Request[v1.CreateMixRequest]) (*connect.Response[v1.MixResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.CreateMix is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) StartMix(context.Context, *connect.Request[v1.StartMixRequest], *connect.ServerStream[v1.StartMixResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.StartMix is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) GetMix(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.MixResponse], error) {

@@ -27,24 +27,35 @@ func (s *service) ListDeposits(
 	})
 }
 
-// GetDeposit needs no linearizable read, because this node has applied the delivery's command.
 func (s *service) GetDeposit(
 	ctx context.Context, request *connect.Request[apiv1.GetDepositRequest],
 ) (*connect.Response[apiv1.GetDepositResponse], error) {
-	response := new(apiv1.GetDepositResponse)
-	if s.directory.featureLevel.Load() < 5 {
-		request.Msg.CanDiscardGenerator = false
+	if err := s.recordDelivery(ctx, request.Msg); err != nil {
+		return nil, s.encodeError(ctx, err)
 	}
-	_, err := s.proposeAdmitted(ctx, &statepb.Command{Operation: &statepb.Command_RecordDelivery{RecordDelivery: request.Msg}})
-	if err == nil {
-		getCall(ctx).onFinish, err = s.readDownload(ctx, response, func(machine *state.Machine, store kv.Reader) error {
-			stored, err := machine.GetDeposit(store, getCall(ctx).studio.id, request.Msg)
-			proto.Merge(response, stored)
-			return err
-		})
-	}
+	response, release, err := s.readDeposit(ctx, request.Msg)
 	if err != nil {
 		return nil, s.encodeError(ctx, err)
 	}
+	getCall(ctx).onFinish = release
 	return connect.NewResponse(response), nil
+}
+
+func (s *service) recordDelivery(ctx context.Context, request *apiv1.GetDepositRequest) error {
+	if s.directory.featureLevel.Load() < 5 {
+		request.CanDiscardGenerator = false
+	}
+	_, err := s.proposeAdmitted(ctx, &statepb.Command{Operation: &statepb.Command_RecordDelivery{RecordDelivery: request}})
+	return err
+}
+
+// readDeposit follows recordDelivery. It needs no linearizable read, because this node has applied that command.
+func (s *service) readDeposit(ctx context.Context, request *apiv1.GetDepositRequest) (_ *apiv1.GetDepositResponse, release func(), err error) {
+	response := new(apiv1.GetDepositResponse)
+	release, err = s.readDownload(ctx, response, func(machine *state.Machine, store kv.Reader) error {
+		stored, err := machine.GetDeposit(store, getCall(ctx).studio.id, request)
+		proto.Merge(response, stored)
+		return err
+	})
+	return response, release, err
 }

@@ -61,7 +61,7 @@ func newPartnerEntry(partner *apiv1.Partner, fetch partnerFetch, expiry time.Tim
 	return entry
 }
 
-// fetchPage stores the entries that it returns, and an empty one for each other studio that request names.
+// fetchPage stores the entries that it returns.
 func (s *Server) fetchPage(ctx context.Context, request *apiv1.ListPartnersRequest) (*apiv1.ListPartnersResponse, error) {
 	fetch := s.catalog.beginFetch(s.mixes.GetSuccessCount())
 	response, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable,
@@ -71,6 +71,12 @@ func (s *Server) fetchPage(ctx context.Context, request *apiv1.ListPartnersReque
 	if err != nil {
 		return nil, err
 	}
+	s.storePage(fetch, request, response)
+	return response, nil
+}
+
+// storePage stores the entries of response, and an empty one for each other studio that request names.
+func (s *Server) storePage(fetch partnerFetch, request *apiv1.ListPartnersRequest, response *apiv1.ListPartnersResponse) {
 	var expiry time.Time // An entry of a listing serves only while the coordinator does not answer.
 	if request.GetListsOnlyNamed() && request.GetPage() == nil {
 		expiry = time.Now().Add(time.Duration(proto.Size(response)) * catalogTimePerByte)
@@ -83,7 +89,6 @@ func (s *Server) fetchPage(ctx context.Context, request *apiv1.ListPartnersReque
 			s.catalog.storeEntry(studio, partnerEntry{partnerFetch: fetch, expiry: expiry})
 		}
 	}
-	return response, nil
 }
 
 // fetchPartners fetches the entries of studios. Without any, it only checks the connection.
@@ -134,14 +139,14 @@ func listStudios[Reference apiv1.StyleReference](references []Reference) (studio
 }
 
 // findPublishedStyle returns nil for a style that the cached entries lack.
-func (s *Server) findPublishedStyle(reference apiv1.StyleReference) *apiv1.StyleProfile {
-	return s.catalog.getEntry(reference.GetStudio()).published[reference.GetStyle()]
+func (c *partnerCache) findPublishedStyle(reference apiv1.StyleReference) *apiv1.StyleProfile {
+	return c.getEntry(reference.GetStudio()).published[reference.GetStyle()]
 }
 
 // matchPartnerStyle returns the catalogue's spelling of a partner's style, if it has one.
-func (s *Server) matchPartnerStyle(reference apiv1.StyleReference) string {
+func (c *partnerCache) matchPartnerStyle(reference apiv1.StyleReference) string {
 	var names []string
-	for _, style := range s.catalog.getEntry(reference.GetStudio()).offered {
+	for _, style := range c.getEntry(reference.GetStudio()).offered {
 		names = append(names, style.GetStyle())
 	}
 	name, _ := apiv1.MatchName(names, reference.GetStyle())
@@ -157,7 +162,7 @@ func (s *Server) checkPartnerStyles(weights []*apiv1.StudioWeight) error {
 			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
 				"%s offers this studio no default style at present; name a style, such as %[1]s/%s", entry.GetStudio(), offered[0].GetStyle())
 		}
-		if err := s.findPublishedStyle(entry).CheckUsable(entry.GetStudio()); err != nil {
+		if err := s.catalog.findPublishedStyle(entry).CheckUsable(entry.GetStudio()); err != nil {
 			return err
 		}
 	}

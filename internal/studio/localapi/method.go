@@ -14,9 +14,9 @@ func needsLiveRounds(request *apiv1.CreateLocalMixRequest) bool {
 }
 
 // selectMethod returns the model of the size of plan's with which every member can take part. It prefers the studio's default.
-func (s *Server) selectMethod(request *apiv1.CreateLocalMixRequest, plan *apiv1.MixPlan) string {
+func (s *Server) selectMethod(catalog *partnerCache, request *apiv1.CreateLocalMixRequest, plan *apiv1.MixPlan) string {
 	hasOlderAgent := slices.ContainsFunc(plan.GetWeights(), func(entry *apiv1.StudioWeight) bool {
-		return s.catalog.getEntry(entry.GetStudio()).hasOlderAgent
+		return catalog.getEntry(entry.GetStudio()).hasOlderAgent
 	})
 	return s.compute.Styles.SelectMethod(plan.GetModel(), !needsLiveRounds(request) && !hasOlderAgent)
 }

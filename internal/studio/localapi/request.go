@@ -24,7 +24,19 @@ const (
 
 // planMix completes and checks a designer's request. The coordinator checks the partners and the ID. The model of a repetition only
 // sets the image size.
-func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixRequest, isRepetition bool) (_ *apiv1.MixPlan, err error) {
+func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixRequest, isRepetition bool) (*apiv1.MixPlan, error) {
+	number, err := s.store.FindMix(request.GetId())
+	if number == 0 && err == nil {
+		err = s.fetchPlanningEntries(ctx, request, isRepetition)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.buildPlan(ctx, &s.catalog, request, isRepetition)
+}
+
+// buildPlan is planMix with the entries that catalog has.
+func (s *Server) buildPlan(ctx context.Context, catalog *partnerCache, request *apiv1.CreateLocalMixRequest, isRepetition bool) (*apiv1.MixPlan, error) {
 	if err := validateName(request.GetName()); err != nil {
 		return nil, err
 	}
@@ -38,11 +50,7 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 		return nil, err
 	}
 	var recordedStyles []string
-	if existing == nil {
-		if err := s.fetchPlanningEntries(ctx, request, isRepetition); err != nil {
-			return nil, err
-		}
-	} else {
+	if existing != nil {
 		for _, style := range mixes.ListStyles(existing) {
 			if style.GetStudio() == s.studio {
 				recordedStyles = append(recordedStyles, style.GetStyle())
@@ -52,7 +60,7 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	requested := proto.CloneOf(request).GetWeights()
 	for _, entry := range append(requested, own) {
 		if entry.GetStudio() != s.studio {
-			entry.Style = s.matchPartnerStyle(entry)
+			entry.Style = catalog.matchPartnerStyle(entry)
 		} else if entry.Style, err = s.resolveStyle(ctx, entry.GetStyle(), recordedStyles...); err != nil {
 			return nil, err
 		}
@@ -61,7 +69,7 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	if plan.Weights, err = normalizeWeights(own, requested); err != nil {
 		return nil, err
 	} else if isRepetition || !hasWeights(request.GetWeights()) { // The designer has stated no share.
-		s.limitWeights(plan, existing.GetMix().GetSpec())
+		s.limitWeights(catalog, plan, existing.GetMix().GetSpec())
 	}
 	if existing != nil { // Runner.CreateMix returns that mix or refuses the ID, so the current data and policy do not apply.
 		plan.Model = cmp.Or(request.GetModel(), existing.GetMix().GetSpec().GetRequest().GetModel())
@@ -80,10 +88,10 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 			mixes.ReasonOwnStylesUnsupported)
 	}
 	if request.GetModel() == "" {
-		plan.Model = s.limitModel(plan)
+		plan.Model = s.limitModel(catalog, plan)
 	}
 	if (request.GetModel() == "" || isRepetition) && s.compute.GetImageSize(plan.GetModel()) > 0 {
-		plan.Model = s.selectMethod(request, plan)
+		plan.Model = s.selectMethod(catalog, request, plan)
 	}
 	if s.compute.UsesDeposits(plan.GetModel()) && needsLiveRounds(request) {
 		return nil, apiv1.NewInvalidRequest("model %s uses deposits, which take no round count and no budget; omit those or the model",
@@ -92,13 +100,15 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	return plan, s.checkUnsharedStudios(plan)
 }
 
-// fetchPlanningEntries makes the partners' entries current if the plan of request depends on them: for the model, the weights or the
-// spelling of a style. Unlike a view, a plan never uses an absent or expired entry.
-func (s *Server) fetchPlanningEntries(ctx context.Context, request *apiv1.CreateLocalMixRequest, isRepetition bool) error {
-	weights := request.GetWeights()
+// needsEntries reports whether the plan of request depends on the partners' entries: for the model, the weights or the spelling of a style.
+func (s *Server) needsEntries(request *apiv1.CreateLocalMixRequest) bool {
 	isNamed := func(entry *apiv1.StudioWeight) bool { return entry.GetStudio() != s.studio && entry.GetStyle() != "" }
-	needsEntries := isRepetition || request.GetModel() == "" || !hasWeights(weights) || slices.ContainsFunc(weights, isNamed)
-	if studios := s.listStalePartners(listStudios(weights)); needsEntries && len(studios) > 0 {
+	return request.GetModel() == "" || !hasWeights(request.GetWeights()) || slices.ContainsFunc(request.GetWeights(), isNamed)
+}
+
+// fetchPlanningEntries makes the entries current that the plan depends on. Unlike a view, a plan never uses an absent or expired entry.
+func (s *Server) fetchPlanningEntries(ctx context.Context, request *apiv1.CreateLocalMixRequest, isRepetition bool) error {
+	if studios := s.listStalePartners(listStudios(request.GetWeights())); (isRepetition || s.needsEntries(request)) && len(studios) > 0 {
 		return s.fetchPartners(ctx, studios)
 	}
 	return nil
@@ -106,10 +116,10 @@ func (s *Server) fetchPlanningEntries(ctx context.Context, request *apiv1.Create
 
 // limitModel returns the largest model, up to that of plan, for which every partner's files have enough pixels.
 // A larger one would learn a blurred style, after a further one-time training.
-func (s *Server) limitModel(plan *apiv1.MixPlan) string {
+func (s *Server) limitModel(catalog *partnerCache, plan *apiv1.MixPlan) string {
 	name := plan.GetModel()
 	for _, entry := range plan.GetWeights() {
-		name = s.compute.Styles.LimitModel(name, int(s.findPublishedStyle(entry).GetImageSize()))
+		name = s.compute.Styles.LimitModel(name, int(catalog.findPublishedStyle(entry).GetImageSize()))
 	}
 	return name
 }

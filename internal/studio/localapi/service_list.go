@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -127,7 +128,7 @@ func (s *agentService) WatchMixes(
 	if err == nil {
 		err = stream.Send(nil) // Sends the headers, so that the caller's call returns even if there is no mix.
 	}
-	sender := &viewSender{server: s.Server, stream: stream}
+	sender := &viewSender{server: s.Server, stream: stream, comparisons: map[uint64]comparison{}}
 	for err == nil {
 		for _, number := range numbers {
 			if hasEnded, err := sender.sendView(ctx, number); err != nil || (hasEnded && watchedMix != 0) {
@@ -164,6 +165,8 @@ type viewSender struct {
 	stream *connect.ServerStream[apiv1.LocalMix]
 	// lastStatus is that of the last view, and polledStatus that of the last view after which rolePollInterval expired.
 	lastStatus, polledStatus *apiv1.MixStatus
+	// comparisons holds, by live mix, the latest refresh of its partners' entries.
+	comparisons map[uint64]comparison
 }
 
 func (v *viewSender) waitForChanges(ctx context.Context, watcher *mixes.Watcher, watchedMix uint64) ([]uint64, error) {
@@ -185,8 +188,39 @@ func (v *viewSender) sendView(ctx context.Context, number uint64) (hasEnded bool
 		if v.polledStatus != nil && v.polledStatus.GetRound() == v.lastStatus.GetRound() {
 			v.server.refreshRoles(ctx, record.GetMix())
 		}
-		v.server.refreshPartners(ctx, listStudiosToCompare(record))
+		v.refreshPartners(ctx, record)
 		err = v.stream.Send(v.server.buildView(getCaller(ctx), record))
 	}
 	return v.lastStatus.GetState().IsFinal(), err
+}
+
+// maxComparisonAge is the age up to which the entries that were fetched during a mix's training tell whether its generator is outdated.
+const maxComparisonAge = time.Minute
+
+// comparison is a refresh of the entries of a live mix's partners.
+type comparison struct {
+	startTime        time.Time
+	replacementCount uint32
+	done             chan struct{}
+}
+
+// refreshPartners fetches the entries for a mix of deposits while its generator is trained, so that the view of its success need not wait.
+func (v *viewSender) refreshPartners(ctx context.Context, record *storepb.MixRecord) {
+	spec, status := record.GetMix().GetSpec(), record.GetMix().GetStatus()
+	started := v.comparisons[spec.GetNumber()]
+	isCurrent := time.Since(started.startTime) < maxComparisonAge && started.replacementCount == status.CountReplacedDeposits()
+	if status.GetState().IsFinal() {
+		if delete(v.comparisons, spec.GetNumber()); isCurrent {
+			_ = lifecycle.WaitForTrigger(ctx, started.done)
+		} else {
+			v.server.refreshPartners(ctx, listStudiosToCompare(record))
+		}
+	} else if spec.UsesDeposits() && status.GetHasFinishedRounds() && !isCurrent {
+		done := make(chan struct{})
+		v.comparisons[spec.GetNumber()] = comparison{startTime: time.Now(), replacementCount: status.CountReplacedDeposits(), done: done}
+		go func() {
+			defer close(done)
+			v.server.refreshPartners(ctx, listStudios(spec.GetRequest().GetCohort()))
+		}()
+	}
 }

@@ -3,12 +3,14 @@ package localapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/span"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
@@ -48,13 +50,58 @@ func (s *Server) createMix(
 	ctx context.Context, request *apiv1.CreateLocalMixRequest, repeatedMix uint64,
 ) (*localMixResponse, error) {
 	start := time.Now()
-	plan, err := s.planMix(ctx, request, repeatedMix != 0)
+	mix, err := s.createMixWithoutCatalog(ctx, request, repeatedMix)
+	if mix == nil && err == nil {
+		mix, err = s.createMixWithCatalog(ctx, request, repeatedMix)
+	}
+	if err != nil {
+		return nil, err
+	}
+	span.Log(s.config.Logger, "request", mix.GetSpec().GetNumber(), start)
+	return s.showMix(ctx, mix)
+}
+
+// createMixWithoutCatalog saves the round trip for stale entries: it plans as if they restricted nothing, and the coordinator checks that.
+// It returns nil if the request needs createMixWithCatalog, which then has any entries that the coordinator has returned.
+func (s *Server) createMixWithoutCatalog(ctx context.Context, request *apiv1.CreateLocalMixRequest, repeatedMix uint64) (*apiv1.Mix, error) {
+	studios := listStudios(request.GetWeights())
+	if repeatedMix != 0 || !s.needsEntries(request) && !request.GetChecksPartnerStyles() || len(s.listStalePartners(studios)) == 0 ||
+		!s.mixes.CanStartMix() || !s.mixes.GetSessionStatus().IsConnected {
+		return nil, nil //nolint:nilnil // See above.
+	}
+	if number, err := s.store.FindMix(request.GetId()); number != 0 || err != nil {
+		return nil, err
+	}
+	plan, err := s.buildPlan(ctx, &partnerCache{}, request, false)
+	if err != nil || !s.compute.UsesDeposits(plan.GetModel()) {
+		return nil, err
+	}
+	fetch := s.catalog.beginFetch(s.mixes.GetSuccessCount())
+	complete := buildMixRequest(request, plan, getCaller(ctx).Name)
+	complete.AssumedImageSize, complete.Mix.DesignerId = s.compute.GetImageSize(plan.GetModel()), getCaller(ctx).GetID()
+	return callCoordinator(ctx, s.config.CoordinatorTimeout, codeOutcomeUnknown, func(ctx context.Context) (*apiv1.Mix, error) {
+		mix, err := s.mixes.CreateMix(ctx, complete)
+		if declined, isDeclined := errors.AsType[*client.CatalogError](err); isDeclined {
+			s.storePage(fetch, &apiv1.ListPartnersRequest{ListsOnlyNamed: true, Studios: studios}, declined.Catalog)
+		} else if !isMethodRefused(err) {
+			return mix, err
+		}
+		return nil, nil //nolint:nilnil // See above.
+	})
+}
+
+func (s *Server) createMixWithCatalog(ctx context.Context, request *apiv1.CreateLocalMixRequest, repeatedMix uint64) (*apiv1.Mix, error) {
+	planMix := s.planMix
+	if request.GetChecksPartnerStyles() {
+		planMix = s.planMixWithCatalog
+	}
+	plan, err := planMix(ctx, request, repeatedMix != 0)
 	if err != nil {
 		return nil, err
 	}
 	complete := buildMixRequest(request, plan, getCaller(ctx).Name)
 	complete.RepeatedMix, complete.Mix.DesignerId = repeatedMix, getCaller(ctx).GetID()
-	mix, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeOutcomeUnknown, func(ctx context.Context) (*apiv1.Mix, error) {
+	return callCoordinator(ctx, s.config.CoordinatorTimeout, codeOutcomeUnknown, func(ctx context.Context) (*apiv1.Mix, error) {
 		mix, err := s.mixes.CreateMix(ctx, complete)
 		if (request.GetModel() == "" || repeatedMix != 0) && s.compute.UsesDeposits(plan.GetModel()) && isMethodRefused(err) {
 			complete.Mix.Model = s.compute.Styles.SelectMethod(plan.GetModel(), false)
@@ -62,11 +109,6 @@ func (s *Server) createMix(
 		}
 		return mix, err
 	})
-	if err != nil {
-		return nil, err
-	}
-	span.Log(s.config.Logger, "request", mix.GetSpec().GetNumber(), start)
-	return s.showMix(ctx, mix)
 }
 
 func (s *agentService) CreateMix(

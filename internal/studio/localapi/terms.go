@@ -60,10 +60,10 @@ func limitDefaultBlend(info *apiv1.GeneratorInfo, spec *apiv1.MixSpec, withdrawn
 
 // limitWeights gives the first style, which is the studio's own, what exceeds the partners' terms. Those of existing, if it is not
 // nil, replace the present ones, so that a repeated request has the same weights.
-func (s *Server) limitWeights(plan *apiv1.MixPlan, existing *apiv1.MixSpec) {
+func (s *Server) limitWeights(catalog *partnerCache, plan *apiv1.MixPlan, existing *apiv1.MixSpec) {
 	weights, requested := plan.GetWeights(), proto.CloneOf(plan).GetWeights()
 	for _, entry := range weights {
-		terms := s.findPublishedStyle(entry).GetTerms()
+		terms := catalog.findPublishedStyle(entry).GetTerms()
 		if existing != nil {
 			terms = existing.GetTerms(existing.FindMember(entry.GetStudio()))
 		}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -24,6 +25,8 @@ const weightTolerance = 1e-9
 type Request struct {
 	// Mix has no head_key. With a cohort of only this studio, the mix needs no coordinator.
 	Mix *apiv1.MixRequest
+	// AssumedImageSize is that of apiv1.StartMixRequest. It needs CanStartMix, and can make CreateMix return a *client.CatalogError.
+	AssumedImageSize int
 	// The other fields stay in the studio. storepb.MixRecord documents them. The weights of OwnStyles are relative.
 	Name             string
 	OwnStyles        []*apiv1.StudioWeight
@@ -72,13 +75,14 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 	if err := r.storePendingRequest(request); err != nil {
 		return nil, err
 	}
-	mix, err := r.client.CreateMix(ctx, request.Mix)
+	mix, prefetch, err := r.startMix(ctx, request)
+	defer func() { r.releaseAtEnd(mix, prefetch) }()
 	if err == nil {
 		if err = r.RecordResponse(mix); err != nil {
 			err = fmt.Errorf("mix %d was created, but this agent cannot record it: %w", mix.GetSpec().GetNumber(), err)
 		}
 	}
-	if err == nil || apiv1.FindRefusal(err) != nil {
+	if _, isDeclined := errors.AsType[*client.CatalogError](err); err == nil || isDeclined || apiv1.FindRefusal(err) != nil {
 		err = cmp.Or(err, r.store.DeletePendingRequest(formatRequestKey(request.Mix)))
 	}
 	if err != nil {

@@ -21,7 +21,8 @@ type recordKeeper struct {
 	progressWriteCount uint64
 	// earlierConnectionUnixMs is a time of the coordinator at or after which the agent of an earlier store was connected, or 0.
 	earlierConnectionUnixMs int64
-	// successOrdinals numbers, from 1, the mixes with partners whose success this process has recorded.
+	// successOrdinals numbers, from 1 to successCount, the mixes for which this process has recorded a status with hasFixedRevisions.
+	successCount    int
 	successOrdinals map[uint64]int
 	// lastSuccessOrdinals holds, by studio, the highest of those numbers among its mixes.
 	lastSuccessOrdinals map[string]int
@@ -40,8 +41,9 @@ func (k *recordKeeper) putRecord(previous, record *storepb.MixRecord) error {
 		(record.GetIsDeleted() || status.GetIsDeleted() || k.getMigratedFacts(spec).IsDeleted) {
 		record.IsDeleted, record.Generator, record.Name = true, nil, ""
 	}
-	if HasSucceeded(status) && !HasSucceeded(held) && !IsLocal(spec) {
-		k.successOrdinals[spec.GetNumber()] = len(k.successOrdinals) + 1
+	if hasFixedRevisions(spec, held, status) {
+		k.successCount++
+		k.successOrdinals[spec.GetNumber()] = k.successCount
 		for _, share := range spec.GetRequest().GetCohort() {
 			k.lastSuccessOrdinals[share.GetStudio()] = k.successOrdinals[spec.GetNumber()]
 		}
@@ -59,6 +61,15 @@ func (k *recordKeeper) putRecord(previous, record *storepb.MixRecord) error {
 	return err
 }
 
+// hasFixedRevisions reports whether the change from held to status fixes the partners' revisions in the generator. In a mix of deposits,
+// the version and each replacement do so before the success.
+func hasFixedRevisions(spec *apiv1.MixSpec, held, status *apiv1.MixStatus) bool {
+	if spec.UsesDeposits() {
+		return status.GetHasFinishedRounds() && (!held.GetHasFinishedRounds() || status.CountReplacedDeposits() != held.CountReplacedDeposits())
+	}
+	return HasSucceeded(status) && !HasSucceeded(held) && !IsLocal(spec)
+}
+
 // SyncProgress makes the versions of all records durable. It must precede the display of a mix, because a restarted agent
 // shows its stored records until it has connected. The fsync of any upload since then saves that of the store.
 func (k *recordKeeper) SyncProgress() error {
@@ -68,11 +79,11 @@ func (k *recordKeeper) SyncProgress() error {
 	return k.config.Group.CheckStoreError(k.config.Store.SyncForDisplay(writeCount))
 }
 
-// GetSuccessCount returns the number of mixes with partners whose success this process has recorded.
+// GetSuccessCount returns the number of changes with hasFixedRevisions that this process has recorded.
 func (k *recordKeeper) GetSuccessCount() int {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return len(k.successOrdinals)
+	return k.successCount
 }
 
 // HasStudioSucceededSince reports whether HasSucceededSince holds for any mix that includes studio.
@@ -82,7 +93,7 @@ func (k *recordKeeper) HasStudioSucceededSince(studio string, successCount int) 
 	return k.lastSuccessOrdinals[studio] > successCount
 }
 
-// HasSucceededSince reports whether the success of a mix was recorded after GetSuccessCount returned successCount.
+// HasSucceededSince reports whether the revisions of a mix were fixed after GetSuccessCount returned successCount.
 func (k *recordKeeper) HasSucceededSince(number uint64, successCount int) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()

@@ -38,12 +38,16 @@ type styleKey struct {
 	ownStyle string
 }
 
-func newStyleKey(mix *apiv1.Mix, memberIndex int) styleKey {
-	request, member := mix.GetSpec().GetRequest(), mix.GetStatus().GetMembers()[memberIndex]
+func formatFileName(request *apiv1.MixRequest, memberIndex int) string {
 	share := request.GetCohort()[memberIndex]
 	name := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", request.GetModel(), share.GetStudio(), share.GetStyle()))
+	return fmt.Sprintf("%x", name[:16])
+}
+
+func newStyleKey(mix *apiv1.Mix, memberIndex int) styleKey {
+	request, member := mix.GetSpec().GetRequest(), mix.GetStatus().GetMembers()[memberIndex]
 	return styleKey{
-		fileName: fmt.Sprintf("%x", name[:16]), revision: member.GetStyleRevision(), ancestryDigest: member.GetAncestryDigest(),
+		fileName: formatFileName(request, memberIndex), revision: member.GetStyleRevision(), ancestryDigest: member.GetAncestryDigest(),
 		ownStyle: request.GetCohort()[0].GetStyle(),
 	}
 }
@@ -120,6 +124,18 @@ func (c *cache) acquireSource(key styleKey, own *flight, isUsable func(*flight) 
 	}
 	c.flights[key] = append(c.flights[key], own)
 	return kept, own
+}
+
+// peekSources returns the file of a style, and its oldest running flight for ownStyle, of any revision. Each may be nil.
+func (c *cache) peekSources(fileName, ownStyle string) (kept *storepb.KeptStyle, oldest *flight) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key, flights := range c.flights {
+		if key.fileName == fileName && key.ownStyle == ownStyle && (oldest == nil || flights[0].originMix < oldest.originMix) {
+			oldest = flights[0]
+		}
+	}
+	return c.readFile(fileName), oldest
 }
 
 // finishFlight passes result, which may be nil, to the mixes that wait for own, and stores it.

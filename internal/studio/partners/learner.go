@@ -1,6 +1,6 @@
 // Package partners learns the partners' styles of a mix of deposits at its requester, and keeps them for later mixes.
 //
-// Each use of a deposit is one call, in which the coordinator records the delivery and decides whether a kept generator may be reused.
+// For each use of a deposit, the coordinator records the delivery and decides whether a kept generator may be reused.
 // So the kept files only save work: any of them may be lost, or be older than a withdrawal. journal/reuse.md compares the designs.
 package partners
 
@@ -54,8 +54,9 @@ type Config struct {
 
 // Learner is safe for concurrent use.
 type Learner struct {
-	config Config
-	cache  *cache
+	config     Config
+	cache      *cache
+	prefetches prefetchTable
 	// sweepTrigger wakes Run.
 	sweepTrigger chan struct{}
 }
@@ -117,13 +118,15 @@ func (l *Learner) LearnPartners(ctx context.Context, task Task) ([]*Style, error
 	members := task.Mix.GetStatus().GetMembers()
 	learned, partnerCount := make([]*Style, len(members)), task.Mix.GetStatus().CountActiveMembers()-1
 	var finishedCount atomic.Int64
+	prefetch := l.prefetches.findPrefetch(task.Mix.GetSpec().GetRequest().GetId())
+	defer prefetch.Release()
 	group, ctx := errgroup.WithContext(ctx)
 	for index, member := range members {
 		if index == 0 || !member.IsActive() {
 			continue
 		}
 		group.Go(func() (err error) {
-			learned[index], err = (&partnerRun{Learner: l, task: task, memberIndex: index}).learnStyle(ctx)
+			learned[index], err = (&partnerRun{Learner: l, task: task, memberIndex: index, prefetch: prefetch}).learnStyle(ctx)
 			if err == nil && task.ReportProgress != nil {
 				task.ReportProgress(float64(finishedCount.Add(1)) / float64(partnerCount))
 			}
@@ -162,6 +165,8 @@ type partnerRun struct {
 	isDelivered bool
 	download    *apiv1.GetDepositResponse
 	isShared    func() bool
+	// prefetch may be nil.
+	prefetch *Prefetch
 }
 
 func (r *partnerRun) getSpec() *apiv1.MixSpec { return r.task.Mix.GetSpec() }
@@ -232,15 +237,8 @@ func (r *partnerRun) takeDownload(kept *storepb.KeptStyle) {
 // requestDelivery records the use of the deposit, and downloads it unless the run has it or source, which may be nil, brings it. It reports
 // whether the generator of source may be reused.
 func (r *partnerRun) requestDelivery(ctx context.Context, source *flight) (isAllowed bool, err error) {
-	request := &apiv1.GetDepositRequest{Mix: r.getSpec().GetNumber(), MemberIndex: uint32(r.memberIndex)}
-	if source != nil {
-		request.OriginMix, request.CanDiscardGenerator = source.originMix, true
-	}
-	if r.download != nil || source != nil && bytes.Equal(source.digest, r.digest) {
-		request.HeldDigest = r.digest
-	}
 	start := time.Now()
-	response, err := r.config.Coordinator.UseDeposit(ctx, request)
+	request, response, err := r.fetchDelivery(ctx, source)
 	span.Log(r.config.Logger, "deposit", request.GetMix(), start, "bytes", len(response.GetDelta())+len(response.GetSealedHead()))
 	switch {
 	case apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_DEPOSIT_ENDED:
@@ -255,6 +253,29 @@ func (r *partnerRun) requestDelivery(ctx context.Context, source *flight) (isAll
 	}
 	r.isDelivered = true
 	return response.GetAllowsReuse() || request.GetOriginMix() == request.GetMix(), nil
+}
+
+// fetchDelivery returns the prefetched answer if that is to the same question, and otherwise calls the coordinator.
+func (r *partnerRun) fetchDelivery(ctx context.Context, source *flight) (*apiv1.GetDepositRequest, *apiv1.GetDepositResponse, error) {
+	request := &apiv1.GetDepositRequest{Mix: r.getSpec().GetNumber(), MemberIndex: uint32(r.memberIndex)}
+	if source != nil {
+		request.OriginMix, request.CanDiscardGenerator = source.originMix, true
+	}
+	isHeld := r.download != nil || source != nil && bytes.Equal(source.digest, r.digest)
+	prefetched, originMix := r.prefetch.takeDelivery(ctx, r.memberIndex)
+	if !bytes.Equal(prefetched.GetDeposit().GetDigest(), r.digest) {
+		prefetched = nil
+	} else if len(prefetched.GetDelta()) > 0 {
+		r.download, isHeld = prefetched, true
+	}
+	if isHeld {
+		request.HeldDigest = r.digest
+	}
+	if prefetched != nil && isHeld && (source == nil || source.originMix == originMix) {
+		return request, prefetched, nil
+	}
+	response, err := r.config.Coordinator.UseDeposit(ctx, request)
+	return request, response, err
 }
 
 // openDeposit returns the member's trunk and head.
