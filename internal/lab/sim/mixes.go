@@ -44,7 +44,7 @@ type mixTracker struct {
 	// cohort begins with the requester.
 	cohort []*consortium.Studio
 	latest atomic.Pointer[apiv1.LocalMix]
-	// durableTime and refusal are written by runMix only.
+	// durableTime and refusal are written by runMix only. The former is when the agent first showed the mix's present generator.
 	durableTime time.Time
 	refusal     error
 }
@@ -113,9 +113,9 @@ func (m *mixTracker) createAndWatch(ctx context.Context, processes *consortium.C
 	}
 	defer func() { _ = stream.Close() }()
 	for stream.Receive() {
-		m.latest.Store(stream.Msg())
-		if generator := stream.Msg().GetGenerator(); generator != nil {
-			m.durableTime = time.UnixMilli(generator.GetDurableUnixMs())
+		previous := m.latest.Swap(stream.Msg())
+		if generator := stream.Msg().GetGenerator(); generator != nil && generator.GetDurableUnixMs() != previous.GetGenerator().GetDurableUnixMs() {
+			m.durableTime = time.Now()
 		}
 		// After a wipe, the generator of a complete mix is absent until the agent has trained it again.
 		state := stream.Msg().GetMix().GetStatus().GetState()
