@@ -47,7 +47,7 @@ type supervisor struct {
 	connection  *connection
 	reconnected chan struct{} // closed and replaced when connection changes
 
-	// Only run, or the watchSilence that it waits for, uses these.
+	// Only run, or the watchSilence that it waits for and its earlyDial, uses these.
 	failures           map[string]error // by address, since the last backoff or stable connection
 	lastAddress        string
 	prefersLastAddress bool

@@ -73,8 +73,8 @@ func (p *pendingCalls) getStartTime() (startTime time.Time, isPending bool) {
 }
 
 // waitForSilence requests heartbeats while calls are pending. It returns the time of the last read once the node has
-// been silent for timeout, and false if conn has failed.
-func (c *Client) waitForSilence(conn *connection, timeout time.Duration) (int64, bool) {
+// been silent for timeout, and false if conn has failed. It calls reportSilence with the present duration of each silence that it finds.
+func (c *Client) waitForSilence(conn *connection, timeout time.Duration, reportSilence func(time.Duration)) (int64, bool) {
 	for conn.ctx.Err() == nil {
 		startTime, isPending := c.pending.getStartTime()
 		if !isPending {
@@ -96,8 +96,11 @@ func (c *Client) waitForSilence(conn *connection, timeout time.Duration) (int64,
 			heartbeatDelay = interval
 		}
 		// A call on an idle connection waits as long as it would after the average heartbeat of a subscribed session.
-		if silenceDelay := max(time.Duration(lastRead), pendingSince-echoDelay) + timeout - now; silenceDelay > 0 {
-			_ = clock.Sleep(conn.ctx, min(heartbeatDelay, silenceDelay))
+		silence := now - max(time.Duration(lastRead), pendingSince-echoDelay)
+		if reportSilence(silence); silence < silenceTimeout {
+			_ = clock.Sleep(conn.ctx, min(heartbeatDelay, silenceTimeout-silence))
+		} else if silence < timeout {
+			_ = clock.Sleep(conn.ctx, min(heartbeatDelay, timeout-silence))
 		} else if clock.Sleep(conn.ctx, silenceRecheckDelay) == nil && conn.lastRead.Load() == lastRead {
 			return lastRead, true
 		}
@@ -109,13 +112,21 @@ func (c *Client) waitForSilence(conn *connection, timeout time.Duration) (int64,
 func (s *supervisor) watchSilence(conn *connection) (replacement *connection) {
 	timeout := silenceTimeout + silenceRoundTripCount*conn.roundTripTime
 	for {
-		lastRead, isSilent := s.client.waitForSilence(conn, timeout)
-		if !isSilent {
-			return nil
+		var early *earlyDial
+		lastRead, isSilent := s.client.waitForSilence(conn, timeout, func(silence time.Duration) {
+			if silence < silenceTimeout {
+				early.discardConnection()
+				early = nil
+			} else if early == nil && s.client.getSubscription() != nil && s.getReturnAddress(conn) == "" {
+				early = s.startEarlyDial()
+			}
+		})
+		if replacement = early.takeConnection(); !isSilent {
+			return replacement
 		}
 		s.isReturnProbeDue = conn.hasPartialTransfer.Load() && s.client.hasUnfinishedUpload() &&
 			time.Since(s.returnProbeTime) >= returnProbeInterval
-		if s.client.getSubscription() == nil {
+		if s.client.getSubscription() == nil && replacement == nil {
 			if replacement = s.dialWhileSilent(conn, lastRead); replacement == nil && conn.lastRead.Load() != lastRead {
 				s.redialStartTime = time.Time{}
 				continue
@@ -123,6 +134,37 @@ func (s *supervisor) watchSilence(conn *connection) (replacement *connection) {
 		}
 		conn.fail(fmt.Errorf("no data received for %v", timeout.Round(time.Millisecond)))
 		return replacement
+	}
+}
+
+// earlyDial opens the replacement of a subscribed session's connection during the round trips that follow silenceTimeout, which are as
+// many as a handshake takes. Its methods accept a nil receiver.
+type earlyDial struct {
+	supervisor *supervisor
+	cancel     context.CancelFunc
+	result     chan *connection
+}
+
+func (s *supervisor) startEarlyDial() *earlyDial {
+	ctx, cancel := context.WithCancel(s.ctx)
+	dial := &earlyDial{supervisor: s, cancel: cancel, result: make(chan *connection, 1)}
+	s.client.goroutines.Go(func() { dial.result <- s.dialAnyNode(ctx) })
+	return dial
+}
+
+// takeConnection ends the dial. It returns nil if no handshake has ended, so that a link that is down does not delay HandleDisconnect.
+func (d *earlyDial) takeConnection() *connection {
+	if d == nil {
+		return nil
+	}
+	d.cancel()
+	defer clear(d.supervisor.failures)
+	return <-d.result
+}
+
+func (d *earlyDial) discardConnection() {
+	if conn := d.takeConnection(); conn != nil {
+		conn.fail(context.Canceled)
 	}
 }
 
