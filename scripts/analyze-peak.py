@@ -17,7 +17,7 @@ from statistics import fmean
 
 STEPS = ("request", "version", "deposit", "task", "write")
 # An instant belongs to the first state that applies.
-STATES = ("computing", "disk", "receiving", "coordinator", "other", "idle")
+STATES = ("computing", "disk", "receiving", "coordinator", "partners", "other", "idle")
 
 
 @dataclass(frozen=True)
@@ -38,6 +38,12 @@ class Mix:
     start: float
     end: float
     spans: list[Span]
+
+    def get_partner_wait(self) -> tuple[float, float, str]:
+        """Returns the interval from the request's answer to the last version, which needs every member's deposit."""
+        request_end = find_end(self.spans, "request")
+        version_start = max((span.start for span in self.spans if span.fields["step"] == "version"), default=math.inf)
+        return request_end, max(request_end, version_start), "partners"
 
 
 def read_spans(path: Path) -> list[Span]:
@@ -85,7 +91,7 @@ def list_intervals(spans: Iterable[Span]) -> list[tuple[float, float, str]]:
 def divide_mix_time(mix: Mix, studio_spans: list[Span]) -> dict[str, float]:
     """Returns the seconds in each of the mix's own states. It is queued while only other mixes' tasks or downloads run."""
     foreign = [(span.start, span.end, "other") for span in studio_spans if span.get_state() in ("computing", "receiving")]
-    seconds = divide_time(mix.start, mix.end, list_intervals(mix.spans) + foreign)
+    seconds = divide_time(mix.start, mix.end, [*list_intervals(mix.spans), mix.get_partner_wait(), *foreign])
     seconds["queued"], seconds["other"] = seconds["other"], seconds["idle"]
     return seconds
 
@@ -111,7 +117,10 @@ def print_studios(spans_by_studio: dict[str, list[Span]], mixes: list[Mix], star
     cutoff = ends[ordered[math.ceil(0.9 * len(ordered)) - 1]]
     divisions, rows = [], {}
     for studio, spans in spans_by_studio.items():
-        intervals = list_intervals(spans) + [(mix.start, mix.end, "other") for mix in mixes if mix.studio == studio]
+        intervals = list_intervals(spans)
+        for mix in mixes:
+            if mix.studio == studio:
+                intervals += [(mix.start, mix.end, "other"), mix.get_partner_wait()]
         divisions.append(divide_time(start, cutoff, intervals))
         tasks = [span.fields for span in spans if span.fields["step"] == "task" and span.start >= start]
         reuse_counts = Counter(task["is_reused"] for task in tasks if task["kind"] == "partner")
