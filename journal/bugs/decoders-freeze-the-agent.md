@@ -19,8 +19,17 @@ CPU time; `GOGC=5` gave 853 MiB against 879.
 **Tests.** `TestWebAssemblyDecodersRunInAReusedChildProcess`, `TestWebAssemblyDecodersAreChargedTheirMeasuredMemory`.
 
 **Cost.** At 12 megapixels, AVIF files are decoded one at a time and HEIC files two at a time, instead of six. One AVIF above
-9 megapixels still exceeds the 640 MB budget by itself.
+14 megapixels still exceeds the 640 MB budget by itself.
 
-**Open (files/08).** `TestOneAVIFPhotoFitsTheMemoryBudget` is the expected failure. wazero grows a module's memory with `append`, also in
-version 1.12.0, so the old and the new copy exist together. It avoids that only if the runtime is configured to reserve the memory, and v0.4.4 of the
-AVIF module, the only version available, creates its own. Refusing photos above 9 megapixels would keep the budget, but is worse than the bug.
+**Second fix (files/08).** wazero grows a module's memory with `append`. The earlier copies were garbage, but the child's concurrent collection could not finish while
+the module ran on its only thread, which is why the limit and `GOGC` had no effect. With `GODEBUG=gcstoptheworld=2`, the allocation itself collects, and the limit then
+returns the pages. `TestDecoderProcessOfAVIFPhotoStaysWithinTheMemoryBudget` measures the real process.
+
+| Peak of the child, MiB; CPU-seconds | Before | Stopping collections | With `GOGC=10` | With a limit (chosen) |
+|---|---|---|---|---|
+| 12 megapixels | 821; 3.4 | 784; 3.8 | 677; 3.7 | 513; 3.8 |
+| 12 megapixels, 4:4:4 with transparency | 1,233; 4.5 | | | 714; 5.4 |
+| 24 megapixels | 1,560; 5.9 | | | 980; 5.7 |
+
+**Open (files/08).** `TestOneAVIFPhotoFitsTheMemoryBudget` is the expected failure, now at 24 megapixels. The old and the new copy still exist together. wazero avoids that only if the
+runtime is configured to reserve the memory, and v0.4.4 of the AVIF module, the only version available, creates its own. Refusing large photos would keep the budget, but is worse than the bug.

@@ -37,7 +37,7 @@ const (
 )
 
 // moduleBytesPerPixel holds the peak memory of each format with a WebAssembly decoder, which keeps several copies of the image.
-var moduleBytesPerPixel = map[string]int64{"AVIF": 66, "HEIC": 18}
+var moduleBytesPerPixel = map[string]int64{"AVIF": 39, "HEIC": 18}
 
 // decodeBudget bounds the memory of the images that the whole process decodes at once.
 var decodeBudget = semaphore.NewWeighted(decodeBudgetBytes)

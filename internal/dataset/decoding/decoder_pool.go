@@ -15,6 +15,11 @@ import (
 // decoderIdleTimeout keeps a process for the next file, because compiling a module costs as much as decoding a photo.
 const decoderIdleTimeout = 10 * time.Second
 
+// decoderEnvironment gives a decoder process one thread, so that it keeps to its compute slot. A module's memory is copied whenever it grows,
+// and a concurrent collection cannot finish while the module runs. So the allocation of each copy collects the earlier ones, and the
+// memory limit returns their pages.
+var decoderEnvironment = []string{decoderVariable + "=1", "GOMAXPROCS=1", "GODEBUG=gcstoptheworld=2", "GOMEMLIMIT=128MiB"}
+
 // decoderPool holds idle decoder processes.
 type decoderPool struct {
 	mutex     sync.Mutex
@@ -37,8 +42,7 @@ func startDecoderProcess() (*decoderProcess, error) {
 	}
 	command := exec.Command(executable) //nolint:noctx // The process outlives the request that starts it.
 	command.Args[0] = os.Args[0]
-	// With one thread the process keeps to its compute slot, and no collector thread spins while it waits for the module.
-	command.Env = append(os.Environ(), decoderVariable+"=1", "GOMAXPROCS=1")
+	command.Env = slices.Concat(os.Environ(), decoderEnvironment)
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {

@@ -98,7 +98,7 @@ func TestWebAssemblyDecodersRunInAReusedChildProcess(t *testing.T) {
 }
 
 func TestWebAssemblyDecodersAreChargedTheirMeasuredMemory(t *testing.T) {
-	for name, measuredBytes := range map[string]int64{"color_lossy.avif": 800 << 20, "color_lossy.heic": 280 << 20} {
+	for name, measuredBytes := range map[string]int64{"color_lossy.avif": 513 << 20, "color_lossy.heic": 280 << 20} {
 		fileFormat, err := detectFormat(OpenBytes(datasettest.ReadFormatSamples(t)[name]))
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, fileFormat.estimateMemoryBytes(image.Config{Width: 3024, Height: 4032}), measuredBytes)
