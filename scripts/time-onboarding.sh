@@ -28,6 +28,9 @@ has_style() { [[ $("$binary" studio style list --home timed) == *"$1"* ]]; }
 join_studio() { run_quietly studio join "$("$binary" admin invite "$1" --home cluster/admin 2>/dev/null)" --data "$2" --share-with all --home "$1"; }
 print_usage() { awk 'NR == 1 { cpu = ($14 + $15) / 100 } /VmHWM/ { printf "  %d CPU-seconds, peak %d MiB\n", cpu, $2 / 1024 }' "/proc/$1/"{stat,status}; }
 create_mix() { run_quietly mix create --style "${styles[0]}" --with partner --wait --home timed; }
+create_partner_mix() { run_quietly mix create --with "timed/${styles[0]}" --wait --home partner; }
+describe_style() { "$binary" studio style list --home timed | awk -v name="${styles[0]}" '$1 == name { print $2, $3 }'; }
+has_changed_style() { [[ $(describe_style) != "$1" ]]; }
 start_timer() { start_time=$EPOCHREALTIME && echo "time=$(date -u +%FT%T.%3NZ) $1" >>script.log; }
 print_time() {
   echo "time=$(date -u +%FT%T.%3NZ) $1" >>script.log
@@ -66,16 +69,22 @@ for style in "${styles[@]}"; do run_quietly studio share all --style "$style" --
 print_time "styles shared"
 create_mix
 print_time "first mix"
+create_partner_mix
+print_time "partner's first mix"
 if [[ -z ${FIRST_STYLE_ONLY:-} ]]; then
   wait_until has_trained timed "${#styles[@]}"
   print_time "${#styles[@]} styles" "$join_time"
 fi
 for kind in unread read; do
   photo=$(find_photo "$([[ $kind == read ]] && echo 1 || echo 0)") || continue
+  description=$(describe_style)
   start_timer "deletion of $photo"
   mv "$photo" deleted
+  wait_until has_changed_style "$description"
+  print_time "deletion noticed"
   create_mix
-  print_time "mix after the deletion of one $kind pair"
+  create_partner_mix
+  print_time "partner's mix after the deletion of one $kind pair"
 done
 echo "home: $(du -sm timed | cut -f1) MiB; the agent and each worker:"
 for process_id in "${process_ids[@]}"; do print_usage "$process_id"; done
