@@ -32,6 +32,8 @@ type IdentifiedStyle struct {
 	// FileSum is a hash of the paths and the content digests of all of the style's pairs, including the unusable ones. ByteSum is
 	// that of their paths and all their bytes.
 	FileSum, ByteSum uint64
+	// DigestSum is ByteSum without the paths.
+	DigestSum uint64
 	// IsInvalid marks ConflictStyle, and a definition with an invalid name, which has the path of its file as its name.
 	IsDefinition, IsInvalid, HasUnmatchedLine bool
 	// Lines are those of a definition with a valid name.
@@ -70,7 +72,7 @@ func (l *Listing) IdentifyPairs(ctx context.Context, fingerprints *Fingerprints,
 	return l.identifyPairs(ctx, fingerprints, retryTime, true)
 }
 
-// IdentifyHashedPairs is IdentifyPairs without any read. A file that HashFiles has not reached counts as unreadable.
+// IdentifyHashedPairs is IdentifyPairs without any read. A file that has not been hashed counts as unreadable.
 func (l *Listing) IdentifyHashedPairs(ctx context.Context, fingerprints *Fingerprints, retryTime time.Time) ([]IdentifiedStyle, error) {
 	return l.identifyPairs(ctx, fingerprints, retryTime, false)
 }
@@ -99,6 +101,7 @@ func (l *Listing) identifyPairs(ctx context.Context, fingerprints *Fingerprints,
 		}
 		for index, files := range style.pairs {
 			for side, file := range files {
+				identified.DigestSum += results[index][side].FileDigest
 				identified.FileSum += crc64.Update(results[index][side].ContentDigest, crc64Table, []byte(file.path))
 				identified.ByteSum += computeEntryID(results[index][side].FileDigest, crc64.Checksum([]byte(file.path), crc64Table))
 			}
@@ -108,7 +111,9 @@ func (l *Listing) identifyPairs(ctx context.Context, fingerprints *Fingerprints,
 		}
 		styles, allKeys = append(styles, identified), append(allKeys, keys...)
 	}
-	fingerprints.retainKeys(allKeys)
+	if mayRead { // Until then, an unhashed file may be a moved one.
+		fingerprints.retainKeys(allKeys)
+	}
 	return styles, nil
 }
 

@@ -29,6 +29,11 @@ type imageFile struct {
 	isPlaceholder bool
 }
 
+// fileStamp is the part of a file's status that a move keeps. It only orders the hashing.
+type fileStamp struct{ sizeBytes, modifiedNs int64 }
+
+func (f imageFile) getStamp() fileStamp { return fileStamp{f.status.sizeBytes, f.status.modifiedNs} }
+
 func (f imageFile) computeVersionKey() importing.VersionKey {
 	encoded := append(make([]byte, 0, 256), byte(f.part))
 	for _, value := range [...]int64{f.status.sizeBytes, f.status.modifiedNs, f.status.changedNs} {

@@ -40,6 +40,7 @@ type fingerprint struct {
 	Signature   *resemblance.Signature
 	failure     error
 	failureTime time.Time
+	stamp       fileStamp
 }
 
 // DecodeFingerprints returns an empty cache unless encoded is a result of Encode.
@@ -68,6 +69,42 @@ func (f *Fingerprints) putFingerprint(key fingerprintKey, value fingerprint) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.files[key] = value
+}
+
+// listVanishedFiles returns the ContentDigest of each hashed file that is not in isPresent.
+func (f *Fingerprints) listVanishedFiles(isPresent map[importing.VersionKey]bool) map[fileStamp]uint64 {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	digests := map[fileStamp]uint64{}
+	for key, known := range f.files {
+		if known.FileDigest != 0 && !isPresent[key.Version] {
+			digests[known.stamp] = known.ContentDigest
+		}
+	}
+	return digests
+}
+
+// copyDecodings gives each moved, copied or touched file the decoding of another with the same bytes and side. It omits a possible
+// sketch without a Signature, which it may get at another style's image size.
+func (f *Fingerprints) copyDecodings() {
+	type contentKey struct {
+		fileDigest uint64
+		side       int
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	decodedKeys := map[contentKey]fingerprintKey{}
+	for key, known := range f.files {
+		if known.PixelDigest != "" && (key.Side == photoSide || known.Signature != nil) {
+			decodedKeys[contentKey{known.FileDigest, key.Side}] = key
+		}
+	}
+	for key, known := range f.files {
+		if decodedKey, isDecoded := decodedKeys[contentKey{known.FileDigest, key.Side}]; isDecoded && known.PixelDigest == "" && known.failure == nil {
+			known.PixelDigest, known.Signature = f.files[decodedKey].PixelDigest, f.files[decodedKey].Signature
+			f.files[key] = known
+		}
+	}
 }
 
 func (f *Fingerprints) retainKeys(keys []fingerprintKey) {
@@ -121,7 +158,7 @@ func (s *Style) completeFingerprint(ctx context.Context, pending PendingFile, ha
 	if !isSketch && pending.key.Side != sketchSide { // A dark image of an undeclared side is no sketch.
 		loaded, _, err = pending.file.loadImage(ctx, s.directory, photoSide, photoOptions)
 	}
-	result := fingerprint{ContentDigest: hashed.ContentDigest, FileDigest: hashed.FileDigest, failure: err, failureTime: time.Now()}
+	result := fingerprint{ContentDigest: hashed.ContentDigest, FileDigest: hashed.FileDigest, stamp: hashed.stamp, failure: err, failureTime: time.Now()}
 	if err == nil {
 		result.FileDigest, result.PixelDigest = loaded.Digest, string(loaded.PixelDigest[:])
 	}

@@ -5,55 +5,107 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/sketchmix/sketchmix/internal/dataset/importing"
 )
 
-// HashFiles caches the digests that IdentifyPairs needs, and returns the number of files that it has read for that. It starts no
-// further file once isExpired is true. It begins with each style's lowest content IDs, because training has read those pairs.
-func (l *Listing) HashFiles(ctx context.Context, fingerprints *Fingerprints, isExpired func() bool) (readCount int, err error) {
-	type rankedPair struct {
-		style *Style
-		files filePair
-		rank  uint64
-	}
-	var count atomic.Int64
-	readFiles := func(pairs []rankedPair, isComplete bool) error {
-		return runOnAllCores(ctx, len(pairs), func(_ context.Context, index int) error {
-			for side := 0; side < sideCount && !isExpired(); side++ {
-				if _, isRead := pairs[index].style.identifyFile(pairs[index].files, side, fingerprints, isComplete); isRead {
-					count.Add(1)
-				}
-			}
-			return nil
-		})
-	}
-	compareRanks := func(first, second rankedPair) int { return cmp.Compare(first.rank, second.rank) }
-	var pending []rankedPair
+// UnhashedPairs holds the pairs of a listing whose digests are not cached.
+type UnhashedPairs struct {
+	fingerprints *Fingerprints
+	// Both lists have one element per style. An urgent pair is required, or may be a moved one from which a deposit has learned.
+	urgent, others [][]unhashedPair
+}
+
+type unhashedPair struct {
+	style *Style
+	files filePair
+	// rank is the expected content ID, and then the pair's index in the order of those.
+	rank uint64
+}
+
+// ListUnhashedPairs reads no file. isRequired selects the pairs that are urgent although they are new.
+func (l *Listing) ListUnhashedPairs(fingerprints *Fingerprints, isRequired func(photoPath string) bool) UnhashedPairs {
+	unhashed := UnhashedPairs{fingerprints: fingerprints}
+	listVanished := sync.OnceValue(func() map[fileStamp]uint64 { return fingerprints.listVanishedFiles(l.ListVersionKeys()) })
 	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
-		var pairs []rankedPair
+		var urgent, others []unhashedPair
 		for _, files := range style.pairs {
-			if style.findEntryID(files, fingerprints) == 0 {
-				pairs = append(pairs, rankedPair{style: style, files: files})
+			if style.findEntryID(files, fingerprints) != 0 {
+				continue
+			}
+			pair := unhashedPair{style: style, files: files}
+			for _, file := range files {
+				pair.rank += listVanished()[file.getStamp()]
+			}
+			if pair.rank != 0 || isRequired(files[photoSide].path) {
+				urgent = append(urgent, pair)
+			} else {
+				others = append(others, pair)
 			}
 		}
-		if err := readFiles(pairs, false); err != nil {
-			return 0, err
+		if len(urgent) > 0 {
+			unhashed.urgent = append(unhashed.urgent, urgent)
 		}
-		for index := range pairs {
+		unhashed.others = append(unhashed.others, others)
+	}
+	return unhashed
+}
+
+// HasUrgentPair reports whether HashUrgentFiles has any work.
+func (u UnhashedPairs) HasUrgentPair() bool { return len(u.urgent) > 0 }
+
+// HashUrgentFiles caches the urgent pairs' digests, and returns the number of files that it has read for that. It starts no further
+// file once isExpired is true. It begins with each style's lowest content IDs, because training has read those pairs.
+func (u UnhashedPairs) HashUrgentFiles(ctx context.Context, isExpired func() bool) (readCount int, err error) {
+	return u.readFiles(ctx, interleaveByRank(u.urgent), true, isExpired)
+}
+
+// HashOtherFiles is HashUrgentFiles for the remaining pairs, whose content IDs need a short read of each file first.
+func (u UnhashedPairs) HashOtherFiles(ctx context.Context, isExpired func() bool) (readCount int, err error) {
+	if readCount, err = u.readFiles(ctx, slices.Concat(u.others...), false, isExpired); err != nil {
+		return readCount, err
+	}
+	for _, pairs := range u.others {
+		for index, pair := range pairs {
 			for side := range sideCount {
-				pairs[index].rank += fingerprints.getFingerprint(style.buildFingerprintKey(pairs[index].files, side)).ContentDigest
+				pairs[index].rank += u.fingerprints.getFingerprint(pair.style.buildFingerprintKey(pair.files, side)).ContentDigest
 			}
 		}
+	}
+	completedCount, err := u.readFiles(ctx, interleaveByRank(u.others), true, isExpired)
+	return readCount + completedCount, err
+}
+
+// interleaveByRank returns the lowest pair of each list, then the second lowest of each, and so on.
+func interleaveByRank(lists [][]unhashedPair) []unhashedPair {
+	compareRanks := func(first, second unhashedPair) int { return cmp.Compare(first.rank, second.rank) }
+	for _, pairs := range lists {
 		slices.SortFunc(pairs, compareRanks)
 		for index := range pairs {
 			pairs[index].rank = uint64(index)
 		}
-		pending = append(pending, pairs...)
 	}
-	slices.SortFunc(pending, compareRanks)
-	err = readFiles(pending, true)
+	interleaved := slices.Concat(lists...)
+	slices.SortFunc(interleaved, compareRanks)
+	return interleaved
+}
+
+// readFiles passes isComplete to identifyFile.
+func (u UnhashedPairs) readFiles(ctx context.Context, pairs []unhashedPair, isComplete bool, isExpired func() bool) (readCount int, err error) {
+	var count atomic.Int64
+	err = runOnAllCores(ctx, len(pairs), func(_ context.Context, index int) error {
+		for side := 0; side < sideCount && !isExpired(); side++ {
+			if _, isRead := pairs[index].style.identifyFile(pairs[index].files, side, u.fingerprints, isComplete); isRead {
+				count.Add(1)
+			}
+		}
+		return nil
+	})
+	if isComplete && count.Load() > 0 {
+		u.fingerprints.copyDecodings()
+	}
 	return int(count.Load()), err
 }
 
@@ -97,7 +149,8 @@ func (s *Style) identifyFile(files filePair, side int, fingerprints *Fingerprint
 	}
 	if err != nil {
 		return fingerprint{failure: err}, false
-	} else if isRead {
+	} else if isRead || result.stamp != file.getStamp() {
+		result.stamp = file.getStamp()
 		fingerprints.putFingerprint(key, result)
 	}
 	return result, isRead

@@ -42,7 +42,11 @@ func (d *decider) judgeKnownSketch(style *scannedStyle, sketch *scannedSketch) (
 	isDeleted := func(other *pb.Assignment) bool {
 		return other != own && other.GetIsAbsent() && (own == nil || other.GetChangeTimeNs() < own.GetChangeTimeNs())
 	}
+	originName, isHeldPath := d.scan.Command.HeldPaths[sketch.Path]
 	if last == nil {
+		if isHeldPath { // The private style has listed a pair that was not hashed yet.
+			return newVerdict(Held, pb.Reason_REASON_OTHER_STYLE, d.state.findStyleID(originName), ""), true
+		}
 		for _, other := range d.state.assignments[sketch.key] {
 			if other.GetIsDeferred() && isDeleted(other) && style.sharing.IsShared() && !d.isRemoved(other) {
 				return newHold(other), true
@@ -55,7 +59,7 @@ func (d *decider) judgeKnownSketch(style *scannedStyle, sketch *scannedSketch) (
 		isRenamedHold := other.GetStatus() == statusHeld && holder != nil && holder.HasUnmatchedLine && findLocationAt(own, sketch.Path) == nil
 		return (other == last || isRenamedHold) && d.hasLeftDefinition(other, style, sketch)
 	})
-	if (isDeleted(last) && style.sharing.IsShared()) || hasLeftDefinition || d.scan.Command.HeldPaths[sketch.Path] {
+	if (isDeleted(last) && style.sharing.IsShared()) || hasLeftDefinition || isHeldPath {
 		return newHold(last), true
 	}
 	return assigned, true

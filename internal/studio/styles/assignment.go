@@ -37,6 +37,10 @@ type assignment struct {
 	hasUnknownHeldSketch bool
 	// contentSum is the sum of the pairs' entry IDs.
 	contentSum uint64
+	// digestSum is that of pairfiles.IdentifiedStyle.
+	digestSum uint64
+	// outdatedRevision is the history's latest revision at the scan if the next import will give another, and otherwise 0.
+	outdatedRevision uint64
 	// selection was made with sampleLimit.
 	selection
 	sampleLimit int
@@ -66,7 +70,7 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 	if !s.isEvidence.Load() {
 		return nil, errUnverifiedCopy
 	}
-	found, err := s.scanWithStallReport(ctx, definitions, command.allowsPartialScan)
+	found, err := s.scanWithStallReport(ctx, definitions, command)
 	if err != nil {
 		return nil, err
 	}
@@ -124,8 +128,9 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 		}
 		report := styleReport{&scan.Styles[index], decision.Verdicts[style.Name], s.config.Decisions.GetPolicy().Membership, admissionErr}
 		report.reportEvents(true, s.config.ReportEvent)
-		snapshot.Styles[style.Name], snapshot.assignments[style.Name] = style.Style,
-			s.applyVerdicts(style, report, decision, listDecodedContent)
+		assigned := s.applyVerdicts(style, report, decision, listDecodedContent)
+		assigned.outdatedRevision = s.findOutdatedRevision(style, assigned.expectedIDs, listing.UnreadablePaths)
+		snapshot.Styles[style.Name], snapshot.assignments[style.Name] = style.Style, assigned
 		snapshot.reports = append(snapshot.reports, report)
 	}
 	if snapshot.membership = s.config.Decisions.GetPolicy().Membership; snapshot.membership != base.Membership {
@@ -215,7 +220,7 @@ func (s *scanner) applyVerdicts(
 ) assignment {
 	sampleLimit := report.style.SamplePairCount
 	result := assignment{
-		listed: style.Style, isInvalid: style.IsInvalid, holds: report.describeHolds(), sampleLimit: sampleLimit,
+		listed: style.Style, isInvalid: style.IsInvalid, holds: report.describeHolds(), sampleLimit: sampleLimit, digestSum: style.DigestSum,
 	}
 	if countOutcomes(report.verdicts, membership.Assigned) == 0 {
 		result.admissionErr = report.admissionErr

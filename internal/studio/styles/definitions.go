@@ -30,7 +30,7 @@ func (s *scanner) DefineStyle(ctx context.Context, author, name string, paths []
 			return err
 		}
 		named := pairfiles.NewPathSet(pairfiles.MakePathsRelative(s.directory, paths))
-		command := membership.Command{AddedStyle: name, TakenLines: taken, HeldPaths: map[string]bool{}}
+		command := membership.Command{AddedStyle: name, TakenLines: taken, HeldPaths: map[string]string{}}
 		for originName, lines := range taken {
 			// A scan drops the lines that the new file lists. It would keep those below them in force.
 			implied := pairfiles.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath))
@@ -39,13 +39,13 @@ func (s *scanner) DefineStyle(ctx context.Context, author, name string, paths []
 			}
 			if isPrivate(originName) { // The owner may not know that her directory has these photos, and may share the new style.
 				for _, photoPath := range current.listing.ListNamedPhotos(implied) {
-					command.HeldPaths[formatPath(photoPath)] = true
+					command.HeldPaths[formatPath(photoPath)] = originName
 				}
 			}
 		}
 		// A hold needs its pair's hash. Meanwhile, the definition's file ends the deposits.
 		for err = errHashingIncomplete; errors.Is(err, errHashingIncomplete); {
-			_, err = s.assignPairsLocked(ctx, definitions, ownerCommand{command, author, "added style " + name, len(command.HeldPaths) == 0})
+			_, err = s.assignPairsLocked(ctx, definitions, ownerCommand{command, author, "added style " + name, true})
 		}
 		if err == nil && current.isPartial {
 			s.updateView(func(next *view) { next.getStyle(name).isListed = true })

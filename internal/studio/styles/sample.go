@@ -90,6 +90,8 @@ type selection struct {
 	sparePairCount, unsampledPairCount int
 	// selectedContentIDs is the set of the sampled and retained pairs.
 	selectedContentIDs map[uint64]bool
+	// expectedIDs are the entry IDs of the sampled pairs, and of those that will be if they are usable.
+	expectedIDs []uint64
 	// sampleFiles must be decoded before the next import. otherFiles need only a fingerprint. Both start with the sketches.
 	sampleFiles, otherFiles []pairfiles.PendingFile
 	// awaitsOtherStyle is set while sampled pairs wait for the fingerprints of a less widely shared style.
@@ -119,6 +121,9 @@ func (s sampler) selectPairs() (result selection, roles []pairfiles.PairRole) {
 			result.sparePairCount, result.unsampledPairCount = result.sparePairCount+1, result.unsampledPairCount+1
 		case verdict.Outcome != membership.Held:
 			result.pendingPairCount++
+		}
+		if roles[index] == pairfiles.RoleSampled || isNext {
+			result.expectedIDs = append(result.expectedIDs, pair.EntryID)
 		}
 		// A file with a read error is retried, because its pair may have been sampled.
 		if roles[index] == pairfiles.RoleSampled || isNext || pair.HasFailed {

@@ -84,6 +84,7 @@ func (s *scanner) followPolicy(ctx context.Context) {
 }
 
 func (s *scanner) runScanLoop(ctx context.Context) {
+	defer s.storeImportedSums()
 	var purgedFingerprints map[string]string
 	var previousDuration time.Duration
 	lastNonEmptyTime, emptyTimes := time.Now(), map[string]time.Time{}
@@ -115,6 +116,7 @@ func (s *scanner) runScanLoop(ctx context.Context) {
 			next.applyScan(snapshot, fingerprints, err)
 			next.finishedScanCount = scanNumber
 		})
+		s.storeImportedSums()
 		if hasExpired := s.getView().updateEmptyTimes(emptyTimes); mustPurge || (isTrusted && hasExpired) {
 			if err := s.removeDeletedData(emptyTimes); err != nil {
 				s.config.Logger.Warn("cannot remove the cached images of deleted pairs", "error", err)

@@ -332,13 +332,6 @@ func (c catalog) GetRevision(styleName string) uint64 {
 	return cmp.Or(c.getView().findRevision(styleName), &revision{}).number
 }
 
-// HasUnimportedPairs reports whether pairs were added to the style or deleted, and await their import, as outside the active hours. It
-// compares the counts, because a rename and a lost cache also need an import, and change no revision.
-func (c catalog) HasUnimportedPairs(styleName string) bool {
-	target := c.getView().findStyle(styleName)
-	return target.isImported() && target.isImportPending() && target.countProposedPairs() != target.revision.proposedPairCount
-}
-
 // GetLatestRevision returns the revision of the style's last import, or 0 if that had no pair or the style is absent. Unlike
 // GetRevision, it stays while the next import is pending, as throughout a pause, and while there are too few pairs.
 func (c catalog) GetLatestRevision(styleName string) uint64 {

@@ -39,6 +39,8 @@ type directoryHistory struct {
 	// EqualVersion is that of the latest record of a change which the directory has equalled.
 	EqualVersion uint64
 	SeenPairs    seenPairs
+	// ImportedSums holds, by style, the latest pairfiles.IdentifiedStyle.DigestSum that needed no further import.
+	ImportedSums map[string]uint64
 }
 
 type mount struct {
@@ -99,16 +101,16 @@ func (s *scanner) scanDirectory(
 	ctx context.Context, definitions pairfiles.Definitions, watcher *pairfiles.Watcher, publish func(*presence),
 ) (*directoryScan, error) {
 	for {
-		if found, err := s.scanDirectoryOnce(ctx, definitions, watcher, publish, false); !errors.Is(err, errHashingIncomplete) {
+		if found, err := s.scanDirectoryOnce(ctx, definitions, watcher, publish, ownerCommand{}); !errors.Is(err, errHashingIncomplete) {
 			return found, err
 		}
 	}
 }
 
 // scanDirectoryOnce is scanDirectory with at most maxHashDuration of hashing. If files remain, it fails with errHashingIncomplete unless
-// allowsPartial is set. A partial scan leaves a hashing that is known to be long to the other scans.
+// command allows a partial scan, and none of them is at its HeldPaths.
 func (s *scanner) scanDirectoryOnce(
-	ctx context.Context, definitions pairfiles.Definitions, watcher *pairfiles.Watcher, publish func(*presence), allowsPartial bool,
+	ctx context.Context, definitions pairfiles.Definitions, watcher *pairfiles.Watcher, publish func(*presence), command ownerCommand,
 ) (*directoryScan, error) {
 	s.trackingMutex.Lock()
 	defer s.trackingMutex.Unlock()
@@ -122,9 +124,9 @@ func (s *scanner) scanDirectoryOnce(
 		}
 		return nil, err
 	}
-	if s.failureTime = (time.Time{}); !allowsPartial || !s.hasUnhashedFiles {
-		err = s.hashFilesLocked(ctx, listing)
-	}
+	s.failureTime = time.Time{}
+	hasUrgentFiles, err := s.hashFilesLocked(ctx, listing, command)
+	allowsPartial := command.allowsPartialScan && (!hasUrgentFiles || len(command.HeldPaths) == 0)
 	scan, retryTime := &directoryScan{listing: listing, presence: found, isPartial: s.hasUnhashedFiles}, time.Now().Add(-s.config.MaxScanInterval)
 	if err == nil && !scan.isPartial {
 		scan.identified, err = listing.IdentifyPairs(ctx, s.fingerprints, retryTime)
@@ -141,19 +143,34 @@ func (s *scanner) scanDirectoryOnce(
 	return scan, nil
 }
 
-// hashFilesLocked sets hasUnhashedFiles. It requires trackingMutex.
-func (s *scanner) hashFilesLocked(ctx context.Context, listing *pairfiles.Listing) error {
+// hashFilesLocked sets hasUnhashedFiles, and reports whether urgent files are among those. A command that allows a partial scan leaves
+// the others to the periodic scans once their hashing is known to be long. It requires trackingMutex.
+func (s *scanner) hashFilesLocked(ctx context.Context, listing *pairfiles.Listing, command ownerCommand) (hasUrgentFiles bool, err error) {
+	unhashed := listing.ListUnhashedPairs(s.fingerprints, func(photoPath string) bool {
+		_, isHeld := command.HeldPaths[formatPath(photoPath)]
+		return isHeld
+	})
+	isUrgentOnly := command.allowsPartialScan && s.hasUnhashedFiles
+	if isUrgentOnly && !unhashed.HasUrgentPair() {
+		return false, nil
+	}
 	if s.unsavedFileCount == 0 {
 		s.unsavedTime = time.Now()
 	}
 	isExpired := s.config.startHashTimer()
-	readCount, err := listing.HashFiles(ctx, s.fingerprints, isExpired)
-	s.hasUnhashedFiles = readCount > 0 && isExpired()
+	readCount, err := unhashed.HashUrgentFiles(ctx, isExpired)
+	hasUrgentFiles = readCount > 0 && isExpired()
+	if err == nil && !isUrgentOnly {
+		var otherCount int
+		otherCount, err = unhashed.HashOtherFiles(ctx, isExpired)
+		readCount += otherCount
+		s.hasUnhashedFiles = readCount > 0 && isExpired()
+	}
 	if s.unsavedFileCount += readCount; s.unsavedFileCount > 0 && (!s.hasUnhashedFiles || time.Since(s.unsavedTime) > fingerprintSaveInterval) {
 		s.saveFingerprints()
 		s.unsavedFileCount = 0
 	}
-	return err
+	return hasUrgentFiles, err
 }
 
 // startHashTimer returns a function that reports whether maxHashDuration has passed.
@@ -224,7 +241,7 @@ func (s *scanner) publishPresence(found *presence) {
 }
 
 // scanWithStallReport is the agent's scanDirectoryOnce. It sets view.isScanStalled while that has published nothing for scanStallTimeout.
-func (s *scanner) scanWithStallReport(ctx context.Context, definitions pairfiles.Definitions, allowsPartial bool) (*directoryScan, error) {
+func (s *scanner) scanWithStallReport(ctx context.Context, definitions pairfiles.Definitions, command ownerCommand) (*directoryScan, error) {
 	var hasEnded atomic.Bool
 	timer := time.AfterFunc(scanStallTimeout, func() { s.updateView(func(next *view) { next.isScanStalled = !hasEnded.Load() }) })
 	defer func() {
@@ -235,7 +252,7 @@ func (s *scanner) scanWithStallReport(ctx context.Context, definitions pairfiles
 	return s.scanDirectoryOnce(ctx, definitions, s.watcher, func(found *presence) {
 		timer.Reset(scanStallTimeout)
 		s.updateView(func(next *view) { next.presence, next.isScanStalled = found, false })
-	}, allowsPartial)
+	}, command)
 }
 
 // trackPairs updates directoryHistory.SeenPairs, and returns by style the set of the outdated pairs: those that another home has lost, or has

@@ -1,0 +1,53 @@
+package styles
+
+// This file predicts from the hashes whether a pending import will change a style's revision. An import can wait for days, and a rename or
+// a lost cache needs one too.
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
+)
+
+// HasUnimportedPairs reports whether pairs were added to the style, edited or deleted, and await their import, as outside the active hours.
+func (c catalog) HasUnimportedPairs(styleName string) bool {
+	target := c.getView().findStyle(styleName)
+	isOutdated := target.outdatedRevision != 0 && target.outdatedRevision == target.history.getLatestChange().Revision
+	return target.isImportPending() && (isOutdated || (target.isImported() && target.countProposedPairs() != target.revision.proposedPairCount))
+}
+
+// findOutdatedRevision returns assignment.outdatedRevision.
+func (s *scanner) findOutdatedRevision(scanned pairfiles.IdentifiedStyle, expectedIDs []uint64, unreadablePaths map[string]pairfiles.Problem) uint64 {
+	target := s.getView().findStyle(scanned.Name)
+	if target.historyPairCount == 0 {
+		return 0
+	}
+	missingPairs := maps.Clone(target.pairIndex.latestPairs)
+	for index := range scanned.Pairs {
+		delete(missingPairs, scanned.Pairs[index].EntryID)
+	}
+	s.trackingMutex.Lock()
+	importedSum := s.history.ImportedSums[scanned.Name]
+	s.trackingMutex.Unlock()
+	// With unchanged files, an expected pair that the revision lacks is one that every import skips.
+	hasAddition := importedSum != 0 && importedSum != scanned.DigestSum &&
+		slices.ContainsFunc(expectedIDs, func(id uint64) bool { return target.pairIndex.latestPairs[id] == nil })
+	if (len(missingPairs) == 0 && !hasAddition) || checkPairsReadable(target.history, unreadablePaths) != nil {
+		return 0
+	}
+	return target.history.getLatestChange().Revision
+}
+
+// storeImportedSums follows each scan, and precedes the agent's exit.
+func (s *scanner) storeImportedSums() {
+	s.updateHistory(func(next *directoryHistory) {
+		for name, target := range s.getView().styles {
+			if target.listed != nil && !target.hasChanged() && next.ImportedSums[name] != target.digestSum {
+				sums := map[string]uint64{}
+				maps.Copy(sums, next.ImportedSums)
+				sums[name], next.ImportedSums = target.digestSum, sums
+			}
+		}
+	})
+}

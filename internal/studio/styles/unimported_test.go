@@ -1,0 +1,49 @@
+package styles
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyAChangeOfTheRevisionIsReportedBeforeItsImport(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		changePairs func(*fixture)
+		isChanged   bool
+	}{
+		"edit": {func(f *fixture) {
+			require.NoError(f.t, f.overwriteSketch(filepath.Join(f.directory, "sketches/000003.png")))
+		}, true},
+		"addition before a restart": {func(f *fixture) {
+			f.stopLibrary()
+			f.writeDirectory(".", "new", "added")
+			f.restartLibrary()
+		}, true},
+		"rename and lost caches before a restart": {func(f *fixture) {
+			f.stopLibrary()
+			f.renameFile("photos/000003.png", "photos/renamed.png")
+			f.renameFile("sketches/000003.png", "sketches/renamed.png")
+			require.NoError(f.t, os.Remove(getFingerprintPath(f.home)))
+			f.restartLibrary()
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				require.NoError(t, os.Truncate(filepath.Join(f.directory, "sketches/000005.png"), 20), "every import skips this pair")
+				f.restartLibrary()
+				revision := f.GetLastKnownRevision("")
+				f.setPaused(true)
+				test.changePairs(f)
+				f.advanceToNextScan()
+				require.Equal(t, test.isChanged, f.HasUnimportedPairs(""))
+				f.setPaused(false)
+				f.advanceToNextScan()
+				require.False(t, f.HasUnimportedPairs(""))
+				require.Equal(t, test.isChanged, f.GetLastKnownRevision("") != revision)
+			})
+		})
+	}
+}
