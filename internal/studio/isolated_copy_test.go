@@ -22,7 +22,7 @@ func TestRestoredHomeThatWasCompleteFollowsAfterAChangeOfItsDirectory(t *testing
 				restored = laptop.restoreNewHome(laptop.writeStudioArchive())
 				desk.stopAgent()
 				laptop.stopAgent()
-				home, summary := restored.inspectLease()
+				home, summary := restored.waitForExpiredLease()
 				require.NoError(t, home.Promote(restored.ctx, summary.Lease))
 				restored = startLaptop(restored.testStudio)
 				desk.startRoles()

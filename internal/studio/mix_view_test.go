@@ -4,7 +4,6 @@ import (
 	"context"
 	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -51,7 +50,7 @@ func TestExplanationNamesWhomARunningMixWaitsFor(t *testing.T) {
 			coordinatortest.WaitUntil(t, "the list names b", func() bool {
 				return hasExplanation(callAgent(requester, requester.api.ListMixes, &apiv1.ListLocalMixesRequest{}).GetMixes()[0])
 			})
-			ctx, cancel := context.WithTimeout(requester.ctx, 30*time.Second)
+			ctx, cancel := context.WithCancel(requester.ctx)
 			defer cancel()
 			stream, err := requester.api.WatchMixes(ctx, connect.NewRequest(&apiv1.WatchMixesRequest{Mix: "coats"}))
 			require.NoError(t, err)

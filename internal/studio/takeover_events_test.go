@@ -34,7 +34,7 @@ func TestPromotedPreviousAgentContinuesAfterItsSuccessorsEvents(t *testing.T) {
 	lastSequence := desk.waitForEvent("pairs_held", desk.waitForEvent("takeover", 0))
 	desk.stopAgent()
 
-	home, summary := laptop.inspectLease()
+	home, summary := laptop.waitForExpiredLease()
 	require.NoError(t, mirror.MarkPromotion(laptop.config.Home))
 	require.NoError(t, home.Promote(laptop.ctx, summary.Lease))
 	laptop.startRoles()

@@ -97,7 +97,7 @@ func (s *homeScenario) promoteOutdatedStandby() {
 	s.changeStudio()
 	s.active.stopAgent()
 	s.active, s.other = s.other, s.active
-	home, summary := s.active.inspectLease()
+	home, summary := s.active.waitForExpiredLease()
 	require.NoError(s.t, mirror.MarkPromotion(s.active.config.Home))
 	require.NoError(s.t, home.Promote(s.active.ctx, summary.Lease))
 	s.active.startRoles()

@@ -153,7 +153,7 @@ func TestRestoredCopyBesideAStandbyServesItsOwnDataUntilItsPromotion(t *testing.
 	}
 	laptop.stopAgent()
 	desk.stopAgent()
-	home, summary := restored.inspectLease()
+	home, summary := restored.waitForExpiredLease()
 	require.NoError(t, home.Promote(restored.ctx, summary.Lease))
 	restored.waitUntilReady()
 }

@@ -141,6 +141,7 @@ func TestChangedCopyOfAnUndeclaredPrivatePairIsHeld(t *testing.T) {
 			},
 		} {
 			t.Run(name+sides[0], func(t *testing.T) {
+				t.Parallel()
 				runWithFixture(t, func(_ *testing.T, f *fixture) {
 					f.modelSize = resemblance.MinSidePixels
 					f.writeDrawing("styles/anna/"+sides[0]+"/a.png", "styles/anna/"+sides[1]+"/a.png", 1, 0)

@@ -168,7 +168,12 @@ func preparePromotion(s *testStudio) func() {
 		home, err := standby.Inspect(standby.Config{Home: config.Home, Credentials: credentials})
 		require.NoError(s.t, err)
 		defer home.Close()
-		require.NoError(s.t, home.Promote(s.t.Context(), home.Summarize(s.t.Context()).Lease))
+		var lease *apiv1.AgentLease
+		coordinatortest.WaitUntil(s.t, "the lease has expired", func() bool {
+			lease = home.Summarize(s.t.Context()).Lease
+			return lease.GetIsExpired()
+		})
+		require.NoError(s.t, home.Promote(s.t.Context(), lease))
 		s.startHome(config.Home)
 	}
 }

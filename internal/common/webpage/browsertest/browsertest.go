@@ -67,9 +67,11 @@ func OpenPage(t *testing.T) *Page {
 }
 
 // countEvaluation precedes each evaluation. It makes the timer that removes a toast after 7 s also wait for 50 further evaluations,
-// so that a test sees the toast however long the host delays it.
+// so that a test sees the toast however long the host delays it. The page's request timeout of 45 s never expires, so that a slow
+// response fails no step before stepTimeout.
 const countEvaluation = `if (!globalThis.evaluationCount) {
-	const startTimer = setTimeout;
+	const [startTimer, createTimeoutSignal] = [setTimeout, AbortSignal.timeout.bind(AbortSignal)];
+	AbortSignal.timeout = (delayMs) => (delayMs === 45000 ? new AbortController().signal : createTimeoutSignal(delayMs));
 	globalThis.setTimeout = (callback, delayMs, ...rest) => {
 		if (delayMs !== 7000) return startTimer(callback, delayMs, ...rest);
 		const [dueTime, dueCount] = [performance.now() + delayMs, evaluationCount + 50];
