@@ -8,7 +8,7 @@ These choices were reasoned, and the rejected options were not built.
 | Round | One entry commits every member's deposit, read from its own key | Filling slots one by one holds copies that each withdrawal would have to find. |
 | When | Only while the requester is online | A commit during its sleep leaves hours in which a withdrawal makes the mix partial. |
 | Who gets the mean | Only the requester | With two contributors, a partner could subtract its own deposit. It also costs a download per mix. |
-| Narrower list | Deletes the whole deposit | Deleting one key leaves the excluded studio's earlier copy of that key valid. |
+| Narrower list | Deletes the whole deposit ([changed later](deposits-under-change.md#a-list-that-loses-a-name)) | Deleting one key leaves the excluded studio's earlier copy of that key valid. |
 | New revision | The old deposit serves until the last batch of the new one's keys | Replacing it at the upload leaves requesters without a key if the laptop then sleeps. |
 | Superseded deposit | Kept as long as the weights of its mixes | Deleting it at once breaks a download in progress, and the retraining of a lost generator. |
 | Deposit ends after the commit | The download is refused, and the requester decides | The coordinator cannot know whether the requester already has it. |

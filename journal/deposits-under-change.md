@@ -37,6 +37,38 @@ With that check, each change of a list would restart every unfinished mix. It al
 Such a deposit shapes a reused generator only in a mix that has the same deposit. A style can therefore have several trainings in progress, each shared by the mixes that may
 use it. Before, each mix that was refused the first one trained alone. All 200 mixes now complete in 19 s and 2.3 MB, against 13 s and 1.4 MB without changes.
 
+## A list that loses a name
+
+That still ended the deposit for every later mix, and with it each kept generator that it had shaped, also those of other partners. The figures here and in the next section are from
+100 mixes among 10 studios at 16 pixels, with uplinks of 1 Mbit/s. The three busiest replaced an unrelated name every 2 s.
+
+| | Partners trained, of 266 | Uploads of deposits | Sent by all |
+|---|---|---|---|
+| No changes | 69 | 0 | 82 KB |
+| The deposit ends | 173 | 14 | 259 KB |
+| **Only the removed studios' keys end** | 69 | 0 | 93 KB |
+
+Both objections above hold only for a group key. A deposit that was made under a list has its own key set, so deleting a key affects nothing else, and a studio that is added again needs
+its owner's agent. A removed studio knows the key only if it has downloaded that same deposit. Each delivery also checks the present list against the whole cohort.
+
+- Going from `all` to a list still ends the deposit, because studios that join later get the group key. So does a restriction of a parent style, after which the agent may have to train again.
+- Keeping the ended deposit's record for the kept generators alone was not built. It would save their training once per style.
+- One command deletes at most 4,096 single keys, because a studio could otherwise cause millions of deletions with each. Further deposits end as a whole.
+
+## Styles that deposit per mix
+
+Each mix had its own upload of the same weights under a new key. With real photos that is 27 KB, so a studio in 100 mixes needed over 20 s of its uplink.
+
+| Option | Why not |
+|---|---|
+| Upload several at once | It hides the round trips, and the bytes remain. |
+| Let the coordinator copy a deposit for another mix | A digest identifies a record, its payload and its keys, and each requester would download it again. |
+| A standing deposit that the coordinator uses only while the owner is online | The coordinator would enforce the consent, which is what such an owner has refused. |
+| **The agent grants the stored deposit to up to 64 named mixes per call** | The coordinator kept it anyway, for the finished mix. |
+
+With every second studio depositing per mix, the uploads fell from 205 to 5, the busiest uplink from 942 to 49 KB, and a node's CPU time from 25 to 18 ms per mix, against 15 without such studios.
+The trainings stay at 132: a generator that such a deposit has shaped serves only mixes that also have that partner, because the owner has agreed to no other.
+
 ## Which commit ends an upload
 
 Every commit changed the token, and adding a pair is a commit. A round sent up to 8.6 MB.

@@ -8,6 +8,9 @@ import (
 // MaxRefreshedMixCount bounds AddDepositKeysRequest.refreshed_mixes.
 const MaxRefreshedMixCount = 1024
 
+// MaxGrantedMixCount bounds AddDepositKeysRequest.granted_mixes.
+const MaxGrantedMixCount = 64
+
 // IsDeposit reports whether the upload is a deposit.
 func (x *DeltaHeader) IsDeposit() bool { return x.GetDeposit() != nil && x.GetMix() == 0 }
 
@@ -34,7 +37,12 @@ func ComputeHeadKeyID(headKey []byte) uint64 {
 // CountReplacedDeposits returns the value of CompleteMixRequest.replacement_count.
 func (x *MixStatus) CountReplacedDeposits() (count uint32) {
 	for _, member := range x.GetMembers() {
-		count += uint32(len(member.GetReplacedDeposits()))
+		count += member.CountReplacedDeposits()
 	}
 	return count
+}
+
+// CountReplacedDeposits includes those that replaced_deposits omits.
+func (x *MemberStatus) CountReplacedDeposits() uint32 {
+	return uint32(len(x.GetReplacedDeposits())) + x.GetOmittedReplacementCount()
 }

@@ -87,7 +87,8 @@ type DepositHeader struct {
 	Style string `protobuf:"bytes,2,opt,name=style,proto3" json:"style,omitempty"`
 	// The length of the delta in the payload.
 	DeltaBytes uint32 `protobuf:"varint,3,opt,name=delta_bytes,json=deltaBytes,proto3" json:"delta_bytes,omitempty"`
-	// The only mix that may use the deposit, or 0 for a standing deposit, which needs a style that is shared without approval.
+	// The only mix that may use the deposit without AddDepositKeysRequest.granted_mixes, or 0 for a standing deposit, which needs a style that
+	// is shared without approval.
 	Mix uint64 `protobuf:"varint,4,opt,name=mix,proto3" json:"mix,omitempty"`
 	// The styles from which its training has started, at most 64. Whatever ends their deposits ends this one. GetDeposit omits them.
 	ParentStyles []string `protobuf:"bytes,5,rep,name=parent_styles,json=parentStyles,proto3" json:"parent_styles,omitempty"`
@@ -403,8 +404,10 @@ type AddDepositKeysRequest struct {
 	IsLast bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	// Confirms that the deposit has the pairs that its style had when these refreshes were requested. At most 1,024. Feature level 5.
 	RefreshedMixes []uint64 `protobuf:"varint,20,rep,packed,name=refreshed_mixes,json=refreshedMixes,proto3" json:"refreshed_mixes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Lets these mixes use a deposit that was made for one mix, if they await its style and model. At most 64. Feature level 5.
+	GrantedMixes  []uint64 `protobuf:"varint,21,rep,packed,name=granted_mixes,json=grantedMixes,proto3" json:"granted_mixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddDepositKeysRequest) Reset() {
@@ -468,6 +471,13 @@ func (x *AddDepositKeysRequest) GetIsLast() bool {
 func (x *AddDepositKeysRequest) GetRefreshedMixes() []uint64 {
 	if x != nil {
 		return x.RefreshedMixes
+	}
+	return nil
+}
+
+func (x *AddDepositKeysRequest) GetGrantedMixes() []uint64 {
+	if x != nil {
+		return x.GrantedMixes
 	}
 	return nil
 }
@@ -904,13 +914,14 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"\trequester\x18\x01 \x01(\tR\trequester\x12\x1e\n" +
 	"\vhead_key_id\x18\x02 \x01(\x06R\theadKeyId\x12\x1f\n" +
 	"\vwrapped_key\x18\x03 \x01(\fR\n" +
-	"wrappedKey\"\xc2\x01\n" +
+	"wrappedKey\"\xe7\x01\n" +
 	"\x15AddDepositKeysRequest\x12!\n" +
 	"\fcommit_point\x18\x01 \x01(\x06R\vcommitPoint\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12,\n" +
 	"\x04keys\x18\x03 \x03(\v2\x18.sketchmix.v1.DepositKeyR\x04keys\x12\x17\n" +
 	"\ais_last\x18\x04 \x01(\bR\x06isLast\x12'\n" +
-	"\x0frefreshed_mixes\x18\x14 \x03(\x04R\x0erefreshedMixes\"\x18\n" +
+	"\x0frefreshed_mixes\x18\x14 \x03(\x04R\x0erefreshedMixes\x12#\n" +
+	"\rgranted_mixes\x18\x15 \x03(\x04R\fgrantedMixes\"\x18\n" +
 	"\x16AddDepositKeysResponse\"\x15\n" +
 	"\x13ListDepositsRequest\"\xf3\x03\n" +
 	"\x14ListDepositsResponse\x121\n" +

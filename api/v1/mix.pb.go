@@ -508,6 +508,8 @@ type MemberStatus struct {
 	// and deposit_unix_ms then describe the deposit with replacement_digest, which the requester receives instead.
 	ReplacedDeposits  []*ReplacedDeposit `protobuf:"bytes,16,rep,name=replaced_deposits,json=replacedDeposits,proto3" json:"replaced_deposits,omitempty"`
 	ReplacementDigest []byte             `protobuf:"bytes,17,opt,name=replacement_digest,json=replacementDigest,proto3" json:"replacement_digest,omitempty"`
+	// replaced_deposits has at most 16 entries, and omits so many after its first. Feature level 5.
+	OmittedReplacementCount uint32 `protobuf:"varint,18,opt,name=omitted_replacement_count,json=omittedReplacementCount,proto3" json:"omitted_replacement_count,omitempty"`
 	// While is_awaited is set, about when the member is dropped. An outage of the cluster postpones that. From feature level 4.
 	DropUnixMs    int64 `protobuf:"varint,30,opt,name=drop_unix_ms,json=dropUnixMs,proto3" json:"drop_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -661,6 +663,13 @@ func (x *MemberStatus) GetReplacementDigest() []byte {
 		return x.ReplacementDigest
 	}
 	return nil
+}
+
+func (x *MemberStatus) GetOmittedReplacementCount() uint32 {
+	if x != nil {
+		return x.OmittedReplacementCount
+	}
+	return 0
 }
 
 func (x *MemberStatus) GetDropUnixMs() int64 {
@@ -1506,7 +1515,7 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\fgenesis_hash\x18\x03 \x01(\fR\vgenesisHash\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12#\n" +
 	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x126\n" +
-	"\fmember_terms\x18\x14 \x03(\v2\x13.sketchmix.v1.TermsR\vmemberTerms\"\xe7\x05\n" +
+	"\fmember_terms\x18\x14 \x03(\v2\x13.sketchmix.v1.TermsR\vmemberTerms\"\xa3\x06\n" +
 	"\fMemberStatus\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.sketchmix.v1.MemberRoleR\x04role\x12\x1f\n" +
 	"\vdrop_reason\x18\x02 \x01(\tR\n" +
@@ -1530,7 +1539,8 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\fdeposit_need\x18\x0e \x01(\x0e2\x19.sketchmix.v1.DepositNeedR\vdepositNeed\x12&\n" +
 	"\x0fdeposit_unix_ms\x18\x0f \x01(\x03R\rdepositUnixMs\x12J\n" +
 	"\x11replaced_deposits\x18\x10 \x03(\v2\x1d.sketchmix.v1.ReplacedDepositR\x10replacedDeposits\x12-\n" +
-	"\x12replacement_digest\x18\x11 \x01(\fR\x11replacementDigest\x12 \n" +
+	"\x12replacement_digest\x18\x11 \x01(\fR\x11replacementDigest\x12:\n" +
+	"\x19omitted_replacement_count\x18\x12 \x01(\rR\x17omittedReplacementCount\x12 \n" +
 	"\fdrop_unix_ms\x18\x1e \x01(\x03R\n" +
 	"dropUnixMs\"a\n" +
 	"\x0fReplacedDeposit\x12%\n" +

@@ -136,6 +136,7 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.IsPrivate = m.IsPrivate
 	r.DepositNeed = m.DepositNeed
 	r.DepositUnixMs = m.DepositUnixMs
+	r.OmittedReplacementCount = m.OmittedReplacementCount
 	r.DropUnixMs = m.DropUnixMs
 	if rhs := m.ReplacedDeposits; rhs != nil {
 		tmpContainer := make([]*ReplacedDeposit, len(rhs))
@@ -754,6 +755,13 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.OmittedReplacementCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedReplacementCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.ReplacementDigest) > 0 {
 		i -= len(m.ReplacementDigest)
@@ -1789,6 +1797,9 @@ func (m *MemberStatus) SizeVT() (n int) {
 	l = len(m.ReplacementDigest)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OmittedReplacementCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OmittedReplacementCount))
 	}
 	if m.DropUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DropUnixMs))
@@ -3257,6 +3268,25 @@ func (m *MemberStatus) UnmarshalVT(dAtA []byte) error {
 				m.ReplacementDigest = []byte{}
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedReplacementCount", wireType)
+			}
+			m.OmittedReplacementCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedReplacementCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DropUnixMs", wireType)
@@ -6545,6 +6575,25 @@ func (m *MemberStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReplacementDigest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedReplacementCount", wireType)
+			}
+			m.OmittedReplacementCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedReplacementCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DropUnixMs", wireType)

@@ -225,7 +225,7 @@ func TestShorterListAfterTheCommitKeepsItsMember(t *testing.T) {
 		"the version of m holds an ended deposit")
 }
 
-func TestDepositThatCannotBeReplacedDropsItsMember(t *testing.T) {
+func TestSeventeenthWithdrawalKeepsItsMember(t *testing.T) {
 	const maxReplacementCount = 16
 	studios := interruptAfterCommit(t)
 	requester, partner := studios[0], studios[2]
@@ -248,10 +248,12 @@ func TestDepositThatCannotBeReplacedDropsItsMember(t *testing.T) {
 	}
 	partner.withdrawDeposits()
 	startAgents(requester.testStudio)
-	mix := requester.requirePartners("m", "head 2 average 2.0")
-	require.Equal(t, statePartial, mix.GetMix().GetStatus().GetState())
-	require.Contains(t, mix.GetExplanation(), "c (its deposit was withdrawn")
-	require.Contains(t, requester.requireFinalState("alone", stateFailed).GetExplanation(), "last partner c (its deposit was withdrawn")
+	requester.waitForMix("m", "waits for the deposit", func(mix *apiv1.LocalMix) bool { return strings.Contains(mix.GetExplanation(), "its deposit has ended") })
+	callAgent(partner.testStudio, partner.api.UpdateLimits, &apiv1.ComputeLimits{IsPaused: new(false)})
+	status := requester.requirePartners("m", "head 2 average 2.0", "head 3 average 2.0").GetMix().GetStatus()
+	require.Equal(t, stateComplete, status.GetState())
+	require.EqualValues(t, maxReplacementCount+1, status.CountReplacedDeposits())
+	requester.requireFinalState("alone", stateComplete)
 }
 
 func TestReplacementOfADepositNeedsANewlyRequiredApproval(t *testing.T) {

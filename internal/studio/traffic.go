@@ -92,6 +92,12 @@ func (o trafficObserver) ObserveDeposit(request *apiv1.GetDepositRequest, digest
 	}
 }
 
+func (o trafficObserver) ObserveGrant(digest []byte, mixes []uint64) {
+	if observer, isObserver := o.Observer.(client.GrantObserver); isObserver {
+		observer.ObserveGrant(digest, mixes)
+	}
+}
+
 func (o trafficObserver) ObserveCommit(previous, next *apiv1.Sharing, withdrawnStyles []string, requestTime time.Time) {
 	if observer, isObserver := o.Observer.(client.DepositObserver); isObserver {
 		observer.ObserveCommit(previous, next, withdrawnStyles, requestTime)

@@ -12,6 +12,11 @@ func (r *Recorder) ObserveDeposit(request *apiv1.GetDepositRequest, digest []byt
 		&Record{MemberIndex: request.GetMemberIndex(), Digest: digest, RequestTimeNs: requestTime.UnixNano()})
 }
 
+// ObserveGrant implements client.GrantObserver.
+func (r *Recorder) ObserveGrant(digest []byte, mixes []uint64) {
+	r.writeRecord(KindCommit, 0, &Record{Digest: digest, ListedMixes: mixes, RequestTimeNs: time.Now().UnixNano()})
+}
+
 // ObserveCommit implements client.DepositObserver.
 func (r *Recorder) ObserveCommit(previous, next *apiv1.Sharing, withdrawnStyles []string, requestTime time.Time) {
 	r.writeRecord(KindCommit, 0,

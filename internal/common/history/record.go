@@ -29,7 +29,7 @@ const (
 	KindUnknownMix   Kind = "unknown_mix"   // RequestTimeNs, ReceiptRetentionMs
 	KindMixList      Kind = "mix_list"      // AfterMix, ListedMixes, RequestTimeNs, ReceiptRetentionMs
 	KindDeposit      Kind = "deposit"       // MemberIndex, Digest, RequestTimeNs
-	KindCommit       Kind = "commit"        // PreviousSharing, Sharing, WithdrawnStyles, RequestTimeNs
+	KindCommit       Kind = "commit"        // PreviousSharing, Sharing, WithdrawnStyles, RequestTimeNs; a grant has Digest and ListedMixes
 	KindEnd          Kind = "end"           // RecordCount, if Merge wrote it
 )
 
@@ -71,6 +71,7 @@ type Record struct {
 	// ReceiptRetentionMs is the shortest receipt retention that the cluster has had, or 0 if the node did not report it.
 	ReceiptRetentionMs uint64 `json:"receipt_retention_ms,omitempty"`
 	// ListedMixes are the first of the studio's mixes above AfterMix, in ascending order. It is empty if there is none.
+	// In a KindCommit, they are those to which the deposit with Digest is granted.
 	ListedMixes []uint64 `json:"listed_mixes,omitempty"`
 	AfterMix    uint64   `json:"after_mix,omitempty"`
 	MemberIndex uint32   `json:"member_index,omitempty"`

@@ -27,7 +27,7 @@ func hasSameConditions(previous, next *apiv1.MixStatus) bool {
 	for i, member := range next.GetMembers() {
 		before := previous.GetMembers()[i]
 		if member.GetDropReason() != before.GetDropReason() || member.GetPauseReason() != before.GetPauseReason() ||
-			member.GetNeedsApproval() != before.GetNeedsApproval() || len(member.GetReplacedDeposits()) != len(before.GetReplacedDeposits()) {
+			member.GetNeedsApproval() != before.GetNeedsApproval() || member.CountReplacedDeposits() != before.CountReplacedDeposits() {
 			return false
 		}
 	}

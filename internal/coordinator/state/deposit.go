@@ -128,8 +128,8 @@ func (t *transaction) deleteDeposits(owner *studio, isSelected func(*depositReco
 		}
 	}
 	t.writeDeposits(owner, kept)
-	// No mix that waits could have selected a superseded deposit.
-	if !t.HasLevel5() || slices.ContainsFunc(deleted, func(stored *depositRecord) bool { return !stored.IsSuperseded }) {
+	// No mix that waits could have selected a superseded deposit without a grant.
+	if !t.HasLevel5() || slices.ContainsFunc(deleted, func(stored *depositRecord) bool { return !stored.IsSuperseded || stored.GrantedUntilMs != 0 }) {
 		resetTimers(owner.liveMixes)
 	}
 }
@@ -160,9 +160,13 @@ func (t *transaction) sweepDeposits(owner *studio) {
 			isUsed[string(mix.getMemberRecord(slices.Index(mix.studios, owner)).GetDepositDigest())] = true
 		}
 	}
+	isGranted := owner.listAwaitedGrants()
 	for _, stored := range deposits {
 		if isUsed[string(stored.Deposit.Digest)] {
 			stored.UsedUntilMs = nowMs + hourMs
+		}
+		if isGranted[string(stored.Deposit.Digest)] {
+			stored.GrantedUntilMs = nowMs + grantLifetimeMs
 		}
 	}
 	owner.supersedeUnawaitedDeposits(deposits)
@@ -175,7 +179,8 @@ func (t *transaction) sweepDeposits(owner *studio) {
 }
 
 func (m *Machine) isDepositExpired(stored *depositRecord) bool {
-	return stored.IsSuperseded && (stored.UsedUntilMs == 0 || m.globals.NowMs >= stored.UsedUntilMs+m.globals.Settings.WeightRetentionMs)
+	return stored.IsSuperseded && m.globals.NowMs >= stored.GrantedUntilMs &&
+		(stored.UsedUntilMs == 0 || m.globals.NowMs >= stored.UsedUntilMs+m.globals.Settings.WeightRetentionMs)
 }
 
 // GetDepositLayout returns the layout of a model that can have deposits.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
@@ -42,25 +40,4 @@ func TestKnownBugRefreshWaitsWhileAnOldPartnerAddsPairs(t *testing.T) {
 		violation = errors.New("the refresh refuses a deposit of a revision that was published after its request")
 	}
 	knownbug.ExpectFailure(t, "old-partner", violation)
-}
-
-// A requester drops a partner whose deposit is refused and will not be replaced.
-func TestKnownBugSeventeenthWithdrawnDepositIsNotReplaced(t *testing.T) {
-	const maxReplacementCount = 16
-	f := newDepositFixture(t)
-	mix := f.createDepositMix("a", "b", "c")
-	replaceDeposit := func(revision int) *apiv1.Refusal {
-		f.commitDecisions("b", &commitRequest{WithdrawnStyles: []string{""}})
-		f.storeDeposit("b", float32(revision))
-		f.applyCommand(newDelivery("a", mix, 1)) // Its refusal starts the replacement.
-		return f.applyCommand(newDelivery("a", mix, 1)).Refusal
-	}
-	for index := range maxReplacementCount {
-		require.Nil(t, replaceDeposit(10+index))
-	}
-	var violation error
-	if refusal := replaceDeposit(10 + maxReplacementCount); refusal != nil {
-		violation = fmt.Errorf("the mix does not get the partner's current deposit: %w", refusal)
-	}
-	knownbug.ExpectFailure(t, "replacement-limit", violation)
 }

@@ -104,6 +104,9 @@ func (t *transaction) addDepositKeys(owner *studio, request *apiv1.AddDepositKey
 	if count := len(request.RefreshedMixes); count > apiv1.MaxRefreshedMixCount && t.HasLevel5() {
 		return apiv1.NewInvalidRequest("refreshed_mixes has %d entries and must have at most %d", count, apiv1.MaxRefreshedMixCount)
 	}
+	if err := checkGrantCount(request); err != nil && t.HasLevel5() {
+		return err
+	}
 	deposits := t.listDeposits(owner)
 	stored := findDeposit(deposits, request.Digest)
 	if stored == nil || stored.IsNarrowed {
@@ -129,9 +132,13 @@ func (t *transaction) addDepositKeys(owner *studio, request *apiv1.AddDepositKey
 			earlier.IsSuperseded = true
 		}
 	}
+	granted := t.grantDeposit(owner, stored, request.GrantedMixes)
 	t.writeDeposits(owner, deposits)
 	t.deleteDeposits(owner, t.isDepositExpired)
 	t.confirmRefreshes(owner, stored.Deposit, request.RefreshedMixes)
+	for _, mix := range granted {
+		t.advanceMix(mix)
+	}
 	t.advanceMixesOfDeposit(owner, header)
 	return nil
 }
@@ -175,8 +182,11 @@ func (m *Machine) ListDeposits(store kv.Reader, studioID string, response *apiv1
 	}
 	response.HeadKeys = map[string][]byte{}
 	owner.supersedeUnawaitedDeposits(deposits)
-	isListed := map[string]bool{}
-	for _, stored := range slices.DeleteFunc(deposits, (*depositRecord).GetIsSuperseded) {
+	isListed, isGranted := map[string]bool{}, owner.listAwaitedGrants()
+	for _, stored := range deposits {
+		if stored.IsSuperseded && (stored.IsNarrowed || !isGranted[string(stored.Deposit.Digest)]) {
+			continue
+		}
 		deposit := stored.Deposit
 		if response.Deposits = append(response.Deposits, deposit); isListed[string(deposit.GetKeySetID())] {
 			continue

@@ -10,7 +10,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
-// maxReplacementCount bounds MemberStatus.replaced_deposits.
+// maxReplacementCount bounds MemberStatus.replaced_deposits. Below feature level 5, it also bounds the replacements.
 const maxReplacementCount = 16
 
 func hasDepositNeed(member *apiv1.MemberStatus) bool {
@@ -22,9 +22,9 @@ func (mix *mixEntry) awaitsReplacement() bool {
 }
 
 // canReplaceDeposit excludes a mix that has ended, whose members' usage is final.
-func (mix *mixEntry) canReplaceDeposit(index int) bool {
+func (m *Machine) canReplaceDeposit(mix *mixEntry, index int) bool {
 	member := mix.Status.Members[index]
-	return index > 0 && member.IsActive() && !mix.Status.State.IsFinal() && len(member.ReplacedDeposits) < maxReplacementCount
+	return index > 0 && member.IsActive() && !mix.Status.State.IsFinal() && (m.HasLevel5() || len(member.ReplacedDeposits) < maxReplacementCount)
 }
 
 // requestReplacement requires an approval if the present consent does, because the member's next deposit is a new upload.
@@ -49,6 +49,10 @@ func (t *transaction) replaceDeposits(mix *mixEntry) {
 			selected, need = t.selectDeposit(mix, index)
 		}
 		if selected != nil && !bytes.Equal(selected.Deposit.Digest, mix.MemberRecords[index].DepositDigest) {
+			if replaced := member.ReplacedDeposits; len(replaced) == maxReplacementCount {
+				member.ReplacedDeposits = slices.Concat(replaced[:1], replaced[2:])
+				member.OmittedReplacementCount++
+			}
 			member.ReplacementDigest, member.ReplacedDeposits = selected.Deposit.Digest, append(member.ReplacedDeposits,
 				&apiv1.ReplacedDeposit{StyleRevision: member.StyleRevision, AncestryDigest: member.AncestryDigest})
 			t.assignDeposit(mix, index, selected)

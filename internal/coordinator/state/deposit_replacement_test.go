@@ -45,8 +45,28 @@ func TestWaitForAReplacementDropsOnlyThePartner(t *testing.T) {
 	require.Equal(t, apiv1.MixState_MIX_STATE_PARTIAL, f.requireApplied(f.newComplete(mix)).Mix.Status.State)
 }
 
-func TestReplacementsOfADepositAreBounded(t *testing.T) {
+func TestPartnerIsKeptAfterAnyNumberOfReplacements(t *testing.T) {
+	const replacementCount = 20
 	f := newDepositFixture(t)
+	mix := f.createDepositMix("a", "b")
+	for index := range replacementCount {
+		f.commitDecisions("b", &commitRequest{WithdrawnStyles: []string{""}})
+		f.storeDeposit("b", float32(10+index))
+		f.requireApplied(newDelivery("a", mix, 1))
+	}
+	replaced := f.getStatus(mix).Members[1].ReplacedDeposits
+	require.Len(t, replaced, 16)
+	require.Equal(t, []uint64{3, 14, 28}, []uint64{replaced[0].StyleRevision, replaced[1].StyleRevision, replaced[15].StyleRevision})
+	f.requireRefused(f.newCheckedComplete(mix, replacementCount-1), generatorOutdated)
+	require.Equal(t, apiv1.MixState_MIX_STATE_COMPLETE, f.requireApplied(f.newCheckedComplete(mix, replacementCount)).Mix.Status.State)
+}
+
+func TestReplacementsOfADepositAreBoundedBelowLevel5(t *testing.T) {
+	f := newLevel4Fixture(t, 1, 1)
+	for _, studio := range []string{"a", "b"} {
+		f.commitDecisions(studio, &commitRequest{})
+		f.storeDeposit(studio, 3)
+	}
 	mix := f.createDepositMix("a", "b")
 	for range 16 {
 		f.commitDecisions("b", &commitRequest{WithdrawnStyles: []string{""}})

@@ -9,6 +9,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 )
 
+// maxRemovedKeyCount bounds the keys that one command deletes singly. Any further deposit ends as a whole.
+const maxRemovedKeyCount = 4096
+
 // consentChange compares a studio's consent before and after a command.
 type consentChange struct {
 	before, after   *apiv1.Sharing
@@ -35,30 +38,55 @@ func (c consentChange) restrictsStyle(style string) bool {
 	})
 }
 
+// listRemovedStudios returns nil unless the style's only restriction is that its list has lost names, and it is still shared.
+func (c consentChange) listRemovedStudios(style string) []string {
+	before, after := c.before.FindStyle(style), c.after.FindStyle(style)
+	if c.restrictsEveryMix(style) || before.GetIsSharedWithAll() || after.GetIsSharedWithAll() || !after.IsShared() {
+		return nil
+	}
+	kept := slices.Sorted(slices.Values(after.GetStudios()))
+	return slices.DeleteFunc(slices.Clone(before.GetStudios()), func(partner string) bool {
+		_, isKept := slices.BinarySearch(kept, partner)
+		return isKept
+	})
+}
+
 func listSourceStyles(deposit *apiv1.Deposit) []string {
 	return append([]string{deposit.Header.Style}, deposit.Header.ParentStyles...)
 }
 
-func memoizeByStyle(predicate func(style string) bool) func(style string) bool {
-	results := map[string]bool{}
-	return func(style string) bool {
+func memoizeByStyle[Value any](compute func(style string) Value) func(style string) Value {
+	results := map[string]Value{}
+	return func(style string) Value {
 		if _, isKnown := results[style]; !isKnown {
-			results[style] = predicate(style)
+			results[style] = compute(style)
 		}
 		return results[style]
 	}
 }
 
 // deleteRestrictedDeposits ends the deposits of each style whose consent is narrower in any respect than in previous, and
-// those whose training has started from such a style. From feature level 5, a shorter list spares the unfinished mixes that it still allows.
+// those whose training has started from such a style. From feature level 5, a shorter list spares the unfinished mixes that it still allows,
+// and removing names from a style's list ends that style's deposits only for those studios.
 func (t *transaction) deleteRestrictedDeposits(owner *studio, previous *apiv1.Sharing, withdrawnStyles []string) {
 	change := consentChange{previous, owner.Studio.Sharing, withdrawnStyles}
 	restrictsStyle, restrictsEveryMix := memoizeByStyle(change.restrictsStyle), memoizeByStyle(change.restrictsEveryMix)
 	deposits, isEnded, hasNarrowed := t.listDeposits(owner), map[string]bool{}, false
 	var findUsers func(*depositRecord) []*mixEntry
+	listRemovedStudios, remainingKeyCount := memoizeByStyle(change.listRemovedStudios), maxRemovedKeyCount
 	for _, stored := range deposits {
 		styles := listSourceStyles(stored.Deposit)
 		if !slices.ContainsFunc(styles, restrictsStyle) {
+			continue
+		}
+		hasOwnKey := stored.Deposit.Header.GroupKeyId == 0
+		if removed := listRemovedStudios(styles[0]); t.HasLevel5() && hasOwnKey && !stored.IsNarrowed && len(removed) > 0 &&
+			len(removed) <= remainingKeyCount && !slices.ContainsFunc(styles[1:], restrictsStyle) {
+			remainingKeyCount -= len(removed)
+			for _, requester := range removed {
+				t.batch.Delete(owner.getKeySetPrefix(stored.Deposit).addName(requester))
+				t.batch.Delete(owner.getRetainedKeyPrefix(stored.Deposit).addName(requester))
+			}
 			continue
 		}
 		if findUsers == nil {
@@ -66,7 +94,7 @@ func (t *transaction) deleteRestrictedDeposits(owner *studio, previous *apiv1.Sh
 		}
 		if !t.HasLevel5() || slices.ContainsFunc(styles, restrictsEveryMix) || !owner.allowsUsersToFinish(stored.Deposit, findUsers(stored)) {
 			isEnded[string(stored.Deposit.Digest)] = true
-		} else if stored.Deposit.Header.Mix == 0 {
+		} else if stored.Deposit.Header.Mix == 0 || stored.GrantedUntilMs != 0 {
 			stored.IsNarrowed, stored.IsSuperseded, hasNarrowed = true, true, true
 		}
 	}
@@ -96,12 +124,15 @@ func (s *studio) allowsUsersToFinish(deposit *apiv1.Deposit, users []*mixEntry) 
 	return isAllowed
 }
 
-// indexDepositUsers returns a function that lists, in no order, the unfinished mixes that have a deposit of the studio, or for which it was made.
+// indexDepositUsers returns a function that lists, in no order, the unfinished mixes that have a deposit of the studio, or for which it was made or granted.
 func (s *studio) indexDepositUsers() func(*depositRecord) []*mixEntry {
 	usersByDigest := map[string][]*mixEntry{}
 	for _, mix := range s.liveMixes {
 		index := slices.Index(mix.studios, s)
 		if digest := mix.getMemberRecord(index).GetDepositDigest(); len(digest) > 0 && !mix.Status.State.IsFinal() && mix.Status.Members[index].IsActive() {
+			usersByDigest[string(digest)] = append(usersByDigest[string(digest)], mix)
+		}
+		if digest := mix.getAwaitedGrant(index); len(digest) > 0 {
 			usersByDigest[string(digest)] = append(usersByDigest[string(digest)], mix)
 		}
 	}

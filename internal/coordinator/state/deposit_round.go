@@ -16,9 +16,14 @@ func (mix *mixEntry) awaitsDeposits() bool {
 }
 
 func (mix *mixEntry) acceptsDeposit(index int, header *apiv1.DepositHeader) bool {
+	return mix.awaitsStyle(index, header) && (header.Mix == 0 || header.Mix == mix.Spec.Number)
+}
+
+// awaitsStyle is acceptsDeposit for any header.Mix.
+func (mix *mixEntry) awaitsStyle(index int, header *apiv1.DepositHeader) bool {
 	request := mix.Spec.Request
 	return mix.awaitsDeposits() && mix.isEligible(index) && header.Model == request.Model && header.Style == request.Cohort[index].Style &&
-		(header.Mix == 0 || header.Mix == mix.Spec.Number) && (mix.Status.Version == 0 || hasDepositNeed(mix.Status.Members[index]))
+		(mix.Status.Version == 0 || hasDepositNeed(mix.Status.Members[index]))
 }
 
 // hasOlderAgent reports whether the studio's agent makes no deposits. Until one has connected, the join decides: only a release
@@ -83,8 +88,8 @@ type candidateIndex struct {
 	indexes  map[depositSlot][]int
 }
 
-// listCandidates returns the member's deposits that are for the mix and not superseded, oldest first. The caller must not modify them. All
-// mixes of a batch share one decoded list.
+// listCandidates returns the member's deposits that are for the mix and not superseded, oldest first, and then a granted one. The caller must not
+// modify them. All mixes of a batch share one decoded list.
 func (t *transaction) listCandidates(mix *mixEntry, index int) (candidates []*depositRecord) {
 	owner, request := mix.studios[index], mix.Spec.Request
 	cached, isCached := t.depositCandidates[owner]
@@ -107,6 +112,11 @@ func (t *transaction) listCandidates(mix *mixEntry, index int) (candidates []*de
 	for _, depositIndex := range indexes {
 		candidates = append(candidates, cached.deposits[depositIndex])
 	}
+	if digest := mix.getAwaitedGrant(index); len(digest) > 0 {
+		if granted := findDeposit(cached.deposits, digest); granted != nil && !granted.IsNarrowed {
+			candidates = append(candidates, granted)
+		}
+	}
 	return candidates
 }
 
@@ -119,7 +129,7 @@ func (t *transaction) selectDeposit(mix *mixEntry, index int) (*depositRecord, a
 	isRecentEnough := t.buildRevisionFilter(mix, index, candidates)
 	for _, stored := range slices.Backward(candidates) {
 		switch deposit := stored.Deposit; {
-		case !mix.acceptsDeposit(index, deposit.Header) || deposit.SizeBytes >= mix.Spec.Request.BudgetBytes:
+		case !mix.awaitsStyle(index, deposit.Header) || deposit.SizeBytes >= mix.Spec.Request.BudgetBytes:
 		case deposit.Header.Mix == 0 && !isRecentEnough(stored):
 			need = max(need, apiv1.DepositNeed_DEPOSIT_NEED_REVISION)
 		default:
@@ -196,7 +206,7 @@ func (t *transaction) advanceDepositRound(mix *mixEntry) bool {
 // assignDeposit counts the requester as a holder at once, because it may have downloaded the deposit for an earlier mix.
 func (t *transaction) assignDeposit(mix *mixEntry, index int, selected *depositRecord) {
 	member, deposit := mix.Status.Members[index], selected.Deposit
-	mix.MemberRecords[index].DepositDigest = deposit.Digest
+	mix.MemberRecords[index].DepositDigest, mix.MemberRecords[index].GrantedDigest = deposit.Digest, nil
 	member.StyleRevision, member.AncestryDigest, member.DepositUnixMs = deposit.StyleRevision, deposit.AncestryDigest, deposit.UnixMs
 	t.resetAbsence(mix, index)
 	t.recordStyleHolder(mix.Spec, index)
@@ -234,10 +244,11 @@ func (m *Machine) findDeliverableDeposit(
 		return nil, nil, err
 	}
 	switch lacksKey := index > 0 && wrapped == nil; {
-	case mix.canReplaceDeposit(index) && (stored == nil || lacksKey || owner.AreDepositsSuspended):
+	case m.canReplaceDeposit(mix, index) && (stored == nil || lacksKey || owner.AreDepositsSuspended):
 		return mix, nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
 			"the deposit of studio %q or its key has ended, and mix %d waits for the next", owner.Studio.Id, request.Mix)
-	case stored == nil || !mix.Status.Members[index].IsActive() || lacksKey && stored.IsSuperseded:
+	case stored == nil || !mix.Status.Members[index].IsActive() || lacksKey && stored.IsSuperseded,
+		index > 0 && m.HasLevel5() && !mix.isSharedWithCohort(index): // A shorter list has ended it for this cohort.
 		return nil, nil, newEndedDepositRefusal(owner)
 	case owner.AreDepositsSuspended:
 		return nil, nil, newSuspendedDepositRefusal(owner)

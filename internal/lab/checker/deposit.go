@@ -9,12 +9,23 @@ import (
 	"github.com/sketchmix/sketchmix/internal/common/history"
 )
 
+// grantKey identifies the grant of a studio's deposit to a mix.
+type grantKey struct {
+	studio, digest string
+	mix            uint64
+}
+
 // addStudioEvent indexes a record that belongs to no mix.
 func (x *historyIndex) addStudioEvent(location history.Location) error {
 	current, err := x.readEvent(location)
 	switch {
 	case err != nil:
 		return err
+	case current.Kind == history.KindCommit && current.Digest != nil:
+		for _, mix := range current.ListedMixes {
+			x.isGranted[grantKey{current.Studio, string(current.Digest), mix}] = true
+		}
+		return nil
 	case current.Kind == history.KindCommit:
 		x.commits[current.Studio] = append(x.commits[current.Studio], current)
 		return nil
@@ -57,7 +68,7 @@ func (m *mixChecker) checkContributedDeposit(current *event, memberIndex int, di
 		return nil
 	}
 	events := []*event{deposit.start, current}
-	if !m.isForMix(deposit.start.Header.GetDeposit(), memberIndex) {
+	if !m.isForMix(deposit, digest, memberIndex) {
 		m.reportViolation(RuleForeignDelta, events, "the deposit of studio %s is for another model, style or mix", deposit.studio)
 	}
 	if sizeBytes := deposit.start.Payload.SizeBytes; sizeBytes >= m.getBudgetBytes() {
@@ -109,7 +120,7 @@ func (m *mixChecker) checkDepositDeliveries() {
 func (m *mixChecker) mayBeReplacement(delivery *event) bool {
 	index := int(delivery.MemberIndex)
 	deposit := m.findDeposit(index, delivery.Digest)
-	if deposit != nil && !m.isForMix(deposit.start.Header.GetDeposit(), index) {
+	if deposit != nil && !m.isForMix(deposit, delivery.Digest, index) {
 		return false
 	}
 	isNamed := func(read *event) bool {
@@ -119,7 +130,7 @@ func (m *mixChecker) mayBeReplacement(delivery *event) bool {
 		// A status has only the revision of an earlier replacement. The first replaced deposit is that of the version.
 		member := read.Status.GetMembers()[index]
 		replaced := member.GetReplacedDeposits()
-		return bytes.Equal(member.GetReplacementDigest(), delivery.Digest) ||
+		return bytes.Equal(member.GetReplacementDigest(), delivery.Digest) || member.GetOmittedReplacementCount() > 0 && deposit != nil ||
 			slices.ContainsFunc(replaced[min(1, len(replaced)):], func(earlier *apiv1.ReplacedDeposit) bool {
 				return deposit == nil || earlier.GetStyleRevision() == deposit.start.Header.GetStyleRevision()
 			})
@@ -130,9 +141,10 @@ func (m *mixChecker) mayBeReplacement(delivery *event) bool {
 	return slices.ContainsFunc(m.statuses, isNamed) || !slices.ContainsFunc(m.statuses, isLater)
 }
 
-func (m *mixChecker) isForMix(header *apiv1.DepositHeader, memberIndex int) bool {
+func (m *mixChecker) isForMix(deposit *upload, digest []byte, memberIndex int) bool {
+	header := deposit.start.Header.GetDeposit()
 	return header.GetModel() == m.spec.GetRequest().GetModel() && header.GetStyle() == m.getCohort()[memberIndex].GetStyle() &&
-		(header.GetMix() == 0 || header.GetMix() == m.number)
+		(header.GetMix() == 0 || header.GetMix() == m.number || m.index.isGranted[grantKey{deposit.studio, string(digest), m.number}])
 }
 
 // checkWithdrawals reports a use after afterNs of a deposit whose style or a parent style was withdrawn between its last upload and that time.
@@ -141,7 +153,13 @@ func (m *mixChecker) checkWithdrawals(deposit *upload, use *event, afterNs int64
 	header := deposit.start.Header.GetDeposit()
 	styles := append([]string{header.GetStyle()}, header.GetParentStyles()...)
 	for _, commit := range m.index.commits[deposit.studio] {
-		if slices.ContainsFunc(styles, func(style string) bool { return withdrawsStyle(commit, style, sparedCohort) }) && m.isBefore(commit, "", afterNs) &&
+		isWithdrawn := func(style string) bool {
+			if style == header.GetStyle() && header.GetGroupKeyId() == 0 && m.isListedAtUse(commit, style, use) {
+				return withdrawsEveryMix(commit, style)
+			}
+			return withdrawsStyle(commit, style, sparedCohort)
+		}
+		if slices.ContainsFunc(styles, isWithdrawn) && m.isBefore(commit, "", afterNs) &&
 			!slices.ContainsFunc(deposit.events, func(sent *event) bool {
 				return sent.Kind == history.KindUploadStart && !m.isBefore(sent, commit.Source, commit.RequestTimeNs)
 			}) {
@@ -152,13 +170,27 @@ func (m *mixChecker) checkWithdrawals(deposit *upload, use *event, afterNs int64
 	}
 }
 
+// isListedAtUse reports whether commit replaces one list of the style by another, and it or a later commit before use has the whole cohort.
+func (m *mixChecker) isListedAtUse(commit *event, style string, use *event) bool {
+	return !commit.PreviousSharing.FindStyle(style).GetIsSharedWithAll() && commit.Sharing.FindStyle(style).IsShared() &&
+		slices.ContainsFunc(m.index.commits[commit.Studio], func(other *event) bool {
+			return !m.isBefore(other, commit.Source, commit.RequestTimeNs) && !m.isBefore(use, other.Source, other.RequestTimeNs) &&
+				other.Sharing.FindStyle(style).FindForbiddenStudio(commit.Studio, m.getCohort()) == ""
+		})
+}
+
+// withdrawsEveryMix reports whether commit restricts the style in another respect than its list.
+func withdrawsEveryMix(commit *event, style string) bool {
+	before, after := commit.PreviousSharing.FindStyle(style), commit.Sharing.FindStyle(style)
+	return slices.Contains(commit.WithdrawnStyles, style) || after.GetRequiresApproval() && !before.GetRequiresApproval() ||
+		after.GetTerms().IsStricterThan(before.GetTerms())
+}
+
 func withdrawsStyle(commit *event, style string, sparedCohort []*apiv1.Share) bool {
 	before, after := commit.PreviousSharing.FindStyle(style), commit.Sharing.FindStyle(style)
 	isSpared := sparedCohort != nil && after.FindForbiddenStudio(commit.Studio, sparedCohort) == ""
 	// No list holds the empty ID, which stands for every other studio.
-	return slices.Contains(commit.WithdrawnStyles, style) || after.GetRequiresApproval() && !before.GetRequiresApproval() ||
-		after.GetTerms().IsStricterThan(before.GetTerms()) ||
-		!isSpared && slices.ContainsFunc(append([]string{""}, before.GetStudios()...), func(partner string) bool {
-			return before.IsSharedWith(partner) && !after.IsSharedWith(partner)
-		})
+	return withdrawsEveryMix(commit, style) || !isSpared && slices.ContainsFunc(append([]string{""}, before.GetStudios()...), func(partner string) bool {
+		return before.IsSharedWith(partner) && !after.IsSharedWith(partner)
+	})
 }

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,7 +15,11 @@ import (
 // depositFaults are those of a coordinator in a mix of deposits.
 type depositFaults struct {
 	omitsDeposit, usesOtherStyle, usesWithdrawn, usesWithdrawnParent, deliversWithdrawn, averagesFewer bool
-	recipientIndex                                                                                     int
+	isForOtherMix                                                                                      bool
+	grantedMix                                                                                         uint64
+	// listedCounts are the lengths of the lists that replace one with the whole cohort before the mix.
+	listedCounts   [2]int
+	recipientIndex int
 }
 
 // runDepositMix returns the digest of the deposit that it delivers.
@@ -27,12 +32,16 @@ func (s *script) runDepositMix(faults depositFaults) []byte {
 		if header.ParentStyles = []string{"parent"}; faults.usesOtherStyle {
 			header.Style = "other"
 		}
+		if faults.isForOtherMix {
+			header.Mix = 9
+			s.recorders[index].ObserveGrant(model.Digest(payload), []uint64{faults.grantedMix})
+		}
 		if s.sendDelta(index, &apiv1.DeltaHeader{Deposit: header}, payload, 0); !faults.omitsDeposit || index < cohortSize-1 {
 			receipt.Contributions = append(receipt.Contributions, &apiv1.Contribution{MemberIndex: uint32(index), Digest: model.Digest(payload)})
 			deltas = append(deltas, delta)
 		}
 	}
-	commitSharing := func(isWithdrawal bool) {
+	commitSharingWithAll := func(isWithdrawal bool) {
 		advanceClock()
 		s.recorders[1].ObserveCommit(&apiv1.Sharing{IsSharedWithAll: true}, &apiv1.Sharing{IsSharedWithAll: !isWithdrawal}, nil, time.Now())
 		advanceClock()
@@ -40,6 +49,23 @@ func (s *script) runDepositMix(faults depositFaults) []byte {
 	if faults.usesWithdrawnParent {
 		advanceClock()
 		s.recorders[1].ObserveCommit(&apiv1.Sharing{}, &apiv1.Sharing{}, []string{"parent"}, time.Now())
+	}
+	commitSharing := func(bool) {}
+	if faults.listedCounts[0] == 0 {
+		commitSharing = commitSharingWithAll
+	}
+	var cohort []string
+	for index := range cohortSize {
+		cohort = append(cohort, fmt.Sprint("studio-", index))
+	}
+	previous := &apiv1.Sharing{Studios: append([]string{"other"}, cohort...)}
+	for _, count := range faults.listedCounts {
+		if next := (&apiv1.Sharing{Studios: cohort[:count]}); count > 0 {
+			advanceClock()
+			s.recorders[1].ObserveCommit(previous, next, nil, time.Now())
+			previous = next
+			advanceClock()
+		}
 	}
 	commitSharing(faults.usesWithdrawn)
 	s.usesDeposits, s.headKey = true, []byte("key")
@@ -59,6 +85,8 @@ func (s *script) runDepositMix(faults depositFaults) []byte {
 func TestFaultsInAMixOfDepositsAreFound(t *testing.T) {
 	for faults, expectedRule := range map[depositFaults]Rule{
 		{}: "", {omitsDeposit: true}: RuleBelowQuorum, {usesOtherStyle: true}: RuleForeignDelta, {averagesFewer: true}: RuleWrongWeights,
+		{isForOtherMix: true, grantedMix: 10}: "", {isForOtherMix: true, grantedMix: 11}: RuleForeignDelta,
+		{listedCounts: [2]int{cohortSize}}: "", {listedCounts: [2]int{1, cohortSize}}: "", {listedCounts: [2]int{cohortSize, 1}}: RuleDisclosure,
 		{usesWithdrawnParent: true}: RuleDisclosure,
 		{usesWithdrawn: true}:       RuleDisclosure, {deliversWithdrawn: true}: RuleDisclosure, {recipientIndex: 2}: RuleDisclosure,
 	} {

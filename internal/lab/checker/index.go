@@ -31,8 +31,9 @@ type historyIndex struct {
 	// mixLists holds the pages of listed mixes, by studio.
 	mixLists map[string][]*event
 	// deposits holds the uploads that belong to no mix, and commits the confirmed commits by studio.
-	deposits *mixChecker
-	commits  map[string][]*event
+	deposits  *mixChecker
+	commits   map[string][]*event
+	isGranted map[grantKey]bool
 	// startTimesNs holds the time at which the first source of each studio began.
 	startTimesNs map[string]int64
 	// sequences holds the latest sequence number of each source.
@@ -54,6 +55,7 @@ func indexHistory(ctx context.Context, file *os.File) (*historyIndex, error) {
 		openTimesNs: map[string]int64{}, formatVersions: map[string]int{},
 		latestTimesNs: map[string]int64{}, raisedTimesNs: map[int]int64{},
 		mixLists: map[string][]*event{}, startTimesNs: map[string]int64{}, commits: map[string][]*event{},
+		isGranted: map[grantKey]bool{},
 	}
 	index.deposits = &mixChecker{index: index, result: Result{AcceptedBytesByStudio: map[string]int64{}}, uploadsByKey: map[uploadKey]*upload{}}
 	var last history.Envelope

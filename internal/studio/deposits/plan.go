@@ -79,9 +79,12 @@ type inputs struct {
 	keyValidity map[string]bool
 	// isDeferred marks the slots whose last attempt has failed.
 	isDeferred map[slot]bool
+	// grantables is by standing slot. isGranted marks, by number, the mixes that have had a grant since the listing.
+	grantables map[slot]grantableDeposit
+	isGranted  map[uint64]bool
 }
 
-// task is the upload of a deposit, or of its missing keys if deposit is set.
+// task is the upload of a deposit, or of its missing keys if deposit is set. With grants, it has only slot, which is that of the first, and isAwaited.
 type task struct {
 	slot    slot
 	content policy.Upload
@@ -95,6 +98,8 @@ type task struct {
 	rotationCount int
 	// isAwaited is set if a mix that is not blocked waits for the task.
 	isAwaited bool
+	// grants has an entry for each mix that gets the style's grantableDeposit.
+	grants []policy.Upload
 }
 
 // plan lists the next steps. Each of its fields waits for the earlier ones.
@@ -130,8 +135,8 @@ func buildPlan(in inputs) plan {
 		}
 	}
 	for _, target := range slices.SortedFunc(maps.Keys(needsBySlot), compareSlots) {
-		if !in.isDeferred[target] {
-			result.addSlot(in, target, needsBySlot[target])
+		if needs := needsBySlot[target]; !in.isDeferred[target] && (target.Mix == 0 || !result.addGrant(in, target, needs[0])) {
+			result.addSlot(in, target, needs)
 		}
 	}
 	slices.SortStableFunc(result.tasks, func(first, second task) int { return cmp.Compare(first.getRank(), second.getRank()) })
@@ -140,7 +145,7 @@ func buildPlan(in inputs) plan {
 
 // getRank puts keys before the much larger deposits, and both before the work that no mix awaits.
 func (t task) getRank() (rank int) {
-	if t.deposit == nil {
+	if t.deposit == nil && t.grants == nil {
 		rank++
 	}
 	if !t.isAwaited {

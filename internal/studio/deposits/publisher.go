@@ -56,6 +56,7 @@ type listing struct {
 	keyValidity map[string]bool
 	imageSizes  []uint32
 	successions map[string]*apiv1.HeadKeySuccession
+	isGranted   map[uint64]bool
 }
 
 func (l *listing) getDeposits() []*apiv1.Deposit {
@@ -108,6 +109,8 @@ type Publisher struct {
 	refreshes map[uint64]*refresh
 	// unsent is the latest deposit whose upload has failed, or nil.
 	unsent *sealedDeposit
+	// grantables is by standing slot.
+	grantables map[slot]grantableDeposit
 	// baseWaits cancels the call that gives precedence to each missing base.
 	baseWaits map[slot]context.CancelFunc
 	// endedStyles holds the styles whose deposits have been ended since one of their pairs could last be checked.
@@ -119,6 +122,7 @@ type Publisher struct {
 // NewPublisher returns a publisher that sends nothing before Run.
 func NewPublisher(config Config) *Publisher {
 	publisher := &Publisher{config: config, trigger: make(chan struct{}, 1), deferrals: map[slot]deferral{}, baseWaits: map[slot]context.CancelFunc{}}
+	publisher.grantables = map[slot]grantableDeposit{}
 	publisher.status.Store(new([]*apiv1.StyleDeposit))
 	publisher.settled.Store(&settlement{})
 	publisher.problem.Store(new(""))
@@ -279,6 +283,7 @@ func (p *Publisher) updateListing(ctx context.Context, current *policy.Policy, w
 		session: current.Session, commitToken: current.Point.GetToken(), changeCount: changeCount, readTime: time.Now(),
 		deposits: response.GetDeposits(), headKeys: response.GetHeadKeys(), imageSizes: response.GetImageSizes(),
 		keySets: map[string]*apiv1.DepositKeySet{}, keyValidity: map[string]bool{}, successions: response.GetKeySuccessions(),
+		isGranted: map[uint64]bool{},
 	}
 	for _, keySet := range response.GetKeySets() {
 		p.listing.keySets[string(keySet.GetId())] = keySet
@@ -296,7 +301,10 @@ func (p *Publisher) collectInputs(current *policy.Policy, bases []*styles.Base, 
 		policy: current, isPaused: p.config.Compute.GetLimits().GetIsPaused(), styles: library, bases: map[slot]baseState{},
 		listed: p.listing.deposits, headKeys: p.listing.headKeys, records: p.records, isDeferred: map[slot]bool{},
 		keySets: p.listing.keySets, keyValidity: p.listing.keyValidity, uncheckedStyles: p.listUncheckedStyles(),
-		rotationCount: p.config.Keyring.CountRotations(),
+		rotationCount: p.config.Keyring.CountRotations(), isGranted: p.listing.isGranted,
+	}
+	if p.config.Client.GetFeatureLevel() >= 5 {
+		in.grantables = p.grantables
 	}
 	for _, base := range bases {
 		if !p.config.Compute.UsesDeposits(base.Model) {

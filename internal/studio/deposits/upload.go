@@ -39,9 +39,12 @@ func (d *sealedDeposit) isFor(current *policy.Policy, next task, stored record) 
 func (p *Publisher) runTask(ctx context.Context, current *policy.Policy, next task) (err error) {
 	defer p.followWithdrawals(ctx)()
 	changeCount := p.listing.changeCount
-	if next.deposit == nil {
+	switch {
+	case next.grants != nil:
+		err = p.grantDeposit(ctx, current, next)
+	case next.deposit == nil:
 		err = p.uploadDeposit(ctx, current, next)
-	} else {
+	default:
 		err = p.uploadKeys(ctx, current, next)
 	}
 	refusal := apiv1.FindRefusal(err)
@@ -79,7 +82,9 @@ func (p *Publisher) uploadDeposit(ctx context.Context, current *policy.Policy, n
 	if err := p.config.Mixes.UploadDeposit(ctx, next.content, header, payload); err != nil {
 		return err
 	}
-	p.unsent = nil
+	if p.unsent = nil; next.slot.Mix != 0 {
+		p.grantables[next.slot.getStandingSlot()] = grantableDeposit{p.records[next.slot], next.content.Mix.GetRequest().GetBudgetBytes()}
+	}
 	p.listing.deposits = append(p.listing.deposits, &apiv1.Deposit{
 		Header: header.GetDeposit(), Digest: p.records[next.slot].Digest, SizeBytes: uint32(len(payload)),
 		StyleRevision: header.GetStyleRevision(), UnixMs: time.Now().UnixMilli(),
@@ -138,15 +143,23 @@ func (p *Publisher) sealDeposit(current *policy.Policy, next task, deposit train
 	return header, payload, err
 }
 
-func (p *Publisher) uploadKeys(ctx context.Context, current *policy.Policy, next task) error {
-	p.unsent = nil // It may be stored after all, and its key must not outlast a requester's permission.
-	sealed, keys := p.records[next.slot], make([]*apiv1.DepositKey, 0, len(next.headKeys))
-	for _, requester := range next.content.Recipients {
-		wrapped, err := sealing.WrapDepositKey(current.Studio, sealed.Key, requester, current.GetPinnedKey(requester))
+func wrapKeys(current *policy.Policy, accessKey []byte, requesters []string) (keys []*apiv1.DepositKey, err error) {
+	for _, requester := range requesters {
+		wrapped, err := sealing.WrapDepositKey(current.Studio, accessKey, requester, current.GetPinnedKey(requester))
 		if err != nil {
-			return fmt.Errorf("%w: %w", errDeferred, err)
+			return nil, fmt.Errorf("%w: %w", errDeferred, err)
 		}
 		keys = append(keys, wrapped)
+	}
+	return keys, nil
+}
+
+func (p *Publisher) uploadKeys(ctx context.Context, current *policy.Policy, next task) error {
+	p.unsent = nil // It may be stored after all, and its key must not outlast a requester's permission.
+	sealed := p.records[next.slot]
+	keys, err := wrapKeys(current, sealed.Key, next.content.Recipients)
+	if err != nil {
+		return err
 	}
 	if err := p.config.Mixes.UploadDepositKeys(ctx, next.content, current.Point.GetToken(), sealed.Digest, keys); err != nil {
 		return err

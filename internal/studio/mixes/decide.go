@@ -156,7 +156,7 @@ func selectWork(inputs mixInputs) workKey {
 	case status.GetHasFinishedRounds() && inputs.memberIndex == 0:
 		key = workKey{kind: workGenerator, base: status.GetVersion(), activeCount: status.CountActiveMembers()}
 		for _, partner := range status.GetMembers() {
-			key.replacementCount += len(partner.GetReplacedDeposits())
+			key.replacementCount += int(partner.CountReplacedDeposits())
 			key.awaitsReplacement = key.awaitsReplacement || needsDeposit(partner)
 		}
 	case inputs.spec.UsesDeposits(): // Package deposits uploads what the mix lacks.

@@ -51,7 +51,7 @@ func (k *recordKeeper) recordDepositUse(record *storepb.MixRecord) error {
 		record.DisclosureUnixMs = 0
 	}
 	latest := &apiv1.ReplacedDeposit{StyleRevision: member.GetStyleRevision(), AncestryDigest: member.GetAncestryDigest()}
-	record.HasUnrecordedUploads = false
+	record.HasUnrecordedUploads = member.GetOmittedReplacementCount() > 0 // The agent may not have seen a status that named those.
 	for _, used := range append(slices.Clip(member.GetReplacedDeposits()), latest) {
 		sources, exists, err := depositSourceTable.Get(k.config.Records, formatDepositSourceKey(style, used.GetStyleRevision(), used.GetAncestryDigest()))
 		if err != nil {

@@ -5,6 +5,7 @@ package mixes
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 )
+
+var errEndedBeforeDeposit = errors.New("it has ended before the upload of its deposit")
 
 // WaitingMix is a mix that lacks a deposit or a key of some member.
 type WaitingMix struct {
@@ -63,7 +66,7 @@ func (r *Runner) UploadDeposit(ctx context.Context, content policy.Upload, heade
 		Kind: scheduler.KindHead, Mix: content.Mix.GetNumber(), Model: header.GetDeposit().GetModel(), Requester: r.studio, RequestTime: time.Now(),
 	}
 	return r.compute.RunOnUplink(ctx, job, len(payload), func() error {
-		return r.runDepositUpload(ctx, content, func(ctx context.Context) error {
+		return r.runDepositUpload(ctx, []policy.Upload{content}, func(ctx context.Context) error {
 			if err := r.recordDepositUpload(content); err != nil {
 				return err
 			}
@@ -81,36 +84,60 @@ func (r *Runner) recordDepositUpload(content policy.Upload) error {
 	defer r.mutex.Unlock()
 	mix := r.liveMixes[content.Mix.GetNumber()]
 	if mix == nil {
-		return fmt.Errorf("mix %d has ended before the upload of its deposit", content.Mix.GetNumber())
+		return fmt.Errorf("mix %d: %w", content.Mix.GetNumber(), errEndedBeforeDeposit)
 	}
 	return r.group.CheckStoreError(mix.recordDisclosureLocked(apiv1.Disclosure_DISCLOSURE_DELTAS, content.Sources))
 }
 
 // UploadDepositKeys makes one attempt to add keys for content.Recipients to the deposit with digest.
 func (r *Runner) UploadDepositKeys(ctx context.Context, content policy.Upload, commitToken uint64, digest []byte, keys []*apiv1.DepositKey) error {
-	return r.runDepositUpload(ctx, content, func(ctx context.Context) error {
+	return r.runDepositUpload(ctx, []policy.Upload{content}, func(ctx context.Context) error {
 		return r.client.AddDepositKeys(ctx, commitToken, digest, keys)
 	})
 }
 
-// runDepositUpload calls send for as long as the policy allows content and the session lasts. The coordinator decides whether a
+// GrantDeposit makes one attempt to grant the deposit with digest to the mix of each of contents, which have the same style and sources.
+func (r *Runner) GrantDeposit(ctx context.Context, contents []policy.Upload, commitToken uint64, digest []byte, keys []*apiv1.DepositKey) error {
+	return r.runDepositUpload(ctx, contents, func(ctx context.Context) error {
+		var numbers []uint64
+		for _, content := range contents {
+			if err := r.recordDepositUpload(content); err == nil {
+				numbers = append(numbers, content.Mix.GetNumber())
+			} else if !errors.Is(err, errEndedBeforeDeposit) {
+				return err
+			}
+		}
+		if err := r.group.CheckStoreError(r.store.Sync()); err != nil {
+			return err
+		}
+		return r.client.GrantDeposit(ctx, commitToken, digest, keys, numbers)
+	})
+}
+
+// runDepositUpload calls send for as long as the policy allows all of contents and the session lasts. The coordinator decides whether a
 // commit since the caller's commit point concerns the upload.
-func (r *Runner) runDepositUpload(ctx context.Context, content policy.Upload, send func(context.Context) error) error {
-	upload := &openUpload{content: content}
-	upload.ctx, upload.cancel = context.WithCancel(ctx)
-	defer upload.cancel()
+func (r *Runner) runDepositUpload(ctx context.Context, contents []policy.Upload, send func(context.Context) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	uploads := make([]*openUpload, len(contents))
 	r.mutex.Lock()
-	_, err := r.getPolicy().CheckUpload(content)
-	if err == nil {
+	for index, content := range contents {
+		_, checkErr := r.getPolicy().CheckUpload(content)
+		uploads[index], err = &openUpload{content: content, ctx: ctx, cancel: cancel}, cmp.Or(err, checkErr)
+	}
+	if err != nil {
+		r.mutex.Unlock()
+		return err
+	}
+	for _, upload := range uploads {
 		r.depositUploads[upload] = struct{}{}
 	}
 	r.mutex.Unlock()
-	if err != nil {
-		return err
-	}
-	err = r.runWhileValid(upload, send)
+	err = r.runWhileValid(uploads[0], send)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	delete(r.depositUploads, upload)
+	for _, upload := range uploads {
+		delete(r.depositUploads, upload)
+	}
 	return err
 }

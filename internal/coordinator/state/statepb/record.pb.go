@@ -871,8 +871,10 @@ type MemberRecord struct {
 	// In a refresh of feature level 5: the revision that the member had published at the request, and the deposit that its agent has confirmed.
 	RequestedRevision uint64 `protobuf:"varint,20,opt,name=requested_revision,json=requestedRevision,proto3" json:"requested_revision,omitempty"`
 	RefreshedDigest   []byte `protobuf:"bytes,21,opt,name=refreshed_digest,json=refreshedDigest,proto3" json:"refreshed_digest,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The deposit for one mix that the member's agent has granted to this one, until the mix has a deposit. Feature level 5.
+	GrantedDigest []byte `protobuf:"bytes,22,opt,name=granted_digest,json=grantedDigest,proto3" json:"granted_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberRecord) Reset() {
@@ -989,6 +991,13 @@ func (x *MemberRecord) GetRefreshedDigest() []byte {
 	return nil
 }
 
+func (x *MemberRecord) GetGrantedDigest() []byte {
+	if x != nil {
+		return x.GrantedDigest
+	}
+	return nil
+}
+
 // DepositList holds a studio's deposits, oldest first.
 type DepositList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1044,9 +1053,11 @@ type DepositRecord struct {
 	// The mixes that have used it ended before this time, unless they are live at the next sweep. 0 if there is none.
 	UsedUntilMs uint64 `protobuf:"varint,4,opt,name=used_until_ms,json=usedUntilMs,proto3" json:"used_until_ms,omitempty"`
 	// A shorter list has ended it, except for the unfinished mixes that already had it. Feature level 5.
-	IsNarrowed    bool `protobuf:"varint,20,opt,name=is_narrowed,json=isNarrowed,proto3" json:"is_narrowed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsNarrowed bool `protobuf:"varint,20,opt,name=is_narrowed,json=isNarrowed,proto3" json:"is_narrowed,omitempty"`
+	// It is kept until this time for the mixes to which it was granted, and is superseded for all others. 0 without a grant. Feature level 5.
+	GrantedUntilMs uint64 `protobuf:"varint,21,opt,name=granted_until_ms,json=grantedUntilMs,proto3" json:"granted_until_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DepositRecord) Reset() {
@@ -1112,6 +1123,13 @@ func (x *DepositRecord) GetIsNarrowed() bool {
 		return x.IsNarrowed
 	}
 	return false
+}
+
+func (x *DepositRecord) GetGrantedUntilMs() uint64 {
+	if x != nil {
+		return x.GrantedUntilMs
+	}
+	return 0
 }
 
 // HeadRecord describes the one sealed head that is stored for a member.
@@ -1488,7 +1506,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\afailure\x18\x0e \x01(\tR\afailure\x12'\n" +
 	"\x0fallowed_origins\x18) \x03(\x04R\x0eallowedOriginsB\f\n" +
 	"\n" +
-	"_quorum_ms\"\xba\x04\n" +
+	"_quorum_ms\"\xe1\x04\n" +
 	"\fMemberRecord\x12\x1b\n" +
 	"\tabsent_ms\x18\x01 \x01(\x04R\babsentMs\x12-\n" +
 	"\x10awaited_since_ms\x18\x02 \x01(\x04H\x00R\x0eawaitedSinceMs\x88\x01\x01\x12\x1d\n" +
@@ -1504,18 +1522,20 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x0edeposit_digest\x18\n" +
 	" \x01(\fR\rdepositDigest\x12-\n" +
 	"\x12requested_revision\x18\x14 \x01(\x04R\x11requestedRevision\x12)\n" +
-	"\x10refreshed_digest\x18\x15 \x01(\fR\x0frefreshedDigestB\x13\n" +
+	"\x10refreshed_digest\x18\x15 \x01(\fR\x0frefreshedDigest\x12%\n" +
+	"\x0egranted_digest\x18\x16 \x01(\fR\rgrantedDigestB\x13\n" +
 	"\x11_awaited_since_msB\x19\n" +
 	"\x17_skipping_since_version\"L\n" +
 	"\vDepositList\x12=\n" +
-	"\bdeposits\x18\x01 \x03(\v2!.sketchmix.state.v1.DepositRecordR\bdeposits\"\xbe\x01\n" +
+	"\bdeposits\x18\x01 \x03(\v2!.sketchmix.state.v1.DepositRecordR\bdeposits\"\xe8\x01\n" +
 	"\rDepositRecord\x12/\n" +
 	"\adeposit\x18\x01 \x01(\v2\x15.sketchmix.v1.DepositR\adeposit\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x04R\x04norm\x12#\n" +
 	"\ris_superseded\x18\x03 \x01(\bR\fisSuperseded\x12\"\n" +
 	"\rused_until_ms\x18\x04 \x01(\x04R\vusedUntilMs\x12\x1f\n" +
 	"\vis_narrowed\x18\x14 \x01(\bR\n" +
-	"isNarrowed\"p\n" +
+	"isNarrowed\x12(\n" +
+	"\x10granted_until_ms\x18\x15 \x01(\x04R\x0egrantedUntilMs\"p\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0epending_digest\x18\x01 \x01(\fR\rpendingDigest\x12\x18\n" +

@@ -293,6 +293,11 @@ func (m *MemberRecord) CloneVT() *MemberRecord {
 		copy(tmpBytes, rhs)
 		r.RefreshedDigest = tmpBytes
 	}
+	if rhs := m.GrantedDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.GrantedDigest = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -337,6 +342,7 @@ func (m *DepositRecord) CloneVT() *DepositRecord {
 	r.IsSuperseded = m.IsSuperseded
 	r.UsedUntilMs = m.UsedUntilMs
 	r.IsNarrowed = m.IsNarrowed
+	r.GrantedUntilMs = m.GrantedUntilMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1262,6 +1268,15 @@ func (m *MemberRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.GrantedDigest) > 0 {
+		i -= len(m.GrantedDigest)
+		copy(dAtA[i:], m.GrantedDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GrantedDigest)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.RefreshedDigest) > 0 {
 		i -= len(m.RefreshedDigest)
 		copy(dAtA[i:], m.RefreshedDigest)
@@ -1417,6 +1432,13 @@ func (m *DepositRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GrantedUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantedUntilMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.IsNarrowed {
 		i--
@@ -2056,6 +2078,10 @@ func (m *MemberRecord) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.GrantedDigest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2097,6 +2123,9 @@ func (m *DepositRecord) SizeVT() (n int) {
 	}
 	if m.IsNarrowed {
 		n += 3
+	}
+	if m.GrantedUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrantedUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4646,6 +4675,40 @@ func (m *MemberRecord) UnmarshalVT(dAtA []byte) error {
 				m.RefreshedDigest = []byte{}
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantedDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GrantedDigest = append(m.GrantedDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.GrantedDigest == nil {
+				m.GrantedDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4896,6 +4959,25 @@ func (m *DepositRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNarrowed = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantedUntilMs", wireType)
+			}
+			m.GrantedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantedUntilMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7931,6 +8013,37 @@ func (m *MemberRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RefreshedDigest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantedDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GrantedDigest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8181,6 +8294,25 @@ func (m *DepositRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsNarrowed = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantedUntilMs", wireType)
+			}
+			m.GrantedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantedUntilMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
