@@ -7,6 +7,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/model/gan/network"
 	"github.com/sketchmix/sketchmix/internal/model/nn"
+	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
 // generatorTuning holds the settings that depend on the length of a generator's training.
@@ -16,12 +17,14 @@ type generatorTuning struct {
 	planeRateFactor float32
 	// exactWeight is that of the distance without averaging. A large one breaks up a teacher's hatches.
 	exactWeight float32
+	// compensation is the strength of compensateTargets.
+	compensation float32
 }
 
 // frozenCriticTuning reaches the same error in 30% fewer steps, but makes a teacher's random strokes worse.
 var (
-	liveCriticTuning   = generatorTuning{momentum: 0.85, planeRateFactor: 3, exactWeight: 0.4}
-	frozenCriticTuning = generatorTuning{momentum: 0.75, planeRateFactor: 8, exactWeight: 0.6}
+	liveCriticTuning   = generatorTuning{momentum: 0.85, planeRateFactor: 3, exactWeight: 0.4, compensation: 2}
+	frozenCriticTuning = generatorTuning{momentum: 0.75, planeRateFactor: 8, exactWeight: 0.6, compensation: 2}
 )
 
 // generatorTrainer trains a generator toward target embeddings and against a critic.
@@ -67,6 +70,8 @@ type objective struct {
 	// The critic's weight is variance times criticWeightFactor, which may be 0.
 	critic             *network.Critic
 	criticWeightFactor float32
+	// criticFeatures, if not nil, replaces photos with their encoding by a frozen critic.
+	criticFeatures *nn.Tensor
 }
 
 // runGeneratorStep updates t's generator once, and returns its sketches and their embeddings from before the update.
@@ -88,9 +93,9 @@ func (w *workspace) updateGenerator(
 		t.addLoss(sketches)
 	}
 	residuals := tape.Combine(embeddings, 1, t.compensateTargets(tape, o.targets, embeddings), -1)
-	if others != nil {
-		offsets := tape.Combine(w.filters.EmbedSketches(tape, w.detachTensor(others)), 1, w.detachTensor(embeddings), -1)
-		residuals = tape.Combine(residuals, 1, offsets, otherShare)
+	if others != nil { // The offset is a constant, so it needs no operation on the tape.
+		offsets := w.filters.EmbedSketches(tape, w.detachTensor(others)).Values
+		kernel.ApplyFlat(kernel.CombineFour, kernel.Constants{1, otherShare, -otherShare}, residuals.Values, residuals.Values, offsets, embeddings.Values, offsets)
 	}
 	localWeight := min(max(maxExactVariance*maxExactVariance/(o.variance*o.variance), minLocalWeight), 1)
 	if w.isColor() {
@@ -112,7 +117,10 @@ func (w *workspace) updateGenerator(
 	}
 	if weight := min(o.criticWeightFactor*o.variance, maxCriticWeight); weight > 0 {
 		judged := w.addInstanceNoise(w.protectBlankPaper(sketches, o.targets))
-		tape.AddSoftplusLoss(o.critic.ComputeLogits(tape, judged, o.photos), -1, weight)
+		if o.criticFeatures == nil {
+			o.criticFeatures = o.critic.EncodePhotos(tape, o.photos)
+		}
+		tape.AddSoftplusLoss(o.critic.ComputeLogitsOfEncoded(tape, judged, o.criticFeatures), -1, weight)
 	}
 	tape.Backpropagate()
 	t.optimizer.applyStep(rateFactor)
@@ -128,23 +136,31 @@ func (w *workspace) protectBlankPaper(sketches, targets *nn.Tensor) *nn.Tensor {
 	}
 	judged := w.detachTensor(sketches)
 	return w.tape.RecordCustom(judged, func() {
-		sums, gradients, width := w.tape.GetGradients(sketches), w.tape.GetGradients(judged), sketches.Width
-		for row := range len(sums) / width {
-			tones := targets.Values[row/2*targets.Width*network.EmbeddingSize:]
-			for x, gradient := range gradients[row*width:][:width] {
-				if tone := tones[x/2*network.EmbeddingSize]; tone < fullGradientTone && gradient < 0 {
-					gradient *= tone * (1 / fullGradientTone)
-				}
-				sums[row*width+x] += gradient
-			}
-		}
+		gradients, reduced := w.tape.GetGradients(judged), w.mapTones(targets, 1/fullGradientTone, 0)
+		kernel.ApplyFlat(kernel.Multiply, kernel.Constants{}, reduced, reduced, gradients)
+		kernel.ApplyFlat(kernel.Maximum, kernel.Constants{}, reduced, reduced, gradients) // A negative gradient adds ink.
+		nn.AddScaledValues(w.tape.GetGradients(sketches), reduced, 1)
 	}, sketches)
+}
+
+// mapTones returns scale*tone + shift, limited to [0, 1], for each pixel of the sketches whose embeddings are targets.
+func (w *workspace) mapTones(targets *nn.Tensor, scale, shift float32) []float32 {
+	width := 2 * targets.Width
+	tones := w.tape.NewInput(nn.NewShape(targets.BatchSize, 2*targets.Height, width, 1))
+	for row := range targets.BatchSize * targets.Height {
+		embeddings, upper := targets.Values[row*targets.Width*network.EmbeddingSize:], tones.Values[2*row*width:][:width]
+		for x := range upper {
+			upper[x] = embeddings[x/2*network.EmbeddingSize]
+		}
+		copy(tones.Values[(2*row+1)*width:], upper)
+	}
+	return w.tape.Clamp(w.tape.ApplyAffine(tones, scale, shift), 0, 1).Values
 }
 
 // compensateTargets amplifies the channels of targets in which the generator falls short on average. A loss per patch favors
 // gray over random strokes, and gray has too little contrast. A factor leaves blank paper blank, which an offset would not.
 func (t *generatorTrainer) compensateTargets(tape *nn.Tape, targets, embeddings *nn.Tensor) *nn.Tensor {
-	const size, meanRate, strength, maxGain = network.EmbeddingSize, 0.1, 2, 2.0
+	const size, meanRate, maxGain = network.EmbeddingSize, 0.1, 2.0
 	means, sums := t.channelMeans.Values, tape.NewInput(t.channelMeans.Shape).Values
 	clear(sums)
 	nn.AddChannelSums(sums[:size], embeddings.Values)
@@ -152,7 +168,7 @@ func (t *generatorTrainer) compensateTargets(tape *nn.Tape, targets, embeddings 
 	nn.CombineValues(means, means, 1-meanRate, sums, meanRate/float32(targets.CountPixels()))
 	gains := tape.NewInput(nn.NewShape(1, 1, 1, size))
 	for i, expected := range means[size:] {
-		gains.Values[i] = min(max(1+strength*(expected-means[i])/(expected+1e-4), 1/maxGain), maxGain)
+		gains.Values[i] = min(max(1+t.compensation*(expected-means[i])/(expected+1e-4), 1/maxGain), maxGain)
 	}
 	return tape.ScaleChannels(targets, gains)
 }

@@ -58,6 +58,9 @@ type Config struct {
 	GeneratorStepCount                           int
 	// DepositStepCount replaces RoundStepCount and HeadStepCount in a model with deposits.
 	DepositStepCount int
+	// StartsFromPublicDeposit starts a color model's distance branch from trained weights, which halves its crops. It is off only for the
+	// training of those weights. See journal/deposit-roofline.md.
+	StartsFromPublicDeposit bool
 
 	// HasNoFakes is a control for `sketchmix ablate`: no uploaded weight is trained against a generator, and the requester
 	// uses the distance branch alone. Dashes and hatches then turn gray.
@@ -116,6 +119,9 @@ func listDepositConfigs() []*Config {
 		config.RoundCount, config.MomentumPermille, config.TrunkStepPermille, config.HeadStepPermille = 1, 0, 300, 80
 		config.RoundStepCount, config.HeadStepCount, config.DepositStepCount, config.LiveStepCount = 0, 0, 2000, 100
 		config.DiscriminatorBatchSize, config.CriticRunCount, config.GeneratorStepCount = 4, 8, 200
+		if config.isColor() {
+			config.StartsFromPublicDeposit, config.DiscriminatorBatchSize, config.CriticRunCount = true, 2, 4
+		}
 	}
 	return configs
 }

@@ -2,7 +2,6 @@ package gan
 
 import (
 	"context"
-	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model/gan/network"
@@ -36,7 +35,9 @@ func (p *pretraining) pretrainCritic(ctx context.Context) error {
 		}
 		reals := p.samples.sampleBatch(p.tape, p.GeneratorBatchSize, p.CropSize, p.random)
 		targets := p.filters.EmbedSketches(p.tape, reals.sketches)
-		goal := objective{reals.photos, targets, generator.meanDistance, p.critic, criticWeightFactor}
+		goal := objective{
+			photos: reals.photos, targets: targets, variance: generator.meanDistance, critic: p.critic, criticWeightFactor: criticWeightFactor,
+		}
 		fakes, _ := p.runGeneratorStep(generator, goal, computeRateFactor(step%stepCount, stepCount))
 		selected := history.selectComparison(p.workspace, comparison{reals, fakes})
 		p.runCriticStep(critic, selected.reals, selected.fakes, computeRateFactor(step, runCount*stepCount))
@@ -58,19 +59,29 @@ type replayBuffer struct {
 // selectComparison may store a copy of current, and returns the comparison for the critic's next step. Half are earlier ones,
 // so that the critic remembers old faults. Half have fakes that are moved toward the reals, so that its gradient leads there.
 func (b *replayBuffer) selectComparison(w *workspace, current comparison) comparison {
-	const capacity, maxRealShare = 160, 0.6
-	cloneTensor := func(tensor *nn.Tensor) *nn.Tensor { return nn.NewConstant(tensor.Shape, slices.Clone(tensor.Values)) }
+	const capacity = 160
 	b.offerCount++
 	if index := w.random.IntN(b.offerCount); index < capacity {
 		if len(b.stored) < capacity {
 			index, b.stored = len(b.stored), append(b.stored, comparison{})
 		}
-		reals := batch{cloneTensor(current.reals.photos), cloneTensor(current.reals.sketches)}
-		b.stored[index] = comparison{reals, cloneTensor(current.fakes)}
+		reals := batch{current.reals.photos.Clone(), current.reals.sketches.Clone()}
+		b.stored[index] = comparison{reals, current.fakes.Clone()}
 	}
 	if w.random.IntN(2) == 0 {
-		current = b.stored[w.random.IntN(len(b.stored))]
+		return b.selectStored(w)
 	}
+	return w.moveTowardReals(current)
+}
+
+// selectStored is selectComparison without a current comparison. The buffer is not empty.
+func (b *replayBuffer) selectStored(w *workspace) comparison {
+	return w.moveTowardReals(b.stored[w.random.IntN(len(b.stored))])
+}
+
+// moveTowardReals changes the fakes of half of the comparisons.
+func (w *workspace) moveTowardReals(current comparison) comparison {
+	const maxRealShare = 0.6
 	if w.random.IntN(2) == 0 {
 		realShare := maxRealShare * w.random.Float32()
 		current.fakes = w.tape.Combine(current.fakes, 1-realShare, current.reals.sketches, realShare)

@@ -1,49 +1,54 @@
 package gan
 
 import (
-	"context"
 	"math"
 
 	"github.com/sketchmix/sketchmix/internal/model/gan/network"
 	"github.com/sketchmix/sketchmix/internal/model/nn"
 )
 
-// encodedBatch is a batch with the encoder's features and the embeddings of one discriminator.
+// encodedBatch holds the encoder's features and the embeddings of one discriminator for a batch.
 type encodedBatch struct {
+	// batch is set if the critic is trained, and criticFeatures if it is frozen.
 	batch
-	encoded, targets *nn.Tensor
+	encoded, targets, criticFeatures *nn.Tensor
 }
 
-// encodeBatch samples a batch, and returns it in tensors of storage.
-func (w *workspace) encodeBatch(storage *nn.Tape, d *network.Deposit, samples *sampleSet) encodedBatch {
+// encodeBatch samples a batch, and returns it in tensors of t.storage.
+func (t *decoderTraining) encodeBatch() (result encodedBatch) {
 	storeTensor := func(tensor *nn.Tensor) *nn.Tensor {
-		stored := storage.NewInput(tensor.Shape)
+		stored := t.storage.NewInput(tensor.Shape)
 		copy(stored.Values, tensor.Values)
 		return stored
 	}
-	w.tape.ResetForInference()
-	defer w.tape.Reset()
-	reals := samples.sampleBatch(w.tape, w.GeneratorBatchSize, w.CropSize, w.random)
-	encoded := d.EncodePhotos(w.tape, reals.photos)
-	return encodedBatch{
-		batch:   batch{storeTensor(reals.photos), storeTensor(reals.sketches)},
-		encoded: storeTensor(encoded), targets: storeTensor(d.EmbedEncoded(w.tape, encoded)),
+	t.tape.ResetForInference()
+	defer t.tape.Reset()
+	reals := t.samples.sampleBatch(t.tape, t.GeneratorBatchSize, t.CropSize, t.random)
+	if t.plan.hasLiveCritic {
+		result.batch = batch{storeTensor(reals.photos), storeTensor(reals.sketches)}
+	} else {
+		result.criticFeatures = storeTensor(t.goal.critic.EncodePhotos(t.tape, reals.photos))
 	}
+	encoded := t.discriminator.EncodePhotos(t.tape, reals.photos)
+	result.encoded, result.targets = storeTensor(encoded), storeTensor(t.discriminator.EmbedEncoded(t.tape, encoded))
+	return result
 }
 
+// decoderRates holds learning rates. The kernels that come from the discriminator have absorbed its gains, so block and gate are
+// relative to their RMS.
+type decoderRates struct{ block, gate, output, bias, plane float32 }
+
 // newDecoderTrainer returns a trainer of the decoder and the noise planes of a generator that started from a discriminator.
-func newDecoderTrainer(generator *network.Generator, tuning generatorTuning, rateFactor float32) *generatorTrainer {
-	// The kernels that come from the discriminator have absorbed its gains, so their rates are relative to their RMS.
-	const blockRate, gateRate, outputRate, biasRate, planeRate = 0.012, 0.02, 0.025, 0.04, 0.15
-	trainer := newIdleGeneratorTrainer(generator, tuning)
+func newDecoderTrainer(generator *network.Generator, plan decoderPlan, rateFactor float32) *generatorTrainer {
+	trainer, rates := newIdleGeneratorTrainer(generator, plan.generatorTuning), plan.rates
 	addLayer := func(layer nn.Layer, kernelRate float32) {
-		trainer.optimizer.addParameters(nn.Parameters{layer.Kernel, layer.Bias}, rateFactor*kernelRate, rateFactor*biasRate)
+		trainer.optimizer.addParameters(nn.Parameters{layer.Kernel, layer.Bias}, rateFactor*kernelRate, rateFactor*rates.bias)
 	}
 	block, gate, output := generator.GetDecoder()
-	addLayer(block, blockRate*computeRMS(block.Kernel.Values))
-	addLayer(gate, gateRate*computeRMS(gate.Kernel.Values))
-	addLayer(output, outputRate)
-	trainer.optimizer.adam.AddAdam(rateFactor*planeRate, generator.Planes)
+	addLayer(block, rates.block*computeRMS(block.Kernel.Values))
+	addLayer(gate, rates.gate*computeRMS(gate.Kernel.Values))
+	addLayer(output, rates.output)
+	trainer.optimizer.adam.AddAdam(rateFactor*rates.plane, generator.Planes)
 	return trainer
 }
 
@@ -51,90 +56,107 @@ func computeRMS(values []float32) float32 {
 	return float32(math.Sqrt(sumSquares(values) / float64(len(values))))
 }
 
-// decoderPlan holds the settings of trainDecoder.
+// decoderPlan holds the settings of a decoderTraining.
 type decoderPlan struct {
 	generatorTuning
+	rates decoderRates
 	// The stepCount steps are passCount passes over the same batches.
-	stepCount, passCount                 int
-	criticWeightFactor, blankPaperWeight float32
+	stepCount, passCount                                 int
+	criticWeightFactor, spectrumWeight, blankPaperWeight float32
+	// blankMargin is how far below 0 the ink of blank paper is trained to be. At 0, the peaks of a hatch show on the backdrop.
+	blankMargin float32
+	// cropAttemptCount is that of the sampleSet.
+	cropAttemptCount int
 	// startsFromTone selects network.Generator.CopyTone.
 	startsFromTone bool
+	// hasLiveCritic is set if the critic changes between the steps.
+	hasLiveCritic bool
 }
 
 // planFullTraining returns the plan of a gray model's requester, and of the generators against which every critic is trained.
 func (c *Config) planFullTraining(criticWeightFactor float32) decoderPlan {
 	return decoderPlan{
-		generatorTuning: frozenCriticTuning, stepCount: c.GeneratorStepCount, passCount: targetPassCount,
-		criticWeightFactor: criticWeightFactor, blankPaperWeight: 0.4,
+		generatorTuning: frozenCriticTuning, rates: decoderRates{block: 0.012, gate: 0.02, output: 0.025, bias: 0.04, plane: 0.15},
+		stepCount: c.GeneratorStepCount, passCount: targetPassCount,
+		criticWeightFactor: criticWeightFactor, spectrumWeight: 6, blankPaperWeight: 0.4, blankMargin: 0.04,
 	}
 }
 
-// planShortTraining returns the plan of a color model's requester. Its style distance is 0.002 above that of the full plan, but a
-// critic that is trained against its generators adds 0.003. journal/requester-roofline.md has the measurements.
-func (c *Config) planShortTraining(criticWeightFactor float32) decoderPlan {
+// planShortTraining returns the plan of a color model's requester. Its values come from one search, and depend on each other.
+// journal/requester-roofline.md has the measurements.
+func (c *Config) planShortTraining() decoderPlan {
 	return decoderPlan{
-		generatorTuning: generatorTuning{momentum: 0.6, exactWeight: 0.8}, stepCount: c.GeneratorStepCount / 2, passCount: 2,
-		criticWeightFactor: criticWeightFactor, blankPaperWeight: 1, startsFromTone: true,
+		generatorTuning: generatorTuning{momentum: 0.35, exactWeight: 0.68, compensation: 3.2},
+		rates:           decoderRates{block: 0.023, gate: 0.015, output: 0.045, bias: 0.05, plane: 0.35},
+		stepCount:       c.GeneratorStepCount * 9 / 20, passCount: targetPassCount,
+		criticWeightFactor: 0.16, spectrumWeight: 8, blankPaperWeight: 2.6, blankMargin: 0.15,
+		cropAttemptCount: 5, startsFromTone: true,
 	}
 }
 
-// trainDecoder returns a generator that is trained against d on the photos of samples. The generator keeps the encoder of d, so
-// one pass per batch serves both networks in all steps. afterStep may be nil.
-func (w *workspace) trainDecoder(
-	ctx context.Context, d *network.Deposit, samples *sampleSet, plan decoderPlan, afterStep func(int, comparison),
-) (*network.Generator, error) {
+// decoderTraining trains a generator against a deposit. The generator keeps the deposit's encoder, so one pass per batch serves both
+// networks in all steps.
+type decoderTraining struct {
+	*workspace
+	*generatorTrainer
+	plan          decoderPlan
+	discriminator *network.Discriminator
+	samples       sampleSet
+	goal          objective
+	hatches       []network.Hatch
+	// variances are those of the deposit's spectrum, and meter measures the generator's.
+	variances []float32
+	meter     *network.SpectrumMeter
+	// storage holds the tensors of batches.
+	storage *nn.Tape
+	batches []encodedBatch
+}
+
+// startDecoderTraining resets storage, which the training uses until its last step.
+func (w *workspace) startDecoderTraining(d *network.Deposit, samples *sampleSet, plan decoderPlan, storage *nn.Tape) *decoderTraining {
 	generator := w.newGenerator()
 	generator.StartFrom(d.Discriminator, w.random)
 	if plan.startsFromTone {
 		generator.CopyTone(d.Discriminator)
 	}
-	hatches, variances := d.Spectrum.SamplePlanes(generator.Planes, w.random), d.Spectrum.ComputeVariances()
-	trainer, meter := newDecoderTrainer(generator, plan.generatorTuning, 1), network.NewSpectrumMeter(w.PlaneSize)
-	if len(hatches) > 0 && w.isColor() {
-		plan.criticWeightFactor *= 2 // Only the critic keeps the paper between wide lines free of specks.
+	storage.ResetForInference()
+	t := &decoderTraining{
+		workspace: w, plan: plan, discriminator: d.Discriminator, samples: *samples, storage: storage,
+		goal:    objective{variance: d.GetVariance(), critic: d.Critic},
+		hatches: d.Spectrum.SamplePlanes(generator.Planes, w.random), variances: d.Spectrum.ComputeVariances(),
+		generatorTrainer: newDecoderTrainer(generator, plan, 1), meter: network.NewSpectrumMeter(w.PlaneSize),
+		batches: make([]encodedBatch, max(1, plan.stepCount/plan.passCount)),
 	}
-	goal := objective{variance: d.GetVariance(), critic: d.Critic}
+	t.samples.cropAttemptCount = plan.cropAttemptCount
 	if !w.HasNoFakes {
-		goal.criticWeightFactor = plan.criticWeightFactor
+		t.goal.criticWeightFactor = plan.criticWeightFactor
 	}
-	storage := nn.AcquireTape()
-	defer nn.ReleaseTape(storage)
-	batches := make([]encodedBatch, max(1, plan.stepCount/plan.passCount))
-	return generator, w.runSteps(ctx, 0, plan.stepCount, func(step int) {
-		if step < len(batches) {
-			batches[step] = w.encodeBatch(storage, d, samples)
-		}
-		current := batches[step%len(batches)]
-		sketches, others := generator.GenerateTwice(w.tape, current.encoded, len(hatches), w.random)
-		w.addBlankPaperLoss(w.tape.Clamp(sketches, -blankMargin, 1), current.targets, plan.blankPaperWeight)
-		sketches, others = w.tape.Clamp(sketches, 0, 1), w.tape.Clamp(others, 0, 1)
-		meter.AddLoss(w.tape, sketches, others, variances)
-		goal.photos, goal.targets = current.photos, current.targets
-		fakes, _ := w.updateGenerator(trainer, sketches, others, goal, computeRateFactor(step, plan.stepCount))
-		for _, hatch := range hatches {
-			hatch.StraightenLines()
-		}
-		if afterStep != nil {
-			afterStep(step, comparison{current.batch, fakes})
-		}
-	})
+	if len(t.hatches) > 0 && w.isColor() {
+		t.goal.criticWeightFactor *= 2 // Only the critic keeps the paper between wide lines free of specks.
+	}
+	return t
 }
 
-// blankMargin is how far below 0 the ink of blank paper is trained to be. At 0, the peaks of a hatch show on the backdrop.
-const blankMargin = 0.04
+// runStep takes the steps in order, each with a reset tape. The fakes of its result belong to that tape.
+func (t *decoderTraining) runStep(step int) comparison {
+	if step < len(t.batches) {
+		t.batches[step] = t.encodeBatch()
+	}
+	current, tape := t.batches[step%len(t.batches)], t.tape
+	sketches, others := t.generator.GenerateTwice(tape, current.encoded, len(t.hatches), t.random)
+	t.addBlankPaperLoss(tape.Clamp(sketches, -t.plan.blankMargin, 1), current.targets, t.plan.blankPaperWeight)
+	sketches, others = tape.Clamp(sketches, 0, 1), tape.Clamp(others, 0, 1)
+	t.meter.AddLoss(tape, sketches, others, t.variances, t.plan.spectrumWeight)
+	t.goal.photos, t.goal.targets, t.goal.criticFeatures = current.photos, current.targets, current.criticFeatures
+	fakes, _ := t.updateGenerator(t.generatorTrainer, sketches, others, t.goal, computeRateFactor(step, t.plan.stepCount))
+	for _, hatch := range t.hatches {
+		hatch.StraightenLines()
+	}
+	return comparison{current.batch, fakes}
+}
 
 // addBlankPaperLoss adds the ink at the positions where targets has none. A squared distance alone leaves a faint gray there.
 func (w *workspace) addBlankPaperLoss(sketches, targets *nn.Tensor, weight float32) {
-	const maxTone = 0.04 // The tone of 2% ink
-	gradients, gradient := w.tape.GetGradients(sketches), weight/float32(len(sketches.Values))
-	for row := range targets.BatchSize * targets.Height {
-		tones := targets.Values[row*targets.Width*network.EmbeddingSize:]
-		upper, lower := gradients[2*row*sketches.Width:], gradients[(2*row+1)*sketches.Width:]
-		for x := range targets.Width {
-			if tones[x*network.EmbeddingSize] < maxTone {
-				upper[2*x], upper[2*x+1] = upper[2*x]+gradient, upper[2*x+1]+gradient
-				lower[2*x], lower[2*x+1] = lower[2*x]+gradient, lower[2*x+1]+gradient
-			}
-		}
-	}
+	const maxTone, slope = 0.04, 1e6 // The tone of 2% ink, and a slope that makes a step of it
+	nn.AddScaledValues(w.tape.GetGradients(sketches), w.mapTones(targets, -slope, slope*maxTone), weight/float32(len(sketches.Values)))
 }

@@ -1,11 +1,11 @@
 package gan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"math/rand/v2"
-	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model/gan/network"
@@ -23,16 +23,15 @@ func exportDeposit(d *network.Deposit) training.Deposit {
 }
 
 func (c *Config) loadDeposit(exported training.Deposit) (*network.Deposit, error) {
-	d := c.newDeposit()
+	d := network.NewEmptyDeposit(c.Discriminator, c.PlaneSize)
 	return d, errors.Join(loadParameters(d.ListTrunk(), exported.Trunk), loadParameters(d.ListHead(), exported.Head))
 }
 
 // trainDeposit is the last stage of the one-time training of a model with deposits. It reads only the teacher and its samples.
 func (p *pretraining) trainDeposit(ctx context.Context) error {
-	p.deposit = p.newDeposit()
-	p.deposit.InitializeHead(p.random)
+	p.deposit = p.initializeDeposit()
 	m, plan := p.newDepositState(p.deposit, p.samples), schedule{p.DepositStepCount, p.countLiveSteps()}
-	if _, err := m.trainSteps(ctx, 0, plan.length-plan.liveStepCount, plan); err != nil {
+	if err := m.trainDistanceBranch(ctx, plan); err != nil {
 		return err
 	}
 	if err := p.trainSpectrum(ctx); err != nil {
@@ -43,10 +42,10 @@ func (p *pretraining) trainDeposit(ctx context.Context) error {
 	}
 	const criticRate, generatorRateFactor = 0.003, 0.25 // Both are already trained.
 	m.critic = newCriticTrainer(p.deposit.Critic, p.deposit.Critic.ListParameters(), criticRate)
-	m.live = newDecoderTrainer(p.generator, frozenCriticTuning, generatorRateFactor)
+	m.live = newDecoderTrainer(p.generator, p.planFullTraining(0), generatorRateFactor)
 	_, err := m.trainSteps(ctx, plan.length-plan.liveStepCount, plan.length, plan)
 	if err == nil {
-		p.generator, err = p.trainPartnerGenerator(ctx, p.fitHead(p.deposit, p.simulateAverage(), p.samples), p.samples)
+		p.generator, err = p.trainPartnerGenerator(ctx, p.fitHead(p.deposit, p.simulateAverage(), p.samples, nil), p.samples)
 	}
 	return err
 }
@@ -65,27 +64,15 @@ func (p *pretraining) simulateAverage() *network.Deposit {
 	return averaged
 }
 
-// newDepositState returns the state that trains the distance branch of d.
-func (w *workspace) newDepositState(d *network.Deposit, samples *sampleSet) *memberState {
-	// Higher rates gain nothing after the averaging, and from 0.08 the result collapses.
-	const momentum, spatialRate, headKernelRate, gainRate = 0.9, 0.015, 0.01, 0.05
-	selected := *samples
-	if w.hasLayout() {
-		selected.selector = new(cropSelector)
-	}
-	m := &memberState{workspace: w, samples: &selected, discriminator: d.Discriminator, optimizer: newOptimizer(momentum)}
-	m.optimizer.addParameters(d.ListTrunk(), spatialRate, 0)
-	m.optimizer.addParameters(slices.Concat(d.ListPointwiseKernels(), d.ListPhotoHead()), headKernelRate, gainRate)
-	return m
-}
-
 // trainSpectrum has the teacher draw half of the samples again, and trains the spectral branch on crops of both sketches.
 func (p *pretraining) trainSpectrum(ctx context.Context) error {
 	const batchesPerSample = 4
 	redrawn := *p.samples
 	redrawn.sketches = make([]uint8, p.samples.getCount()/2*p.samples.size*p.samples.size)
-	err := p.runSteps(ctx, 0, redrawn.getCount(), func(index int) {
-		copy(redrawn.getSketch(index), p.teacher.Draw(redrawn.getPhoto(index), p.random.Uint64()))
+	firstSeed := p.random.Uint64()
+	err := training.RunParallel(ctx, redrawn.getCount(), func(ctx context.Context, index int) error {
+		copy(redrawn.getSketch(index), p.teacher.Draw(redrawn.getPhoto(index), firstSeed+uint64(index)))
+		return training.Yield(ctx)
 	})
 	if err != nil {
 		return err
@@ -103,23 +90,52 @@ func (p *pretraining) trainSpectrum(ctx context.Context) error {
 	return err
 }
 
-// trainDepositCritic is pretrainCritic for a deposit. It leaves the last generator in p.generator.
+// trainDepositCritic is pretrainCritic for a deposit. It leaves the last generator in p.generator. The critic learns from one step's
+// sketches while the generator takes the next step against a copy of it, so two threads can share the work.
 func (p *pretraining) trainDepositCritic(ctx context.Context) error {
 	const criticRate, criticWeightFactor = 0.02, 0.5
 	critic := newCriticTrainer(p.deposit.Critic, p.deposit.Critic.ListParameters(), criticRate)
+	criticWorkspace, storage := p.acquireWorkspace(p.random.Uint64(), 0), nn.AcquireTape()
+	defer criticWorkspace.releaseTape()
+	defer nn.ReleaseTape(storage)
+	criticCopy, plan := network.NewCritic(p.Discriminator.ChannelCount), p.planFullTraining(criticWeightFactor)
+	criticCopy.ListParameters().SetTrainable(false)
+	plan.hasLiveCritic = true
 	var history replayBuffer
-	for run := range p.CriticRunCount {
-		fraction := float64(p.CriticRunCount+run) / float64(2*p.CriticRunCount)
-		p.reportProgress(&apiv1.PretrainProgress{CompletedFraction: teacherShare + (1-teacherShare)*fraction})
-		var err error
-		p.generator, err = p.trainDecoder(ctx, p.deposit, p.samples, p.planFullTraining(criticWeightFactor), func(step int, current comparison) {
-			selected := history.selectComparison(p.workspace, current)
-			rateFactor := computeRateFactor(run*p.GeneratorStepCount+step, p.CriticRunCount*p.GeneratorStepCount)
-			p.runCriticStep(critic, selected.reals, selected.fakes, rateFactor)
-		})
-		if err != nil {
-			return err
+	trainCritic := func(latest comparison, step int) {
+		rateFactor := computeRateFactor(step, p.CriticRunCount*plan.stepCount)
+		criticWorkspace.tape.Reset()
+		selected := history.selectComparison(criticWorkspace, latest)
+		criticWorkspace.runCriticStep(critic, selected.reals, selected.fakes, rateFactor)
+		if p.isColor() { // A second step on earlier sketches is worth a second generator, at a third of its cost.
+			criticWorkspace.tape.Reset()
+			selected = history.selectStored(criticWorkspace)
+			criticWorkspace.runCriticStep(critic, selected.reals, selected.fakes, rateFactor)
 		}
 	}
-	return nil
+	if !p.isColor() { // Its steps are too short to share.
+		ctx = training.WithThreadCount(ctx, 1)
+	}
+	team := training.StartTeam(ctx)
+	var err error
+	for run := 0; run < p.CriticRunCount && err == nil; run++ {
+		fraction := float64(p.CriticRunCount+run) / float64(2*p.CriticRunCount)
+		p.reportProgress(&apiv1.PretrainProgress{CompletedFraction: teacherShare + (1-teacherShare)*fraction})
+		decoder := p.startDecoderTraining(p.deposit, p.samples, plan, storage)
+		p.generator, decoder.goal.critic = decoder.generator, criticCopy
+		var latest comparison
+		err = p.runSteps(ctx, 0, plan.stepCount+1, func(step int) {
+			copyParameters(criticCopy.ListParameters(), p.deposit.Critic.ListParameters())
+			previous := latest
+			team.Run(2, func(index int) {
+				if index == 0 && step < plan.stepCount {
+					latest = decoder.runStep(step)
+					latest.fakes = latest.fakes.Clone()
+				} else if index == 1 && step > 0 {
+					trainCritic(previous, run*plan.stepCount+step-1)
+				}
+			})
+		})
+	}
+	return cmp.Or(err, team.Stop())
 }

@@ -160,15 +160,15 @@ func TestLearnPartner(t *testing.T) {
 	})
 }
 
-func TestStatisticsCacheIsBounded(t *testing.T) {
-	var cache statisticsCache
-	for index := range uint8(2 * maxStatisticsCount) {
-		statistics := new(sketchStatistics)
-		require.Nil(t, cache.getStatistics([]byte{index}))
-		cache.addStatistics([]byte{index}, statistics)
-		require.Same(t, statistics, cache.getStatistics([]byte{index}))
+func TestDigestCacheIsBounded(t *testing.T) {
+	var cache digestCache[*sketchStatistics]
+	for index := range uint8(2 * maxCacheEntryCount) {
+		key, statistics := [32]byte{index}, new(sketchStatistics)
+		require.Nil(t, cache.getValue(key))
+		cache.addValue(key, statistics)
+		require.Same(t, statistics, cache.getValue(key))
 	}
-	require.Len(t, cache.entries, maxStatisticsCount)
+	require.Len(t, cache.entries, maxCacheEntryCount)
 }
 
 func TestOnlyAnOutlierIsClipped(t *testing.T) {

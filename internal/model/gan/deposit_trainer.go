@@ -2,11 +2,12 @@ package gan
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"math/rand/v2"
-	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model/gan/network"
@@ -50,20 +51,23 @@ func (t *trainer) LearnPartner(ctx context.Context, task training.PartnerTask) (
 	if err != nil {
 		return nil, fmt.Errorf("deposit: %w", err)
 	}
-	averaged := w.newDeposit()
+	averaged := network.NewEmptyDeposit(w.Discriminator, w.PlaneSize)
 	if err := loadParameters(averaged.ListTrunk(), task.Average); err != nil {
 		return nil, fmt.Errorf("average: %w", err)
 	}
-	encodedHead, err := binary.Append(nil, binary.LittleEndian, task.Deposit.Head)
-	if err != nil {
-		return nil, err
+	encodedHead := encodeFloats(task.Deposit.Head)
+	depositKey, headChecksum := sha256.Sum256(append(encodeFloats(task.Deposit.Trunk), encodedHead...)), crc32.ChecksumIEEE(encodedHead)
+	discriminator := w.fitHead(deposit, averaged, samples, t.layerSamples.getValue(depositKey))
+	if discriminator.layerSamples != nil {
+		t.layerSamples.addValue(depositKey, discriminator.layerSamples)
 	}
-	discriminator, headChecksum := w.fitHead(deposit, averaged, samples), crc32.ChecksumIEEE(encodedHead)
 	if kept, header, err := w.decodeKeptGenerator(task.KeptGenerator); err == nil && header.HeadChecksum == headChecksum {
-		sketches := t.statistics.getStatistics(task.KeptGenerator)
+		generatorKey := sha256.Sum256(task.KeptGenerator)
+		sketches := t.statistics.getValue(generatorKey)
 		if sketches == nil {
-			sketches = w.measureSketches(kept, samples, deposit.Spectrum)
-			t.statistics.addStatistics(task.KeptGenerator, sketches)
+			w.tape.ResetForInference()
+			sketches = w.measureSketches(kept, kept.EncodePhotos(w.tape, w.sampleFixedCrops(samples)), deposit.Spectrum)
+			t.statistics.addValue(generatorKey, sketches)
 		}
 		if style := w.verifySketches(sketches, discriminator); style.QualityProblem == "" && style.HeldOutError < header.Error+maxErrorIncrease {
 			style.Generator, style.IsReused = task.KeptGenerator, true
@@ -74,24 +78,35 @@ func (t *trainer) LearnPartner(ctx context.Context, task training.PartnerTask) (
 	if err != nil {
 		return nil, err
 	}
-	sketches := w.measureSketches(generator, samples, deposit.Spectrum)
+	w.tape.ResetForInference()
+	sketches := w.measureSketches(generator, discriminator.encoded, deposit.Spectrum)
 	style := w.verifySketches(sketches, discriminator)
 	header := keptHeader{Model: w.Name, HeadChecksum: headChecksum, Error: style.HeldOutError}
 	if style.Generator, err = record.Encode(header, generator.ListParameters().AppendValues(nil)); err != nil {
 		return nil, err
 	}
-	t.statistics.addStatistics(style.Generator, sketches)
+	t.statistics.addValue(sha256.Sum256(style.Generator), sketches)
 	return style, nil
+}
+
+func encodeFloats(values []float32) []byte {
+	encoded := make([]byte, 0, 4*len(values))
+	for _, value := range values {
+		encoded = binary.LittleEndian.AppendUint32(encoded, math.Float32bits(value))
+	}
+	return encoded
 }
 
 // fittedDeposit is a partner's discriminator in one mix.
 type fittedDeposit struct {
 	*network.Deposit
-	// embeddings are those of the result of sampleFixedCrops.
-	embeddings *nn.Tensor
+	// encoded and embeddings are those of the result of sampleFixedCrops.
+	encoded, embeddings *nn.Tensor
+	// layerSamples, if not nil, can serve the next fit of the same deposit.
+	layerSamples []nn.LayerSample
 }
 
-// fitCropCount is that of the fit and of the verdict. Three times as many gain nothing.
+// fitCropCount is that of the fit and of the verdict. Three times as many gain nothing, and 12 cost 0.001 in detail.
 const fitCropCount = 20
 
 // sampleFixedCrops returns the crops of the verdict. They are from all samples, because a style may hatch little of the few held-out ones.
@@ -99,29 +114,35 @@ func (w *workspace) sampleFixedCrops(samples *sampleSet) *nn.Tensor {
 	return samples.sampleRange(w.tape, 0, samples.getCount(), fitCropCount, w.CropSize, rand.New(rand.NewPCG(0, 0))).photos
 }
 
-// fitHead returns the discriminator of deposit on the trunk of averaged. No later step reads the trunk of deposit.
-func (w *workspace) fitHead(deposit, averaged *network.Deposit, samples *sampleSet) fittedDeposit {
+// fitHead returns the discriminator of deposit on the trunk of averaged. No later step reads the trunk of deposit. layerSamples is
+// nil, or from an earlier result for the same deposit and samples.
+func (w *workspace) fitHead(deposit, averaged *network.Deposit, samples *sampleSet, layerSamples []nn.LayerSample) fittedDeposit {
 	w.tape.ResetForInference()
-	var fitted *network.Deposit
-	var embeddings *nn.Tensor
-	if crops := w.sampleFixedCrops(samples); w.isColor() { // The fit and the verdict share one pass through the discriminator.
-		fitted, embeddings = deposit.FitHead(w.tape, averaged, crops)
-	} else { // That would save little here, and fixed crops raise the cost of averaging from 5% to 6% of the error.
-		fitted, _ = deposit.FitHead(w.tape, averaged, samples.sampleBatch(w.tape, fitCropCount, w.CropSize, w.random).photos)
-		embeddings = fitted.EmbedPhotos(w.tape, crops)
+	if !w.isColor() { // Fixed crops would save little here, and raise the cost of averaging from 5% to 6% of the error.
+		crops := samples.sampleBatch(w.tape, fitCropCount, w.CropSize, w.random).photos
+		fitted, _, _ := deposit.FitHead(w.tape, averaged, crops, deposit.SampleLayers(w.tape, crops))
+		encoded := fitted.EncodePhotos(w.tape, w.sampleFixedCrops(samples))
+		return fittedDeposit{Deposit: fitted, encoded: encoded.Clone(), embeddings: fitted.EmbedEncoded(w.tape, encoded).Clone()}
 	}
-	return fittedDeposit{fitted, nn.NewConstant(embeddings.Shape, slices.Clone(embeddings.Values))}
+	if layerSamples == nil {
+		layerSamples = deposit.SampleLayers(w.tape, w.sampleFixedCrops(samples))
+		w.tape.ResetForInference()
+	}
+	fitted, encoded, embeddings := deposit.FitHead(w.tape, averaged, w.sampleFixedCrops(samples), layerSamples)
+	return fittedDeposit{fitted, encoded.Clone(), embeddings.Clone(), layerSamples}
 }
 
 // trainPartnerGenerator freezes the critic of d, and trains a generator against d. All weights of the result are finite.
 func (w *workspace) trainPartnerGenerator(ctx context.Context, d fittedDeposit, samples *sampleSet) (*network.Generator, error) {
-	// At twice these factors, a generator begins to exploit the critic's errors.
-	plan := w.planFullTraining(0.8)
+	plan := w.planFullTraining(0.8) // At twice this factor, a generator begins to exploit the critic's errors.
 	if w.isColor() {
-		plan = w.planShortTraining(0.25)
+		plan = w.planShortTraining()
 	}
 	d.Critic.ListParameters().SetTrainable(false)
-	generator, err := w.trainDecoder(ctx, d.Deposit, samples, plan, nil)
+	storage := nn.AcquireTape()
+	defer nn.ReleaseTape(storage)
+	decoder := w.startDecoderTraining(d.Deposit, samples, plan, storage)
+	generator, err := decoder.generator, w.runSteps(ctx, 0, plan.stepCount, func(step int) { decoder.runStep(step) })
 	if values := generator.ListParameters().AppendValues(nil); record.CheckValues(values, len(values)) != nil {
 		generator = w.newGenerator() // Huge weights made the training diverge. That is a poor result, and no reason to retry.
 	}

@@ -1,10 +1,8 @@
 package gan
 
 import (
-	"crypto/sha256"
 	"math"
 	"math/rand/v2"
-	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/model/gan/network"
 	"github.com/sketchmix/sketchmix/internal/model/nn"
@@ -20,11 +18,10 @@ type sketchStatistics struct {
 	deviationSum, patternLoss float64
 }
 
-// measureSketches has generator draw the fixed crops, which it did not train on. spectrum judges its random strokes.
-func (w *workspace) measureSketches(generator *network.Generator, samples *sampleSet, spectrum *network.Spectrum) *sketchStatistics {
+// measureSketches has generator draw the fixed crops, which it did not train on. encoded is their encoding by generator, and spectrum
+// judges its random strokes.
+func (w *workspace) measureSketches(generator *network.Generator, encoded *nn.Tensor, spectrum *network.Spectrum) *sketchStatistics {
 	tape, meter := w.tape, network.NewSpectrumMeter(w.PlaneSize)
-	tape.ResetForInference()
-	encoded := generator.EncodePhotos(tape, w.sampleFixedCrops(samples))
 	first, second := generator.GenerateTwice(tape, encoded, 0, rand.New(rand.NewPCG(0, 1)))
 	first, second = tape.Clamp(first, 0, 1), tape.Clamp(second, 0, 1)
 	meter.AddSketches(first, second, 1)
@@ -54,38 +51,4 @@ func (w *workspace) measureDepositFit(sketches *sketchStatistics, d fittedDeposi
 		result.Error, result.PatternLoss = math.Sqrt(min(max(errorSum/targetSum, 0), 1)), sketches.patternLoss
 	}
 	return result
-}
-
-// maxStatisticsCount limits a statisticsCache to 47 MB in a color model.
-const maxStatisticsCount = 64
-
-// statisticsCache holds the statistics of recent generators on one base's samples. The zero value is empty.
-type statisticsCache struct {
-	mutex sync.Mutex // guards entries
-	// entries has the hash of an encoded generator as its key. That includes the checksum of the deposit's head.
-	entries map[[sha256.Size]byte]*sketchStatistics
-}
-
-// getStatistics returns nil if it has none for encodedGenerator.
-func (c *statisticsCache) getStatistics(encodedGenerator []byte) *sketchStatistics {
-	key := sha256.Sum256(encodedGenerator)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.entries[key]
-}
-
-// addStatistics evicts a random entry if the cache is full.
-func (c *statisticsCache) addStatistics(encodedGenerator []byte, statistics *sketchStatistics) {
-	key := sha256.Sum256(encodedGenerator)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.entries == nil {
-		c.entries = map[[sha256.Size]byte]*sketchStatistics{}
-	}
-	for evicted := range c.entries {
-		if len(c.entries) >= maxStatisticsCount {
-			delete(c.entries, evicted)
-		}
-	}
-	c.entries[key] = statistics
 }

@@ -135,7 +135,8 @@ func (p *pretraining) fitGrayTeacher(ctx context.Context, selected *dataset.Pair
 			p.reportProgress(&apiv1.PretrainProgress{CompletedFraction: progress[0] + (progress[1]-progress[0])*float64(step)/float64(stepCount)})
 		}
 		pairs, rateFactor := reals.sampleBatch(p.tape, teacherBatchSize, p.CropSize, p.random), computeRateFactor(step, stepCount)
-		goal := objective{pairs.photos, p.filters.EmbedSketches(p.tape, pairs.sketches), trainer.meanDistance, critic, 1}
+		targets := p.filters.EmbedSketches(p.tape, pairs.sketches)
+		goal := objective{photos: pairs.photos, targets: targets, variance: trainer.meanDistance, critic: critic, criticWeightFactor: 1}
 		trainer.addLoss = func(sketches *nn.Tensor) { exterior.addLoss(p.tape, sketches, pairs) }
 		fakes, _ := p.runGeneratorStep(trainer, goal, rateFactor)
 		p.runCriticStep(adversary, pairs, fakes, rateFactor)

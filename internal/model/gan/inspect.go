@@ -47,10 +47,10 @@ func (v BaseView) WithOneSample(prepared, sketch []uint8) BaseView {
 
 // TrainDistanceBranch returns a new deposit in which only the distance branch is trained.
 func (v BaseView) TrainDistanceBranch(ctx context.Context, seed uint64, stepCount int) (training.Deposit, error) {
-	w, deposit := v.config.acquireWorkspace(seed, 0), v.config.newDeposit()
+	w := v.config.acquireWorkspace(seed, 0)
 	defer w.releaseTape()
-	deposit.InitializeHead(w.random)
-	_, err := w.newDepositState(deposit, v.base.samples).trainSteps(ctx, 0, stepCount, schedule{length: stepCount})
+	deposit := w.initializeDeposit()
+	err := w.newDepositState(deposit, v.base.samples).trainDistanceBranch(ctx, schedule{length: stepCount})
 	return exportDeposit(deposit), err
 }
 

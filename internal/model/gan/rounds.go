@@ -27,8 +27,10 @@ const (
 type trainer struct {
 	config *Config
 	base   *base
-	// statistics is used only in a model with deposits.
-	statistics statisticsCache
+	// The caches are used only in a model with deposits. Their keys are the digests of an encoded generator, which includes the checksum
+	// of the deposit's head, and of a deposit.
+	statistics   digestCache[*sketchStatistics]
+	layerSamples digestCache[[]nn.LayerSample]
 }
 
 // NewTrainer returns the trainer for a result of Pretrain. It keeps encodedBase, which must not change afterwards.
@@ -130,17 +132,38 @@ func (c *Config) countLiveSteps() int {
 // runLiveStep trains the live generator and the critic against each other, and returns the embeddings of the fakes.
 func (m *memberState) runLiveStep(reals batch, realEmbeddings *nn.Tensor, criticRateFactor float32) (*nn.Tensor, float32) {
 	m.liveStepCount++
-	goal := objective{reals.photos, realEmbeddings, m.discriminator.GetVariance(), m.discriminator.Critic, 1}
+	goal := objective{
+		photos: reals.photos, targets: realEmbeddings, variance: m.discriminator.GetVariance(), critic: m.discriminator.Critic, criticWeightFactor: 1,
+	}
 	fakes, fakeEmbeddings := m.runGeneratorStep(m.live, goal, 1)
 	return fakeEmbeddings, m.runCriticStep(m.critic, reals, fakes, criticRateFactor)
 }
 
+// addDistanceGradients takes a batch, its embeddings, and those of a live generator's sketches or nil. It returns the distance.
+func (m *memberState) addDistanceGradients(reals batch, realEmbeddings, fakeEmbeddings *nn.Tensor) float32 {
+	const varianceInterval = 4 // One weight needs no more steps.
+	m.stepCount++
+	embeddings := m.discriminator.EmbedPhotos(m.tape, reals.photos)
+	residuals := m.tape.Combine(embeddings, 1, realEmbeddings, -1)
+	meanSquare := m.tape.AddSquaredError(residuals, nil, network.EmbeddingSize)
+	if m.samples.selector != nil {
+		m.samples.selector.recordErrors(residuals)
+	}
+	if m.stepCount%varianceInterval == 0 { // The loss is the negative log-likelihood of a Gaussian.
+		distance := m.measureDistance(m.detachTensor(residuals), neighborTaps, 0)
+		m.tape.GetGradients(&m.discriminator.LogVariance.Tensor)[0] = 1 - distance/m.discriminator.GetVariance()
+	}
+	if fakeEmbeddings != nil {
+		addRankingLoss(m.tape.GetGradients(embeddings), embeddings.Values, realEmbeddings.Values, fakeEmbeddings.Values)
+	}
+	m.tape.Backpropagate()
+	return network.EmbeddingSize * meanSquare
+}
+
 // trainSteps runs the steps of plan from first to end - 1, and returns their mean losses.
 func (m *memberState) trainSteps(ctx context.Context, first, end int, plan schedule) (map[string]float64, error) {
-	const varianceInterval = 4 // One weight needs no more steps.
 	var distanceSum, criticSum, liveStepCount float32
 	err := m.runSteps(ctx, first, end, func(step int) {
-		m.stepCount++
 		reals := m.samples.sampleBatch(m.tape, m.DiscriminatorBatchSize, m.CropSize, m.random)
 		realEmbeddings := m.filters.EmbedSketches(m.tape, reals.sketches)
 		var fakeEmbeddings *nn.Tensor
@@ -149,19 +172,7 @@ func (m *memberState) trainSteps(ctx context.Context, first, end int, plan sched
 			fakeEmbeddings, loss = m.runLiveStep(reals, realEmbeddings, computeRateFactor(liveStep, plan.liveStepCount))
 			criticSum, liveStepCount = criticSum+loss, liveStepCount+1
 		}
-		embeddings := m.discriminator.EmbedPhotos(m.tape, reals.photos)
-		distanceSum += network.EmbeddingSize * m.tape.AddSquaredError(embeddings, realEmbeddings, network.EmbeddingSize)
-		if m.samples.selector != nil {
-			m.samples.selector.recordErrors(m.tape.Combine(m.detachTensor(embeddings), 1, realEmbeddings, -1))
-		}
-		if m.stepCount%varianceInterval == 0 { // The loss is the negative log-likelihood of a Gaussian.
-			distance := m.measureDistance(m.tape.Combine(m.detachTensor(embeddings), 1, realEmbeddings, -1), neighborTaps, 0)
-			m.tape.GetGradients(&m.discriminator.LogVariance.Tensor)[0] = 1 - distance/m.discriminator.GetVariance()
-		}
-		if fakeEmbeddings != nil {
-			addRankingLoss(m.tape.GetGradients(embeddings), embeddings.Values, realEmbeddings.Values, fakeEmbeddings.Values)
-		}
-		m.tape.Backpropagate()
+		distanceSum += m.addDistanceGradients(reals, realEmbeddings, fakeEmbeddings)
 		m.optimizer.applyStep(computeRateFactor(step, plan.length))
 	})
 	losses := map[string]float64{}

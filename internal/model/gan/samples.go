@@ -1,6 +1,7 @@
 package gan
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 
@@ -17,6 +18,8 @@ type sampleSet struct {
 	photos, sketches   []uint8
 	// selector, if not nil, filters the crops. The set is then not safe for concurrent use.
 	selector *cropSelector
+	// cropAttemptCount, unless it is 0, replaces the default of selectCrop.
+	cropAttemptCount int
 }
 
 // batch holds crops of samples. Its tensors belong to a tape.
@@ -88,8 +91,8 @@ func (s *sampleSet) getCropCenter(index, top, left, cropSize int) []uint8 {
 
 // selectCrop prefers crops whose center is on the garment, since a crop of the backdrop teaches little.
 func (s *sampleSet) selectCrop(index, cropSize int, random *rand.Rand) (top, left int) {
-	const attemptCount, minGarmentValue = 2, 128
-	for range attemptCount {
+	const defaultAttemptCount, minGarmentValue = 2, 128
+	for range cmp.Or(s.cropAttemptCount, defaultAttemptCount) {
 		top, left = random.IntN(s.size-cropSize+1), random.IntN(s.size-cropSize+1)
 		if s.getCropCenter(index, top, left, cropSize)[0] >= minGarmentValue {
 			break

@@ -22,7 +22,9 @@ func runBenchmarkSteps(ctx context.Context, m *memberState, name string) error {
 		return m.runSteps(ctx, 0, benchmarkStepCount, func(int) {
 			reals := m.samples.sampleBatch(m.tape, m.GeneratorBatchSize, m.CropSize, m.random)
 			targets := m.filters.EmbedSketches(m.tape, reals.sketches)
-			m.runGeneratorStep(m.live, objective{reals.photos, targets, m.discriminator.GetVariance(), m.discriminator.Critic, 1}, 1)
+			m.runGeneratorStep(m.live, objective{
+				photos: reals.photos, targets: targets, variance: m.discriminator.GetVariance(), critic: m.discriminator.Critic, criticWeightFactor: 1,
+			}, 1)
 		})
 	case "adversarial":
 		plan.liveStepCount = benchmarkStepCount

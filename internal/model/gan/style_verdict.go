@@ -54,7 +54,11 @@ func (c *Config) warpOntoDrawing(prepared []uint8, drawing plane.Plane, style dr
 
 // computeProfile describes a sketch of the photo with the given index.
 func (s *testSet) computeProfile(index int, sketch []uint8) fidelity.Profile {
-	return fidelity.ComputeProfile(plane.DecodeBytes(sketch, s.size)[0], plane.DecodeBytes(s.warpedPhotos[index], s.size)[0])
+	photo, mask := s.warpedPhotos[index], make([]uint8, len(sketch))
+	for pixel, channelCount := 0, len(photo)/len(mask); pixel < len(mask); pixel++ {
+		mask[pixel] = photo[pixel*channelCount]
+	}
+	return fidelity.ComputeProfile(plane.DecodeBytes(sketch, s.size)[0], plane.DecodeBytes(mask, s.size)[0])
 }
 
 // profileStyle returns the profiles of the sketches that style draws of the photos.

@@ -93,7 +93,8 @@ func TestGeneratorStepOnBlankTargetsIgnoresACriticThatRewardsInk(t *testing.T) {
 		generator.Initialize(w.random)
 		w.tape.Reset()
 		reals := striped.base.samples.loadSample(w.tape, 0)
-		goal := objective{reals.photos, w.filters.EmbedSketches(w.tape, reals.sketches), 1, critic, criticWeightFactor}
+		targets := w.filters.EmbedSketches(w.tape, reals.sketches)
+		goal := objective{photos: reals.photos, targets: targets, variance: 1, critic: critic, criticWeightFactor: criticWeightFactor}
 		clear(goal.targets.Values)
 		w.runGeneratorStep(newGeneratorTrainer(generator, generatorRate, frozenCriticTuning), goal, 1)
 		return generator.ListParameters().AppendValues(nil)

@@ -82,6 +82,12 @@ func (o optimizer) applyStep(rateFactor float32) {
 	o.adam.ApplyStep(rateFactor)
 }
 
+// applyStepInTeam is applyStep with the same result.
+func (o optimizer) applyStepInTeam(team *training.Team, rateFactor float32) {
+	o.muon.ApplyStepInParallel(rateFactor, team.Run)
+	o.adam.ApplyStep(rateFactor)
+}
+
 // computeRateFactor rises to 1 in 5 steps, and falls to 0 over the last five sixths of stepCount steps.
 func computeRateFactor(step, stepCount int) float32 {
 	return min(1, float32(step+1)/5, 1.2*(1-float32(step)/float32(stepCount)))

@@ -21,8 +21,12 @@ func (t *Tape) applyConvolution(x, weights, biases *Tensor, stride int, slope, r
 		weights, biases = t.padChannels(weights), t.padChannels(biases)
 	}
 
-	plan := t.getPlan(convolutionGeometry{x.Shape, size, stride, weights.ChannelCount, t.AllowsApproximation})
-	output := t.NewInput(plan.getOutputShape())
+	geometry := convolutionGeometry{x.Shape, size, stride, weights.ChannelCount, t.AllowsApproximation}
+	output := t.NewInput(geometry.getOutputShape())
+	if t.isInference && !geometry.usesWinograd() {
+		geometry.input.BatchSize = x.countGroupImages()
+	}
+	plan := t.getPlan(geometry)
 	epilogue := kernel.Epilogue{Biases: biases.Values, Slope: slope}
 	if residualScale != 0 {
 		epilogue.Addends, epilogue.AddendScale = x.Values, residualScale
@@ -31,13 +35,7 @@ func (t *Tape) applyConvolution(x, weights, biases *Tensor, stride int, slope, r
 	if plan.winograd != nil {
 		t.computeWinogradOutputs(plan.winograd, output.Values, x.Values, weights.Values, epilogue)
 	} else {
-		position := t.arenaPosition
-		padded = t.padImages(x.Values, plan.input, plan.getMargin(), plan.packsInputChannels())
-		t.computeOutputs(plan, output.Values, padded, weights.Values, epilogue)
-		if plan.packsInputChannels() || t.isInference || !weights.needsGradients {
-			t.restorePosition(position)
-			padded = nil
-		}
+		padded = t.computeOutputs(plan, output.Values, x.Values, weights, epilogue)
 	}
 	flopCount := 2 * output.CountPixels() * plan.getFanIn() * outputCount
 	t.countFLOPs(plan, flopCount)
@@ -57,21 +55,46 @@ func (t *Tape) countFLOPs(plan *convolutionPlan, count int) {
 	}
 }
 
-func (t *Tape) computeOutputs(plan *convolutionPlan, outputs, padded, weights []float32, epilogue kernel.Epilogue) {
+// countGroupImages returns the largest divisor of the batch size whose images stay in the L2 cache beside their padded copy.
+func (s Shape) countGroupImages() int {
+	const maxValueCount = 48 << 10
+	count := s.BatchSize
+	for count > 1 && (s.BatchSize%count != 0 || s.GetOffset(count, 0, 0) > maxValueCount) {
+		count--
+	}
+	return count
+}
+
+// computeOutputs applies plan to each group of images in inputs. It returns the padded input if the weight gradient can use it.
+func (t *Tape) computeOutputs(plan *convolutionPlan, outputs, inputs []float32, weights *Tensor, epilogue kernel.Epilogue) (padded []float32) {
+	if !plan.packsInputChannels() && !t.isInference && weights.needsGradients {
+		padded = t.padImages(inputs, plan.input, plan.getMargin(), false)
+	}
 	defer t.restorePosition(t.arenaPosition)
-	left, right := padded, t.packRows(weights, plan.outputCount, plan.packsInputChannels())
+	right := t.packRows(weights.Values, plan.outputCount, plan.packsInputChannels())
 	if plan.packsKernelRows() {
-		rowLength, offset := len(weights)/plan.size, plan.size/2
-		left = t.packShifted(left, plan.input.addMargin(plan.getMargin()).GetOffset(0, offset, 0))
-		right = t.packShifted(weights, offset*rowLength)
+		rowLength := len(weights.Values) / plan.size
+		right = t.packShifted(weights.Values, plan.size/2*rowLength)
 		if plan.size%2 == 1 { // The middle row is in two pairs, and must count once.
-			kernel.ApplyFlat(kernel.PackOperands, kernel.PackConstants, right[:rowLength], weights, t.allocateZeros(rowLength))
+			kernel.ApplyFlat(kernel.PackOperands, kernel.PackConstants, right[:rowLength], weights.Values, t.allocateZeros(rowLength))
 		}
 	}
-	plan.getForward().Compute(outputs, epilogue.Biases, left, right, epilogue.Slope)
+	position, inputLength, outputLength := t.arenaPosition, plan.input.CountValues(), plan.getOutputShape().CountValues()
+	for group := range len(inputs) / inputLength {
+		t.restorePosition(position)
+		left := padded
+		if left == nil {
+			left = t.padImages(inputs[group*inputLength:], plan.input, plan.getMargin(), plan.packsInputChannels())
+		}
+		if plan.packsKernelRows() {
+			left = t.packShifted(left, plan.input.addMargin(plan.getMargin()).GetOffset(0, plan.size/2, 0))
+		}
+		plan.getForward().Compute(outputs[group*outputLength:], epilogue.Biases, left, right, epilogue.Slope)
+	}
 	if epilogue.Addends != nil {
 		AddScaledValues(outputs, epilogue.Addends, epilogue.AddendScale)
 	}
+	return padded
 }
 
 func (t *Tape) getPlan(geometry convolutionGeometry) *convolutionPlan {

@@ -1,29 +1,47 @@
 package nn
 
 import (
+	"slices"
+
 	"gonum.org/v1/gonum/lapack/lapack64"
 	"gonum.org/v1/gonum/mat"
 
 	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
-// RefitLayer replaces the kernel of a layer without modulation with a linear combination of the output channels of basis, and
-// changes its bias. The new layer's output for newInput has the least squared difference from the old layer's for oldInput,
-// on a regular sample of the pixels if there are many.
-// Channel counts of outputs are multiples of 16, and pixel counts multiples of 4. If values overflow, the layer becomes zeros.
-func (t *Tape) RefitLayer(layer Layer, basis, oldInput, newInput *Tensor, stride int) {
-	// The difference of the kernels counts as it would with white noise of this relative power in the input. That decides the
-	// directions which the input lacks. 0.0005 to 0.02 give the same error.
-	const noiseShare = 0.003
-	// Adjacent pixels add little to each other. An odd step visits every phase of an upsampled input.
-	const pixelStep, minPixelCount = 3, 1024
-	if newInput.CountPixels() >= minPixelCount*pixelStep*pixelStep*stride*stride {
+// LayerSample holds a layer's outputs, without its bias, at a regular sample of the pixels. It is immutable.
+type LayerSample struct {
+	// outputs has the channels' means subtracted.
+	outputs *Tensor
+	means   []float32
+	// stride is the distance of the sampled pixels in the layer's input.
+	stride int
+}
+
+// SampleLayer applies a layer without modulation to input, at every pixelStep-th row and column if there are many. An odd step visits
+// every phase of an upsampled input. The count of output channels is a multiple of 16, and that of sampled pixels a multiple of 4.
+func (t *Tape) SampleLayer(layer Layer, input *Tensor, stride, pixelStep int) LayerSample {
+	// Adjacent pixels add little to each other.
+	const minPixelCount = 640
+	if input.CountPixels() >= minPixelCount*pixelStep*pixelStep*stride*stride {
 		stride *= pixelStep
 	}
 	defer t.restorePosition(t.arenaPosition)
+	outputs := t.Convolve(input, &layer.Kernel.Tensor, nil, stride)
+	means := slices.Clone(t.centerChannels(outputs))
+	return LayerSample{outputs: outputs.Clone(), means: means, stride: stride}
+}
+
+// RefitLayer replaces the kernel of the layer of sample with a linear combination of the output channels of basis, and changes its
+// bias. The new layer's output for newInput has the least squared difference from sample. If values overflow, the layer becomes zeros.
+func (t *Tape) RefitLayer(layer Layer, basis *Tensor, sample LayerSample, newInput *Tensor) {
+	// The difference of the kernels counts as it would with white noise of this relative power in the input. That decides the
+	// directions which the input lacks. 0.0005 to 0.02 give the same error.
+	const noiseShare = 0.003
+	defer t.restorePosition(t.arenaPosition)
 	oldKernel := &layer.Kernel.Tensor
-	responses, targets := t.Convolve(newInput, basis, nil, stride), t.Convolve(oldInput, oldKernel, nil, stride)
-	responseMeans, targetMeans := t.centerChannels(responses), t.centerChannels(targets)
+	responses, targets := t.Convolve(newInput, basis, nil, sample.stride), sample.outputs
+	responseMeans, targetMeans := t.centerChannels(responses), slices.Clone(sample.means)
 	meanSquare := ComputeDotProduct(newInput.Values, newInput.Values) / float32(len(newInput.Values))
 	kernelWeight := noiseShare * meanSquare * float32(responses.CountPixels())
 	gram, products := t.multiplyChannels(responses, responses), t.multiplyChannels(responses, targets)

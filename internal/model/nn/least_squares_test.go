@@ -20,10 +20,10 @@ func TestRefitLayerUndoesAnAffineChangeOfItsInput(t *testing.T) {
 	basis := tape.ConcatenateChannels(
 		tape.ConcatenateChannels(other, tape.Combine(other, 1, &layer.Kernel.Tensor, 0.5)),
 		tape.ConcatenateChannels(other, tape.ApplyAffine(other, 0, 0)))
-	tape.RefitLayer(layer, basis, input, changed, 1)
+	tape.RefitLayer(layer, basis, tape.SampleLayer(layer, input, 1, 3), changed)
 	require.InDeltaSlice(t, expected, tape.ApplyLayer(changed, layer, 1).Values, 0.03)
 
-	tape.RefitLayer(layer, tape.ApplyAffine(other, 0, 0), changed, changed, 1)
+	tape.RefitLayer(layer, tape.ApplyAffine(other, 0, 0), tape.SampleLayer(layer, changed, 1, 3), changed)
 	require.Zero(t, ComputeDotProduct(layer.Kernel.Values, layer.Kernel.Values), "the old kernel gives only the targets")
 }
 
@@ -41,6 +41,6 @@ func TestRefitLayerSamplesEveryPhaseOfALargeInput(t *testing.T) {
 		basis.Values[channel*16+channel] = 1
 	}
 	expected, changed := slices.Clone(tape.ApplyLayer(input, layer, 1).Values), tape.ApplyAffine(input, 0.5, 0)
-	tape.RefitLayer(layer, basis, input, changed, 1)
+	tape.RefitLayer(layer, basis, tape.SampleLayer(layer, input, 1, 3), changed)
 	require.InDeltaSlice(t, expected, tape.ApplyLayer(changed, layer, 1).Values, 0.03)
 }

@@ -42,9 +42,14 @@ func (a *arena) allocateZeros(count int) []float32 {
 // restorePosition frees everything that was allocated after position.
 func (a *arena) restorePosition(position arenaPosition) { a.arenaPosition = position }
 
-// freeValues frees everything, and merges the chunks. Otherwise each would grow to its largest tensor of any network that uses the tape.
+// freeValues frees everything, and merges the chunks if they waste memory. Otherwise each would grow to its largest tensor of any
+// network that uses the tape. A merge costs a page fault for every 4 KB.
 func (a *arena) freeValues() {
-	if a.restorePosition(arenaPosition{}); len(a.chunks) > 1 {
+	capacity := 0
+	for _, chunk := range a.chunks {
+		capacity += len(chunk)
+	}
+	if a.restorePosition(arenaPosition{}); len(a.chunks) > 1 && capacity > a.maxUsedCount+a.maxUsedCount/4 {
 		a.chunks = [][]float32{NewFloats(a.maxUsedCount)}
 	}
 }

@@ -16,6 +16,7 @@ package nn
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
@@ -62,6 +63,9 @@ type Tensor struct {
 func NewConstant(shape Shape, values []float32) *Tensor {
 	return &Tensor{Shape: shape, Values: values[:shape.CountValues()]}
 }
+
+// Clone returns a constant with a copy of the values of x. It belongs to no tape.
+func (x *Tensor) Clone() *Tensor { return NewConstant(x.Shape, slices.Clone(x.Values)) }
 
 // NewFloats returns zeros that start at a cache line, where vector loads are fastest.
 func NewFloats(count int) []float32 {

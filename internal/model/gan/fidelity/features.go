@@ -30,9 +30,11 @@ type slopes struct{ x, y plane.Plane }
 
 func computeSlopes(image plane.Plane) slopes {
 	result := slopes{plane.New(image.Width, image.Height), plane.New(image.Width, image.Height)}
+	nn.CombineValues(result.x.Values[1:len(image.Values)-1], image.Values[2:], 0.5, image.Values, -0.5)
 	for y := range image.Height {
-		for x := range image.Width {
-			result.x.Values[y*image.Width+x], result.y.Values[y*image.Width+x] = image.ComputeGradient(x, y)
+		nn.CombineValues(result.y.GetRow(y), image.GetRow(min(y+1, image.Height-1)), 0.5, image.GetRow(max(y-1, 0)), -0.5)
+		for _, x := range [...]int{0, image.Width - 1} {
+			result.x.GetRow(y)[x], _ = image.ComputeGradient(x, y)
 		}
 	}
 	return result
@@ -42,9 +44,14 @@ func shrinkToGrid(image plane.Plane) plane.Plane { return image.Resize(gridSize,
 
 // listContrasts returns the absolute slope across each direction.
 func (s slopes) listContrasts(scaleName string) (features []feature) {
+	contrast := plane.New(s.x.Width, s.x.Height)
 	for _, direction := range directions {
-		contrast := s.x.CombineValues(s.y, func(x, y float32) float32 { return float32(math.Abs(float64(x*direction.x + y*direction.y))) })
+		nn.CombineValues(contrast.Values, s.x.Values, direction.x, s.y.Values, direction.y)
+		kernel.ApplyFlat(kernel.LeakyReLU, kernel.Constants{-1}, contrast.Values, contrast.Values)
 		features = append(features, feature{scaleName + " " + direction.name + " pattern", shrinkToGrid(contrast)})
+		if contrast.Width == gridSize { // shrinkToGrid has returned contrast itself.
+			contrast = plane.New(gridSize, gridSize)
+		}
 	}
 	return features
 }
@@ -81,7 +88,8 @@ func (s slopes) listLongLines() (features []feature) {
 	const maxRadius = 6.5 // A diagonal has longer steps, and gets half as many.
 	size := s.x.Width
 	for _, direction := range directions {
-		across := s.x.CombineValues(s.y, func(x, y float32) float32 { return x*direction.x + y*direction.y })
+		across := plane.New(size, size)
+		nn.CombineValues(across.Values, s.x.Values, direction.x, s.y.Values, direction.y)
 		step := int(math.Round(float64(direction.x)))*size - int(math.Round(float64(direction.y)))
 		radius := int(maxRadius * max(direction.x*direction.x, direction.y*direction.y))
 		mean, margin := plane.New(size, size), radius*(size+1)

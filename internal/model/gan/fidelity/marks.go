@@ -54,21 +54,34 @@ func computePatches(sketch plane.Plane) []patch {
 // measureLacks returns how much each patch of drawing exceeds the most similar nearby patch of generated.
 func measureLacks(drawing, generated []patch) plane.Plane {
 	const radius = 2 // Registration leaves a freehand line up to that many cells from its seam.
-	return plane.Generate(gridSize, gridSize, func(x, y int) float32 {
-		expected, minSquareSum := &drawing[y*gridSize+x], float32(math.Inf(1))
-		for row := max(y-radius, 0); row <= min(y+radius, gridSize-1); row++ {
-			for column := max(x-radius, 0); column <= min(x+radius, gridSize-1) && minSquareSum > 0; column++ {
-				var squareSum float32
-				for index, actual := range &generated[row*gridSize+column] {
-					if lack := expected[index] - actual; lack > 0 {
-						squareSum += lack * lack
-					}
-				}
-				minSquareSum = min(minSquareSum, squareSum)
+	// Each row of the grid becomes one row per feature, so that a vector holds adjacent cells.
+	transposePatches := func(patches []patch) []float32 {
+		planes := nn.NewFloats(patchLength * len(patches))
+		for cell := range patches {
+			for index, value := range &patches[cell] {
+				planes[(cell/gridSize*patchLength+index)*gridSize+cell%gridSize] = value
 			}
 		}
-		return float32(math.Sqrt(float64(minSquareSum)))
-	})
+		return planes
+	}
+	expected, actual := transposePatches(drawing), transposePatches(generated)
+	minima := plane.Generate(gridSize, gridSize, func(int, int) float32 { return float32(math.Inf(1)) })
+	lacks, sums := nn.NewFloats(patchLength*gridSize), nn.NewFloats(gridSize)
+	for y := range gridSize {
+		for row := max(y-radius, 0); row <= min(y+radius, gridSize-1); row++ {
+			for shift := -radius; shift <= radius; shift++ {
+				// The cells from first to end - 1 have a neighbor at shift. The other results are unused.
+				first, end := max(0, -shift), gridSize-max(0, shift)
+				used := lacks[first : len(lacks)-gridSize+end]
+				nn.CombineValues(used, expected[y*len(lacks)+first:], 1, actual[row*len(lacks)+first+shift:], -1)
+				kernel.ApplyFlat(kernel.LeakyReLU, kernel.Constants{0}, lacks, lacks)
+				clear(sums)
+				kernel.ApplySummed(kernel.AddProduct, kernel.Constants{}, sums, lacks, lacks)
+				kernel.ApplyFlat(kernel.Minimum, kernel.Constants{}, minima.GetRow(y)[first:end], minima.GetRow(y)[first:], sums[first:])
+			}
+		}
+	}
+	return minima.MapValues(func(squareSum float32) float32 { return float32(math.Sqrt(float64(squareSum))) })
 }
 
 // selectCandidates returns the candidateCount cells in which drawing has the most that generated lacks. They are near local
@@ -84,29 +97,29 @@ func selectCandidates(drawing, generated []patch) []int {
 	return cells[:candidateCount]
 }
 
-// blockSize is the number of a sketch's patches in one matrix product.
-const blockSize = 128
+// blockSize is the number of a sketch's patches in one matrix product, whose result then stays in the L2 cache.
+const blockSize = 16
 
 // measureNearest returns each query's distance from the nearest of blank paper and the patches of sketch. A patch may be a little
 // lighter or darker. columns holds the queries as the columns of a matrix.
 func measureNearest(queries []patch, columns []float32, sketch []patch) []float32 {
 	const maxGain, minNorm = 1.2, 0.05
 	product := kernel.NewMatrixProduct(kernel.MatrixShape{RowCount: blockSize, TermCount: patchLength, ColumnCount: len(queries), BatchSize: 1})
-	block, products, distances := nn.NewFloats(blockSize*patchLength), nn.NewFloats(blockSize*len(queries)), make([]float32, len(queries))
+	block, products := nn.NewFloats(blockSize*patchLength), nn.NewFloats(blockSize*len(queries))
+	gains, distances := nn.NewFloats(len(queries)), nn.NewFloats(len(queries))
 	for chunk := range slices.Chunk(slices.DeleteFunc(slices.Clone(sketch), func(p patch) bool { return p.computeNorm() < minNorm }), blockSize) {
 		for row := range chunk {
 			copy(block[row*patchLength:], chunk[row][:])
 		}
 		product.Compute(products, block, columns)
 		for row := range chunk {
-			square := nn.ComputeDotProduct(chunk[row][:], chunk[row][:])
-			for column, dot := range products[row*len(queries):][:len(queries)] {
-				if dot*dot < -distances[column]*square { // No gain makes this patch the nearest.
-					continue
-				}
-				gain := plane.Clamp(dot/square, 1/maxGain, maxGain)
-				distances[column] = min(distances[column], gain*(gain*square-2*dot))
-			}
+			// The squared distance is the query's own square plus gain*(gain*square - 2*dot), which is least at a gain of dot/square.
+			square, dots := nn.ComputeDotProduct(chunk[row][:], chunk[row][:]), products[row*len(queries):][:len(queries)]
+			kernel.ApplyFlat(kernel.Scale, kernel.Constants{1 / square}, gains, dots)
+			kernel.ApplyFlat(kernel.Clamp, kernel.Constants{1 / maxGain, maxGain}, gains, gains)
+			nn.CombineValues(dots, gains, square, dots, -2)
+			kernel.ApplyFlat(kernel.Multiply, kernel.Constants{}, dots, dots, gains)
+			kernel.ApplyFlat(kernel.Minimum, kernel.Constants{}, distances, distances, dots)
 		}
 	}
 	for column := range queries {

@@ -42,6 +42,18 @@ func ComputeFeatures(features []float32, planes [PlaneCount]uint8) {
 	}
 }
 
+// ComputeRowFeatures is ComputeFeatures for as many pixels as fill features. Their planes are stride apart in planes, and hold level/128 - 1.
+func ComputeRowFeatures(features, planes []float32, stride int) {
+	offsets := featureOffsets
+	for pixel := range len(features) / FeatureCount {
+		values, result := (*[PlaneCount]float32)(planes[pixel*stride:]), features[pixel*FeatureCount:][:FeatureCount]
+		for index := PlaneCount - 1; index >= 0; index-- {
+			level := uint8(int32(128*values[index] + 128))
+			*(*[maxPlaneFeatureCount]float32)(result[offsets[index+1]-maxPlaneFeatureCount:]) = featureTable[index][level]
+		}
+	}
+}
+
 // GetRegion returns the index of the region of a pixel with the given features.
 func GetRegion(features []float32) int { return GetCell(features, regionSideCount) }
 

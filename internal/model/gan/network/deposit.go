@@ -15,9 +15,14 @@ type Deposit struct {
 	Spectrum *Spectrum
 }
 
+// NewEmptyDeposit is NewDeposit with a trunk of zeros.
+func NewEmptyDeposit(architecture Architecture, planeSize int) *Deposit {
+	return &Deposit{Discriminator: NewDiscriminator(architecture), Spectrum: NewSpectrum(planeSize)}
+}
+
 // NewDeposit returns the public initial trunk with a head of zeros. planeSize is the period of the generators' noise planes.
 func NewDeposit(architecture Architecture, planeSize int) *Deposit {
-	d := &Deposit{Discriminator: NewDiscriminator(architecture), Spectrum: NewSpectrum(planeSize)}
+	d := NewEmptyDeposit(architecture, planeSize)
 	InitializeKernels(d.ListTrunk(), rand.New(rand.NewPCG(1, 2)))
 	return d
 }
@@ -27,6 +32,24 @@ func (d *Deposit) InitializeHead(random *rand.Rand) {
 	d.InitializePhotoHead(random)
 	InitializeKernels(slices.Concat(d.ListPointwiseKernels(), d.Critic.ListParameters()), random)
 }
+
+// CopyFeatures follows InitializeHead, and copies the U-Net of source. The projection and the critic stay random.
+func (d *Deposit) CopyFeatures(source *Deposit) {
+	listFeatureWeights := func(deposit *Deposit) nn.Parameters {
+		parameters := slices.Concat(deposit.ListPhotoTrunk(), deposit.body.position)
+		for _, layer := range deposit.body.layers {
+			parameters = append(parameters, layer.Gain, layer.Shift)
+		}
+		return parameters
+	}
+	destinations := listFeatureWeights(d)
+	for index, parameter := range listFeatureWeights(source) {
+		copy(destinations[index].Values, parameter.Values)
+	}
+}
+
+// ListPositionKernels returns the last of ListPointwiseKernels in an architecture with a layout, and otherwise nothing.
+func (d *Deposit) ListPositionKernels() nn.Parameters { return d.body.position }
 
 func isPointwise(kernel *nn.Parameter) bool { return kernel.Height == 1 }
 
@@ -57,17 +80,35 @@ func (d *Discriminator) listLayers() []nn.Layer {
 	return append(slices.Clone(d.body.layers), d.projection)
 }
 
-// FitHead returns a discriminator on the trunk of averaged that judges sketches of photos as d does, and its embeddings of photos.
+// SampleLayers returns the targets of FitHead: the outputs of each layer for photos. They are the same in every mix.
+func (d *Deposit) SampleLayers(tape *nn.Tape, photos *nn.Tensor) (samples []nn.LayerSample) {
+	folded := NewEmptyDeposit(d.body.architecture, d.Spectrum.size).listLayers()
+	d.visitLayers(tape, photos, func(index int, input *nn.Tensor) {
+		d.listLayers()[index].FoldModulation(folded[index])
+		stride, pixelStep := d.body.getStride(index), 3
+		if input.Width/stride < photos.Width/2 { // A coarse layer has few pixels, and no upsampled input.
+			pixelStep = 2
+		}
+		samples = append(samples, tape.SampleLayer(folded[index], input, stride, pixelStep))
+	})
+	return samples
+}
+
+// FitHead returns a discriminator on the trunk of averaged that judges sketches of photos as d does. samples is the result of
+// SampleLayers for photos. encoded and embeddings are the results of its EncodePhotos and EmbedPhotos.
 //
 // In the result, each layer is a pointwise combination of its input and of the responses of two sets of spatial filters: the
 // initial kernel and its averaged delta. One least-squares fit per layer finds that combination, and also corrects the error of
 // the earlier layers. The trunk of d gives only the targets.
-func (d *Deposit) FitHead(tape *nn.Tape, averaged *Deposit, photos *nn.Tensor) (fitted *Deposit, embeddings *nn.Tensor) {
+func (d *Deposit) FitHead(
+	tape *nn.Tape, averaged *Deposit, photos *nn.Tensor, samples []nn.LayerSample,
+) (fitted *Deposit, encoded, embeddings *nn.Tensor) {
 	fitted = NewDeposit(d.body.architecture, d.Spectrum.size)
 	fitted.Critic, fitted.LogVariance, fitted.Spectrum, fitted.body.position = d.Critic, d.LogVariance, d.Spectrum, d.body.position
-	var sourceInputs []*nn.Tensor
-	d.visitLayers(tape, photos, func(_ int, input *nn.Tensor) { sourceInputs = append(sourceInputs, input) })
 	features := fitted.visitLayers(tape, photos, func(index int, input *nn.Tensor) {
+		if index == d.body.countEncoderLayers() {
+			encoded = input
+		}
 		source, layer := d.listLayers()[index], fitted.listLayers()[index]
 		basis := newCenterTaps(tape, source.Kernel.Shape)
 		if index == len(d.body.layers) {
@@ -77,9 +118,9 @@ func (d *Deposit) FitHead(tape *nn.Tape, averaged *Deposit, photos *nn.Tensor) (
 			basis = tape.ConcatenateChannels(basis, tape.ConcatenateChannels(initial, delta))
 		}
 		source.FoldModulation(layer)
-		tape.RefitLayer(layer, basis, sourceInputs[index], input, d.body.getStride(index))
+		tape.RefitLayer(layer, basis, samples[index], input)
 	})
-	return fitted, fitted.projectFeatures(tape, features)
+	return fitted, encoded, fitted.projectFeatures(tape, features)
 }
 
 // newCenterTaps returns one filter per input channel of a kernel, which copies that channel. Filters of zeros fill the last vector.

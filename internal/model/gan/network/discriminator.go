@@ -127,8 +127,17 @@ func (c *Critic) ListParameters() nn.Parameters { return slices.Concat(c.ListTru
 
 // ComputeLogits returns one logit per 4×4 pixels of sketches, which is positive where they look real for photos.
 func (c *Critic) ComputeLogits(tape *nn.Tape, sketches, photos *nn.Tensor) *nn.Tensor {
-	strokes := tape.ApplyLayer(sketches, c.sketch, 2)
-	features := tape.ApplyLeakyReLUInPlace(tape.Combine(strokes, 2, tape.ApplyLayer(photos, c.condition, 2), 0.5), leakySlope)
+	return c.ComputeLogitsOfEncoded(tape, sketches, c.EncodePhotos(tape, photos))
+}
+
+// EncodePhotos returns the critic's features of photos.
+func (c *Critic) EncodePhotos(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
+	return tape.ApplyLayer(photos, c.condition, 2)
+}
+
+// ComputeLogitsOfEncoded is ComputeLogits for a result of EncodePhotos.
+func (c *Critic) ComputeLogitsOfEncoded(tape *nn.Tape, sketches, encoded *nn.Tensor) *nn.Tensor {
+	features := tape.ApplyLeakyReLUInPlace(tape.Combine(tape.ApplyLayer(sketches, c.sketch, 2), 2, encoded, 0.5), leakySlope)
 	features = applyActivated(tape, features, c.down, 2)
 	return tape.ApplyLayer(tape.ApplyResidualLayer(features, c.block, leakySlope, 0.7), c.logit, 1)
 }

@@ -58,8 +58,12 @@ func (g *Generator) StartFrom(d *Discriminator, random *rand.Rand) {
 	g.ResetStyle(random)
 }
 
-// CopyTone follows StartFrom, and makes the generator draw the tone that d predicts instead of a uniform gray.
+// CopyTone follows StartFrom, and makes the generator draw the tone that d predicts with faint noise, instead of a uniform gray.
 func (g *Generator) CopyTone(d *Discriminator) {
+	const gainBias = 0.5
+	for channel := range g.output.Bias.Values {
+		g.output.Bias.Values[channel] = gainBias
+	}
 	// The first channel of an embedding is toneGain times the ink.
 	for ink := 0; ink < g.output.Kernel.ChannelCount; ink += 1 + planeCount {
 		g.output.SetFlatResponse(ink, d.projection, 0, projectionScale/toneGain/outputScale)

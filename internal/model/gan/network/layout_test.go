@@ -21,7 +21,7 @@ func TestLayoutFeaturesReachAPartnersGenerator(t *testing.T) {
 	expected := deposit.EncodePhotos(tape, photos).Values
 
 	generator := NewGenerator(architecture, 16)
-	fitted, embeddings := deposit.FitHead(tape, deposit, photos)
+	fitted, _, embeddings := deposit.FitHead(tape, deposit, photos, deposit.SampleLayers(tape, photos))
 	require.Equal(t, fitted.EmbedPhotos(tape, photos).Values, embeddings.Values)
 	generator.StartFrom(fitted.Discriminator, random)
 	require.InDeltaSlice(t, expected, generator.EncodePhotos(tape, photos).Values, 0.1)

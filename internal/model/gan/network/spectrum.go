@@ -95,8 +95,8 @@ func (m *SpectrumMeter) computeVariances() []float32 {
 
 // AddLoss adds the batches, and a loss that moves the recent variances toward expected: the mean square of the batches'
 // difference, in which each frequency has a factor from -weight, if its variance is far too low, to weight.
-func (m *SpectrumMeter) AddLoss(tape *nn.Tape, first, second *nn.Tensor, expected []float32) {
-	const weight, decay, faintVariance = 6, 0.8, 0.1
+func (m *SpectrumMeter) AddLoss(tape *nn.Tape, first, second *nn.Tensor, expected []float32, weight float32) {
+	const decay, faintVariance = 0.8, 0.1
 	m.AddSketches(first, second, decay)
 	factors, pixelCount := m.computeVariances(), first.Height*first.Width
 	for i, variance := range factors {

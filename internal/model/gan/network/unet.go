@@ -95,13 +95,8 @@ func (u *unet) addPositions(tape *nn.Tape, output, photos *nn.Tensor) *nn.Tensor
 	const scale = 0.2 // 0.15 and 0.3 give the same error.
 	features := tape.NewInput(output.WithChannels(layout.FeatureCount))
 	for row := range features.BatchSize * features.Height {
-		for x := range features.Width {
-			var planes [layout.PlaneCount]uint8
-			for index, value := range photos.Values[(2*row*photos.Width+2*x+1)*photos.ChannelCount-layout.PlaneCount:][:layout.PlaneCount] {
-				planes[index] = uint8(128*value + 128) // the inverse of ConvertPhoto
-			}
-			layout.ComputeFeatures(features.Values[(row*features.Width+x)*layout.FeatureCount:], planes)
-		}
+		planes := photos.Values[(2*row*photos.Width+1)*photos.ChannelCount-layout.PlaneCount:]
+		layout.ComputeRowFeatures(features.Values[features.GetOffset(0, row, 0):features.GetOffset(0, row+1, 0)], planes, 2*photos.ChannelCount)
 	}
 	return tape.Combine(output, 1, tape.Convolve(features, &u.position[0].Tensor, nil, 1), scale)
 }
