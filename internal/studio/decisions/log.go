@@ -58,6 +58,8 @@ type Log struct {
 	trigger chan struct{}
 	// exchange admits one sequence of calls to the coordinator at a time. It is taken before mutex.
 	exchange *semaphore.Weighted
+	// approvals is locked after exchange, and its slot is taken before.
+	approvals approvalQueue
 	// failure is the result of the latest synchronization.
 	failure atomic.Pointer[error]
 
@@ -75,6 +77,7 @@ type Log struct {
 // Open reads the log from config.Store.
 func Open(config Config) (*Log, error) {
 	log := &Log{config: config, trigger: make(chan struct{}, 1), exchange: semaphore.NewWeighted(1), changed: make(chan struct{})}
+	log.approvals.slot = semaphore.NewWeighted(1)
 	log.policy.Store(policy.Derive(policy.Input{Studio: config.Studio, DefersRevocations: config.DefersRevocations}, nil))
 	if err := log.loadRecords(); err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -160,10 +161,7 @@ func (r *Runner) leaveMixes(reason string, isSelected func(*liveMix) bool) error
 func (r *Runner) ApproveMix(ctx context.Context, author string, spec *apiv1.MixSpec, acceptsNewKey bool) (*apiv1.Mix, error) {
 	isLive, hasKeyChanged, err := r.checkApproval(spec, acceptsNewKey)
 	if err == nil && isLive {
-		err = r.config.Decisions.Widen(ctx, func(*policy.Policy) (*policypb.Record, error) {
-			approval := &policypb.MixDecision{GenesisHash: spec.GetGenesisHash(), IsApproved: true}
-			return &policypb.Record{Author: author, Summary: "approved " + describeMix(spec), Mixes: []*policypb.MixDecision{approval}}, nil
-		})
+		err = r.config.Decisions.ApproveMix(ctx, decisions.Approval{Author: author, Subject: describeMix(spec), GenesisHash: spec.GetGenesisHash()})
 	}
 	if err != nil {
 		return nil, err
