@@ -1,7 +1,7 @@
 // Package fidelity measures what a generator loses of a style. It compares generated sketches with real drawings of the same
-// garments, and reports the largest difference that is not chance. Two tests complement each other: the means of tone and texture
-// in regions of the garment, and a search for the drawings' marks among the generated sketches. journal/verdict.md has the
-// measurements behind the constants.
+// garments, and reports the largest difference that is not chance. Three tests complement each other: the means of tone and
+// texture in regions of the garment, and two searches for the drawings' marks among the generated sketches, by their texture and by
+// their shape. journal/verdict.md has the measurements behind the constants.
 package fidelity
 
 import (
@@ -159,5 +159,10 @@ func CompareProfiles(generated, reals []Profile) Difference {
 	if largest.IsVisible() { // A table's description is more specific.
 		return largest
 	}
-	return slices.MaxFunc([]Difference{largest, compareMarks(generated, reals)}, compareLosses)
+	differences = []Difference{largest, compareMarks(generated, reals)}
+	outlineDepth := max(measureOutlineDepth(generated), measureOutlineDepth(reals))
+	for _, scale := range templateScales {
+		differences = append(differences, scale.shrinkToSize(reals[0].layered.size).compareTemplates(generated, reals, outlineDepth))
+	}
+	return slices.MaxFunc(differences, compareLosses)
 }

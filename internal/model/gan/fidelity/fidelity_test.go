@@ -117,10 +117,24 @@ func drawTopstitching(shirt phototest.Shirt, outline plane.Plane, _ *rand.Rand) 
 	})
 }
 
-func TestLostTopstitchingAmongSeamsIsVisible(t *testing.T) {
+// newCurvedSeamStyle draws dense random curves, and gray patches of blotInk under them.
+func newCurvedSeamStyle(blotInk float32) style {
+	return func(shirt phototest.Shirt, outline plane.Plane, random *rand.Rand) plane.Plane {
+		sampleField := func(size int) plane.Plane {
+			return plane.Generate(size, size, func(int, int) float32 { return random.Float32() }).Resize(testSize, testSize)
+		}
+		seams, blots, mask := sampleField(testSize/4), sampleField(testSize/16).SelectAbove(0.7), shirt.DrawMask(testSize)
+		return plane.Generate(testSize, testSize, func(x, y int) float32 {
+			seam := 0.8 * plane.ConvertBool(math.Abs(float64(seams.GetPixel(x, y))-0.5) < 0.05)
+			return max(outline.GetPixel(x, y), mask.GetPixel(x, y)*max(seam, blotInk*blots.GetPixel(x, y)))
+		})
+	}
+}
+
+func TestLostGrayBlotsAmongSeamsAreVisible(t *testing.T) {
 	t.Parallel()
 	var violation error
-	generated, reals := profileShirts(1, newSeamStyle(newLogoStyle(0, 0, 0))), profileShirts(2, newSeamStyle(drawTopstitching))
+	generated, reals := profileShirts(1, newCurvedSeamStyle(0)), profileShirts(2, newCurvedSeamStyle(0.3))
 	if difference := CompareProfiles(generated, reals); !difference.IsVisible() {
 		violation = fmt.Errorf("the loss is %.2f, expected more than 1", difference.Loss)
 	}
@@ -154,6 +168,8 @@ func TestOnlyASystematicDifferenceExceedsTheLimit(t *testing.T) {
 		"lost specks":   {newSpeckStyle(0), newSpeckStyle(0.002), "too little"},
 		"same blots":    {newSeamStyle(drawRandomBlots), newSeamStyle(drawRandomBlots), ""},
 		"lost blots":    {newSeamStyle(plain), newSeamStyle(drawRandomBlots), "too little bold ink"},
+		"same stitches": {newSeamStyle(drawTopstitching), newSeamStyle(drawTopstitching), ""},
+		"lost stitches": {newSeamStyle(plain), newSeamStyle(drawTopstitching), "too little of a mark"},
 		"blank paper":   {drawNothing, plain, "too little"},
 	} {
 		t.Run(name, func(t *testing.T) {

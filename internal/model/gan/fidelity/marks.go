@@ -153,7 +153,7 @@ func measureCommonDistances(queries []patch, sketches []Profile) []float32 {
 // count, because the generated sketches have other seams.
 func compareMarks(generated, reals []Profile) Difference {
 	// Vector drawings repeat a patch exactly, which no generator can match. Freehand ones have distances of 0.03 to 0.14.
-	const limit, faintNorm, minRealDistance = 0.075, 0.1, 0.08
+	const limit, faintNorm, minRealDistance = 0.09, 0.1, 0.08
 	count := min(len(reals), maxMarkPairCount)
 	var queries []patch
 	var cells []int
@@ -168,7 +168,7 @@ func compareMarks(generated, reals []Profile) Difference {
 		norm := queries[query].computeNorm() + faintNorm
 		loss := float64(generatedDistances[query]/norm-max(realDistances[query]/norm, minRealDistance)) / limit
 		if largest := &differences[query/candidateCount]; loss > largest.Loss {
-			*largest = Difference{loss, "too little of a mark that most drawings have, such as at the " + reals[query/candidateCount].describeCell(cell)}
+			*largest = Difference{loss, reals[query/candidateCount].describeMark(cell)}
 		}
 	}
 	slices.SortFunc(differences, compareLosses)

@@ -32,14 +32,16 @@ type table struct {
 type Profile struct {
 	tables  []table
 	patches []patch
+	layered layeredSketch
 	// box holds the garment's cells.
 	box image.Rectangle
 }
 
-// describeCell names the part of the garment that is nearest to a cell of the grid.
-func (p *Profile) describeCell(cell int) string {
+// describeMark describes a lost mark by the part of the garment that is nearest to a cell of the grid.
+func (p *Profile) describeMark(cell int) string {
 	locateThird := func(offset, length int) int { return min(max(3*offset/max(length, 1), 0), 2) }
-	return describePosition(locateThird(cell%gridSize-p.box.Min.X, p.box.Dx()), locateThird(cell/gridSize-p.box.Min.Y, p.box.Dy()))
+	return "too little of a mark that most drawings have, such as at the " +
+		describePosition(locateThird(cell%gridSize-p.box.Min.X, p.box.Dx()), locateThird(cell/gridSize-p.box.Min.Y, p.box.Dy()))
 }
 
 // zone is the interior or the outline of a garment, as a weight for each cell of the grid.
@@ -94,6 +96,7 @@ func ComputeProfile(sketch, mask plane.Plane) (profile Profile) {
 	fine, strokes := computeSlopes(sketch.Blur(1)), computeSlopes(half.Blur(1))
 	medium, wide := computeSlopes(blurInside(half, halfInterior, 1.2)), computeSlopes(blurInside(ink.values, interior.weights, 1.4))
 	breaks, fineContrasts := fine.measureBreaks("dotting or grain", 0), fine.listContrasts("fine")
+	profile.layered = newLayeredSketch(sketch, mask, hull)
 	profile.patches, profile.box = computePatches(sketch), garment.FindBounds()
 
 	profile.addTables(interior, 1, tolerance{0.02, 0.43, 0.35}, ink)
