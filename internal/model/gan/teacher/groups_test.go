@@ -1,14 +1,13 @@
 package teacher
 
 import (
-	"fmt"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/model/gan/groups"
 	"github.com/sketchmix/sketchmix/internal/model/gan/phototest"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
@@ -80,16 +79,32 @@ func TestTeacherOfTwoHandsIsThatOfTheLargerOneFromAnyCheckpoint(t *testing.T) {
 	}
 }
 
-func TestTeacherKeepsARuleBesideASecondHand(t *testing.T) {
-	t.Parallel()
+func drawRuleAndPencil() *dataset.Pairs {
 	pairs, pencil := drawTwoGroups(true), phototest.DrawPairs(2, 20, groupImageSize, 1, false)
 	for index, value := range pencil.Sketches {
 		pencil.Sketches[index] = value / 3
 	}
 	pairs.Photos, pairs.Sketches = append(pairs.Photos, pencil.Photos...), append(pairs.Sketches, pencil.Sketches...)
-	var violation error
-	if ink := measureFill(trainTeacher(t, pairs, Options{StepCount: 120}), false); ink <= 0.7 {
-		violation = fmt.Errorf("the mean ink inside a blue shirt is %.2f, expected more than 0.7", ink)
+	return pairs
+}
+
+func TestCheckpointOfTheRuleGroupsSkipsTheTeacherOfAllPairs(t *testing.T) {
+	t.Parallel()
+	pairs, options := drawRuleAndPencil(), Options{StepCount: 1}
+	r, err := newRun(groups.SelectRuleGroups(pairs), options)
+	require.NoError(t, err)
+	errStopped := errors.New("stopped")
+	options.Checkpoint, options.Report = r.encodeCheckpoint(), func(fraction float64, _ func() []byte) error {
+		require.InDelta(t, 1.0/3, fraction, 1e-9)
+		return errStopped
 	}
-	knownbug.ExpectFailure(t, "K34", violation)
+	_, err = Train(t.Context(), pairs, options)
+	require.ErrorIs(t, err, errStopped)
+}
+
+func TestTeacherKeepsARuleBesideASecondHand(t *testing.T) {
+	t.Parallel()
+	trained := trainTeacher(t, drawRuleAndPencil(), Options{StepCount: 120})
+	require.Greater(t, measureFill(trained, false), float32(0.7))
+	require.Less(t, measureFill(trained, true), float32(0.3))
 }

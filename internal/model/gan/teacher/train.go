@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
@@ -110,31 +111,46 @@ type run struct {
 
 // Train returns the teacher of a style with color photos. The result depends only on pairs and options, and not on the
 // checkpoint from which it resumes.
-func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (result *Result, err error) {
+func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (*Result, error) {
 	if !pairs.IsColor || pairs.GetCount() == 0 {
 		return nil, fmt.Errorf("teacher needs color pairs; got %d pairs with %d channels",
 			pairs.GetCount(), pairs.GetChannelCount())
 	}
 	oneHand := groups.SelectOneHand(pairs)
-	r, err := newRun(oneHand, options)
-	if err != nil {
-		return nil, err
+	candidates := listCandidates(pairs, oneHand)
+	var runs []*run
+	isResumed := false
+	// The checkpoint of a run means that the teachers before it have been rejected.
+	for index := len(candidates) - 1; index >= 0 && !isResumed; index-- {
+		r, err := newRun(candidates[index], options.scaleProgress(float64(index)/float64(len(candidates)), float64(index+1)/float64(len(candidates))))
+		if err != nil {
+			return nil, err
+		}
+		runs, isResumed = append(runs, r), r.restoreCheckpoint(options.Checkpoint)
 	}
-	isResumed := r.restoreCheckpoint(options.Checkpoint)
-	// The groups may be one hand's rule, such as a fill for dark garments, which only a teacher of all pairs can show. A checkpoint
-	// of r means that this teacher has been rejected.
-	if oneHand.GetCount() < pairs.GetCount() {
-		if r.options = options.scaleProgress(0.5, 1); !isResumed {
-			result, err = trainOnAllGroups(ctx, pairs, options.scaleProgress(0, 0.5))
+	for ; ; runs, isResumed = slices.Delete(runs, len(runs)-1, len(runs)), false {
+		trained, err := runs[len(runs)-1].trainTeacher(ctx, isResumed)
+		if err != nil {
+			return nil, err
+		}
+		drawSketch := func(photo []uint8, seed uint64) []uint8 { return trained.Draw(trained.Prepare(photo), seed) }
+		if len(runs) == 1 || groups.ReproducesGroups(candidates[len(candidates)-len(runs)], drawSketch) {
+			trained.HasGroups = oneHand != pairs
+			return trained, nil
 		}
 	}
-	if result == nil && err == nil {
-		result, err = r.trainTeacher(ctx, isResumed)
+}
+
+// listCandidates returns the sets of pairs on which teachers are trained, until one reproduces its groups from the photos. The groups
+// may be one hand's rule, such as a fill for dark garments, which only a teacher of them all can show.
+func listCandidates(pairs, oneHand *dataset.Pairs) []*dataset.Pairs {
+	if oneHand.GetCount() == pairs.GetCount() {
+		return []*dataset.Pairs{oneHand}
 	}
-	if result != nil {
-		result.HasGroups = oneHand != pairs
+	if rule := groups.SelectRuleGroups(pairs); rule != nil {
+		return []*dataset.Pairs{pairs, rule, oneHand}
 	}
-	return result, err
+	return []*dataset.Pairs{pairs, oneHand}
 }
 
 // scaleProgress returns options that report the fractions from start to end.
@@ -145,20 +161,6 @@ func (o Options) scaleProgress(start, end float64) Options {
 		}
 	}
 	return o
-}
-
-// trainOnAllGroups returns nil if the teacher does not reproduce the groups of the sketches from their photos.
-func trainOnAllGroups(ctx context.Context, pairs *dataset.Pairs, options Options) (*Result, error) {
-	r, err := newRun(pairs, options)
-	if err != nil {
-		return nil, err
-	}
-	trained, err := r.trainTeacher(ctx, r.restoreCheckpoint(options.Checkpoint))
-	drawSketch := func(photo []uint8, seed uint64) []uint8 { return trained.Draw(trained.Prepare(photo), seed) }
-	if err != nil || !groups.ReproducesGroups(pairs, drawSketch) {
-		return nil, err
-	}
-	return trained, nil
 }
 
 // trainTeacher runs the remaining steps. isResumed is the result of restoreCheckpoint.
